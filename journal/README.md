@@ -45,6 +45,8 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [How far a store is believed](believing-stores.md)
 - [Speaking to dCache, EOS and StoRM, and to a busy store](storage-dialects.md)
 - [Draining a store](draining.md)
+- [Heirs, and one planner](heirs.md)
+- [Weights, shared files, slips and shortfalls](rule-figures.md)
 - [Were locked replicas deleted under overload?](reports-of-p4.md)
 
 ## Audits

@@ -1,6 +1,6 @@
 # Draining a store
 
-**Status:** in use. What is not worth moving is now decided by [the one decision on a file's end](ending.md).
+**Status:** in use. What is not worth moving is now decided by [the one decision on a file's end](ending.md), and `--move-rules` no longer rewords rules: see [heirs](heirs.md).
 
 **Problem.** Rules leave a draining store by themselves. A held last copy has no rule, and only a lock causes a copy.
 

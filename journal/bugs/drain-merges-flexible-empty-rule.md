@@ -13,3 +13,5 @@
 **Not covered.** A rule that has chosen nothing yet, as with `--grouping none`, and a container with no datasets.
 
 **Test.** `tests/catalogue/test_later_data_stays_apart.py`, `test_a_rule_with_no_files_that_allows_other_stores_keeps_from_another_rules`. Seen to fail without the fix.
+
+**How it ended.** Fixed by [heirs](../heirs.md). What was not covered is checked when the files come, wherever an heir is involved.

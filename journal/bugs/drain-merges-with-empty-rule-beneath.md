@@ -13,3 +13,5 @@
 **Not covered.** Where the empty dataset's rule allows several stores, a container's rule that chooses for each dataset may only rank that rule's store last.
 
 **Test.** `tests/catalogue/test_later_data_stays_apart.py`, `test_a_rule_with_files_is_not_moved_onto_a_rule_on_an_empty_dataset_beneath_it`. Seen to fail without the fix.
+
+**How it ended.** Fixed by [heirs](../heirs.md). What was not covered is checked when the files come.

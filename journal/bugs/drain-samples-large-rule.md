@@ -13,3 +13,5 @@ keep separate copies. An undo that must move such a rule leaves the choice to th
 
 **Test.** `tests/catalogue/test_copies_stay_apart.py`, `test_a_large_rule_keeps_apart_from_a_rule_on_its_last_file`.
 Seen to fail without the fix.
+
+**How it ended.** Fixed by [heirs](../heirs.md). There is no sample and no survey now: every file is checked as it is locked.

@@ -13,3 +13,5 @@ That cured this case and bred four, three of which gave a copy fewer in silence:
 [three](moved-empty-rule-is-merged-by-drain.md) and [four](old-departure-blocks-next-drain.md). A drain that waits and names the rule is the lesser harm. `kestrel rule move` frees it.
 
 **Test.** `test_an_empty_datasets_rule_that_shared_the_store_does_not_block_its_drain` in `tests/catalogue/test_later_data_stays_apart.py` is expected to fail.
+
+**How it ended.** Fixed by [heirs](../heirs.md). Nothing predicts collisions any more. `test_an_empty_datasets_rule_that_shared_the_store_does_not_block_its_drain` in `tests/catalogue/test_later_data_stays_apart.py`.

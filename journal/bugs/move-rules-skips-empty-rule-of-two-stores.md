@@ -1,4 +1,4 @@
-# A refusal advised `--move-rules` for a rule that it does not move (partly fixed)
+# A refusal advised `--move-rules` for a rule that it does not move
 
 **Found by** an independent test of the fixes to drains, by a model.
 
@@ -11,3 +11,5 @@
 **Not done.** Adding `--to` to such a rule. Later data could then leave B, which its owner asked for and nobody is draining.
 
 **Test.** `tests/catalogue/test_later_data_stays_apart.py`, `test_a_rule_that_needs_two_draining_stores_keeps_both_until_it_is_moved_as_advised`. Seen to fail without the fix. `test_a_rule_with_no_files_for_both_of_two_stores_is_moved_when_one_is_drained` is the expected failure.
+
+**How it ended.** Fixed by [heirs](../heirs.md). Heirs are added whenever too few stores stay. `test_a_rule_with_no_files_for_both_of_two_stores_is_moved_when_one_is_drained` in `tests/catalogue/test_later_data_stays_apart.py`.

@@ -1,4 +1,4 @@
-# The next drain merged two rules with no files that earlier drains had kept apart (partly fixed)
+# The next drain merged two rules with no files that earlier drains had kept apart
 
 **Found by** an independent test of the fixes to drains, by a model.
 
@@ -18,3 +18,5 @@ The last step of a drain's pass, and a removal, read the rules that allow the st
 
 **Test.** `tests/catalogue/test_later_data_stays_apart.py`, `test_rules_with_no_files_on_the_same_data_are_left_to_the_operator`, `test_a_reworded_rule_that_waits_keeps_its_store_though_a_file_comes` and
 `test_a_reworded_rule_with_no_files_is_not_drained_onto_a_newer_rules_store`, seen to fail without the fixes. The last is still expected to fail for a container.
+
+**How it ended.** Fixed by [heirs](../heirs.md). The check is now made when the files come. `test_a_moved_rule_with_no_files_is_not_drained_onto_a_newer_rules_store` in `tests/catalogue/test_later_data_stays_apart.py`.

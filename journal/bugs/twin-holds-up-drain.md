@@ -1,4 +1,4 @@
-# The twin of an upload's rule holds up a drain (open)
+# The twin of an upload's rule holds up a drain
 
 **Found by** an independent test of the fixes to subscriptions, by a model.
 
@@ -10,3 +10,5 @@ and reports both as blocking. Nothing is lost. Moving or removing them lets it g
 **Why it is open.** Neighbours that are pinned to the same store share their copy, so both could move. That was not tried: changes to this part of the drain have bred worse bugs.
 
 **Test.** `test_a_drain_moves_an_uploads_rule_and_its_twin_from_an_empty_dataset` in `tests/catalogue/test_twins.py`, expected to fail.
+
+**How it ended.** Fixed by [heirs](../heirs.md). A rule with no files moves like any other. Its test is no longer expected to fail.

@@ -1,4 +1,4 @@
-# After two drains, datasets that joined a container got one copy for two (partly fixed)
+# After two drains, datasets that joined a container got one copy for two
 
 **Found by** an independent test of the fixes to placement, by a model.
 
@@ -16,3 +16,5 @@ those that a rival with few choices may need. A reworded rule leaves empty datas
 Rules that had no files were thought to get the same words and then share. Their test failed for another reason: [such a rule was not reworded](drain-leaves-rule-of-empty-dataset.md) until it had a file.
 
 **Test.** `tests/catalogue/test_later_data_stays_apart.py`. Seen to fail without the fix. `test_rules_that_the_last_release_reworded_keep_later_datasets_apart` is the expected failure. It takes the marks away.
+
+**How it ended.** Fixed by [heirs](../heirs.md). The upgrade takes the old words from the history. `tests/catalogue/test_reworded_rules_upgrade.py`.

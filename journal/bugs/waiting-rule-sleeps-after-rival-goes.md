@@ -10,3 +10,5 @@
 Otherwise it has a timer, which doubles from a minute to 6 hours.
 
 **Test.** `test_a_reworded_rule_that_waits_goes_on_as_soon_as_its_rival_is_removed` in `tests/catalogue/test_later_data_stays_apart.py` is expected to fail.
+
+**How it ended.** Fixed by [heirs](../heirs.md). Releasing a lock wakes the moved rules that wait on that file. `test_a_moved_rule_that_waits_goes_on_as_soon_as_its_rival_is_removed` in `tests/catalogue/test_later_data_stays_apart.py`.

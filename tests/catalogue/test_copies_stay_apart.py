@@ -8,11 +8,10 @@ import pytest
 
 from kestrel.catalogue.admin import draining
 from kestrel.catalogue.grid import store_removal
-from kestrel.catalogue.names import members
-from kestrel.catalogue.policy import limits, neighbours, parts, planning, revision, shortfalls
+from kestrel.catalogue.policy import limits, moves, planning, revision, shortfalls
 from kestrel.daemons import evaluator
 from kestrel.model.errors import UnsupportedOperation
-from kestrel.model.rules import Clause, Grouping
+from kestrel.model.rules import Grouping
 from tests.catalogue.test_undo_model import TAPES, World, as_of_the_last_release, drain
 from tests.support.old_data import migrate_again
 from tests.support.rig import eventually
@@ -179,9 +178,8 @@ async def test_a_large_rule_keeps_apart_from_a_rule_on_its_last_file(rig, monkey
     await settle(rig)
     if bound in ("datasets", "both"):
         monkeypatch.setattr(planning, "MOST_REPLACED", 1)
-        monkeypatch.setattr(parts, "SAMPLED", 1)
     if bound != "datasets":
-        monkeypatch.setattr(neighbours, "MOST_READ", 2)
+        monkeypatch.setattr(moves, "MOST_UNITS", 0)
     await change_store(rig, "SLOW", capacity=5 * len(DATA))  # So U is the better home, whatever the luck.
     if bound == "undo":
         await erase(rig, "box.set")
@@ -195,13 +193,13 @@ async def test_a_large_rule_keeps_apart_from_a_rule_on_its_last_file(rig, monkey
         )
         await world.copy()
     assert (await on_tapes(world))[-1] == {"U", "SLOW"}
-    assert not await sql(rig, "SELECT FROM surveys")
+    assert not await sql(rig, "SELECT FROM clashes")
 
 
 @pytest.mark.parametrize("grouping", [Grouping.ALL, Grouping.DATASET])
 @pytest.mark.parametrize("wide", [False, True])
 @pytest.mark.parametrize("begun", ["before", "meanwhile"])
-async def test_a_large_rule_keeps_apart_from_one_that_another_drain_moves_after_its_survey(
+async def test_a_large_rule_keeps_apart_from_one_that_another_drain_moves_after_it_has_chosen(
     rig, monkeypatch, grouping, wide, begun
 ):
     world = await World(rig).fill(3)
@@ -210,30 +208,16 @@ async def test_a_large_rule_keeps_apart_from_one_that_another_drain_moves_after_
     await world.copy()
     await rig.db.run(revising(rule, where="type=tape"))
     await settle(rig)
-    monkeypatch.setattr(neighbours, "MOST_READ", 2)
     if wide:
         monkeypatch.setattr(planning, "MOST_REPLACED", 0)
     await change_store(rig, "SLOW", capacity=3 * len(DATA))  # So U is the better home, whatever the luck.
     await change_store(rig, "T", draining=True)
-    await change_store(rig, "B", draining=begun == "before")
-    survey, pairs = neighbours.survey, members.pairs
-
-    async def then_the_drain_begins(*arguments):
-        async for page in pairs(*arguments):
-            yield page
-        await change_store(rig, "B", draining=True)
-
-    async def then_the_other_moves(*arguments):
-        await survey(*arguments)
-
-        async def move(tx):
-            await revision.redirect(tx, await revision.take(tx, 2), (Clause(1, "U"),))
-
-        await rig.db.run(move)
-
-    monkeypatch.setattr(members, "pairs", then_the_drain_begins)
-    monkeypatch.setattr(neighbours, "survey", then_the_other_moves)
+    start = partial(rig.db.run, partial(draining.start, name="B", destination="U", move_rules=True, dead=False))
+    if begun == "before":
+        await start()
     await revision.replace_counted(rig.db, 1, (), at_leisure=False)
+    await start()
+    await revision.replace_counted(rig.db, 2, (), at_leisure=False)
     await world.copy()
     await world.reap()
     assert (await on_tapes(world))[-1] == {"U", "SLOW"}
@@ -242,7 +226,7 @@ async def test_a_large_rule_keeps_apart_from_one_that_another_drain_moves_after_
 @pytest.mark.parametrize("grouping", [Grouping.ALL, Grouping.DATASET])
 @pytest.mark.parametrize("wide", [False, True])
 @pytest.mark.parametrize("cause", ["undo", "undo, store removed", "full store"])
-async def test_a_large_rule_keeps_apart_from_one_that_moves_by_itself_after_its_survey(
+async def test_a_large_rule_keeps_apart_from_one_that_moves_by_itself_after_it_has_chosen(
     rig, monkeypatch, grouping, wide, cause
 ):
     world = await World(rig).fill(3)
@@ -253,36 +237,27 @@ async def test_a_large_rule_keeps_apart_from_one_that_moves_by_itself_after_its_
     await rig.db.run(revising(other, where="B|U"))
     await sql(rig, """UPDATE rules SET clauses = jsonb_set(clauses, '{0,expression}', '"type=tape"') WHERE id = 1""")
     await settle(rig)
-    if cause == "full store":
-        await sql(rig, "UPDATE rules SET redirected = true WHERE id = 2")
-    else:
+    if cause != "full store":
         await erase(rig, "set.2")
         await drain(rig, world, "B")
     if cause.endswith("removed"):
         await world.forget_discarded()
         await store_removal.remove(rig.db, "B", rig.db.run)
-    monkeypatch.setattr(neighbours, "MOST_READ", 2)
     if wide:
         monkeypatch.setattr(planning, "MOST_REPLACED", 0)
     await change_store(rig, "SLOW", capacity=3 * len(DATA))  # So U is the better home, whatever the luck.
     await change_store(rig, "T", draining=True)
-    survey = neighbours.survey
-
-    async def then_the_other_moves(*arguments):
-        await survey(*arguments)
-        if cause == "full store":
-            await rig.db.run(partial(revision.replace, id_=2, avoid=[rig.store("B").id]))
-        else:
-            await undo(rig, "set.2")
-
-    monkeypatch.setattr(neighbours, "survey", then_the_other_moves)
     await revision.replace_counted(rig.db, 1, (), at_leisure=False)
+    if cause == "full store":
+        await rig.db.run(partial(revision.replace, id_=2, avoid=[rig.store("B").id]))
+    else:
+        await undo(rig, "set.2")
     await world.copy()
     await world.reap()
     assert (await on_tapes(world))[-1] == {"U", "SLOW"}
 
 
-async def test_the_only_source_of_a_rule_that_may_come_back_is_removed_only_once_a_drain_has_widened_it(rig):
+async def test_the_only_source_of_a_rule_that_may_come_back_is_removed_only_once_it_has_heirs(rig):
     await World(rig).fill(1)
     await rig.add_rule("set", "U")
     await rig.add_rule("set", "T", source_expression="B")
@@ -295,7 +270,8 @@ async def test_the_only_source_of_a_rule_that_may_come_back_is_removed_only_once
     await draining.advance(rig.db)
     await store_removal.remove(rig.db, "B", rig.db.run)
     await undo(rig, "set")
-    assert await sql(rig, "SELECT source_expression FROM rules WHERE NOT ended ORDER BY 1") == [("B|(A)",), (None,)]
+    assert await sql(rig, "SELECT source_expression FROM rules WHERE NOT ended ORDER BY 1") == [("B",), (None,)]
+    assert rig.db.grid.sources_for("B") == {rig.store("A").id}
 
 
 @pytest.mark.parametrize("late", ["whole", "file by file"])
@@ -312,14 +288,14 @@ async def test_two_rules_that_choose_at_the_same_moment_keep_apart(rig, monkeypa
     await rig.db.run(partial(revision.replace, id_=2))
     whole = partial(rig.db.run, partial(revision.replace, id_=1))
     first, other = (whole, rig.evaluate) if late == "whole" else (rig.evaluate, whole)
-    module, name = (neighbours, "departures") if late == "whole" else (planning, "runs_of")
+    module, name = (moves, "by_id") if late == "whole" else (planning, "runs_of")
     real, overtaking = getattr(module, name), []
 
-    async def overtaken(*arguments):
+    async def overtaken(*arguments, **options):
         if not overtaking:
             overtaking.append(asyncio.create_task(other()))
             await eventually(has_gone_as_far_as_it_can)
-        return await real(*arguments)
+        return await real(*arguments, **options)
 
     async def has_gone_as_far_as_it_can():
         waiting = "SELECT FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'advisory'"

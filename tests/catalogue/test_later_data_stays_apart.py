@@ -1,4 +1,4 @@
-"""What joins a container after a drain has reworded its rules gets as many copies as what was there before."""
+"""What joins a container after a drain has moved its rules gets as many copies as what was there before."""
 
 from dataclasses import replace
 from functools import partial
@@ -130,18 +130,6 @@ async def test_a_rule_on_an_empty_dataset_keeps_apart_from_its_containers(rig, o
     assert await copies_once_the_drains_have_looked_again(world, empty) == {2}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two-drains-merge-later-datasets")
-async def test_rules_that_the_last_release_reworded_keep_later_datasets_apart(rig):
-    world = await World(rig).fill(1)
-    for name in "BC":
-        await rig.add_rule("box.set", name)
-    await world.copy()
-    for name in "BC":
-        await drain(world, name)
-    await sql(rig, "UPDATE rules SET redirected = DEFAULT")
-    assert await copies_of_later_files(world, [n for prefix in "xyz" for n in await join(rig, prefix)]) == {2}
-
-
 @pytest.mark.parametrize("grouping", list(Grouping))
 async def test_a_rule_that_had_no_files_is_moved_before_its_store_is_removed(rig, grouping):
     world = await World(rig).fill(0)
@@ -151,6 +139,14 @@ async def test_a_rule_that_had_no_files_is_moved_before_its_store_is_removed(rig
     for name in "BC":
         await remove(rig, name)
     assert await copies_of_later_files(world, await join(rig, "later")) == {2}
+
+
+async def kept_from_merging(rig):
+    """The rules that are not met. Each must say that it would else share another's copy."""
+    found = {rule: await rig.progress(rule) for (rule,) in await sql(rig, "SELECT uuid FROM rules WHERE NOT ended")}
+    unmet = {rule for rule, progress in found.items() if progress.state != "OK"}
+    assert all("would leave one fewer" in (found[rule].error or "") for rule in unmet), found
+    return unmet
 
 
 async def report_on(rig, name):
@@ -171,7 +167,7 @@ async def test_a_rule_with_no_files_that_is_left_is_named_and_keeps_its_store(ri
     rule = await rig.add_rule(top, where, copies, locked=why == "locked")
     with pytest.raises(UnsupportedOperation, match="rules"):
         await remove(rig, "B")
-    await drain(world, "B", move_rules=why != "not asked to")
+    await drain(world, "B", "C" if why == "too few left" else "D|E", move_rules=why != "not asked to")
     report = await report_on(rig, "B")
     assert not report.done
     assert [(group.rule, group.example, group.blocked) for group in report.groups] == [(rule.hex, f"t:{top}", True)]
@@ -203,22 +199,17 @@ async def test_one_clause_of_a_rule_with_no_files_is_moved_and_survives_an_undo(
 @pytest.mark.parametrize("groupings", [*product(Grouping, repeat=2)], ids="-".join)
 @pytest.mark.parametrize(("to", "order"), [("D", "BC"), ("D", "CB"), ("D|E", "BC"), ("D|E", "CB")])
 async def test_a_rule_with_no_files_never_comes_to_share_a_copy(rig, groupings, to, order):
-    """It waits for a file. Then it keeps apart, or the later drain is blocked."""
-    world = await World(rig).fill(int(has_files := groupings[0] is not groupings[1]))
+    world = await World(rig).fill(int(groupings[0] is not groupings[1]))
     await rig.create("empty")
     await rig.attach("box.set", "empty")
     await rig.add_rule("box.set", "B", grouping=groupings[0])
-    rule = await rig.add_rule("empty", "C", grouping=groupings[1])
+    await rig.add_rule("empty", "C", grouping=groupings[1])
     await world.copy()
     for name in order:
         await drain(world, name, to)
-    assert rule.hex in await blocked_by(rig, "C")
     await copies_of_later_files(world, ["empty"])
-    for name in order:
-        await drain(world, name, to)
     if to == "D":
-        whys = [group.why for name in ("C" if has_files else "BC") for group in (await report_on(rig, name)).groups]
-        assert sum("would leave one fewer" in why for why in whys) == 1
+        assert len(await kept_from_merging(rig)) == 1
     else:
         assert (await world.copies())[0] - {"A"} == {"D", "E"}
 
@@ -232,11 +223,12 @@ async def test_a_rule_with_no_files_goes_on_sharing_whichever_moves_first(rig, f
         await rig.add_rule(name, "B", locked=name != first)
     await world.copy()
     await drain(world, "B", "D")
-    await sql(rig, "UPDATE rules SET locked = false")
+    for (rule,) in await sql(rig, "SELECT uuid FROM rules"):
+        await rig.db.run(revising(rule, locked=False))
     await drain(world, "B", "D")
     await copies_of_later_files(world, ["empty"])
     await drain(world, "B", "D")
-    assert await sql(rig, "SELECT count(*) FROM rules WHERE NOT redirected") == [(0,)]
+    assert not await kept_from_merging(rig)
     assert (await world.copies())[0] - {"A"} == {"D"}
 
 
@@ -257,17 +249,16 @@ async def blocked_by(rig, name):
 
 @pytest.mark.parametrize("top", ["set", "box.set"])
 @pytest.mark.parametrize("closed", ["", "E"])
-async def test_rules_with_no_files_on_the_same_data_are_left_to_the_operator(rig, top, closed):
+async def test_rules_with_no_files_on_the_same_data_keep_apart_or_say_so(rig, top, closed):
     world = await World(rig).fill(0)
     for name in closed:
         await change_store(rig, name, can_write=False)
-    stated = {name: await rig.add_rule(top, name) for name in "BC"}
-    for name, rule in stated.items():
+    stated = [await rig.add_rule(top, name) for name in "BC"]
+    for name in "BC":
         await drain(world, name)
-        assert "kestrel rule move" in (await blocked_by(rig, name))[rule.hex]
-        with pytest.raises(UnsupportedOperation, match=rule.hex):
-            await remove(rig, name)
-    assert await sql(rig, "SELECT count(*) FROM rules WHERE redirected") == [(0,)]
+        await remove(rig, name)
+    assert await copies_of_later_files(world, ["set"]) == {1 if closed else 2}
+    assert await kept_from_merging(rig) == {*stated[1 : 1 + bool(closed)]}
 
 
 async def test_a_rule_with_files_is_not_moved_onto_a_rule_on_an_empty_dataset_beneath_it(rig):
@@ -278,9 +269,10 @@ async def test_a_rule_with_files_is_not_moved_onto_a_rule_on_an_empty_dataset_be
     await rig.add_rule("empty", "D")
     await world.copy()
     await drain(world, "B", "D")
-    assert "would leave one fewer" in (await blocked_by(rig, "B"))[rule.hex]
+    await copies_of_later_files(world, ["empty"])
+    assert await kept_from_merging(rig) == {rule}
     await drain(world, "B")
-    assert await copies_of_later_files(world, ["empty"]) == {2}
+    assert (await world.copies())[0] - {"A"} == {"D", "E"}
 
 
 async def test_a_rule_with_no_files_that_allows_other_stores_keeps_from_another_rules(rig):
@@ -297,7 +289,7 @@ async def test_a_rule_with_no_files_that_allows_other_stores_keeps_from_another_
     assert await copies_of_later_files(world, empty) == {2}
 
 
-async def reworded_then_cornered(rig, top):
+async def moved_then_cornered(rig, top, to="D"):
     """The rule is left with C and D, of which a newer rule has D. Then C is drained."""
     world = await World(rig).fill(0)
     rule = await rig.add_rule(top, "B")
@@ -306,35 +298,25 @@ async def reworded_then_cornered(rig, top):
     await change_store(rig, "D", can_write=True)
     await remove(rig, "B")
     newer = await rig.add_rule("set", "D")
-    await drain(world, "C")
+    await drain(world, "C", to)
     return world, rule, newer
 
 
-@pytest.mark.parametrize(
-    "top",
-    [
-        "set",
-        pytest.param(
-            "box.set",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="next-drain-merges-empty-rules"),
-        ),
-    ],
-)
-async def test_a_reworded_rule_with_no_files_is_not_drained_onto_a_newer_rules_store(rig, top):
-    world, _, _ = await reworded_then_cornered(rig, top)
-    assert not (await report_on(rig, "C")).done or await copies_of_later_files(world, ["set"]) == {2}
+@pytest.mark.parametrize("top", ["set", "box.set"])
+@pytest.mark.parametrize("to", ["D", "D|E"])
+async def test_a_moved_rule_with_no_files_is_not_drained_onto_a_newer_rules_store(rig, top, to):
+    world, rule, _ = await moved_then_cornered(rig, top, to)
+    assert await copies_of_later_files(world, ["set"]) == {1 if to == "D" else 2}
+    assert await kept_from_merging(rig) == ({rule} if to == "D" else set())
 
 
 @pytest.mark.parametrize("way_out", ["moved", "cancelled", "other removed"])
-async def test_a_reworded_rule_that_waits_keeps_its_store_though_a_file_comes(rig, way_out):
-    world, rule, newer = await reworded_then_cornered(rig, "set")
-    assert "kestrel rule move" in (await blocked_by(rig, "C"))[rule.hex]
+async def test_a_moved_rule_that_waits_goes_on_once_it_has_a_way(rig, way_out):
+    world, rule, newer = await moved_then_cornered(rig, "set")
     await copies_of_later_files(world, ["set"])
     await evaluator.retry_hopeful(rig.db, shortfalls.Outlooks({}, {}))
-    await drain(world, "C")
-    assert "would leave one fewer" in (await blocked_by(rig, "C"))[rule.hex]
-    with pytest.raises(UnsupportedOperation, match=rule.hex):
-        await remove(rig, "C")
+    await drain(world, "C", "D")
+    assert await kept_from_merging(rig) == {rule}
     if way_out == "moved":
         await rig.db.run(revising(rule, "E"))
     elif way_out == "cancelled":
@@ -350,14 +332,14 @@ async def test_a_reworded_rule_that_waits_keeps_its_store_though_a_file_comes(ri
         await remove(rig, "C")
 
 
-async def test_reworded_rules_keep_later_datasets_apart_after_a_clause_has_ended(rig):
+async def test_moved_rules_keep_later_datasets_apart_after_a_clause_has_ended(rig):
     world = await World(rig).fill(1)
     for name in "BC":
         await give_clauses(rig, await rig.add_rule("box.set", name), Clause(1, name), Clause(1, "A"))
     await world.copy()
     for name in "BC":
         await drain(world, name)
-    await sql(rig, "UPDATE rules SET clause_ends = ARRAY[NULL, catalogue_now() - interval '1 day'] WHERE redirected")
+    await sql(rig, "UPDATE rules SET clause_ends = ARRAY[NULL, catalogue_now() - interval '1 day']")
     assert [await rig.db.run(revision.end_clauses) for _ in range(3)] == [True, True, False]
     await settle(rig)
     assert await copies_of_later_files(world, await join(rig, "later")) == {2}
@@ -380,8 +362,6 @@ async def test_a_rule_that_lacks_one_store_does_not_keep_those_that_it_can_do_wi
 async def test_a_rule_that_needs_two_draining_stores_keeps_both_until_it_is_moved_as_advised(rig):
     world = await World(rig).fill(0)
     rule = await rig.add_rule("box.set", "B|C", 2)
-    await drain(world, "B")
-    assert "kestrel rule move" in (await blocked_by(rig, "B"))[rule.hex]
     for name in "BC":
         await drain(world, name, move_rules=False)
     for name in "BC":
@@ -394,7 +374,6 @@ async def test_a_rule_that_needs_two_draining_stores_keeps_both_until_it_is_move
         await remove(rig, name)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="move-rules-skips-empty-rule-of-two-stores")
 async def test_a_rule_with_no_files_for_both_of_two_stores_is_moved_when_one_is_drained(rig):
     world = await World(rig).fill(0)
     await rig.add_rule("set", "B|C", 2)
@@ -417,7 +396,6 @@ async def add_while_closed(rig, closed, *arguments, **options):
     return rule
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="empty-dataset-blocks-drain")
 @pytest.mark.parametrize("grouping", [Grouping.DATASET, Grouping.NONE])
 @pytest.mark.parametrize("to", ["D", "D|E"])
 async def test_an_empty_datasets_rule_that_shared_the_store_does_not_block_its_drain(rig, grouping, to):
@@ -426,12 +404,12 @@ async def test_an_empty_datasets_rule_that_shared_the_store_does_not_block_its_d
     await add_while_closed(rig, "D", "empty", "B|D", grouping=grouping)
     await world.copy()
     await drain(world, "B", to)
-    assert await sql(rig, "SELECT clauses -> 0 ->> 'expression' FROM rules WHERE uuid = $1", rule) == [(to,)]
     assert not any(group.blocked for group in (await report_on(rig, "B")).groups)
+    assert (await rig.progress(rule)).state == "OK" and "B" not in (await world.copies())[0]
 
 
 @pytest.mark.parametrize("also_at_the_store", [False, True])
-async def test_an_empty_datasets_rule_that_chose_the_destination_blocks_the_drain(rig, also_at_the_store):
+async def test_an_empty_datasets_rule_that_chose_the_destination_keeps_it_to_itself(rig, also_at_the_store):
     world = await World(rig).fill(1)
     rule = await rig.add_rule("box.set", "B")
     await rig.create("inner", DidKind.CONTAINER)
@@ -451,7 +429,8 @@ async def test_an_empty_datasets_rule_that_chose_the_destination_blocks_the_drai
         )
     await world.copy()
     await drain(world, "B", "D")
-    assert "would leave one fewer" in (await blocked_by(rig, "B"))[rule.hex]
+    await copies_of_later_files(world, ["empty"])
+    assert await kept_from_merging(rig) == {rule}
 
 
 @pytest.mark.parametrize("grouping", [Grouping.DATASET, Grouping.ALL])
@@ -466,7 +445,7 @@ async def test_a_rule_with_files_that_allows_other_stores_keeps_from_an_empty_da
     assert await copies_of_later_files(world, ["empty"]) == {2}
 
 
-async def test_reworded_rules_keep_later_datasets_apart_after_a_change_of_copies(rig):
+async def test_moved_rules_keep_later_datasets_apart_after_a_change_of_copies(rig):
     world = await World(rig).fill(1)
     stated = [await rig.add_rule("box.set", name) for name in "BC"]
     await world.copy()
@@ -479,8 +458,7 @@ async def test_reworded_rules_keep_later_datasets_apart_after_a_change_of_copies
     assert await copies_of_later_files(world, await join(rig, "later")) == {2}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="reworded-rule-joins-empty-datasets-rule")
-async def test_a_reworded_rule_with_files_is_not_drained_onto_an_empty_datasets_rule(rig):
+async def test_a_moved_rule_with_files_is_not_drained_onto_an_empty_datasets_rule(rig):
     world = await with_an_empty_dataset(rig)
     await rig.add_rule("box.set", "B", grouping=Grouping.ALL)
     await world.copy()
@@ -489,18 +467,17 @@ async def test_a_reworded_rule_with_files_is_not_drained_onto_an_empty_datasets_
     await change_store(rig, "D", can_write=True)
     await rig.add_rule("empty", "D")
     await drain(world, "C")
-    blocked = any(group.blocked for group in (await report_on(rig, "C")).groups)
-    assert blocked or await copies_of_later_files(world, ["empty"]) == {2}
+    assert await copies_of_later_files(world, ["empty"]) == {2}
 
 
-async def test_a_rule_is_not_drained_onto_an_empty_rule_that_has_yet_to_choose(rig):
-    """Its files may well arrive at the destination, and stay there."""
+async def test_a_rule_may_share_an_heir_with_one_that_could_have_shared_the_drained_store(rig):
     world = await with_an_empty_dataset(rig)
-    rule = await rig.add_rule("box.set", "B")
+    await rig.add_rule("box.set", "B")
     await rig.add_rule("empty", "B|D", grouping=Grouping.NONE)
     await world.copy()
     await drain(world, "B", "D")
-    assert rule.hex in await blocked_by(rig, "B")
+    assert await copies_of_later_files(world, ["empty"]) == {1}
+    assert not await kept_from_merging(rig)
 
 
 async def test_draining_two_stores_does_not_merge_a_rule_with_an_empty_one_at_the_other(rig):
@@ -512,7 +489,8 @@ async def test_draining_two_stores_does_not_merge_a_rule_with_an_empty_one_at_th
         await rig.db.run(partial(draining.start, name=name, destination="D", move_rules=True, dead=False))
     for name in "BC":
         await drain(world, name, "D")
-    assert rule.hex in await blocked_by(rig, "C")
+    await copies_of_later_files(world, ["empty"])
+    assert await kept_from_merging(rig) == {rule}
 
 
 async def test_an_empty_rule_that_its_owner_moved_during_a_drain_keeps_its_own_store(rig):
@@ -523,16 +501,16 @@ async def test_an_empty_rule_that_its_owner_moved_during_a_drain_keeps_its_own_s
     await drain(world, "B", move_rules=False)
     await rig.db.run(revising(other, "E"))
     await drain(world, "B", "E")
-    assert rule.hex in await blocked_by(rig, "B")
+    await copies_of_later_files(world, ["empty"])
+    assert await kept_from_merging(rig) == {rule}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="waiting-rule-sleeps-after-rival-goes")
-async def test_a_reworded_rule_that_waits_goes_on_as_soon_as_its_rival_is_removed(rig):
-    world, _, newer = await reworded_then_cornered(rig, "set")
+async def test_a_moved_rule_that_waits_goes_on_as_soon_as_its_rival_is_removed(rig):
+    world, _, newer = await moved_then_cornered(rig, "set")
     await copies_of_later_files(world, ["set"])
     seen = await evaluator.retry_hopeful(rig.db, shortfalls.Outlooks({}, {}))
     await rig.remove_rule(newer)
     await settle(rig)
     await evaluator.retry_hopeful(rig.db, seen)
     await world.copy()
-    assert await locked_at(rig, "set.f") == "D"
+    assert await locked_at(rig, "set.f") == "D" and not await kept_from_merging(rig)

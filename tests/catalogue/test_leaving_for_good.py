@@ -54,7 +54,6 @@ async def test_a_drain_that_moves_rules_lets_them_copy_from_where_the_data_went(
         await rig.until_on_disk("f", "AC")
         await eventually(lambda: sql(rig, "SELECT FROM drains WHERE emptied"))
         await rig.upload("later", "C", dataset="set")
-        await eventually(lambda: sql(rig, "SELECT FROM rules WHERE source_expression = 'B|(C)'"), 10)
         await rig.until_on_disk("later", "AC")
 
 
@@ -63,7 +62,7 @@ async def subscribe(rig, source):
     await rig.db.run(lambda tx: subscriptions.add(tx, 1, "raw", filter={"pattern": "raw"}, rules=templates))
 
 
-async def test_a_subscriptions_only_source_is_removed_only_once_a_drain_has_widened_it(rig):
+async def test_a_subscriptions_only_source_is_removed_only_once_it_has_heirs(rig):
     await subscribe(rig, "B")
     with pytest.raises(UnsupportedOperation, match="subscription 'raw'"):
         await store_removal.remove(rig.db, "B", rig.db.run)
@@ -72,10 +71,10 @@ async def test_a_subscriptions_only_source_is_removed_only_once_a_drain_has_wide
     await store_removal.remove(rig.db, "B", rig.db.run)
     await rig.create("raw1")
     await ruled(rig)
-    assert set(await sql(rig, "SELECT source_expression FROM rules")) == {(None,), ("B|(A)",)}
+    assert set(await sql(rig, "SELECT source_expression FROM rules")) == {(None,), ("B",)}
 
 
-async def test_a_rule_whose_source_a_drain_has_widened_is_not_new_to_its_subscription(rig):
+async def test_a_rule_whose_source_has_heirs_is_not_new_to_its_subscription(rig):
     await subscribe(rig, "B")
     await rig.create("raw1")
     await ruled(rig)
@@ -98,16 +97,31 @@ async def test_a_subscription_makes_no_rule_whose_source_matches_no_store(rig):
     assert standing.waiting == 1 and "source 'fast'" in standing.error
 
 
-async def test_a_source_can_be_read_however_often_it_was_widened(rig):
+@pytest.mark.parametrize("removed", [False, True])
+@pytest.mark.parametrize(
+    "template", [Template("one copy at B"), Template(copies="*", rse_expression="B")], ids=["1", "*"]
+)
+async def test_a_subscription_that_names_only_a_drained_store_goes_on_at_its_heirs(rig, template, removed):
+    await rig.db.run(lambda tx: subscriptions.add(tx, 1, "raw", filter={"pattern": "raw"}, rules=[template]))
+    await drain(rig, "B", "C")
+    if removed:
+        await store_removal.remove(rig.db, "B", rig.db.run)
+    await rig.create("raw1")
+    await ruled(rig)
+    assert await sql(rig, "SELECT clauses -> 0 ->> 'expression', stores FROM rules") == [("B", [rig.store("C").id])]
+
+
+async def test_the_last_heir_of_a_removed_source_is_not_removed_without_heirs_of_its_own(rig):
     await rig.create("set")
-    await rig.add_rule("set", "A", source_expression="(" * 32 + "B" + ")" * 32)
-    for n in range(10):
-        await change_store(rig, "C", attributes={f"refuge{n}": "true"})
-        await drain(rig, "B", f"refuge{n}")
-        await draining.advance(rig.db)
-    [(source,)] = await sql(rig, "SELECT source_expression FROM rules")
-    assert source.count("refuge") == 10
-    assert rig.db.grid.index.matching(source) == {rig.store("B").id, rig.store("C").id}
+    await rig.add_rule("set", "A", source_expression="B")
+    await drain(rig, "B", "C")
+    await store_removal.remove(rig.db, "B", rig.db.run)
+    with pytest.raises(UnsupportedOperation, match="only from C"):
+        await store_removal.remove(rig.db, "C", rig.db.run)
+    await drain(rig, "C", "A")
+    await store_removal.remove(rig.db, "C", rig.db.run)
+    await rig.db.refresh_grid()
+    assert rig.db.grid.sources_for("B") == {rig.store("A").id}
 
 
 async def test_a_cached_copy_that_a_drain_moves_a_rule_to_is_no_longer_the_caches_to_evict(rig):

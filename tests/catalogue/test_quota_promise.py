@@ -9,7 +9,7 @@ import pytest
 
 from kestrel.catalogue.policy import planning, revision, rules
 from kestrel.catalogue.policy.limits import set_limits
-from kestrel.decisions import locking
+from kestrel.decisions import locking, planner
 from kestrel.model.errors import InsufficientAccountLimit
 from kestrel.model.files import DidKind
 from kestrel.model.rules import Grouping
@@ -66,7 +66,7 @@ async def test_files_that_go_alone_are_refused_if_only_their_sum_fits(rig):
 
 
 async def test_files_that_go_alone_are_spread_though_one_limit_is_exactly_full(rig, monkeypatch):
-    monkeypatch.setattr(planning, "CHANCE", random.Random(1))
+    monkeypatch.setattr(planner, "CHANCE", random.Random(1))
     account = await new_account(rig, "mei", {"B|C": 30})
     await fill(rig, "set", [1] * 30)
     await add_as(rig, account, "set", "B|C", grouping=Grouping.NONE)
@@ -100,7 +100,7 @@ def fits(units, sizes, limits, copies):
 @pytest.mark.parametrize(("grouping", "runs"), [*((grouping, 1024) for grouping in Grouping), (Grouping.NONE, 2)])
 async def test_tight_limits_give_the_verdict_of_an_exhaustive_search(rig, monkeypatch, grouping, runs):
     chance = random.Random(7)
-    monkeypatch.setattr(planning, "CHANCE", chance)
+    monkeypatch.setattr(planner, "CHANCE", chance)
     monkeypatch.setattr(planning, "RUNS", runs)
     verdicts = []
     for case in range(25):

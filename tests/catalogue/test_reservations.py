@@ -6,7 +6,8 @@ from functools import partial
 import pytest
 
 from kestrel.api.plan_views import placed
-from kestrel.catalogue.policy import planning, quotas, revision, rules
+from kestrel.catalogue.policy import quotas, revision, rules
+from kestrel.decisions import planner
 from kestrel.model.errors import InsufficientAccountLimit
 from kestrel.model.files import DidKind
 from kestrel.model.rules import Grouping
@@ -90,7 +91,7 @@ async def test_a_reservation_still_pays_once_every_row_has_been_written_anew_as_
 
 
 async def test_a_large_rule_whose_datasets_share_their_files_moves_under_a_limit_that_fits(rig, monkeypatch):
-    monkeypatch.setattr(planning, "MOST_COUNTED_UNASKED", 5)
+    monkeypatch.setattr(planner, "MOST_COUNTED_UNASKED", 5)
     account = await new_account(rig, "mei", {"A": 14, "B": 14})
     await container_of(rig, one="fg", two="fg", three="fg")
     await rig.attach("top", "one", "two", "three")

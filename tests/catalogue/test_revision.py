@@ -150,7 +150,7 @@ async def test_an_evaluator_that_read_the_old_rule_does_not_spend_the_new_ones_p
     record = evaluation._Coverage.record
 
     async def revise_first(coverage, tx):
-        if coverage._placed or coverage._purse.drawn:
+        if coverage._arrivals.placed or coverage._purse.drawn:
             monkeypatch.undo()
             await rig.db.run(revising(rule, "B" if linked_late else "A", account=heir))
         await record(coverage, tx)

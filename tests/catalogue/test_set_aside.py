@@ -13,10 +13,11 @@ import pytest
 from kestrel.catalogue.admin import draining
 from kestrel.catalogue.db import database
 from kestrel.catalogue.erasure import erasing
-from kestrel.catalogue.policy import subscriptions
+from kestrel.catalogue.policy import moves, subscriptions
 from kestrel.catalogue.queues import aside, steps
 from kestrel.catalogue.views import measures
 from kestrel.daemons import auditor, evaluator, expirer, reaper, verifier
+from kestrel.decisions import moving
 from kestrel.decisions.problems import work_set_aside
 from kestrel.model.errors import ServiceUnavailable, TookTooLong
 from kestrel.model.subscriptions import Template
@@ -26,7 +27,7 @@ from tests.catalogue.test_clause_lifetimes import state
 from tests.catalogue.test_standby_away import standby_away
 from tests.support.orders import DAY, erase, give_lifetime
 from tests.support.rig import eventually
-from tests.support.rule_steps import change_store, pass_time, sql
+from tests.support.rule_steps import change_store, pass_time, settle, sql
 
 # Each takes no items from a queue that accounts share, so its failure is only shown.
 WITHOUT_ITEMS = {
@@ -185,11 +186,11 @@ async def draining_files(rig, bad):
 async def moving_rules(rig, bad):
     for name in ("bad", "good"):
         await rig.add_rule(name, "A")
-    await rig.evaluate()
     await rig.db.run(lambda tx: draining.start(tx, "A", "B", move_rules=True, dead=False))
-    await evaluator.follow_stores(rig.db)
-    await rig.evaluate()
-    return expirer, "UPDATE ON rules", f"NEW.did = {bad}", named("rules", "NOT redirected")
+    await settle(rig)
+    await rig.db.run(partial(moves.change, ids=[1, 2], anew=lambda rule: moving.due(rule.moves)))
+    due = """moves @> '[{"state": "due"}]'"""
+    return evaluator, "UPDATE OF stores ON rules", f"NEW.did = {bad}", named("rules", due)
 
 
 async def announcing(rig, bad):

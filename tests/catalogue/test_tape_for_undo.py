@@ -205,7 +205,7 @@ async def test_rules_that_place_each_file_alone_come_back_to_their_own_copies(ri
     await undo(rig, "set")
     await settle(rig)
     assert await locked_at(rig, "f") == "TU"
-    assert not await sql(rig, "SELECT FROM rules WHERE came_back IS NOT NULL")
+    assert not await sql(rig, "SELECT FROM moves WHERE reason = 'undo'")
 
 
 @pytest.mark.parametrize("undone", [False, True])

@@ -238,7 +238,6 @@ async def test_the_upgrade_marks_a_rule_that_stood_in_and_that_an_erasure_has_en
     assert await locks_after_delete_after(rig) == "A"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="twin-holds-up-drain")
 async def test_a_drain_moves_an_uploads_rule_and_its_twin_from_an_empty_dataset(rig):
     await subscribe(rig, rules=[Template("one copy at A for 30 days")])
     await rig.create("raw1")
@@ -250,7 +249,8 @@ async def test_a_drain_moves_an_uploads_rule_and_its_twin_from_an_empty_dataset(
         await sql(rig, "UPDATE drains SET pass_from = catalogue_now()")
         await draining.advance(rig.db)
         await settle(rig)
-    assert await sql(rig, "SELECT DISTINCT redirected FROM rules") == [(True,)]
+    assert await sql(rig, "SELECT stores FROM rules") == [([rig.store("B").id],)] * 2
+    assert await sql(rig, "SELECT emptied FROM drains") == [(True,)]
 
 
 @pytest.mark.parametrize("arrived", [False, True])

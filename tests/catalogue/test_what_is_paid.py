@@ -51,7 +51,7 @@ async def test_a_rule_recovers_on_its_own_copies_when_a_drain_is_cancelled(rig, 
     await settle(rig)
     assert await state(rig, rule) == "STUCK"
     await change_store(rig, "A", draining=False)
-    await place_again(rig)
+    await settle(rig)
     assert await state(rig, rule) == "OK"
 
 

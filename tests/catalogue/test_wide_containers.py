@@ -8,7 +8,7 @@ import pytest
 from kestrel.catalogue.admin import draining
 from kestrel.catalogue.db import questions, transaction
 from kestrel.catalogue.names import metadata, search
-from kestrel.catalogue.policy import evaluation, matching, neighbours, pending, planning, progress, rules, subscriptions
+from kestrel.catalogue.policy import evaluation, matching, moves, pending, planning, progress, rules, subscriptions
 from kestrel.catalogue.queues import steps
 from kestrel.daemons import evaluator
 from kestrel.model.errors import RequestTooLarge
@@ -60,7 +60,7 @@ async def test_a_wide_container_is_walked_in_pages(rig, wide, monkeypatch):
     assert await locks(rig) == {""}
 
 
-@pytest.mark.parametrize("bound", [(planning, "MOST_REPLACED"), (neighbours, "MOST_PAIRS")], ids=lambda bound: bound[1])
+@pytest.mark.parametrize("bound", [(planning, "MOST_REPLACED"), (moves, "MOST_PAIRS")], ids=lambda bound: bound[1])
 @pytest.mark.parametrize("grouping", [Grouping.DATASET, Grouping.ALL])
 async def test_a_large_rule_leaves_a_store_in_parts_and_keeps_apart_from_others(
     rig, wide, monkeypatch, bound, grouping
@@ -71,7 +71,7 @@ async def test_a_large_rule_leaves_a_store_in_parts_and_keeps_apart_from_others(
     await sql(rig, "UPDATE placements SET stores = $1 WHERE rule = 1", [rig.store("A").id])  # The empty one too.
     assert await locks(rig) == {"AB"}
     monkeypatch.setattr(*bound, 2)
-    monkeypatch.delattr(planning, "plan_what_fits")
+    monkeypatch.delattr(planning, "plan")
     await change_store(rig, "A", draining=True)
     await settle(rig)
     assert await locks(rig) == {"BC"}
@@ -94,7 +94,7 @@ async def test_a_large_rule_with_nowhere_to_go_is_stuck_and_moves_once_it_can(ri
     assert await locks(rig) == {"B"}
 
 
-async def test_a_drain_redirects_a_large_rule_in_parts(rig, wide, monkeypatch):
+async def test_a_drain_moves_a_large_rule_to_its_heirs_in_parts(rig, wide, monkeypatch):
     await rig.add_rule("all", "A")
     await rig.evaluate()
     monkeypatch.setattr(planning, "MOST_REPLACED", 2)
@@ -108,9 +108,11 @@ async def test_a_drain_redirects_a_large_rule_in_parts(rig, wide, monkeypatch):
 
 
 @pytest.mark.parametrize("grouping", [Grouping.DATASET, Grouping.ALL])
-@pytest.mark.parametrize(("quota", "moves"), [({}, False), ({"C": 41}, False), ({"C": 42}, True)])
-async def test_a_drain_redirects_a_large_rule_just_if_it_fits_the_quota(rig, wide, monkeypatch, grouping, quota, moves):
-    await add_as(rig, await new_account(rig, "ben", {"A": None} | quota), "all", "A", grouping=grouping)
+@pytest.mark.parametrize(("quota", "fits"), [({}, False), ({"C": 41}, False), ({"C": 42}, True)])
+async def test_a_large_rule_goes_to_heirs_only_as_far_as_its_quota_allows(
+    rig, wide, monkeypatch, grouping, quota, fits
+):
+    rule = await add_as(rig, await new_account(rig, "ben", {"A": None} | quota), "all", "A", grouping=grouping)
     await rig.evaluate()
     monkeypatch.setattr(planning, "MOST_REPLACED", 2)
     await rig.db.run(lambda tx: draining.start(tx, "A", "C", move_rules=True, dead=False))
@@ -118,8 +120,10 @@ async def test_a_drain_redirects_a_large_rule_just_if_it_fits_the_quota(rig, wid
     for _ in range(2):
         await draining.advance(rig.db)
     await rig.evaluate()
-    assert await sql(rig, "SELECT clauses -> 0 ->> 'expression' FROM rules") == [("C" if moves else "A",)]
-    assert await locks(rig) == {"C" if moves else ""}
+    assert (await rig.progress(rule)).state == ("REPLICATING" if fits else "STUCK")
+    assert len("".join([await locked_at(rig, name) for name in FILES])) * 7 <= quota.get("C", 0)
+    assert (await locks(rig) == {"C"}) is fits
+    assert {await locked_at(rig, name, leaving=True) for name in FILES} == {"A"}
 
 
 async def test_the_units_of_containers_are_read_by_themselves_and_only_so_many(rig, wide, monkeypatch):

@@ -64,30 +64,36 @@ MUTATIONS = {
         "rule in self._was",
         "catalogue/test_undo_model.py::test_an_undo_puts_each_rule_back_with_every_tape_copy_that_it_had",
     ),
-    "large-rule-surveyed": Mutation(
-        "catalogue/policy/revision.py",
-        "raise neighbours.Unsurveyed(rule)",
+    "clashing-lock-refused": Mutation(
+        "catalogue/policy/apartness.py",
+        "refused |= clashing",
         "pass",
         "catalogue/test_copies_stay_apart.py::test_a_large_rule_keeps_apart_from_a_rule_on_its_last_file",
     ),
-    "survey-read-again": Mutation(
-        "catalogue/policy/neighbours.py",
-        "found |= dict.fromkeys(ids, moving)",
-        "pass",
-        "catalogue/test_copies_stay_apart.py"
-        "::test_a_large_rule_keeps_apart_from_one_that_another_drain_moves_after_its_survey",
-    ),
-    "rivals-keep-apart": Mutation(
-        "decisions/draining.py",
-        "(rule.redirected or other.redirected)",
-        "False",
+    "heirs-keep-apart": Mutation(
+        "decisions/company.py",
+        "if common == heir.stands_for or len(common) >= fewer:",
+        "if True:",
         "catalogue/test_later_data_stays_apart.py::test_later_datasets_get_both_copies",
     ),
     "ended-rules-avoided": Mutation(
-        "catalogue/policy/neighbours.py",
-        "draining.as_locks(stores for of, stores, back in former if of != uuid and not back)",
-        "draining.as_locks(())",
+        "catalogue/policy/apartness.py",
+        "seats += [Seat(-n, None, stores) for n, stores in enumerate(ended, 1)]",
+        "pass",
         "catalogue/test_undo_model.py::test_a_drain_between_an_erasure_and_its_undo_leaves_as_many_tape_copies",
+    ),
+    "older-choice-is-separate": Mutation(
+        "decisions/company.py",
+        "made and move.since and made >= move.since",
+        "True",
+        "catalogue/test_later_data_stays_apart.py"
+        "::test_an_empty_datasets_rule_that_chose_the_destination_keeps_it_to_itself",
+    ),
+    "locked-rule-gets-no-heirs": Mutation(
+        "decisions/placement.py",
+        "if clause.expression in self._heirless:",
+        "if False:",
+        "transfers/test_leaving_copies.py::test_a_drain_does_not_move_a_locked_rule",
     ),
     "earlier-record-kept": skipping(
         "catalogue/policy/former_locks.py",
@@ -707,8 +713,8 @@ MUTATIONS = {
         "api/test_taking_access_away.py::test_a_read_whose_turn_comes_after_the_right_was_taken_is_not_answered",
     ),
     "rules-ignore-held": Mutation(
-        "catalogue/policy/planning.py",
-        "if not subject.holdings or made.budget.bears_held(charged):",
+        "decisions/planner.py",
+        "if not snapshot.weighs_held or made.budget.bears_held(charged):",
         "if True:",
         "catalogue/test_what_is_paid.py::test_held_bytes_make_room_once_for_the_rules_that_take_them_over",
     ),
@@ -748,11 +754,12 @@ MUTATIONS = {
         "failing_since",
         "unit/test_leaving.py::test_a_sick_stores_time_runs_from_the_end_of_its_last_downtime",
     ),
-    "drain-merges-reworded": Mutation(
-        "decisions/placement.py",
-        "if not self._apart:",
-        "if True:",
-        "transfers/test_drained_neighbours.py::test_drains_in_turn_never_merge_rules_that_named_two_stores",
+    "drain-merges-at-heir": Mutation(
+        "decisions/company.py",
+        "barred, taken = separate & inherited, separate - inherited",
+        "barred, taken = set(), separate",
+        "catalogue/test_later_data_stays_apart.py"
+        "::test_a_moved_rule_with_no_files_is_not_drained_onto_a_newer_rules_store",
     ),
     "first-limit": Mutation(
         "catalogue/policy/quotas.py",

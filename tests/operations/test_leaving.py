@@ -79,7 +79,9 @@ def test_a_rule_that_names_only_the_store_is_listed_and_can_be_taken_along(site,
 
     site.cli("store", "drain", "PINNED", "--to", "HOME", "--move-rules", "--wait")
     assert data.stores() == {"HOME"}
-    assert (site.client.rule(data.rule).where, site.client.rule(data.rule).state) == ("HOME", "OK")
+    moved = site.client.rule(data.rule)
+    assert (moved.where, moved.heirs, moved.state) == ("PINNED", ["HOME"], "OK")
+    assert "HOME, for drained stores" in site.cli("rule", "show", data.rule).stdout
 
 
 def test_a_cache_is_drained_but_not_while_deletion_is_paused(site, upload):

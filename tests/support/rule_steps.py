@@ -53,6 +53,8 @@ async def settle(rig):
     while await evaluator.follow_stores(rig.db):
         pass
     await rig.evaluate()
+    while await evaluator.follow_stores(rig.db):  # A rule whose locks clashed with another's is placed again.
+        await rig.evaluate()
 
 
 async def expire(rig):

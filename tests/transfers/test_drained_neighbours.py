@@ -2,7 +2,6 @@
 
 import pytest
 
-from kestrel.catalogue.admin import draining
 from kestrel.daemons import evaluator, mover
 from kestrel.model.rules import Grouping
 from tests.support.rule_steps import locked_at, settle, sql
@@ -20,10 +19,6 @@ async def copy_all(rig, *rules):
 async def move_rules(rig, name, destination):
     await drain(rig, name, destination)
     await settle(rig)
-    store = rig.store(name).id
-    pinned = await rig.db.read(lambda tx: draining._pinned_rules(tx, store))
-    await draining._move_rules(rig.db, draining.Drain(store, destination, True, 1), pinned)
-    await rig.evaluate()
 
 
 @BY_DATASET_OR_FILE

@@ -1,15 +1,15 @@
 """Copies that an erasure or a drain must not cost."""
 
-import asyncio
+from unittest.mock import AsyncMock
 
 import pytest
 
 from kestrel.catalogue.admin import drain_reports, draining
 from kestrel.catalogue.erasure import erasures
-from kestrel.catalogue.policy import rules
+from kestrel.catalogue.policy import moves, rules
 from kestrel.standin.spec import TapeSpec
 from tests.support.rig import did, eventually
-from tests.support.rule_steps import add_as, new_account, pass_time, settle
+from tests.support.rule_steps import add_as, new_account, pass_time
 
 TAPE = {"tape": TapeSpec(archive_delay=0.05, mount_delay=0.05)}
 
@@ -87,29 +87,14 @@ async def test_two_drains_do_not_move_two_copies_to_one_store(start):
         await rig.until_on_disk("f", "CD")
 
 
-async def test_nor_do_they_if_two_expirers_look_at_the_same_moment(start, monkeypatch):
+async def test_nor_do_they_if_both_rules_choose_without_seeing_the_other(start, monkeypatch):
     rig = await with_a_file(await start(D={}))
     async with rig.running():
         await rig.place("set", "A")
         await rig.until_state(await add_as(rig, await new_account(rig, "bob", {"*": None}), "set", "B"))
+    monkeypatch.setattr(moves, "others", AsyncMock(return_value={}))
     for store in "AB":
         await drain(rig, store, "C|D")
-    await settle(rig)
-    taken, both_looked = draining._taken, asyncio.Barrier(2)
-
-    async def look_together(*arguments):
-        found = await taken(*arguments)
-        await both_looked.wait()
-        return found
-
-    async def move_off(name):
-        store = rig.store(name).id
-        pinned = await rig.db.read(lambda tx: draining._pinned_rules(tx, store))
-        await draining._move_rules(rig.db, draining.Drain(store, "C|D", True, 1), pinned)
-
-    with monkeypatch.context() as patches:
-        patches.setattr(draining, "_taken", look_together)
-        await asyncio.wait_for(asyncio.gather(*map(move_off, "AB")), 30)
     async with rig.running():
         await rig.until_on_disk("f", "CD")
 
@@ -123,7 +108,7 @@ async def test_rules_that_shared_a_copy_may_move_to_one_store(start):
         await rig.until_on_disk("f", "B")
 
 
-async def test_a_drain_does_not_rewrite_a_locked_rule(start):
+async def test_a_drain_does_not_move_a_locked_rule(start):
     rig = await with_a_file(await start())
     async with rig.running():
         await rig.until_state(await rig.add_rule("set", "A", locked=True))

@@ -6,7 +6,7 @@ from datetime import UTC, datetime, timedelta
 
 import pytest
 
-from kestrel.decisions import leaving
+from kestrel.decisions import leaving, moving
 from kestrel.decisions.budget import Budget, Limit
 from kestrel.decisions.placement import Placer, Unit
 from kestrel.model.grid import Grid
@@ -48,7 +48,8 @@ def test_a_rule_leaves_a_full_or_dead_store_if_it_can_and_only_for_a_better_one(
         bad = {id_ for id_ in current if states[id_] in ("full", "refusing")} | leaving.hopeless(grid, NOW) & current
         if not bad:
             continue
-        placer = Placer(terms, grid, chance, NOW, {id_: 5 for id_ in states if states[id_] == "full"}, bad)
+        full = moving.avoiding((), bad, NOW)
+        placer = Placer(terms, grid, chance, NOW, {id_: 5 for id_ in states if states[id_] == "full"}, full)
         chosen = set(placer.place(Unit(1, 2, 10, current=current), UNLIMITED))
         well = {id_ for id_ in states if states[id_] == "well"}
         assert placer.could_hold(chosen)

@@ -1,4 +1,5 @@
 import itertools
+import math
 import random
 from collections import Counter
 from dataclasses import replace
@@ -8,6 +9,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from kestrel.decisions import moving
 from kestrel.decisions.budget import Budget, Limit
 from kestrel.decisions.placement import Placer, Unit
 from kestrel.model.errors import InsufficientAccountLimit, InsufficientTargetRSEs
@@ -123,7 +125,9 @@ def test_an_empty_dataset_keeps_off_a_nearly_full_store():
 
 def test_a_dataset_leaves_an_avoided_store_only_for_one_with_room():
     def placed(room):
-        placer = Placer(Terms((Clause(1, "S1|S2"),)), GRID, random.Random(1), NOW, {1: 0, 2: room}, avoid={1})
+        placer = Placer(
+            Terms((Clause(1, "S1|S2"),)), GRID, random.Random(1), NOW, {1: 0, 2: room}, moving.avoiding((), [1], NOW)
+        )
         return placer.place(Unit(1, 2, 10, {1: 4}, current={1}), UNLIMITED)
 
     assert (placed(9), placed(10)) == ((1,), (2,))
@@ -140,3 +144,12 @@ def test_copies_on_different_continents_use_only_stores_that_have_one():
     assert {placed(2, id_) for id_ in range(1, 30)} == {frozenset({1, 3}), frozenset({2, 3})}
     with pytest.raises(InsufficientTargetRSEs, match="2 writable continents"):
         placed(3, 1)
+
+
+@pytest.mark.parametrize("stray_at", [1, 2])
+def test_a_stray_file_does_not_bias_the_draw_among_many_stores(stray_at):
+    grid = Grid(Store(n, f"S{n}", "", attributes={"room": "50" if n == 1 else "1"}) for n in range(1, 52))
+    placer = Placer(Terms((Clause(1, "*"),), weight="room"), grid, random.Random(1), NOW)
+    budget = Budget("ada", [Limit("*", frozenset(grid.stores), math.inf)])
+    chosen = Counter(placer.place(Unit(n, 50, 50, {stray_at: 1}), budget) for n in range(1, 2001))
+    assert 900 < chosen[1,] < 1100 and chosen[2,] < 50

@@ -2,13 +2,20 @@
 
 import math
 from collections.abc import Mapping
+from dataclasses import replace
 from uuid import UUID
 
 import msgspec
 
 from kestrel.api.replies import Failure
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.names import sharing
+from kestrel.decisions import plans
 from kestrel.decisions.plans import Plan
 from kestrel.model.grid import Grid
+from kestrel.model.rules import Grouping, Terms
+
+MOST_NOTES = 10
 
 
 class Placed(msgspec.Struct):
@@ -19,7 +26,22 @@ class Placed(msgspec.Struct):
     bytes_to_move: int = 0
     quota_left: dict[str, int | None] = {}  # Afterwards, under each limit on those stores. None if unlimited.
     understood: list[str] = []  # What a sentence was taken to mean.
+    at_most: bool = False  # The figures may count a file once for each of its datasets.
+    notes: list[str] = []  # On terms of its expressions that no store matches.
     error: Failure | None = None
+
+
+async def counted_once(tx: Tx, plan: Plan, did: int, terms: Terms) -> Plan:
+    """For the answer only. Of a very large container, the figures stay upper bounds."""
+    if not plan.may_share or (groups := await sharing.files_beneath(tx, did)) is None:
+        return plan
+    alone = terms.grouping is Grouping.NONE
+    return plans.counted_once(plan, groups, alone=alone) if groups else replace(plan, may_share=False)
+
+
+def notes_on(grid: Grid, terms: Terms) -> list[str]:
+    idle = dict.fromkeys(term for expression in terms.expressions for term in grid.index.idle_terms(expression))
+    return [f"No store has {term} at present." for term in idle][:MOST_NOTES]
 
 
 def placed(grid: Grid, id_: UUID, plan: Plan | None, held: Mapping[int, int] | None = None) -> Placed:
@@ -31,4 +53,4 @@ def placed(grid: Grid, id_: UUID, plan: Plan | None, held: Mapping[int, int] | N
     rooms = {one.expression: one.left - (one.held - one.spare if held is None else one.under(held)) for one in limits}
     left = {expression: None if room == math.inf else max(0, int(room)) for expression, room in rooms.items()}
     names = sorted(grid.stores[store].name for store in stores)
-    return Placed(id_.hex, names, plan.files, plan.bytes, sum(plan.to_move.values()), left)
+    return Placed(id_.hex, names, plan.files, plan.bytes, sum(plan.to_move.values()), left, at_most=plan.may_share)

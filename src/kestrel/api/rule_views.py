@@ -8,6 +8,7 @@ from kestrel.api.rucio_forms import rucio_date, rucio_id
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.people import accounts
 from kestrel.catalogue.policy import progress, rule_listings
+from kestrel.model.grid import Grid
 from kestrel.model.names import Did
 from kestrel.model.rules import Progress, Rule
 from kestrel.net.clock import clock
@@ -40,8 +41,9 @@ class RuleInfo(msgspec.Struct, kw_only=True):
     created_at: str | None
     updated_at: str | None
     stuck_at: str | None
-    wish: str  # Ours, as is the next: every clause, in words.
+    wish: str  # Ours, as are the next two: every clause, in words.
     erases: bool
+    heirs: list[str]  # The stores that it has been given in the place of drained ones.
     ignore_account_limit: bool = False
     ignore_availability: bool = False
     notification: str = "NO"
@@ -58,14 +60,15 @@ async def describe(tx: Tx, rules: Sequence[Rule]) -> list[RuleInfo]:
     owners = await accounts.names_of(tx, (rule.account for rule in rules))
     subjects = await rule_listings.subjects(tx, (rule.did for rule in rules))
     return [
-        _info(rule, states[rule.id], owners[rule.account], *subjects[rule.did])
+        _info(rule, tx.grid, states[rule.id], owners[rule.account], *subjects[rule.did])
         for rule in rules
         if rule.id in states and rule.did in subjects
     ]
 
 
-def _info(rule: Rule, now: Progress, account: str, did: Did, did_type: str) -> RuleInfo:
+def _info(rule: Rule, grid: Grid, now: Progress, account: str, did: Did, did_type: str) -> RuleInfo:
     terms = rule.terms
+    heirs = {store for move in rule.moves for stores in move.to.values() for store in stores}
     return RuleInfo(
         id=rule.uuid.hex,
         account=account,
@@ -94,5 +97,6 @@ def _info(rule: Rule, now: Progress, account: str, did: Did, did_type: str) -> R
         updated_at=rucio_date(rule.updated_at),
         wish=rule.wish(clock.timeline),
         erases=rule.erases,
+        heirs=sorted(grid.stores[id_].name for id_ in heirs.intersection(rule.stores or heirs) - grid.closed),
         stuck_at=rucio_date(rule.stuck_since),
     )

@@ -34,6 +34,8 @@ class Placement(Struct):
     bytes_to_move: int
     quota_left: dict[str, int | None] = {}  # By limit; None if unlimited.
     understood: list[str] = []  # What a sentence was taken to mean.
+    at_most: bool = False  # The figures may count a file once for each of its datasets.
+    notes: list[str] = []  # On terms of its expressions that no store matches.
 
 
 class RuleProgress(Struct):
@@ -67,6 +69,7 @@ class Rule(Struct):
     expires_at: datetime | None
     wish: str  # Every clause, in words.
     erases: bool  # Its expiry erases the DID.
+    heirs: list[str] = []  # The stores that it has been given in the place of drained ones.
 
     @classmethod
     def from_rucio(cls, rule: Mapping[str, Any]) -> Self:
@@ -87,6 +90,7 @@ class Rule(Struct):
             **{key: rule[key] for key in same},
             did=f"{rule['scope']}:{rule['name']}",
             where=rule["rse_expression"],
+            heirs=rule.get("heirs", []),
             ok=rule["locks_ok_cnt"],
             replicating=rule["locks_replicating_cnt"],
             stuck=rule["locks_stuck_cnt"],

@@ -15,7 +15,7 @@ from kestrel.catalogue.policy import (
     drift,
     evaluation,
     matching,
-    neighbours,
+    moves,
     pending,
     progress,
     revision,
@@ -54,16 +54,12 @@ async def _replace(db: Database, share: Share) -> None:
 
 
 async def _follow(db: Database, share: Share) -> None:
-    async def work(tx: Tx, *, surveyed: bool) -> None:
-        await revision.replace(tx, rule := share.item[0], surveyed=surveyed)
+    async def work(tx: Tx) -> None:
+        await revision.replace(tx, rule := share.item[0])
         await share.finish(tx)  # Its state changes with that.
         tx.stirred.add(rule)
 
-    try:
-        await db.run(partial(work, surveyed=False))
-    except neighbours.Unsurveyed as lacking:
-        await neighbours.survey(db, lacking.rule)
-        await db.run(partial(work, surveyed=True))
+    await db.run(work)
 
 
 REPLACING = Step("Placing a stuck rule again", "rule", _replace, limit=None)
@@ -103,7 +99,9 @@ async def follow_stores(db: Database) -> bool:
     for page in pages:
         await steps.each(db, FOLLOWING, [(rule, page.store) for rule in page.rules], at_once=REPLACED_AT_ONCE)
         await db.run(partial(drift.pass_page, page=page))
-    return bool(pages)
+    due = await db.peek(partial(moves.due, step=FOLLOWING.name))
+    await steps.each(db, FOLLOWING, due, at_once=REPLACED_AT_ONCE)
+    return bool(pages or due)
 
 
 class FullStores:

@@ -3,10 +3,15 @@
 import math
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
+from typing import Any
 
 from kestrel.model.errors import InsufficientAccountLimit
 from kestrel.model.stores import Store
-from kestrel.model.units import format_size
+from kestrel.model.units import exact_size, format_size
+
+MOST_NAMED = 10  # Limits, in a refusal's text. Its details have all.
+
+Charges = Sequence[tuple[Store, int]]
 
 
 @dataclass(slots=True)
@@ -18,10 +23,16 @@ class Limit:
     held: int = 0  # The uploads and last copies that no lock pays for, unless `used` has them.
     spare: int = 0  # Of those, the uploads that a rule keeps elsewhere.
     burden: int = 0  # The part of the others that counts against the locks in question. See `Budget.weigh`.
+    weighed: tuple[int, int] = (0, 0)  # All that would count under a larger limit, and what those locks take over.
 
     @property
     def left(self) -> float:
         return self.bytes - self.used - self.burden
+
+    def enough_for(self, size: int) -> int:
+        """The least limit under which so many more bytes would fit."""
+        counting, taken = self.weighed
+        return self.used + size + (max(0, counting - taken) if size > taken else 0)
 
     def under(self, sizes: Mapping[int, int]) -> int:
         return sum(size for store, size in sizes.items() if store in self.stores)
@@ -71,41 +82,53 @@ class Budget:
         What is taken over makes room even if the account holds too much, since locking it adds nothing.
         """
         for limit in self.limits:
-            counting = min(limit.held - limit.spare - limit.under(claimed), limit.bytes - limit.used)
-            limit.burden = int(max(0, counting - limit.under(taken)))
+            counting, own = limit.weighed = limit.held - limit.spare - limit.under(claimed), limit.under(taken)
+            limit.burden = int(max(0, min(counting, limit.bytes - limit.used) - own))
 
     def unburden(self) -> None:
         for limit in self.limits:
-            limit.burden = 0
+            limit.burden, limit.weighed = 0, (0, 0)
 
     def refusal(self, store: Store, size: int) -> InsufficientAccountLimit:
         """For a charge that does not fit."""
         refusal = self.refusal_of([(store, size)])
-        return refusal or self._refusal([(store, size)], min(self.covering(store.id), key=lambda limit: limit.left))
+        return refusal or self._refusal([([(store, size)], min(self.covering(store.id), key=lambda one: one.left))])
 
-    def refusal_of(self, charges: Sequence[tuple[Store, int]]) -> InsufficientAccountLimit | None:
-        """None if they fit together. It gives all that they need under the limit that they pass by most."""
-        if uncovered := [(store, size) for store, size in charges if not self.covering(store.id)]:
-            return self._refusal(uncovered[:1], None)
-        worst, excess = None, 0.0
+    def refusal_of(self, charges: Charges) -> InsufficientAccountLimit | None:
+        """None if they fit together. It names every limit that they pass, the worst first, and by how much."""
+        short = []
         for limit in self.limits:
             under = [(store, size) for store, size in charges if store.id in limit.stores]
-            if under and (over := sum(size for _, size in under) - limit.left) > excess:
-                worst, excess = self._refusal(under, limit), over
-        return worst
+            if under and _total(under) > limit.left:
+                short.append((under, limit))
+        short.sort(key=lambda one: one[1].left - _total(one[0]))
+        uncovered = [([(store, size)], None) for store, size in charges if not self.covering(store.id)]
+        return self._refusal([*uncovered, *short]) if uncovered or short else None
 
-    def _refusal(self, charges: Sequence[tuple[Store, int]], limit: Limit | None) -> InsufficientAccountLimit:
-        size, where = sum(size for _, size in charges), " and ".join(sorted(store.name for store, _ in charges))
-        needs = f"Not enough quota: it needs {format_size(size)} at {where}, and account {self.account!r} has"
-        if not limit:
-            return InsufficientAccountLimit(f"{needs} no quota there.", needed=size, left=0)
-        left = max(0, int(limit.left))
-        held = " Its uploads and held copies count too. To see them: kestrel held files" if limit.burden else ""
-        return InsufficientAccountLimit(
-            f"{needs} {format_size(left)} of {format_size(limit.bytes)} left under its limit on {limit.expression}."
-            + held,
-            needed=size,
-            left=left,
-            limit=int(limit.bytes),
-            expression=limit.expression,
-        )
+    def _refusal(self, short: Sequence[tuple[Charges, Limit | None]]) -> InsufficientAccountLimit:
+        sentences, details = [], list[dict[str, Any]]()
+        for charges, limit in short:
+            size, names = _total(charges), sorted(store.name for store, _ in charges)
+            left = max(0, int(limit.left)) if limit else 0
+            shown = exact_size if not limit or format_size(size) == format_size(left) else format_size
+            needs = f"needs {shown(size)} at {' and '.join(names)}, and account {self.account!r} has"
+            details.append({"needed": size, "left": left, "stores": names, "shortfall": size})
+            if not limit:
+                sentences.append(f"{needs} no quota there.")
+                continue
+            enough = limit.enough_for(size)
+            shortfall = max(0, enough - int(limit.bytes))
+            details[-1] |= {"limit": int(limit.bytes), "expression": limit.expression, "shortfall": shortfall}
+            sentences.append(
+                f"{needs} {shown(left)} of {shown(int(limit.bytes))} left under its limit on {limit.expression}. "
+                f"That limit is {exact_size(shortfall)} short of the {exact_size(enough)} that would do."
+            )
+        more = f" So it is at {len(short) - MOST_NAMED} more." if len(short) > MOST_NAMED else ""
+        burdened = any(limit and (limit.burden or limit.weighed[0] > limit.weighed[1]) for _, limit in short)
+        held = " Its uploads and held copies count too. To see them: kestrel held files" if burdened else ""
+        message = f"Not enough quota: it {' It also '.join(sentences[:MOST_NAMED])}{more}{held}"
+        return InsufficientAccountLimit(message, **details[0], short=details)
+
+
+def _total(charges: Charges) -> int:
+    return sum(size for _, size in charges)

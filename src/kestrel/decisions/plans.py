@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple
@@ -12,7 +12,7 @@ from kestrel.decisions.budget import Budget
 from kestrel.decisions.placement import Placer, Stores, Unit
 from kestrel.model.errors import InsufficientAccountLimit, InsufficientTargetRSEs
 from kestrel.model.files import DidKind
-from kestrel.model.rules import Grouping
+from kestrel.model.rules import Grouping, Moves
 
 PACKING_EFFORT = 5000  # Units placed, over all tries at one tight fit.
 MOST_TRIES = 500
@@ -32,6 +32,8 @@ class Plan:
     counted: str | None = None  # The catalogue's snapshot whose files the cost is for.
     carries_over: bool = False  # Some of the cost is what an earlier plan had reserved.
     shortfall: str | None = None  # Why some parts have too few stores.
+    moves: Moves = ()
+    may_share: bool = False  # It is of several datasets, so its figures may count a file twice.
 
     def add(self, unit: Unit, stores: Stores) -> Stores:
         self.files += unit.files
@@ -241,7 +243,38 @@ def merged(units: list[Unit]) -> Unit:
     partial = [store for store in present if whole_at[store] < len(filled)]
     shared = set.intersection(*(set(unit.shared) for unit in units)) if units else ()
     contested = {store: odds for unit in units for store, odds in unit.contested.items()}
-    return Unit(first, files, size, present, current, paid, None, awaited, taken, partial, shared, contested)
+    barred = {store for unit in units for store in unit.barred}
+    clashed = {store for unit in units for store in unit.clashed}
+    kept_off = taken, partial, shared, contested, barred, clashed
+    return Unit(first, files, size, present, current, paid, None, awaited, *kept_off)
+
+
+def counted_once(made: Plan, groups: Iterable[tuple[Sequence[int], Collection[int], int, int]], *, alone: bool) -> Plan:
+    """The figures that the plan will come to. Each group is some files' datasets, their holders, number and bytes.
+
+    With `alone`, each file is placed by itself.
+    """
+    exact = replace(made, budget=made.budget.copy(), files=0, bytes=0, may_share=False)
+    kept, missing = Counter[int](), Counter[int]()
+    for datasets, holders, files, size in groups:
+        exact.files += files
+        exact.bytes += size
+        by_dataset = (store for dataset in datasets for store in made.placements.get(dataset, ()))
+        for store in set(made.stores or (made.to_move if alone else by_dataset)):
+            kept[store] += size
+            missing[store] += 0 if store in holders else size
+    exact.to_move = Counter(
+        {id_: min(size, missing[id_]) if alone else missing[id_] for id_, size in made.to_move.items()}
+    )
+    for store, size in made.cost.items():
+        exact.budget.charge(store, min(0, kept[store] - size))
+    return exact
+
+
+def as_one(units: list[Unit], groups: list[Group]) -> Unit:
+    """Each file counts once."""
+    unit = replace(merged(units), counted=groups[0].counted if groups else None)
+    return _recounted(unit, [(group, group.held) for group in groups])
 
 
 def hopeless(grouping: Grouping, units: list[Unit], budget: Budget, placer: Placer) -> bool:

@@ -47,7 +47,7 @@ def route(
     if not ranks or destination.down or not destination.writable(now):
         return Route(obstacle=Obstacle.CLOSED)
     if standing.source_expression:
-        allowed = grid.index.matching(standing.source_expression)
+        allowed = grid.sources_for(standing.source_expression)
         if not (ranks := {id_: rank for id_, rank in ranks.items() if id_ in allowed}):
             return Route(obstacle=Obstacle.EXCLUDED)
     _, sick, tape = best = min(ranks.values())
@@ -66,7 +66,7 @@ def _drawn(
     grid: Grid, now: datetime, store: int, sources: Collection[int], standing: Standing, shunned: Collection[int]
 ) -> list[int]:
     """In this destination's own order, which new sources do not upset. If enough are sound disks, only those."""
-    allowed, sound = grid.index.matching(standing.source_expression or "*"), []
+    allowed, sound = grid.sources_for(standing.source_expression or None), []
     for id_ in (ordered := sorted(sources, key=(hash((store,)) >> 16 & 0xFFFFFFF).__xor__)):
         source = grid.stores.get(id_)
         if not source or source.tape or source.down or source.sick_reading_since or id_ in shunned:

@@ -93,7 +93,8 @@ def kept_for_undo(file: File, store: Store, erasures: Iterable[Undoable], grid: 
         wanting = [
             rule
             for rule in ended
-            if store.id in had.get(rule.uuid, ()) or store.id in grid.index.matching(rule.terms.expression)
+            if store.id in had.get(rule.uuid, ())
+            or any(store.id in grid.stores_for(clause) for clause in rule.terms.clauses)
         ]
         if not store.tape and all(_keeps_a_source(file, rule.terms.source_expression, grid) for rule in wanting):
             continue
@@ -108,7 +109,7 @@ def _keeps_a_source(file: File, expression: str | None, grid: Grid) -> bool:
     if expression is None:
         return True
     locked = {lock.store for lock in file.locks}
-    return any(id_ in locked or grid.stores[id_].tape for id_ in grid.index.matching(expression) & {*file.holders})
+    return any(id_ in locked or grid.stores[id_].tape for id_ in grid.sources_for(expression) & {*file.holders})
 
 
 def waiting_rules(file: File) -> set[int]:
@@ -132,8 +133,8 @@ def would_meet(file: File, replica: Replica, clauses: Sequence[Clause], grid: Gr
         return False
     others = [grid.stores[id_] for id_ in file.holders if id_ != store.id and not grid.stores[id_].draining]
     for clause in clauses:
-        if store.id in (allowed := grid.index.matching(clause.expression)):
-            wanted = sum(rival.copies for rival in clauses if allowed & grid.index.matching(rival.expression))
+        if store.id in (allowed := grid.stores_for(clause)):
+            wanted = sum(rival.copies for rival in clauses if allowed & grid.stores_for(rival))
             if len({clause.place_of(other) for other in others if other.id in allowed} - {None}) < wanted:
                 return True
     return False
@@ -145,7 +146,7 @@ def is_needed_source(file: File, replica: Replica, source_expression: str | None
     For a cache, tape is as good. Or two that are full could each wait for the other to make room.
     So it is for a draining store, if no such copy can be made now.
     """
-    allowed, here = grid.index.matching(source_expression or "*"), grid.stores[replica.store]
+    allowed, here = grid.sources_for(source_expression or None), grid.stores[replica.store]
     or_tape = here.tape or here.cache or (here.draining and not _can_be_copied(file, grid))
     others = [grid.stores[other.store] for other in file.available if other.store != replica.store]
     return replica.store in allowed and not any(

@@ -42,7 +42,7 @@ def search(units: Sequence[Unit], budget: Budget, placer: Placer) -> dict[int, S
 class _Fit:
     def __init__(self, units: Sequence[Unit], budget: Budget, placer: Placer, best: dict[int, frozenset[int]]) -> None:
         self._units, self._best, self._copies = sorted(units, key=lambda unit: -unit.bytes), best, placer.terms.copies
-        self._usable = {id_ for id_, one in placer.stores.items() if one.takes_rules and budget.room(id_) > 0}
+        self._usable = {id_ for id_ in placer.taking if budget.room(id_) > 0}
         self._usable -= set(placer.avoid)
         self._allowed, self._left, self._effort = cache(placer.could_hold), budget.copy(), 0
         self.loads = Counter[int]()
@@ -59,7 +59,7 @@ class _Fit:
 
     def _may_have(self, unit: Unit, stores: frozenset[int]) -> bool:
         new = stores - self._best[unit.id]
-        return new <= self._usable and new.isdisjoint(unit.taken) and self._allowed(stores)
+        return new <= self._usable and new.isdisjoint((*unit.taken, *unit.barred)) and self._allowed(stores)
 
     def pass_round(self, exact_up_to: int) -> bool:
         chance, self._effort = random.Random(0), EFFORT

@@ -8,7 +8,7 @@ from uuid import UUID
 import msgspec
 
 from kestrel.model.files import DidKind
-from kestrel.model.rules import Rule, Terms
+from kestrel.model.rules import Moves, Reason, Rule, Terms
 
 Stage = Literal["scheduled", "waiting", "window", "final"]
 
@@ -24,13 +24,15 @@ class EndedRule(msgspec.Struct):
     stores: tuple[int, ...] | None = None
     ended_at: datetime | None = None  # None if version 0.2 ended it.
     unrecorded: bool = True  # As in `CameBack`.
-    redirected: bool = False
+    moves: Moves = ()  # Those of drains.
+    worded_at: datetime | None = None
 
     @classmethod
     def of(cls, rule: Rule, now: datetime, *, by_upload: bool) -> "EndedRule":
         kept = rule.expires_at, rule.subscription, by_upload, rule.clause_ends, rule.stores, now
         unrecorded = bool(rule.came_back and rule.came_back.unrecorded)
-        return cls(rule.uuid, rule.account, rule.terms, *kept, unrecorded, rule.redirected)
+        moves = tuple(move for move in rule.moves if move.reason is Reason.DRAIN)
+        return cls(rule.uuid, rule.account, rule.terms, *kept, unrecorded, moves, rule.worded_at)
 
 
 class Undoable(NamedTuple):

@@ -7,7 +7,7 @@ from collections.abc import Iterable
 from functools import lru_cache
 
 from kestrel.model.errors import InvalidRSEExpression
-from kestrel.model.spelling import suggestion
+from kestrel.model.spelling import is_slip_for, suggestion
 from kestrel.model.stores import Store
 
 MAX_LENGTH = 20_000
@@ -70,15 +70,37 @@ class StoreIndex:
             raise InvalidRSEExpression(f"No store matches {expression!r}.{self._hint(expression)}")
         return found
 
+    def spelled(self, expression: str) -> StoreIds:
+        """Like `checked`, for words that will place data: a value that no store has is refused if it looks mistyped.
+
+        Any other may be meant for stores to come.
+        """
+        found = self.checked(expression)
+        for term in self.idle_terms(expression):
+            key, _, value = term.partition("=")
+            if meant := sorted(known for known in self.values[key] if is_slip_for(value, known)):
+                raise InvalidRSEExpression(
+                    f"No store has {term}. Did you mean {' or '.join(meant[:3])}? If not, leave that term out."
+                )
+        return found
+
+    def idle_terms(self, expression: str) -> list[str]:
+        """Those that give a known key a value which no store has."""
+        terms = (token.partition("=") for token in dict.fromkeys(_TOKEN.findall(expression)) if "=" in token)
+        return [
+            f"{key}={value}"
+            for key, _, value in terms
+            if key in self.values and _folded(key, value) not in self.values[key]
+        ]
+
     def matching(self, expression: str) -> StoreIds:
         """For an expression that was accepted earlier, whose stores may since have changed or gone."""
         return self._found(expression, False)
 
     def _hint(self, expression: str) -> str:
-        for token in _TOKEN.findall(expression):
-            key, equals, value = token.partition("=")
-            if equals and key in self.values and _folded(key, value) not in self.values[key]:
-                return f" No store has {token}.{suggestion(value, self.values[key])}"
+        for term in self.idle_terms(expression):
+            key, _, value = term.partition("=")
+            return f" No store has {term}.{suggestion(value, self.values[key])}"
         return ""
 
 

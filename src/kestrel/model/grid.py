@@ -1,11 +1,13 @@
 """One version of the stores and settings, as every process caches it."""
 
 from collections.abc import Iterable, Mapping, Sequence
+from datetime import datetime
 from functools import lru_cache, partial
 from typing import Any, NamedTuple, TypeVar, cast
 
 from kestrel.model.errors import RSENotFound
 from kestrel.model.expressions import StoreIndex
+from kestrel.model.rules import Clause
 from kestrel.model.settings import SETTINGS, Setting
 from kestrel.model.spelling import LONGEST, suggestion
 from kestrel.model.stores import Store
@@ -28,6 +30,7 @@ class Grid:
         keys: Sequence[KeyRecord] = (),
         version: int = 0,
         timeline: Timeline = LEVEL,
+        former: Iterable[Store] = (),
     ) -> None:
         self.version = version
         self.timeline = timeline
@@ -35,6 +38,13 @@ class Grid:
         self.stores = {store.id: store for store in stores}
         self.down = [store.id for store in self.stores.values() if store.down]
         self.index = StoreIndex(self.stores.values())
+        self.former = {store.id: store for store in former}  # Removed. Rules may still name them.
+        ever = self.former | self.stores
+        self.named_by = (StoreIndex(ever.values()) if self.former else self.index).matching
+        self.closed = frozenset(id_ for id_, store in ever.items() if store.draining or id_ in self.former)
+        self.heirs = {id_: ever[id_] for id_ in self.closed if ever[id_].heirs}  # The stores that have some.
+        self.bequests = sorted(store.heirs_at for store in self.heirs.values() if store.heirs_at)
+        self._with_heirs = lru_cache(10_000)(self._add_heirs)
         self.settings = {key: setting.default for key, setting in SETTINGS.items()} | dict(settings or {})
         self._values: dict[str, Any] = {key: setting.parse(self.settings[key]) for key, setting in SETTINGS.items()}
         self._named = {store.name: store for store in self.stores.values()}
@@ -42,6 +52,42 @@ class Grid:
 
     def __getitem__(self, setting: Setting[T]) -> T:
         return cast(T, self._values[setting.key])
+
+    def stores_for(
+        self,
+        clause: Clause,
+        used: frozenset[int] = frozenset(),
+        *,
+        anyway: bool = False,
+        as_of: datetime | None = None,
+    ) -> frozenset[int]:
+        """The stores that a clause names. If too few of them stay, or `anyway`, also the heirs of the others.
+
+        Heirs' heirs follow while there are still too few, and so do those of the heirs that it has `used`.
+        """
+        if not self.heirs:
+            return self.index.matching(clause.expression)
+        return self._with_heirs(clause, used, anyway, as_of)
+
+    def sources_for(self, expression: str | None) -> frozenset[int]:
+        """The stores from which a rule with this source expression may copy."""
+        return self.index.everything if expression is None else self.stores_for(Clause(1, expression))
+
+    def _add_heirs(self, clause: Clause, used: frozenset[int], anyway: bool, as_of: datetime | None) -> frozenset[int]:
+        later = {id_ for id_, store in self.heirs.items() if as_of and store.heirs_at and store.heirs_at > as_of}
+        leaving, closed = self.heirs.keys() - later, self.closed - later
+
+        def too_few(ids: frozenset[int]) -> bool:
+            places = {clause.place_of(self.stores.get(id_) or self.former[id_]) for id_ in ids - closed}
+            return len(places - {None}) < clause.copies
+
+        found = self.named_by(clause.expression)
+        while anyway or too_few(found):
+            heirs = (self.named_by(str(self.heirs[id_].heirs)) for id_ in leaving & (found | used))
+            if (more := found.union(*heirs)) == found:
+                break
+            found, anyway = more, False
+        return found if as_of else found & self.index.everything
 
     def store_named(self, name: str, *, hint: bool = True) -> Store:
         """A hint takes milliseconds, so ask for none in a long list of names."""

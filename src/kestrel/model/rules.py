@@ -41,6 +41,14 @@ class Clause:
     apart_by: str = "site"  # The attribute that must then differ, such as "continent".
 
     @property
+    def words(self) -> str:
+        """Its expression as it was given. See `Terms.reworded`."""
+        words = self.expression
+        while words.endswith("&*"):
+            words = words[:-2]
+        return words
+
+    @property
     def apartness(self) -> str:
         if not self.distinct_sites:
             return ""
@@ -106,12 +114,52 @@ OPTIONS = tuple(one.name for one in fields(Terms) if one.name != "clauses")  # T
 
 
 class CameBack(Struct, frozen=True):
-    """Marks a rule that an erasure had ended, from when it is stated again until it is met."""
+    """What is known of where a rule that an erasure had ended kept its copies."""
 
     unrecorded: bool = False  # Version 0.2 ended it, and kept no record of its locks.
     taken: tuple[int, ...] = ()  # The chosen stores of the other rules that were ended with it.
     rivals: tuple[Clause, ...] = ()  # The clauses of those among them whose stores are not on record.
-    redirected: bool = False  # As it was before.
+
+
+class Reason(StrEnum):
+    DRAIN = "drain"  # Its store is being drained.
+    FULL = "full"  # Its store is full or keeps failing. That one gets new copies only if nothing else fits.
+    UNDO = "undo"  # An erasure had ended the rule, and it goes back to where it was.
+    REVIEW = "review"  # It is too wide to be placed again at once. The evaluator judges each dataset as it meets it.
+
+
+class MoveState(StrEnum):
+    DUE = "due"  # The rule is to be placed again.
+    MOVING = "moving"
+    DONE = "done"  # The rule has been met since.
+
+
+class Move(Struct, frozen=True, omit_defaults=True):
+    """Why a rule's copies go elsewhere, though its owner changed nothing. Its words stay as they are."""
+
+    reason: Reason
+    source: int | None = None  # The store that it leaves.
+    to: dict[str, tuple[int, ...]] = {}  # The heirs that it has used and may keep, by the words of each clause.
+    state: MoveState = MoveState.MOVING
+    since: datetime | None = None
+    back: CameBack | None = None
+
+
+Moves = tuple[Move, ...]
+
+
+def granted(moves: Moves, clause: Clause) -> frozenset[int]:
+    """The heirs that the clause has used."""
+    return frozenset(store for move in moves for store in move.to.get(clause.words, ()))
+
+
+def avoided(moves: Moves) -> tuple[int, ...]:
+    return tuple(move.source for move in moves if move.reason is Reason.FULL and move.source)
+
+
+def came_back(moves: Moves) -> CameBack | None:
+    """From when an undo states the rule again until it is met."""
+    return next((move.back or CameBack() for move in moves if move.reason is Reason.UNDO), None)
 
 
 @dataclass(frozen=True, slots=True)
@@ -127,7 +175,8 @@ class RuleRequest:
     by_upload: bool = False  # Such an erasure ends this rule too.
     clause_lifetimes: ClauseLifetimes = None
     sentence: str | None = None  # If one was given. Its "until" gives another lifetime each time that it is read.
-    came_back: CameBack | None = None
+    moves: Moves = ()
+    worded_at: datetime | None = None  # If not now.
     # For a rule that comes back: the stores that it had for all its files, or else for each dataset.
     stores: tuple[int, ...] | None = None
     placements: Mapping[int, tuple[int, ...]] | None = None
@@ -150,13 +199,37 @@ class Rule:
     subscription: int | None
     shortfall: str | None
     stuck_since: datetime | None
-    avoid: tuple[int, ...] = ()  # Stores that get new copies only if nothing else fits.
+    moves: Moves = ()
     erases: bool = False
     clause_ends: tuple[datetime | None, ...] | None = None  # When the clause lifetimes are over.
-    came_back: CameBack | None = None
-    redirected: bool = False  # A drain has put its own words in the place of a store's name.
-    in_parts: str | None = None  # Set if the evaluator places its datasets again, as it meets them.
+    worded_at: datetime | None = None  # When its owner chose its expressions.
     by_upload: bool = False
+
+    @property
+    def avoid(self) -> tuple[int, ...]:
+        return avoided(self.moves) if self.moves else ()
+
+    @property
+    def came_back(self) -> CameBack | None:
+        return came_back(self.moves) if self.moves else None
+
+    @property
+    def heirless(self) -> tuple[str, ...]:
+        """The expressions that get no new heirs."""
+        return tuple(clause.expression for clause in self.terms.clauses) if self.terms.locked else ()
+
+    @property
+    def due(self) -> bool:
+        return any(move.state is MoveState.DUE for move in self.moves)
+
+    @property
+    def is_displaced(self) -> bool:
+        """Whether a drain has sent it to heirs, is still moving it, or may be why it is stuck."""
+        drains = (move for move in self.moves if move.reason is Reason.DRAIN)
+        return any(move.to or move.state is not MoveState.DONE or self.shortfall for move in drains)
+
+    def has_move(self, reason: Reason, *states: MoveState) -> bool:
+        return any(move.reason is reason and (not states or move.state in states) for move in self.moves)
 
     def wish(self, timeline: Timeline) -> str:
         ends = (f" until {timeline.to_wall(end):%F %R} UTC" if end else "" for end in self.clause_ends or repeat(None))

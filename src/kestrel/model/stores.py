@@ -78,6 +78,8 @@ class Store:
     can_write: bool = True
     can_delete: bool = True
     draining: bool = False
+    heirs: str | None = None  # While it drains, and after: the stores that stand in for it where too few others stay.
+    heirs_at: datetime | None = None  # When they were named.
     downtimes: tuple[Downtime, ...] = ()  # In the order of their starts.
     sick_reading_since: datetime | None = None  # The breakers.
     sick_writing_since: datetime | None = None

@@ -59,7 +59,8 @@ class Template(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
         if self.sentence is not None or self.copies is None or self.rse_expression is None:
             raise InvalidObject("A subscription's rule has a sentence, or else copies and an rse_expression.")
         lifetime_of(self.lifetime)
-        grid.index.checked(self.rse_expression)
+        if all(template.rse_expression != self.rse_expression for template, _ in earlier):
+            grid.index.spelled(self.rse_expression)
         clause = Clause(0 if self.copies == "*" else self.copies, self.rse_expression)
         return Reading(digest, (clause,), (self.lifetime or None,))
 
@@ -67,17 +68,19 @@ class Template(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
         """The rule to make now. It lacks the clauses whose date has passed."""
         if not reading.clauses:
             raise InvalidObject(f"A place in {self.sentence!r} was unknown or unclear at the upgrade. Give it again.")
-        if (source := self.source_replica_expression) and not grid.index.matching(source):
+        if (source := self.source_replica_expression) and not grid.sources_for(source):
             raise InvalidRSEExpression(f"No store matches the source {source!r}, so its rules could never copy a file.")
         clauses, lengths = [], []
         for clause, end in zip(reading.clauses, reading.ends, strict=True):
             if isinstance(end, datetime) and end <= now:
                 continue
-            if not (ids := grid.index.matching(clause.expression)):
+            if not grid.stores_for(replace(clause, copies=1)):
                 raise InvalidRSEExpression(f"No store matches {clause.expression!r}.")
             if self.copies == "*":
-                stores = map(grid.stores.__getitem__, ids)
-                clause = replace(clause, copies=sum(store.takes_rules and not store.draining for store in stores))
+                stores = map(grid.stores.__getitem__, grid.index.matching(clause.expression))
+                copies = sum(store.takes_rules and not store.draining for store in stores)
+                inherits = not grid.named_by(clause.expression).isdisjoint(grid.heirs)
+                clause = replace(clause, copies=max(copies, int(inherits)))
             clauses.append(clause)
             lengths.append(end - now if isinstance(end, datetime) else FOREVER if end is None else timedelta(0, end))
         if not clauses:

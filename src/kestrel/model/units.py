@@ -128,6 +128,13 @@ def format_size(size: float) -> str:
     return f"{size:.3g} EB"
 
 
+def exact_size(size: int) -> str:
+    """With every digit, so that `parse_size` gives the same again."""
+    power = min((len(str(size)) - 1) // 3, 6)
+    digits = f"{Decimal(size).scaleb(-3 * power).normalize():f}"
+    return f"{digits} {('B', 'kB', 'MB', 'GB', 'TB', 'PB', 'EB')[power]}"
+
+
 def format_duration(duration: timedelta) -> str:
     seconds = duration.total_seconds()
     for unit, length in (("d", _DAY), ("h", 3600), ("min", 60)):

@@ -29,8 +29,8 @@ LOST = (
     "Once written off, they leave when the store has shown that it has no good bytes, or is drained with --dead."
 )
 NEEDED = (
-    "The rule has no files here, but no other stores can meet it, or only those of other rules' copies. "
-    "See `kestrel rule move`."
+    "The rule has no files here, but no other stores can meet it. Drain with --move-rules, unless the rule is locked, "
+    "or see `kestrel rule move`."
 )
 
 

@@ -5,6 +5,9 @@ ON CONFLICT (store) DO UPDATE SET destination = $2, move_rules = $3, dead = $4, 
     pass_from = catalogue_now(), emptied = false
 WHERE (d.destination, d.move_rules, d.dead) <> ($2, $3, $4) RETURNING true;
 
+-- name: set_heirs
+UPDATE stores SET heirs = $2, heirs_at = CASE WHEN $2::text IS NOT NULL THEN catalogue_now() END WHERE id = $1 AND heirs IS DISTINCT FROM $2;
+
 -- name: cancel
 DELETE FROM drains WHERE store = $1;
 
@@ -56,9 +59,6 @@ SELECT count(*) FROM drain_moves;
 -- name: add_moves
 INSERT INTO drain_moves SELECT did, id, $2 FROM rules WHERE uuid = ANY($1::uuid[]) ON CONFLICT DO NOTHING;
 
--- name: short_rules
-SELECT id, did, clauses FROM rules WHERE shortfall IS NOT NULL;
-
 -- name: drifting
 SELECT EXISTS (SELECT FROM drifts WHERE store = $1) OR EXISTS (SELECT FROM set_aside WHERE step = $2 AND item[2] = $1);
 
@@ -75,21 +75,6 @@ LEFT JOIN rules r ON r.id = m.rule LEFT JOIN drains d ON d.store = m.store ORDER
 DELETE FROM drain_moves m USING unnest($1::bigint[], $2::bigint[]) over (file, rule)
 WHERE (m.file, m.rule) = (over.file, over.rule);
 
--- name: beneath
-SELECT did FROM beneath($1);
-
--- name: take_all
-SELECT FROM drains ORDER BY store FOR NO KEY UPDATE;
-
--- name: others_redirects
-SELECT coalesce(sum(redirects), 0)::bigint FROM drains WHERE store <> $1;
-
--- name: note_redirect
-UPDATE drains SET redirects = redirects + 1 WHERE store = $1;
-
 -- name: hasten_deletions
 UPDATE tasks SET due = catalogue_now() WHERE id = ANY(ARRAY(
     SELECT id FROM tasks WHERE job = 'reap' AND holder IS NULL AND store = $1 AND error = $2 FOR NO KEY UPDATE SKIP LOCKED));
-
--- name: uuid
-SELECT uuid FROM rules WHERE id = $1;

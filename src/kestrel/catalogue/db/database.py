@@ -234,6 +234,7 @@ class Database:
 
 async def _read_grid(connection: asyncpg.Connection, version: int) -> Grid:
     stores = await connection.fetch("SELECT * FROM stores ORDER BY id")
+    former = await connection.fetch("SELECT *, '' AS url, true AS draining FROM former_stores ORDER BY id")
     settings = await connection.fetch("SELECT key, value FROM settings")
     keys = await connection.fetch(
         "SELECT id, private_pem, extract(epoch FROM signs_from)::float8 FROM signing_keys ORDER BY signs_from"
@@ -245,4 +246,5 @@ async def _read_grid(connection: asyncpg.Connection, version: int) -> Grid:
         [KeyRecord(*row) for row in keys],
         version,
         timeline,
+        former=[Store(**dict(row.items())) for row in former],
     )

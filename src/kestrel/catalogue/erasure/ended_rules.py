@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Collection, Sequence
-from datetime import datetime, timedelta
+from datetime import UTC, datetime, timedelta
 
 import asyncpg
 import msgspec
@@ -14,11 +14,12 @@ from kestrel.model.erasure import EndedRule
 from kestrel.model.errors import KestrelError
 from kestrel.model.events import Event
 from kestrel.model.names import Did
-from kestrel.model.rules import CameBack, RuleRequest
+from kestrel.model.rules import CameBack, Move, Reason, RuleRequest
 
 SQL = statements_beside(__file__)
 
 MOST_PLACEMENTS = 100_000  # In one transaction. Other datasets go back to wherever their copies are.
+LONG_AGO = datetime.fromtimestamp(0, UTC)  # For a rule of whose age nothing is known.
 
 Placements = dict[int, tuple[int, ...]]
 
@@ -56,7 +57,7 @@ async def restate(tx: Tx, cancelled: Sequence[asyncpg.Record], person: str | Non
             taken = set[int]().union(*(stores for uuid, stores in chosen.items() if uuid != one.uuid))
             unknown = (other for other in due if other is not one and not chosen[other.uuid])
             rivals = tuple(clause for other in unknown for clause in other.terms.clauses)
-            came_back = CameBack(one.unrecorded, tuple(sorted(taken)), rivals, one.redirected)
+            came_back = CameBack(one.unrecorded, tuple(sorted(taken)), rivals)
             wanted.append((id_, _request(Did(*name), one, one.ended_at or began, person, came_back, placed[one.uuid])))
     restored, refused = [], []
     requests = [request for _, request in wanted]
@@ -94,7 +95,8 @@ def _request(
         person,
         by_upload=ended.by_upload,
         clause_lifetimes=tuple(left(end) for end in ended.clause_ends or ()) or None,
-        came_back=came_back,
+        moves=(*ended.moves, Move(Reason.UNDO, back=came_back)),
+        worded_at=ended.worded_at or LONG_AGO,
         stores=ended.stores,
         placements=placements,
     )

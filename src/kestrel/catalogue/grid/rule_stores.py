@@ -1,9 +1,7 @@
 """Finds by their clauses the rules that need a store, since one that has no files has no locks to show it."""
 
 import random
-from collections.abc import Callable, Iterable, Mapping
-from dataclasses import replace
-from typing import Any, NamedTuple
+from typing import NamedTuple
 from uuid import UUID
 
 from kestrel.catalogue.db.statements import statements_beside
@@ -24,38 +22,22 @@ class Found(NamedTuple):
     name: str  # Of the DID.
 
 
-def clauses_of(stored: Iterable[Mapping[str, Any]]) -> Clauses:
-    return tuple(Clause(**clause) for clause in stored)
-
-
-async def rules(tx: Tx, concerned: Callable[[Clauses], bool], most: int | None = None) -> list[Found]:
-    """It may pass over those that have chosen all their stores."""
-    digests = await _digests(tx, concerned)
-    return [Found(*row) for row in await tx.rows(SQL.rules, digests, most)] if digests else []
-
-
-async def _digests(tx: Tx, concerned: Callable[[Clauses], bool]) -> list[str]:
-    return [digest for digest, stored in await tx.rows(SQL.wordings) if concerned(clauses_of(stored))]
-
-
 async def needing(tx: Tx, store: int, most: int) -> list[Found]:
-    """Some `rules` that the stores which stay could not meet, and to which this one makes a difference.
+    """Some rules that the stores which stay could not meet, and to which this one makes a difference.
 
-    One that a drain has reworded, and that is short of a store, cannot count those that its rivals have chosen.
+    It may pass over those that have chosen all their stores.
     """
 
-    def allows(clauses: Clauses) -> bool:
-        return any(store in tx.grid.index.matching(clause.expression) for clause in clauses)
-
-    def needs(clauses: Clauses) -> bool:
-        if not allows(clauses):
+    def needs(clauses: Clauses, *, locked: bool) -> bool:
+        if not any(store in tx.grid.stores_for(clause, anyway=True) for clause in clauses):
             return False
-        placer = Placer(Terms(clauses), tx.grid, random.Random(0), clock.now())
+        terms = Terms(clauses)
+        placer = Placer(terms, tx.grid, random.Random(0), clock.now(), heirless=terms.expressions * locked)
         return not placer.could_hold(placer.stores.keys() - {store}) and placer.would_miss(tx.grid.stores[store])
 
-    found = await rules(tx, needs, most)
-    for *rule, stored, of_rivals in await tx.rows(SQL.short_beside_rivals, await _digests(tx, allows)):
-        names = "|".join(tx.grid.stores[id_].name for id_ in of_rivals or () if id_ in tx.grid.stores)
-        if names and needs(tuple(replace(c, expression=f"{c.expression}\\({names})") for c in clauses_of(stored))):
-            found.append(Found(*rule))
-    return list(dict.fromkeys(found))[:most]
+    wanted = []
+    for digest, stored in await tx.rows(SQL.wordings):
+        clauses = tuple(Clause(**clause) for clause in stored)
+        if (all_ := needs(clauses, locked=False)) or (store in tx.grid.heirs and needs(clauses, locked=True)):
+            wanted.append((digest, all_))
+    return [Found(*row) for row in await tx.rows(SQL.rules, *zip(*wanted, strict=True), most, store)] if wanted else []

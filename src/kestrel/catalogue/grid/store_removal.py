@@ -8,7 +8,7 @@ from kestrel.catalogue.db import tries
 from kestrel.catalogue.db.database import DEADLINE, Database, Work
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
-from kestrel.catalogue.grid import rule_sources, rule_stores, stores
+from kestrel.catalogue.grid import rule_stores, stores
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.stores import Store
@@ -16,6 +16,14 @@ from kestrel.model.stores import Store
 SQL = statements_beside(__file__)
 
 MOST_NAMED = 5
+ONLY_SOURCE = {
+    "subscription": "The rules of {owner}'s subscription {name!r} may copy only from {store}, and could never make a "
+    "copy again. Drain it with --move-rules, or give the subscription another source.",
+    "rule": "Some rules may copy only from {store}, and could never make or replace a copy again. Drain it with "
+    "--move-rules, or give each another source, as in: kestrel rule update {name} --source STORES",
+    "erasure": "Undoing the erasure of {name} would bring back a rule that may copy only from {store}. Drain it with "
+    "--move-rules, or wait until that erasure is final.",
+}
 
 
 async def remove(
@@ -66,26 +74,11 @@ async def _refuse_if_used(tx: Tx, store: Store) -> None:
         )
     if needing := await rule_stores.needing(tx, store.id, MOST_NAMED):
         raise UnsupportedOperation(
-            f"Without {store.name}, no stores could meet some rules with copies of their own, such as "
+            f"Without {store.name}, no stores could meet some rules, such as "
             f"{', '.join(f'{rule.uuid.hex} on {rule.name}' for rule in needing)}. Give each other stores with "
             "kestrel rule move, or remove it."
         )
 
-    def only_here(source: str) -> bool:
-        return {*tx.grid.index.matching(source)} == {store.id}
-
-    for owner, name in await rule_sources.subscriptions(tx, only_here):
-        raise UnsupportedOperation(
-            f"The rules of {owner}'s subscription {name!r} may copy only from {store.name}, and could never make a "
-            "copy again. Drain it with --move-rules, or give the subscription another source."
-        )
-    for _, rule in await rule_sources.some_rules(tx, only_here, 1):
-        raise UnsupportedOperation(
-            f"Some rules may copy only from {store.name}, and could never make or replace a copy again. Drain it with "
-            f"--move-rules, or give each another source, as in: kestrel rule update {rule.hex} --source STORES"
-        )
-    if did := await rule_sources.some_erasure(tx, only_here):
-        raise UnsupportedOperation(
-            f"Undoing the erasure of {did} would bring back a rule that may copy only from {store.name}. Drain it with "
-            "--move-rules, or wait until that erasure is final."
-        )
+    for source, kind, owner, name in await tx.rows(SQL.sources):
+        if tx.grid.sources_for(source) == {store.id}:
+            raise UnsupportedOperation(ONLY_SOURCE[kind].format(store=store.name, owner=owner, name=name))

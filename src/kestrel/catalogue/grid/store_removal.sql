@@ -11,8 +11,26 @@ SELECT count(*) FROM (
 -- name: locks
 SELECT coalesce(sum(files), 0)::bigint FROM counters WHERE kind = 'usage' AND part = $1;
 
+-- name: sources
+-- The source expressions in use, each with one that has it. The many rules that may share one are not read.
+WITH RECURSIVE found (digest, expression, uuid) AS (
+    SELECT '', NULL, NULL::uuid
+    UNION ALL SELECT following.* FROM found, LATERAL (
+        SELECT md5(source_expression), source_expression, uuid FROM rules
+        WHERE source_expression IS NOT NULL AND NOT ended AND md5(source_expression) > found.digest
+        ORDER BY md5(source_expression) LIMIT 1) following)
+SELECT rule ->> 'source_replica_expression', 'subscription', a.name, s.name
+FROM subscriptions s JOIN accounts a ON a.id = s.account, jsonb_array_elements(s.rules) rule
+WHERE rule ->> 'source_replica_expression' <> '' AND coalesce(s.expires_at > catalogue_now(), true)
+UNION ALL SELECT expression, 'rule', NULL, replace(uuid::text, '-', '') FROM found WHERE expression IS NOT NULL
+UNION ALL SELECT source, 'erasure', NULL, (SELECT scope || ':' || name FROM dids WHERE id = min(named.did)) FROM (
+    SELECT did, jsonb_path_query(ended, '$[*].terms.source_expression ? (@ != null)') #>> '{}' AS source FROM erasures
+    WHERE ended @? '$[*].terms.source_expression ? (@ != null)') named
+GROUP BY source;
+
 -- name: remove
-WITH queued AS (DELETE FROM tasks WHERE store = $1),
+WITH kept AS (INSERT INTO former_stores SELECT id, name, tape, attributes, heirs, heirs_at FROM stores WHERE id = $1),
+queued AS (DELETE FROM tasks WHERE store = $1),
 blamed AS (UPDATE tasks SET blamed = NULL WHERE blamed = $1 AND store <> $1),
 leased AS (DELETE FROM leases WHERE store = $1),
 lent AS (DELETE FROM loans WHERE store = $1),

@@ -10,7 +10,9 @@ from kestrel.model.rules import Clause
 from kestrel.model.settings import DELETION_PAUSED
 from kestrel.model.tasks import Later
 
-RULES = "SELECT id, source_expression, clauses, came_back IS NOT NULL FROM rules WHERE id = ANY($1::bigint[])"
+RULES = (
+    """SELECT id, source_expression, clauses, moves @> '[{"reason": "undo"}]' FROM rules WHERE id = ANY($1::bigint[])"""
+)
 
 
 async def commit(tx: Tx, intents: list[Intent]) -> list[Warrant | Later | None]:

@@ -8,7 +8,7 @@ import asyncpg
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.decisions.budget import Budget
+from kestrel.decisions.planner import Held
 
 SQL = statements_beside(__file__)
 
@@ -54,8 +54,8 @@ class Holdings:
     def accept(self, did: int) -> None:
         self._accepted.append(did)
 
-    async def weigh(self, tx: Tx, did: int, budget: Budget, seconds: float) -> bool:
-        """Burdens the budget for a rule on the DID. Returns False if that had to be done without counting its files."""
+    async def beside(self, tx: Tx, did: int, seconds: float) -> Held:
+        """For a rule on the DID."""
         if self._held is None:
             self._accepted += await tx.column(SQL.being_locked, self._account)
         if self._accepted and (others := await self._count(tx, self._accepted, seconds / 2)):
@@ -63,11 +63,9 @@ class Holdings:
             self._counted += self._accepted
         self._accepted = []
         own = await self._count(tx, [did], seconds)
-        if self._held is not None:
-            budget.set_held(self._held, self._spare)
         taken, locked = own or (Counter(), Counter())
-        budget.weigh(taken, self._claimed + locked)
-        return own is not None
+        totals = None if self._held is None else (self._held, self._spare)
+        return Held(totals, taken, self._claimed + locked, own is not None)
 
     async def _count(self, tx: Tx, dids: list[int], seconds: float) -> tuple[Counter[int], Counter[int]] | None:
         """The bytes not yet claimed, by store: of files on which the account has no lock, and of the others."""

@@ -39,7 +39,7 @@ async def stranded(tx: Tx) -> dict[int, set[int]]:
     return {
         rule.id: left[rule.id].union(rule.avoid if rule.id in wary else ())
         for rule in found
-        if len(planning.placer_for(rule.terms, tx.grid).stores) > rule.terms.copies
+        if len(planning.placer_for(rule, tx.grid).stores) > rule.terms.copies
     }
 
 
@@ -83,11 +83,13 @@ async def must_divide(tx: Tx, rule: Rule) -> bool:
         return False
     if (unit := plans.merged((await planning.units_beneath(tx, [rule.did]))[rule.did])).files < 2:
         return False
-    budget, placer = (await quotas.budgets(tx, [rule.account]))[rule.account], await room.placer_for(tx, rule)
+    budget, (free, evictable) = (await quotas.budgets(tx, [rule.account]))[rule.account], await room.for_rule(tx, rule)
+    placer = planning.placer_for(rule, tx.grid, free)
+    placer.evictable = evictable
     usable = [
         id_
-        for id_, store in placer.stores.items()
-        if id_ in rule.stores or (store.takes_rules and id_ not in placer.unwell and budget.room(id_) > 0)
+        for id_ in placer.stores
+        if id_ in rule.stores or (id_ in placer.taking and id_ not in placer.unwell and budget.room(id_) > 0)
     ]
     dead = leaving.hopeless(tx.grid, clock.now()).intersection(rule.stores)
     if not leaving.fits_only_divided(placer, unit, usable, dead):

@@ -1,4 +1,5 @@
 """Finds the rules that a store has left, because its attributes changed or it began to drain.
+So too those that a drain has moved or left stuck, when it names other heirs or is cancelled.
 
 A trigger records each such change. The evaluator sweeps the store's rules in pages and re-places those that it
 concerns. Until the sweep has passed one of them, and while that is set aside, it is not reported OK.
@@ -10,10 +11,11 @@ from typing import Any, NamedTuple
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.policy.rule_rows import moves_of
 from kestrel.decisions.placement import weight_of
 from kestrel.model.expressions import StoreIndex
 from kestrel.model.grid import Grid
-from kestrel.model.rules import Clause
+from kestrel.model.rules import Clause, Moves, Reason, granted
 
 SQL = statements_beside(__file__)
 
@@ -27,18 +29,22 @@ class Drift:
         self._before = replace(self._now, tape=tape, attributes=attributes)
         self._index = StoreIndex([self._before])
 
-    def concerns(self, clauses: Iterable[Mapping[str, Any]], weight: str | None, stores: list[int] | None) -> bool:
+    def concerns(
+        self, clauses: Iterable[Mapping[str, Any]], weight: str | None, stores: list[int] | None, moves: Moves
+    ) -> bool:
         """Takes those columns of a rule."""
+        if any(move.reason is Reason.DRAIN and move.source == self._now.id for move in moves):
+            return True
         if stores is not None and self._now.id not in stores:
             return False
-        return any(self._left(Clause(**clause), weight) for clause in clauses)
+        return any(self._left(Clause(**clause), weight, moves) for clause in clauses)
 
-    def _left(self, clause: Clause, weight: str | None) -> bool:
-        now = self._now
-        return bool(self._index.matching(clause.expression)) and (
+    def _left(self, clause: Clause, weight: str | None, moves: Moves) -> bool:
+        now, heir = self._now, self._now.id in granted(moves, clause)
+        return bool(heir or self._index.matching(clause.expression)) and (
             now.draining
             or bool(now.shows)
-            or now.id not in self._grid.index.matching(clause.expression)
+            or not (heir or now.id in self._grid.index.matching(clause.expression))
             or weight_of(now, weight) is None
             or clause.place_of(now) != clause.place_of(self._before)
         )
@@ -57,7 +63,11 @@ async def next_pages(tx: Tx) -> list[Page]:
     for id_, next_rule, *change in await tx.rows(SQL.oldest):
         drift = Drift(tx.grid, *change)
         rows = await tx.rows(SQL.rules_at, change[0], next_rule, PAGE)
-        concerned = [rule for rule, ended, *columns in rows if not ended and drift.concerns(*columns)]
+        concerned = [
+            rule
+            for rule, ended, clauses, weight, stores, moves in rows
+            if not ended and drift.concerns(clauses, weight, stores, moves_of(moves))
+        ]
         pages.append(Page(id_, change[0], concerned, rows[-1]["id"] + 1 if len(rows) == PAGE else None))
     return pages
 

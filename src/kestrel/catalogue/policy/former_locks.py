@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from kestrel.catalogue.db.statements import array_text, statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.policy import rules
+from kestrel.catalogue.policy import rule_rows
 from kestrel.decisions.sparing import stuck_rules, waiting_rules
 from kestrel.model.files import File, Lock
 from kestrel.model.rules import Rule
@@ -45,7 +45,9 @@ async def still_needed(tx: Tx, unmet: Mapping[int, Collection[int]]) -> dict[int
 
 async def needed_by(tx: Tx, unmet: Mapping[int, Collection[int]]) -> dict[int, dict[int, frozenset[int]]]:
     """For each file, where each of its unmet rules that has come back had it. With no record, that is any tape."""
-    back = {row["id"]: rules.from_row(row) for row in await tx.rows(SQL.came_back, list(set().union(*unmet.values())))}
+    back = {
+        row["id"]: rule_rows.from_row(row) for row in await tx.rows(SQL.came_back, list(set().union(*unmet.values())))
+    }
     records = await of(tx, unmet if back else ())
 
     def had(file: int, rule: Rule) -> frozenset[int]:
@@ -81,15 +83,18 @@ class FormerLocks:
         cls, tx: Tx, files: Collection[File], live: Mapping[int, Rule], *, releasing: bool, moving: bool
     ) -> "FormerLocks":
         back = any(rule.came_back for rule in live.values())
-        locks = frozenset[Lock]().union(*{file.locks for file in files}) if back or releasing else ()
+        locks = frozenset[Lock]().union(*{file.locks for file in files}) if back or releasing or moving else ()
         others = list({lock.rule for lock in locks} - live.keys())
         ended = await tx.rows(SQL.ended_by_erasure, others) if others else []
         return cls(tx, ended, await of(tx, [file.id for file in files] if back or moving else (), awaited=not back))
 
-    def any_besides(self, known: Collection[Rule]) -> bool:
-        """Whether some are of another rule than these, which an undo may bring back at any moment."""
-        uuids = {rule.uuid for rule in known}
-        return any(record.keys() - uuids for record in self._records.values())
+    def of_all(self, file: File) -> Record:
+        """Where each rule that an erasure has ended had the file, be its locks released yet or not."""
+        lingering: dict[UUID, set[int]] = defaultdict(set)
+        for lock in file.locks:
+            if (uuid := self._was.get(lock.rule)) and lock.store > 0:
+                lingering[uuid].add(lock.store)
+        return self._records.get(file.id, {}) | {uuid: frozenset(stores) for uuid, stores in lingering.items()}
 
     def likeness(self, file: File) -> Hashable:
         record = self._records.get(file.id)

@@ -3,10 +3,10 @@ WITH marked AS (UPDATE rules SET was = uuid WHERE id = ANY($1::bigint[]) RETURNI
 INSERT INTO former_rules SELECT * FROM marked ORDER BY uuid ON CONFLICT (rule) DO UPDATE SET due = excluded.due;
 
 -- name: ended_by_erasure
-SELECT id, was, came_back IS NOT NULL FROM rules WHERE id = ANY($1::bigint[]) AND was IS NOT NULL;
+SELECT id, was, moves @> '[{"reason": "undo"}]' FROM rules WHERE id = ANY($1::bigint[]) AND was IS NOT NULL;
 
 -- name: came_back
-SELECT * FROM rules WHERE id = ANY($1::bigint[]) AND came_back IS NOT NULL;
+SELECT * FROM rules WHERE id = ANY($1::bigint[]) AND moves @> '[{"reason": "undo"}]';
 
 -- name: of_files
 SELECT file, rule, stores FROM former_locks WHERE file = ANY($1::bigint[]) AND (NOT $2 OR may_return(rule));
@@ -26,7 +26,7 @@ SELECT rule FROM former_rules WHERE due <= catalogue_now() ORDER BY due LIMIT $1
 -- Its erasure can still be undone, or it is back and not yet met, or its locks are still being released.
 UPDATE former_rules f SET due = DEFAULT WHERE rule = ANY($1::uuid[]) AND (
     (SELECT ended @> jsonb_build_array(jsonb_build_object('uuid', f.rule)) FROM erasures WHERE did = f.did)
-    OR (SELECT came_back IS NOT NULL FROM rules WHERE uuid = f.rule)
+    OR (SELECT moves @> '[{"reason": "undo"}]' FROM rules WHERE uuid = f.rule)
     OR (SELECT true FROM rules WHERE was = f.rule LIMIT 1))
 RETURNING rule;
 

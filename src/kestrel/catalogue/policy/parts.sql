@@ -1,6 +1,3 @@
--- name: mark
-UPDATE rules SET in_parts = $2 WHERE id = $1;
-
 -- name: totals
 -- Of all its locks, and of those with the status $2.
 SELECT coalesce(sum(files), 0)::bigint, coalesce(sum(bytes), 0)::bigint,
@@ -8,16 +5,9 @@ SELECT coalesce(sum(files), 0)::bigint, coalesce(sum(bytes), 0)::bigint,
     EXISTS (SELECT FROM pending WHERE rule = $1)
 FROM counters WHERE kind = 'rule' AND subject = $1;
 
--- name: some_datasets
-SELECT did FROM (SELECT did FROM beneath($1) LIMIT $3) first
-WHERE (SELECT true FROM contents WHERE dataset = did ORDER BY dataset, file LIMIT 1) LIMIT $2;
-
 -- name: unplace
 DELETE FROM placements p USING unnest($1::bigint[], $2::bigint[], $3::text[]) old (rule, dataset, stores)
 WHERE (p.rule, p.dataset, p.stores) = (old.rule, old.dataset, old.stores::int[]);
-
--- name: end_move
-UPDATE rules SET in_parts = 'moved' WHERE (id, updated_at) = ($1, $2) RETURNING *;
 
 -- name: drop_unmet
 DELETE FROM placements WHERE rule = $1 AND NOT (stores <@ $2::int[] AND cardinality(stores) <= $3);

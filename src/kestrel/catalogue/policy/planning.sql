@@ -23,9 +23,6 @@ SELECT top, (SELECT count(*) - 1 FROM (SELECT FROM beneath(top) LIMIT $2::bigint
 SELECT subject, sum(bytes)::bigint FROM counters WHERE kind = 'stored' AND subject = ANY($1::bigint[]) AND part <> 3
 GROUP BY subject;
 
--- name: locks_of
-SELECT coalesce(sum(files), 0) FROM counters WHERE kind = 'rule' AND subject = $1;
-
 -- name: keep_grid
 SELECT keep_grid(($1::bigint[])[1]);
 

@@ -1,21 +1,22 @@
 """A rule's state, worked out whenever it is asked for, and announced when it changes."""
 
 import json
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 
 import asyncpg
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Retry, Tx
-from kestrel.catalogue.policy import drift, parts
+from kestrel.catalogue.policy import drift, moves, parts, rule_rows
 from kestrel.catalogue.policy.buffers import NOT_ARCHIVED
 from kestrel.catalogue.policy.drift import Drift
 from kestrel.catalogue.queues.aside import WHOLE, Share
+from kestrel.decisions import moving
 from kestrel.decisions.closures import Closures, closures
 from kestrel.model.counts import LockStatus
 from kestrel.model.events import Event
 from kestrel.model.grid import Grid
-from kestrel.model.rules import Grouping, Progress, RuleState
+from kestrel.model.rules import Grouping, MoveState, Progress, Reason, RuleState
 from kestrel.model.tasks import STUCK_AFTER
 from kestrel.net.clock import clock
 
@@ -48,6 +49,9 @@ def _progress(row: asyncpg.Record, grid: Grid, closed: Closures) -> Progress:
     for status, files, bytes_ in row["locks"]:
         count[status], size[status] = files, bytes_
     ok, replicating, lost, unplaced = count
+    record = rule_rows.moves_of(row["moves"])
+    if due := row["unfollowed"] is None and any(move.state is MoveState.DUE for move in record):
+        replicating, unplaced = replicating + unplaced, 0  # It has yet to look for other stores.
     failing = min(replicating, (row["failing"] or 0) + (row["hindered"] or 0) + (row["buffered"] or 0))
     error = None
     if lost:
@@ -64,9 +68,10 @@ def _progress(row: asyncpg.Record, grid: Grid, closed: Closures) -> Progress:
     stuck = lost + unplaced + failing
     pending = (
         row["pending"]
+        or due
         or row["unfollowed"] is not None
         or any(
-            Drift(grid, store, tape, json.loads(attributes)).concerns(json.loads(clauses), weight, stores)
+            Drift(grid, store, tape, json.loads(attributes)).concerns(json.loads(clauses), weight, stores, record)
             for store, tape, attributes, clauses, weight, stores in row["drifts"] or ()
         )
     )
@@ -97,7 +102,7 @@ async def announce(tx: Tx, limit: int, share: Share = WHOLE) -> bool:
 
 
 async def _announce(tx: Tx, ids: list[int]) -> None:
-    changed, finished, walked, moved = [], [], [], []
+    changed, finished, walked, arrived = [], [], [], {}
     for row, progress in await _read(tx, ids):
         if row["ended"]:
             if not row["walking"] and not any(files for _, files, _ in row["locks"]):
@@ -105,8 +110,10 @@ async def _announce(tx: Tx, ids: list[int]) -> None:
             continue
         if row["grouping"] == Grouping.NONE and not row["walking"]:
             walked.append((row["id"],))
-        if row["in_parts"] == parts.MOVING and not progress.pending:
-            moved.append((row["id"], row["updated_at"]))
+        if row["moves"] and not progress.pending:
+            record, met = rule_rows.moves_of(row["moves"]), progress.state is RuleState.OK
+            if moving.ended(record, reasons := set(Reason) if met else {Reason.REVIEW}) != record:
+                arrived[row["id"]] = (row["updated_at"], record), reasons
         short = any(status == LockStatus.UNPLACED and files for status, files, _ in row["locks"])
         short = short or bool(row["walking"] and row["shortfall"])  # The reason may come before the locks.
         if progress.state != row["announced"] or short != bool(row["shortfall"]):
@@ -114,8 +121,25 @@ async def _announce(tx: Tx, ids: list[int]) -> None:
         if progress.state != row["announced"] and progress.state is not RuleState.REPLICATING:
             tx.events.append(Event(f"rule.{progress.state.lower()}", row["did"], row["uuid"], detail=progress.error))
     await tx.for_all(SQL.announce, sorted(changed))
-    await parts.end_moves(tx, moved)
+    await _end_moves(tx, arrived)
     await tx.for_all(SQL.forget_runs, walked)
     await tx.execute(SQL.refund, ids)
     if finished and await tx.rows(SQL.drop_ended, finished):
         raise Retry("an ended rule gained a late lock")
+
+
+async def _end_moves(tx: Tx, arrived: Mapping[int, tuple[object, set[Reason]]]) -> None:
+    """Each rule comes with the state in which it was seen, and the reasons of the moves that were over then."""
+    ended = {}
+    for rule in await moves.take(tx, arrived):
+        seen, reasons = arrived[rule.id]
+        if (rule.updated_at, rule.moves) != seen:
+            continue
+        if rule.has_move(Reason.REVIEW, MoveState.MOVING):
+            await parts.drop_outdated(tx, rule)
+        if Reason.DRAIN in reasons and await moves.lacks_stores(tx, rule):  # For what has no files yet.
+            reasons = reasons - {Reason.DRAIN}
+        if (record := moving.ended(rule.moves, reasons)) != rule.moves:
+            ended[rule.id] = record
+    await moves.put(tx, ended)
+    await moves.forget_clashes(tx, [id_ for id_ in ended if Reason.DRAIN in arrived[id_][1]])

@@ -8,7 +8,7 @@ unsettled AS MATERIALIZED (
     UNION ALL
     SELECT did FROM containers c WHERE (SELECT count(*) FROM few) > $5 AND EXISTS (
         SELECT FROM beneath(c.did) b, LATERAL (SELECT FROM pending WHERE did = b.did AND rule IS NULL LIMIT 1) p OFFSET 0))
-SELECT r.id, r.uuid, r.did, r.ended, r.announced, r.shortfall, r.grouping, r.in_parts, r.updated_at,
+SELECT r.id, r.uuid, r.did, r.ended, r.announced, r.shortfall, r.grouping, r.moves, r.updated_at,
     failures.files AS failing, failures.error AS failure,
     ARRAY(SELECT (part, sum(files)::bigint, sum(bytes)::bigint) FROM counters
           WHERE kind = 'rule' AND subject = r.id GROUP BY part) AS locks,
@@ -40,8 +40,6 @@ DELETE FROM stirred WHERE id = ANY($1::bigint[]);
 
 -- name: announce
 -- The stuck clock runs until the rule is OK, so that retries do not reset it. A shortfall that was not seen is newer.
-WITH moved AS (DELETE FROM surveys WHERE rule = ANY(ARRAY(
-    SELECT id FROM unnest($1::bigint[], $2::text[]) new (id, state) WHERE state = 'OK')))
 UPDATE rules r SET announced = state, shortfall = CASE WHEN short THEN coalesce(shortfall, reason) ELSE nullif(shortfall, seen) END,
     stuck_since = CASE state WHEN 'OK' THEN NULL WHEN 'STUCK' THEN coalesce(stuck_since, catalogue_now()) ELSE stuck_since END
 FROM unnest($1::bigint[], $2::text[], $3::boolean[], $4::text[], $5::text[]) new (id, state, short, reason, seen)
@@ -59,8 +57,7 @@ DELETE FROM placements WHERE rule = ANY(ARRAY(
 -- name: drop_ended
 -- Returns the rules whose counters were not at zero after all.
 WITH placed AS (DELETE FROM placements WHERE rule = ANY($1::bigint[])),
-drained AS (DELETE FROM drained_rules WHERE rule = ANY($1::bigint[])),
-surveyed AS (DELETE FROM surveys WHERE rule = ANY($1::bigint[])),
+noted AS (DELETE FROM clashes WHERE rule = ANY($1::bigint[])),
 dropped AS (DELETE FROM rules WHERE id = ANY($1::bigint[])),
 counted AS (DELETE FROM counters WHERE kind = 'rule' AND subject = ANY($1::bigint[]) RETURNING subject, part, files)
 SELECT subject FROM counted GROUP BY subject, part HAVING sum(files) <> 0;

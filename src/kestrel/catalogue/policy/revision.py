@@ -5,36 +5,46 @@ Lock order: the rule's row, the turn among rules that move, its placements and r
 """
 
 import math
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Collection, Mapping
 from dataclasses import replace as changed
 from functools import partial
+from typing import Any
 
 import asyncpg
 
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Retry, Tx
-from kestrel.catalogue.policy import crowding, neighbours, parts, pending, planning, progress, quotas, room, rules
+from kestrel.catalogue.policy import crowding, moves, parts, pending, planning, progress, quotas, room, rules
 from kestrel.catalogue.policy.counting import Holdings
 from kestrel.catalogue.queues.aside import WHOLE, Share
-from kestrel.decisions import plans
-from kestrel.decisions.budget import Budget
-from kestrel.decisions.placement import Stores
+from kestrel.decisions import moving, planner, plans
+from kestrel.decisions.placement import Stores, Unit
+from kestrel.decisions.planner import Snapshot, Task
 from kestrel.decisions.plans import Group, Plan
 from kestrel.model.errors import (
     DuplicateRule,
-    InsufficientAccountLimit,
-    InsufficientTargetRSEs,
     Lengthy,
     UnsupportedOperation,
 )
 from kestrel.model.events import Event
 from kestrel.model.files import DidKind
-from kestrel.model.rules import OPTIONS, Clause, Grouping, Rule, RuleState, Terms
+from kestrel.model.rules import (
+    OPTIONS,
+    Clause,
+    Grouping,
+    Move,
+    Moves,
+    MoveState,
+    Reason,
+    Rule,
+    RuleState,
+    Terms,
+    avoided,
+)
+from kestrel.net.clock import clock
 
 SQL = statements_beside(__file__)
-
-Counter = Callable[[Tx, planning.Subject], Awaitable[list[Group] | None]]
 
 
 async def take(tx: Tx, id_: int) -> Rule | None:
@@ -65,26 +75,14 @@ async def revise(
     rules.check_terms(new.terms, tx.grid, rule.terms)
     if twin := await tx.value(SQL.twin, rule.id, rule.did, new.account, rules.columns_of(new.terms)[0]):
         raise DuplicateRule(f"The account already has such a rule there: {twin.hex}.", rule=twin.hex)
-    same_words = {one.expression for one in new.terms.clauses} == {one.expression for one in rule.terms.clauses}
-    await _set_terms(tx, rule, new, actor, redirected=rule.redirected and same_words)
+    await _set_terms(tx, rule, new, actor)
     if _decisive(new) == _decisive(rule):
+        if rule.terms.locked and not new.terms.locked and rule.has_move(Reason.DRAIN):  # It may go to heirs now.
+            await moves.put(tx, {rule.id: moving.due(rule.moves)})
         return None
-    return await _place_again(tx, rule, changed(new, avoid=()), best_effort=False, inherited=inherited)
-
-
-async def redirect(tx: Tx, rule: Rule, clauses: tuple[Clause, ...]) -> None:
-    """Like `revise`, for clauses that a drain has worded. The rule stays what it was to its owner."""
-    if clauses == rule.terms.clauses:
-        return
-    new = changed(rule, terms=await _unlike_others(tx, rule, clauses), avoid=())
-    _check_unlocked(rule, new)
-    await _set_terms(tx, rule, new, None, by_person=False, redirected=True)
-    await _place_again(tx, rule, changed(new, redirected=True), best_effort=False, by_drain=True)
-
-
-async def redirect_source(tx: Tx, rule: Rule, source: str) -> None:
-    """For an expression that a drain has worded."""
-    await _set_terms(tx, rule, changed(rule, terms=changed(rule.terms, source_expression=source)), None)
+    await moves.forget_clashes(tx, [rule.id])
+    new = changed(new, moves=moving.reworded(rule.moves, rule.terms, new.terms))
+    return await _place_again(tx, rule, new, Task.REVISE, inherited=inherited)
 
 
 def _check_unlocked(rule: Rule, new: Rule) -> None:
@@ -102,12 +100,11 @@ async def _unlike_others(tx: Tx, rule: Rule, clauses: tuple[Clause, ...]) -> Ter
     return terms
 
 
-async def _set_terms(
-    tx: Tx, rule: Rule, new: Rule, actor: str | None, *, by_person: bool = True, redirected: bool = False
-) -> None:
-    """New clauses end the mark of a drain's rewording, unless they are `redirected` too."""
+async def _set_terms(tx: Tx, rule: Rule, new: Rule, actor: str | None) -> None:
+    old_words = {clause.words for clause in rule.terms.clauses}
+    worded = any(clause.words not in old_words for clause in new.terms.clauses)
     try:
-        await tx.execute(SQL.set_terms, rule.id, new.account, *rules.columns_of(new.terms), by_person, redirected)
+        await tx.execute(SQL.set_terms, rule.id, new.account, *rules.columns_of(new.terms), worded)
     except asyncpg.UniqueViolationError:
         raise Retry("its twin was stated meanwhile") from None
     tx.events.append(Event("rule.changed", rule.did, rule.uuid, detail=_difference(rule, new), actor=actor))
@@ -121,29 +118,28 @@ async def end_clauses(tx: Tx, share: Share = WHOLE) -> bool:
     pairs = zip(rule.terms.clauses, row["clause_ends"], strict=True)
     left = [(clause, end) for clause, end in pairs if not end or end > row["now"]]
     terms = await _unlike_others(tx, rule, tuple(clause for clause, _ in left))
-    await _set_terms(tx, rule, new := changed(rule, terms=terms), None, redirected=rule.redirected)
+    await _set_terms(tx, rule, new := changed(rule, terms=terms), None)
     await tx.execute(SQL.keep_clause_ends, rule.id, [end for _, end in left])
-    await _place_again(tx, rule, new, best_effort=True)
+    await _place_again(tx, rule, new, Task.FOLLOW)
     return True
 
 
-async def replace(
-    tx: Tx, id_: int, avoid: Collection[int] = (), counter: Counter = planning.count, *, surveyed: bool = True
-) -> bool:
+async def replace(tx: Tx, id_: int, avoid: Collection[int] = (), counter: planning.Counter = planning.count) -> bool:
     """Places the rule again under its own terms, as far as it can be. Returns whether any stores may change.
 
     What has left the expression moves, and so does what is not yet complete at a store in `avoid`, if there is
     another. What must move and cannot leaves the rule stuck with the reason, and its old copies stay.
     What has outgrown each of its stores goes on file by file.
-    Unless it has been `surveyed`, a large rule that must keep off other rules' copies raises Unsurveyed.
     """
     if not (rule := await take(tx, id_)):
         return False
-    new = changed(rule, avoid=tuple(sorted(avoid)))
+    keeps_avoiding = not avoid and rule.due
+    record = rule.moves if keeps_avoiding else moving.avoiding(rule.moves, avoid, clock.now())
+    new = changed(rule, moves=moving.resumed(record, rule.terms, tx.grid))
     if avoid and await crowding.must_divide(tx, new):
         await _set_terms(tx, rule, new := changed(new, terms=changed(rule.terms, grouping=Grouping.NONE)), None)
         await quotas.cancel_reservations(tx, [rule.id])
-    return await _place_again(tx, rule, new, best_effort=True, counter=counter, surveyed=surveyed) is not None
+    return await _place_again(tx, rule, new, Task.FOLLOW, counter=counter) is not None
 
 
 async def replace_counted(db: Database, id_: int, avoid: Collection[int], *, at_leisure: bool) -> None:
@@ -151,184 +147,183 @@ async def replace_counted(db: Database, id_: int, avoid: Collection[int], *, at_
 
     It raises Lengthy, or else counts them `at_leisure`, in a transaction that holds nothing and has no such limit.
     """
-    counted: tuple[Rule | None, list[Group] | None] = None, None
+    counted: tuple[object, list[Group] | None] = None, None
     uncounted: list[planning.Subject] = []
 
+    def version(subject: planning.Subject) -> object:
+        return subject.rule and (subject.rule.updated_at, subject.rule.terms)
+
     async def counter(tx: Tx, subject: planning.Subject) -> list[Group] | None:
-        if subject.rule == counted[0]:
+        if version(subject) == counted[0]:
             return counted[1]
         if at_leisure or (groups := await planning.count(tx, subject)) is None:
             uncounted.append(subject)
             raise Lengthy("Its files must be counted.")
         return groups
 
-    surveyed = False
     while True:  # It is counted again only if it was changed meanwhile.
         try:
-            await db.run(partial(replace, id_=id_, avoid=avoid, counter=counter, surveyed=surveyed))
+            await db.run(partial(replace, id_=id_, avoid=avoid, counter=counter))
             return
-        except neighbours.Unsurveyed as lacking:
-            await neighbours.survey(db, lacking.rule)
-            surveyed = True
-            continue
         except Lengthy:
             if not at_leisure:
                 raise
         subject = uncounted.pop()
-        counted = subject.rule, await db.run(partial(planning.count, subject=subject, at_leisure=True), long=True)
+        counted = version(subject), await db.run(partial(planning.count, subject=subject, at_leisure=True), long=True)
 
 
 async def _place_again(
-    tx: Tx,
-    old: Rule,
-    new: Rule,
-    *,
-    best_effort: bool,
-    by_drain: bool = False,
-    inherited: bool = False,
-    counter: Counter = planning.count,
-    surveyed: bool = True,
+    tx: Tx, old: Rule, new: Rule, task: Task, *, inherited: bool = False, counter: planning.Counter = planning.count
 ) -> Plan | None:
+    """Returns the plan, unless nothing can change."""
     kind = DidKind(await tx.value(SQL.kind, old.did))
     was, grouping = (plans.unit_of(kind, rule.terms.grouping) for rule in (old, new))
-    if best_effort and grouping is Grouping.NONE:  # The evaluator chooses, file by file, and notes what does not fit.
+    following = task is Task.FOLLOW
+    if following and grouping is Grouping.NONE:  # The evaluator chooses, file by file, and notes what does not fit.
         await _walk(tx, new, None, old.shortfall)
         return Plan((await quotas.budgets(tx, [new.account]))[new.account])
-    divisible = kind is DidKind.CONTAINER and was is grouping and (best_effort or by_drain)
-    in_parts = partial(_place_in_parts, tx, old, new, grouping, best_effort=best_effort, surveyed=surveyed)
+    clashes = await moves.try_clashes(tx, old.id) if old.moves else {}
+    divisible = following and kind is DidKind.CONTAINER and was is grouping
     if divisible and await planning.wider_than(tx, [old.did], planning.MOST_REPLACED):
-        return await in_parts()
+        return await _place_in_parts(tx, old, new, grouping, clashes)
     placed: dict[int, Stores] = {row[0]: tuple(row[1]) for row in await tx.rows(SQL.placements, old.id)}
     units = (await planning.units_beneath(tx, [old.did]))[old.did]
-    if new.redirected and grouping is Grouping.DATASET:  # Empty ones wait for a file, when all rules choose together.
-        units = [unit for unit in units if unit.files]
     if was is not Grouping.NONE:
-        units = [changed(unit, current=placed.get(unit.id, ()) if old.stores is None else old.stores) for unit in units]
-    forced = by_drain or inherited
-    if best_effort or by_drain:
-        draining = neighbours.draining_stores(tx.grid)
-        leaves = draining.union(new.avoid)
-        moving = [one for one in units if len(one.current) < new.terms.copies or leaves.intersection(one.current)]
-        ids = [one.id for one in moving]
-        try:
-            taken = await neighbours.taken(tx, old, ids, draining, briefly=divisible)
-            left = new.avoid if new.redirected else ()
-            if new.avoid:
-                await neighbours.take_turns(tx)
-            beside_avoided = await neighbours.taken(tx, old, ids, left, briefly=divisible)
-        except Lengthy:
-            return await in_parts()
-        forced = forced or bool(taken) or any(store in draining for unit in units for store in unit.current)
-        taken = beside_avoided | taken
-        if not surveyed and taken.keys() & neighbours.read_in_part(moving):
-            _ask_for_survey(tx, new)
-        units = [changed(unit, taken=taken[unit.id]) if unit.id in taken else unit for unit in units]
-        bare = [one.id for one in moving if one.id not in taken and not (one.files and one.current)]
-        unproven = []  # No copy shows what is separate, so the stores of rules with other clauses count as taken.
-        if not new.redirected:
-            unproven = [one.id for one in moving if not one.files and draining.intersection(one.current)]
-        elif best_effort and grouping is Grouping.ALL and not taken and _allows(new, draining, tx):
-            unproven = ids  # Also in later tries, when it has left the draining store.
-        chosen = await neighbours.chosen_by_unlike(tx, new, unproven)
-        units = [changed(unit, taken=chosen[unit.id]) if unit.id in chosen else unit for unit in units]
-        contested = await neighbours.contested(tx, new, bare)
-        units = [changed(unit, contested=contested[unit.id]) if unit.id in contested else unit for unit in units]
+        had = (placed.get(unit.id) if old.stores is None else old.stores for unit in units)
+        units = [changed(unit, current=own or (), placed=own is not None) for unit, own in zip(units, had, strict=True)]
+    company: dict[str, Any] = {}
+    if following and (tx.grid.closed or clashes or new.came_back):
+        others = await moves.others(tx, old.id, [unit.id for unit in units if _may_move(tx, new, unit, clashes)])
+        if others is None and divisible:
+            return await _place_in_parts(tx, old, new, grouping, clashes)
+        company = {"others": others or {}, "clashes": clashes}
     stays = new.account != old.account and _placing(new.terms) == _placing(old.terms)
-    placer = await room.placer_for(tx, new, seed=None if best_effort else old.did, stays=stays)
+    if new.avoid:
+        await moves.take_turn(tx)
+    free, evictable = await room.for_rule(tx, new)
     reserved, counted = await quotas.cancel_reservations(tx, [old.id])
     budget = (await quotas.budgets(tx, [new.account]))[new.account]
-    subject = planning.Subject(old.did, grouping, units, new, holdings=None if forced else Holdings(new.account))
+    snapshot = planning.snapshot_of(
+        *(task, new, tx.grid, grouping, units, budget),
+        **company,
+        seed=None if following else old.did,
+        free=free,
+        evictable=evictable,
+        had=old.stores,
+        stays=stays,
+        heirless=old.heirless if following else _heirless(old, new),
+    )
+    if tx.grid.closed:  # A move must not seem newer than the placements that it makes.
+        snapshot = changed(snapshot, now=await tx.now())
+    subject = planning.Subject(old.did, grouping, units, new)
     if new.account == old.account and Grouping.NONE not in (was, grouping):
-        subject = await _with_what_is_paid(tx, subject, old, budget, reserved, counter, best_effort=best_effort)
-    elif placer.stays and grouping is Grouping.NONE and any(budget.room(store) < math.inf for store in placer.stores):
-        subject = subject._replace(groups=await planning.count(tx, subject, any_account=True))
-    plan = await (planning.plan_what_fits if best_effort else planning.plan)(tx, subject, budget, placer)
-    moved = _as_sets(plan.stores, plan.placements) != _as_sets(old.stores, placed)
-    await tx.execute(SQL.unplace, old.id)
-    await parts.mark(tx, old, None)
-    await rules.put_placements(tx, ((old.id, *placement) for placement in plan.placements.items()))
+        snapshot = await _with_what_is_paid(tx, snapshot, subject, old, reserved, counter)
+    elif stays and grouping is Grouping.NONE and any(budget.room(id_) < math.inf for id_ in snapshot.placer().stores):
+        snapshot = changed(snapshot, groups=await planning.count(tx, subject, any_account=True))
+    if following and snapshot.files > planner.MOST_COUNTED_UNASKED:
+        snapshot = changed(snapshot, locks=await tx.value(SQL.locks_of, old.id))
+    drained = old.has_move(Reason.DRAIN, MoveState.DUE, MoveState.MOVING) or any(
+        store in tx.grid.closed for unit in units for store in unit.current
+    )
+    forced = inherited or (following and drained)
+    plan = await planning.plan(tx, snapshot, old.did, new, None if forced else Holdings(new.account))
     if plan.carries_over:
         plan.counted = counted  # That has nothing for the files that came since.
-    await quotas.reserve(tx, old.id, new.account, plan)
-    if walks := moved or bool(old.shortfall) or not best_effort:
-        # A new try leaves the unplaced copies as they are until its walk, so they keep their reason.
-        await _walk(tx, new, plan.stores, plan.shortfall or (old.shortfall if best_effort else None))
-    if moved and best_effort:
-        stores = {store for stores in (plan.stores or (), *plan.placements.values()) for store in stores}
-        detail = plan.shortfall or "to " + ", ".join(sorted(tx.grid.stores[store].name for store in stores))
-        tx.events.append(Event("rule.replaced", old.did, old.uuid, detail=detail))
-    charged = [(new.account, store) for store, size in plan.cost.items() if size > subject.reserved.get(store, 0)]
+    walks = await _write(tx, old, new, plan, placed, following=following)
+    charged = [(new.account, store) for store, size in plan.cost.items() if size > snapshot.reserved.get(store, 0)]
     await quotas.confirm(tx, {new.account: plan.budget}, charged, beside_held=not forced)
     return plan if walks else None
 
 
-def _allows(rule: Rule, stores: set[int], tx: Tx) -> bool:
-    return any(stores & tx.grid.index.matching(clause.expression) for clause in rule.terms.clauses)
+def _heirless(old: Rule, new: Rule) -> set[str]:
+    """Whoever names a store that is being drained is told so."""
+    return {*new.terms.expressions} - {*old.terms.expressions} | {*new.heirless}
 
 
-def _ask_for_survey(tx: Tx, rule: Rule) -> None:
-    if len(planning.placer_for(rule.terms, tx.grid).stores) > 1 or rule.redirected:  # Else there is nothing to choose.
-        raise neighbours.Unsurveyed(rule)
+def _may_move(tx: Tx, rule: Rule, unit: Unit, clashes: Mapping[int, Collection[int]]) -> bool:
+    left = {*rule.avoid, *clashes.get(unit.id, ()), *clashes.get(0, ())}
+    staying = (store for store in unit.current if store in tx.grid.stores and store not in tx.grid.closed)
+    return len(set(staying) - left) < rule.terms.copies
+
+
+async def _write(tx: Tx, old: Rule, new: Rule, plan: Plan, placed: dict[int, Stores], *, following: bool) -> bool:
+    """Returns whether the rule's files must be walked."""
+    moved = _as_sets(plan.stores, plan.placements) != _as_sets(old.stores, placed)
+    kept = {
+        dataset for dataset, stores in plan.placements.items() if dataset in placed and {*stores} == {*placed[dataset]}
+    }
+    await tx.execute(SQL.unplace, old.id, list(placed.keys() - kept))
+    await rules.put_placements(
+        tx, ((old.id, id_, stores) for id_, stores in plan.placements.items() if id_ not in kept)
+    )
+    await quotas.reserve(tx, old.id, new.account, plan)
+    record = moving.without(plan.moves, Reason.REVIEW)
+    if not (moved or old.shortfall or not following or old.due):
+        if (record := moving.avoiding(record, old.avoid, clock.now())) != old.moves:
+            await moves.put(tx, {old.id: record})
+        return False
+    # A new try leaves the unplaced copies as they are until its walk, so they keep their reason.
+    await _walk(tx, changed(new, moves=record), plan.stores, plan.shortfall or (old.shortfall if following else None))
+    if moved and following:
+        stores = {store for stores in (plan.stores or (), *plan.placements.values()) for store in stores}
+        detail = plan.shortfall or "to " + ", ".join(sorted(tx.grid.stores[store].name for store in stores))
+        tx.events.append(Event("rule.replaced", old.did, old.uuid, detail=detail))
+    return True
 
 
 async def _place_in_parts(
-    tx: Tx, old: Rule, new: Rule, grouping: Grouping, *, best_effort: bool, surveyed: bool
+    tx: Tx, old: Rule, new: Rule, grouping: Grouping, clashes: Mapping[int, Collection[int]]
 ) -> Plan | None:
-    if not surveyed and neighbours.may_be_leaving(new, tx.grid):
-        _ask_for_survey(tx, new)
+    """No quota is reserved. The evaluator pays for each lock as it makes it, and notes what does not fit."""
     budget = (await quotas.budgets(tx, [new.account]))[new.account]
-    stores, shortfall = None, old.shortfall
-    if grouping is Grouping.ALL:
-        unit, placer = await parts.as_one(tx, new), await room.placer_for(tx, new)
-        try:
-            stores = placer.place(unit, budget)
-        except (InsufficientAccountLimit, InsufficientTargetRSEs) as refusal:
-            if not best_effort:
-                raise
-            stores, shortfall = placer.salvage(unit), refusal.message
-        if set(stores) == set(old.stores or ()) and not shortfall:
-            return None
-    elif grouping is Grouping.DATASET:
-        if not best_effort:
-            await parts.check_quota(tx, old, planning.placer_for(new.terms, tx.grid), budget)
-        await parts.mark(tx, old, parts.MOVING)
-    await _walk(tx, new, stores, shortfall)
+    if grouping is Grouping.DATASET:
+        record: Moves = (*moving.without(new.moves, Reason.REVIEW), Move(Reason.REVIEW))
+        await _walk(tx, changed(new, moves=record), None, old.shortfall)
+        return Plan(budget)
+    unit, others = await parts.as_one(tx, new), await moves.others(tx, old.id, [old.did])
+    free, evictable = await room.for_rule(tx, new)
+    if old.due:  # Its totals then count most files twice, and a store that only seems full must not cost a copy.
+        free = {}
+    known = {"free": free, "evictable": evictable, "others": others or {}, "clashes": clashes}
+    plan = planner.plan(planning.snapshot_of(Task.FOLLOW, new, tx.grid, grouping, [unit], budget, **known))
+    shortfall = plan.shortfall or old.shortfall
+    if set(plan.stores or ()) == set(old.stores or ()) and not (shortfall or old.due):
+        return None
+    await _walk(tx, changed(new, moves=plan.moves), plan.stores, shortfall)
     return Plan(budget)
 
 
 async def _with_what_is_paid(
     tx: Tx,
+    snapshot: Snapshot,
     subject: planning.Subject,
     old: Rule,
-    budget: Budget,
     reserved: dict[int, int],
-    counter: Counter,
-    *,
-    best_effort: bool,
-) -> planning.Subject:
+    counter: planning.Counter,
+) -> Snapshot:
     """A rule that is met pays for its chosen stores and no others. Of any other rule, only its files can tell."""
-    if await _is_in_doubt(tx, subject, old, budget, best_effort=best_effort):
-        subject = subject._replace(groups=await counter(tx, subject))
-        if not best_effort:
-            return subject
+    if await _is_in_doubt(tx, snapshot, old):
+        snapshot = changed(snapshot, groups=await counter(tx, subject), in_doubt=True)
+        if snapshot.task is not Task.FOLLOW:
+            return snapshot
     # Each chosen store is paid for by locks, or by what is still reserved there.
-    units = [changed(unit, paid=dict.fromkeys(unit.current, unit.bytes)) for unit in subject.units]
-    return subject._replace(units=units, reserved=reserved)
+    units = [changed(unit, paid=dict.fromkeys(unit.current, unit.bytes)) for unit in snapshot.units]
+    return changed(snapshot, units=units, reserved=reserved)
 
 
-async def _is_in_doubt(tx: Tx, subject: planning.Subject, old: Rule, budget: Budget, *, best_effort: bool) -> bool:
+async def _is_in_doubt(tx: Tx, snapshot: Snapshot, old: Rule) -> bool:
     """A drain places every rule again, so a large one is counted only once its totals have left it short."""
-    uncovered = any(not budget.covering(store) for store in {store for unit in subject.units for store in unit.current})
-    if not uncovered and all(limit.bytes == math.inf for limit in budget.limits):
+    budget, chosen = snapshot.budget, {store for unit in snapshot.units for store in unit.current}
+    if all(map(budget.covering, chosen)) and all(limit.bytes == math.inf for limit in budget.limits):
         return False
-    large = sum(unit.files for unit in subject.units) > planning.MOST_COUNTED_UNASKED
-    if best_effort and large and not (old.shortfall or (subject.rule and subject.rule.avoid)):
+    large = snapshot.files > planner.MOST_COUNTED_UNASKED
+    if snapshot.task is Task.FOLLOW and large and not (old.shortfall or avoided(snapshot.moves)):
         return False
     return (await progress.of(tx, [old.id]))[old.id].state is not RuleState.OK
 
 
 async def _walk(tx: Tx, rule: Rule, stores: Stores | None, shortfall: str | None) -> None:
-    await tx.execute(SQL.set_stores, rule.id, stores, rule.avoid, shortfall)
+    await tx.execute(SQL.set_stores, rule.id, stores, moves.as_text(rule.moves), shortfall)
     await pending.add_walks(tx, [pending.Walk(rule.did, rule.id)])
     await planning.keep_grid(tx)
     tx.stirred.add(rule.id)

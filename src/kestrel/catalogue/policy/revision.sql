@@ -11,7 +11,7 @@ UPDATE rules SET account = $2, clauses = $3::text::jsonb, grouping = $4, weight 
     activity = $7, priority = $8, locked = $9, purge = $10, comment = $11, updated_at = catalogue_now(),
     erases = erases AND account = $2,
     clause_ends = CASE WHEN cardinality(clause_ends) = jsonb_array_length($3::text::jsonb) THEN clause_ends END,
-    by_upload = by_upload AND (clauses = $3::text::jsonb OR NOT $12), redirected = (redirected AND clauses = $3::text::jsonb) OR $13
+    by_upload = by_upload AND clauses = $3::text::jsonb, worded_at = CASE WHEN $12 THEN catalogue_now() ELSE worded_at END
 WHERE id = $1;
 
 -- name: take_with_clause_due
@@ -25,7 +25,10 @@ ORDER BY earliest(clause_ends) LIMIT 1 FOR NO KEY UPDATE SKIP LOCKED;
 UPDATE rules SET clause_ends = CASE WHEN earliest($2) IS NOT NULL THEN $2::timestamptz[] END WHERE id = $1;
 
 -- name: set_stores
-UPDATE rules SET stores = $2, avoid = $3, shortfall = $4, updated_at = catalogue_now() WHERE id = $1;
+UPDATE rules SET stores = $2, moves = $3::text::jsonb, shortfall = $4, updated_at = catalogue_now() WHERE id = $1;
+
+-- name: locks_of
+SELECT coalesce(sum(files), 0)::bigint FROM counters WHERE kind = 'rule' AND subject = $1;
 
 -- name: kind
 SELECT kind FROM dids WHERE id = $1;
@@ -34,4 +37,4 @@ SELECT kind FROM dids WHERE id = $1;
 SELECT dataset, stores FROM placements WHERE rule = $1;
 
 -- name: unplace
-DELETE FROM placements WHERE rule = $1;
+DELETE FROM placements WHERE rule = $1 AND dataset = ANY($2::bigint[]);

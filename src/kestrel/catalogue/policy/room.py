@@ -8,7 +8,6 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.policy import planning
 from kestrel.decisions import leaving
-from kestrel.decisions.placement import Placer
 from kestrel.model.rules import Rule
 from kestrel.net.clock import clock
 
@@ -49,10 +48,9 @@ async def _learned_capacities(tx: Tx) -> dict[int, int]:
     return {id_: size for id_, size in sizes.items() if size is not None}
 
 
-async def placer_for(tx: Tx, rule: Rule, *, seed: int | None = None, stays: bool = False) -> Placer:
-    """For placing a rule again."""
+async def for_rule(tx: Tx, rule: Rule) -> tuple[dict[int, int], dict[int, int]]:
+    """For placing it again: the bytes that are free at each store, and those that each cache could give up."""
     free = (await read(tx, [rule.did], leaving_full=bool(rule.avoid))).left_for(rule.did)
-    placer = planning.placer_for(rule.terms, tx.grid, free, rule.avoid, seed=seed, apart=rule.redirected, stays=stays)
-    if rule.avoid and (caches := [id_ for id_, store in placer.stores.items() if store.cache]):
-        placer.evictable = dict(map(tuple, await tx.rows(SQL.evictable, caches, CACHED_SAMPLE)))
-    return placer
+    stores = planning.placer_for(rule, tx.grid).stores if rule.avoid else {}
+    caches = [id_ for id_, store in stores.items() if store.cache]
+    return free, dict(map(tuple, await tx.rows(SQL.evictable, caches, CACHED_SAMPLE))) if caches else {}

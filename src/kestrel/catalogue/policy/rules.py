@@ -4,12 +4,10 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import replace
 from datetime import datetime, timedelta
-from functools import partial
 from itertools import accumulate
 from typing import NamedTuple
 from uuid import UUID
 
-import asyncpg
 import msgspec
 
 from kestrel.catalogue.copies import files
@@ -18,11 +16,14 @@ from kestrel.catalogue.db.statements import array_text, statements_beside
 from kestrel.catalogue.db.transaction import Retry, Tx
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author, Entry
-from kestrel.catalogue.policy import pending, planning, quotas, returning, room, rule_ids
+from kestrel.catalogue.policy import moves, pending, planning, quotas, room, rule_ids
 from kestrel.catalogue.policy.counting import Holdings
+from kestrel.catalogue.policy.rule_rows import from_row as from_row
 from kestrel.catalogue.queues.aside import WHOLE, Share
-from kestrel.decisions import plans
-from kestrel.decisions.placement import weight_of
+from kestrel.decisions import company, plans
+from kestrel.decisions.company import Seat
+from kestrel.decisions.placement import Stores, Unit, weight_of
+from kestrel.decisions.planner import Snapshot, Task
 from kestrel.decisions.plans import Plan
 from kestrel.model.errors import (
     AccessDenied,
@@ -38,8 +39,9 @@ from kestrel.model.errors import (
 from kestrel.model.events import Event
 from kestrel.model.files import LIVE, DidKind, File, ReplicaState
 from kestrel.model.grid import Grid
-from kestrel.model.rules import OPTIONS, CameBack, Clause, ClauseLifetimes, Grouping, Rule, RuleRequest, Terms
+from kestrel.model.rules import Clause, ClauseLifetimes, Grouping, Moves, Rule, RuleRequest, Terms
 from kestrel.model.units import lifetime_of
+from kestrel.net.clock import clock
 
 SQL = statements_beside(__file__)
 
@@ -54,17 +56,6 @@ ENDS_AS_AN_UPLOADS = """It is an upload's, so a "delete after" would end it, and
 class Accepted(NamedTuple):
     uuid: UUID
     plan: Plan | None  # None if this request had been accepted before.
-
-
-def from_row(row: asyncpg.Record) -> Rule:
-    grouping, *others = map(row.__getitem__, OPTIONS)
-    terms = Terms(tuple(Clause(**clause) for clause in row["clauses"]), Grouping(grouping), *others)
-    stores = None if row["stores"] is None else tuple(row["stores"])
-    same = ("id", "uuid", "did", "account", "expires_at", "created_at", "updated_at", "subscription", "shortfall")
-    columns = {name: row[name] for name in (*same, "stuck_since", "erases", "redirected", "in_parts", "by_upload")}
-    columns["clause_ends"] = row["clause_ends"] and tuple(row["clause_ends"])
-    columns["came_back"] = row["came_back"] and msgspec.convert(row["came_back"], CameBack)
-    return Rule(terms=terms, stores=stores, avoid=tuple(row["avoid"]), **columns)
 
 
 def columns_of(terms: Terms) -> tuple[object, ...]:
@@ -90,7 +81,7 @@ def check_terms(terms: Terms, grid: Grid, earlier: Terms | None = None) -> None:
             raise InvalidObject(f"A comment, activity or weight may have {LONGEST_TEXT:,} characters, and no NUL.")
     for expression in terms.expressions:
         if not earlier or expression not in earlier.expressions:
-            grid.index.checked(expression)
+            grid.index.spelled(expression)
     if (key := terms.weight) is not None:
         for store in map(grid.stores.__getitem__, grid.index.matching(terms.expression)):
             if key in store.attributes and weight_of(store, key) is None:
@@ -155,7 +146,7 @@ async def add(
     holdings = {account: Holdings(account) for account in budgets}
     outcomes: list[Accepted | KestrelError] = []
     accepted: list[tuple[RuleRequest, Entry, Plan]] = []
-    planned: dict[int, list[tuple[RuleRequest, Plan]]] = {}  # By DID.
+    planned: dict[int, list[tuple[RuleRequest, Plan]]] = defaultdict(list)  # By DID.
     put_off: set[tuple[int, int]] = set()  # DIDs and accounts.
     async for request, key in tx.paced(zip(requests, keys, strict=True)):
         try:
@@ -188,15 +179,23 @@ async def add(
                 )
             if target.id in held and _is_for_upload(request.terms, held[target.id], tx.grid):
                 request = replace(request, by_upload=True)
-            placer = planning.placer_for(request.terms, tx.grid, space.left_for(target.id), seed=target.id)
             grouping, own = plans.unit_of(target.kind, request.terms.grouping), holdings[request.account]
             parts = units[target.id]
             if same and target.id in few:
                 parts = [replace(unit, shared=same.get((unit.id, key[3]), ())) for unit in parts]
-            subject = planning.Subject(target.id, grouping, parts, holdings=None if anyhow else own)
-            back = partial(returning.plan, request=request, earlier=planned.setdefault(target.id, []))
-            planner = back if anyhow else partial(planning.plan, briefly=briefly)
-            plan = await planner(tx, subject, budgets[request.account], placer)
+            # Whoever names a store that is being drained is told so. Older words go to its heirs, unless locked there.
+            inherits = reworded or (anyhow and not request.terms.locked)
+            snapshot = Snapshot(
+                Task.RETURN if anyhow else Task.STATE,
+                *(tx.grid, clock.now(), request.terms, grouping, parts, budgets[request.account]),
+                seed=target.id,
+                free=space.left_for(target.id),
+                moves=request.moves,
+                heirless=() if inherits else request.terms.expressions,
+            )
+            if anyhow or (inherits and tx.grid.heirs):
+                snapshot = await _with_its_past(tx, snapshot, request, planned[target.id])
+            plan = await planning.plan(tx, snapshot, target.id, None, None if anyhow else own, briefly=briefly)
         except KestrelError as refusal:
             if isinstance(refusal, Lengthy):
                 put_off.add(key[1:3])
@@ -215,6 +214,33 @@ async def add(
         charged = {(request.account, store) for request, _, plan in accepted for store in +plan.cost}
         await quotas.confirm(tx, budgets, charged, beside_held=not anyhow)
     return outcomes
+
+
+async def _with_its_past(
+    tx: Tx, snapshot: Snapshot, request: RuleRequest, earlier: Sequence[tuple[RuleRequest, Plan]]
+) -> Snapshot:
+    """For a rule whose words are older than it is. The `earlier` ones have just been planned on the same DID."""
+
+    def had(one: RuleRequest, unit: Unit) -> Stores:
+        return tuple(one.stores or (one.placements or {}).get(unit.id, ()))
+
+    def party(one: RuleRequest, record: Moves, stores: Stores | None) -> company.Party:
+        worded_at = None if one.subscription else one.worded_at
+        return company.party(tx.grid, one.terms, record, worded_at, as_one=stores is not None)
+
+    units = [replace(unit, current=had(request, unit)) async for unit in tx.paced(snapshot.units)]
+    snapshot = replace(snapshot, units=units, had=request.stores)
+    own, staying = party(request, request.moves, request.stores), tx.grid.stores.keys() - tx.grid.closed
+    moving = [unit for unit in units if not staying >= set(unit.current) or (own.words.inherited and not unit.current)]
+    if not moving or snapshot.grouping is Grouping.NONE:
+        return snapshot
+    others = defaultdict(list, await moves.others(tx, 0, [unit.id for unit in moving]) or {})
+    for n, (other, plan) in enumerate(earlier, 1):
+        its = party(other, plan.moves, plan.stores)
+        async for unit in tx.paced(moving):
+            stores = frozenset(plan.stores or plan.placements.get(unit.id, ()))
+            others[unit.id].append(Seat(-n, its, stores, frozenset(had(other, unit))))
+    return replace(snapshot, party=own, others=others)
 
 
 def _beyond(widths: Mapping[int, int], refused: Collection[int], most: int) -> set[int]:
@@ -253,8 +279,8 @@ async def _store(tx: Tx, accepted: Sequence[tuple[RuleRequest, Entry, Plan]]) ->
         if request.clause_lifetimes:
             await set_clause_lifetimes(tx, ids[request.uuid], request.clause_lifetimes)
     await note_dates(tx, {ids[one.uuid]: one.wall_ahead for one, _, _ in accepted if one.wall_ahead is not None})
-    back = ((ids[one.uuid], msgspec.json.encode(one.came_back).decode()) for one, _, _ in accepted if one.came_back)
-    await tx.for_all(SQL.note_return, back)
+    past = ((ids[one.uuid], moves.as_text(plan.moves), one.worded_at) for one, _, plan in accepted if plan.moves)
+    await tx.for_all(SQL.note_past, past)
     await tx.for_all(
         SQL.note_shortfall, ((ids[one.uuid], plan.shortfall) for one, _, plan in accepted if plan.shortfall)
     )

@@ -32,9 +32,9 @@ ON CONFLICT DO NOTHING RETURNING id, uuid;
 UPDATE rules r SET shortfall = new.shortfall FROM unnest($1::bigint[], $2::text[]) new (id, shortfall)
 WHERE r.id = new.id AND r.id = ANY($1);
 
--- name: note_return
-UPDATE rules r SET came_back = new.came_back::jsonb, redirected = (new.came_back::jsonb -> 'redirected')::boolean
-FROM unnest($1::bigint[], $2::text[]) new (id, came_back)
+-- name: note_past
+UPDATE rules r SET moves = new.moves::jsonb, worded_at = new.worded_at
+FROM unnest($1::bigint[], $2::text[], $3::timestamptz[]) new (id, moves, worded_at)
 WHERE r.id = new.id AND r.id = ANY($1);
 
 -- name: place

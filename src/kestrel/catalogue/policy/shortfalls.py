@@ -13,7 +13,7 @@ from kestrel.catalogue.policy import planning, quotas, rules
 from kestrel.decisions.budget import Budget
 from kestrel.model.counts import LockStatus
 from kestrel.model.grid import Grid
-from kestrel.model.rules import Terms
+from kestrel.model.rules import Rule
 
 SQL = statements_beside(__file__)
 
@@ -80,8 +80,10 @@ async def hopeful(tx: Tx, earlier: Outlooks) -> tuple[list[int], Outlooks]:
         if row["walking"]:
             latest.rules[rule.account].update({rule.id: before} if before else {})
             continue
-        if (wish := (rule.account, rule.terms.clauses, rule.terms.weight)) not in rooms:
-            rooms[wish] = _room(rule.terms, tx.grid, budgets[rule.account])
+        if (
+            wish := (rule.account, rule.terms.clauses, rule.terms.weight, rule.terms.locked, rule.moves and rule.id)
+        ) not in rooms:
+            rooms[wish] = _room(rule, tx.grid, budgets[rule.account])
         outlook = Outlook(rooms[wish], row["unplaced"], 1, now)
         if not before or outlook.is_much_better_than(before):
             found[rule.account].add(rule.id)
@@ -99,13 +101,14 @@ async def hopeful(tx: Tx, earlier: Outlooks) -> tuple[list[int], Outlooks]:
     return [rule for turn in turns for rule in turn if rule], latest._replace(queued=queued)
 
 
-def _room(terms: Terms, grid: Grid, budget: Budget) -> Room:
+def _room(rule: Rule, grid: Grid, budget: Budget) -> Room:
+    placer = planning.placer_for(rule, grid)
     return {
         (clause, store.id, store.site, with_held): min(
             (limit.left - with_held * limit.held for limit in budget.covering(store.id)), default=-math.inf
         )
-        for clause, stores in enumerate(planning.placer_for(terms, grid).eligible)
+        for clause, stores in enumerate(placer.eligible)
         for store in stores.values()
-        if store.takes_rules
+        if store.id in placer.taking
         for with_held in (False, True)
     }

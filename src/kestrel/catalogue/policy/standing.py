@@ -4,7 +4,10 @@ from typing import NamedTuple
 from uuid import UUID
 
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.names import sharing
 from kestrel.catalogue.policy import planning, rules
+from kestrel.decisions import plans
+from kestrel.decisions.budget import Budget
 
 PLACEMENTS = "SELECT dataset, stores FROM placements WHERE rule = $1"
 
@@ -14,6 +17,7 @@ class Standing(NamedTuple):
     files: int
     bytes: int
     to_move: int  # Bytes, of those whose stores have been chosen as a whole.
+    at_most: bool  # A file may count once for each of its datasets.
 
 
 async def of(tx: Tx, id_: UUID) -> Standing | None:
@@ -23,7 +27,10 @@ async def of(tx: Tx, id_: UUID) -> Standing | None:
         return None
     units = (await planning.units_beneath(tx, [rule.did]))[rule.did]
     placements = {} if rule.stores else {row[0]: row[1] for row in await tx.rows(PLACEMENTS, rule.id)}
-    chosen = ((unit, store) for unit in units for store in rule.stores or placements.get(unit.id, ()))
-    to_move = sum(unit.bytes - unit.present.get(store, 0) for unit, store in chosen)
+    made = plans.Plan(Budget("", []), rule.stores, placements)
+    for unit in units:
+        made.add(unit, rule.stores or placements.get(unit.id, ()))
+    if groups := await sharing.files_beneath(tx, rule.did) if len(units) > 1 else []:
+        made = plans.counted_once(made, groups, alone=False)
     stores = set(rule.stores or ()).union(*placements.values()) & tx.grid.stores.keys()
-    return Standing(stores, sum(unit.files for unit in units), sum(unit.bytes for unit in units), to_move)
+    return Standing(stores, made.files, made.bytes, made.to_move.total(), groups is None)

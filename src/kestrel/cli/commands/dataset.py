@@ -53,6 +53,7 @@ def show(did: Did) -> None:
         "open": found.get("open"),
         "files": found["length"],
         "bytes": found["bytes"],
+        "at_most": found.get("at_most", False),
         "stores": {one["rse"]: one["available_length"] for one in held},
         "rules": list(client.rules(did)),
         "erasures": client.get("/v1/erasures", did=str(did)),
@@ -66,8 +67,8 @@ def _describe(found: dict[str, Any]) -> None:
             found["type"].title(): found["did"],
             "Owner": found["owner"],
             "Open": found["open"],
-            "Files": found["files"],
-            "Size": output.size(found["bytes"]),
+            "Files": f"at most {found['files']:,}" if found["at_most"] else found["files"],
+            "Size": "at most " * found["at_most"] + output.size(found["bytes"]),
         }
     )
     if found["stores"]:

@@ -71,6 +71,7 @@ def _describe(one: Rule) -> None:
             "Rule": one.id,
             "Wants": f"{output.plural(one.copies, 'copy', 'copies')} of {one.did} at {one.where}",
             "Clauses": None if one.wish == f"{one.copies} of {one.where}" else one.wish,
+            "Heirs": f"{', '.join(one.heirs)}, for drained stores" if one.heirs else None,
             "State": one.state,
             "Why": one.error,
             "File copies": f"{one.ok:,} verified, {one.replicating:,} on their way, {one.stuck:,} stuck",

@@ -47,9 +47,10 @@ def check_options(sentence: str | None, wait: bool, timeout: timedelta | None, o
 
 
 def report(placed: Placement, headline: str, dry_run: bool, wait: bool, timeout: timedelta | None) -> None:
-    lines = [headline, *(f"  {line}" for line in placed.understood)]
+    lines = [headline, *(f"  {line}" for line in placed.understood), *placed.notes]
     if placed.stores:
-        lines.append(f"Stores: {', '.join(placed.stores)}, with {output.size(placed.bytes_to_move)} to move.")
+        to_move = "at most " * placed.at_most + output.size(placed.bytes_to_move)
+        lines.append(f"Stores: {', '.join(placed.stores)}, with {to_move} to move.")
     if left := [f"{output.size(size)} of {limit}" for limit, size in placed.quota_left.items() if size is not None]:
         lines.append(f"Quota left: {', '.join(left)}.")
     text, result = "\n".join(lines), msgspec.structs.asdict(placed)

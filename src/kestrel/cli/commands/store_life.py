@@ -67,7 +67,7 @@ def _utc(moment: str | None) -> str | None:
 @store.command()
 @click.argument("name", metavar="STORE")
 @click.option("--to", metavar="EXPRESSION", help="Where last copies go. The default is any store of the same type.")
-@click.option("--move-rules", is_flag=True, help="Point rules that allow no other store at those stores too.")
+@click.option("--move-rules", is_flag=True, help="Make those stores its heirs, for rules that allow too few others.")
 @click.option("--dead", is_flag=True, help="It will never answer again: forget what was declared lost there.")
 @click.option("--wait", is_flag=True, help="Wait until it is empty. Fail if all that is left is blocked.")
 @click.option("--status", is_flag=True, help="Change nothing, and show what is left and why.")
@@ -125,7 +125,7 @@ def _describe(report: dict[str, Any]) -> None:
     if report["more_groups"]:
         output.say("... and more rules.")
     if any(one["blocked"] and one["rule"] for one in report["groups"]):
-        output.say("To give a rule other stores: kestrel rule move, or for all that name only this one: --move-rules")
+        output.say("To give a rule other stores: kestrel rule move, or for all that allow too few others: --move-rules")
 
 
 @store.command()

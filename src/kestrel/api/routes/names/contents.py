@@ -18,7 +18,7 @@ from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.copies import lookups
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import erasures
-from kestrel.catalogue.names import dids, listings
+from kestrel.catalogue.names import dids, listings, sharing
 from kestrel.catalogue.names.listings import Presence, Relative
 from kestrel.model.files import DidKind
 from kestrel.model.grid import Grid
@@ -58,6 +58,7 @@ class DidInfo(msgspec.Struct):
     md5: str | None
     created_at: str | None
     expired_at: str | None
+    at_most: bool = False  # The container is too large to tell whether `length` and `bytes` count a file twice.
 
 
 class Member(msgspec.Struct, gc=False):
@@ -143,9 +144,13 @@ async def show_did(call: Call, scope: str, name: str, query: Depth) -> DidInfo |
         return lines_reply([Named(*did) for did in holders])
     one = await DESCRIPTIONS.one(call, Did(scope, name))
     expiry = await call.read(lambda tx: erasures.expiry_of(tx, [one.id]))
+    groups = await call.read(lambda tx: sharing.files_beneath(tx, one.id)) if one.type == "CONTAINER" else []
+    if groups:
+        one = one._replace(length=sum(group.files for group in groups), bytes=sum(group.bytes for group in groups))
     return DidInfo(
         *(scope, name, one.type, one.account, one.open, one.monotonic, one.length, one.bytes),
         *(rucio_adler32(one.adler32), _hex(one.md5), date_made(one), rucio_date(expiry.get(one.id))),
+        at_most=groups is None,
     )
 
 

@@ -117,7 +117,7 @@ export async function dataset({ did = "" }) {
     columns(
       card("About", null, facts({
         Owner: found.account,
-        Size: `${plural(found.length, "file")}, ${size(found.bytes)}`,
+        Size: `${found.at_most ? "at most " : ""}${plural(found.length, "file")}, ${size(found.bytes)}`,
         State: found.type !== "FILE" && (found.open ? "open: more may join it" : "closed"),
       })),
       places && card("Where it is", null, places)),

@@ -73,10 +73,10 @@ export async function newRule(query) {
       banner("ok", "This rule would be accepted. Nothing has been changed yet."),
       warnings,
       facts({
-        Data: `${plural(plan.files, "file")}, ${size(plan.bytes)}`,
-        Understood: plan.understood.map((line) => h("p", line)),
+        Data: `${plan.at_most ? "at most " : ""}${plural(plan.files, "file")}, ${size(plan.bytes)}`,
+        Understood: [...plan.understood, ...plan.notes].map((line) => h("p", line)),
         Stores: plan.stores.map((name) => [storeLink(name), " "]),
-        "To move": size(plan.bytes_to_move),
+        "To move": (plan.at_most ? "at most " : "") + size(plan.bytes_to_move),
         "Quota left": Object.entries(plan.quota_left).map(([where, left]) =>
           h("p", left === null ? "no limit" : size(left), " at ", h("code", where))),
         Command: h("code", commandFor(request)),

@@ -1,0 +1,84 @@
+"""Keeps the record of a rule's moves."""
+
+from collections.abc import Collection, Iterable
+from datetime import datetime
+
+from msgspec.structs import replace
+
+from kestrel.model.grid import Grid
+from kestrel.model.rules import Move, Moves, MoveState, Reason, Terms, granted
+
+
+def drained(moves: Moves, terms: Terms, grid: Grid, left: Iterable[int], used: Collection[int], now: datetime) -> Moves:
+    """The record once the rule has `left` some stores and `used` others. Only closed stores and heirs leave a trace.
+
+    A new drain's move takes over from those that are done, so the record does not grow with the rule's age.
+    """
+    if not grid.closed:
+        return moves
+    own = [move for move in moves if move.reason is Reason.DRAIN]
+    to: dict[str, tuple[int, ...]] = {}
+    for clause in terms.clauses:
+        had = granted(moves, clause)
+        heirs = grid.stores_for(clause, had, anyway=True) - grid.index.matching(clause.expression)
+        if stores := had | heirs.intersection(used):
+            to[clause.words] = tuple(sorted(stores))
+    named = grid.named_by(terms.expression).union(*to.values()) & grid.closed
+    new = named.intersection(left).difference(move.source for move in own)
+    if to and not (own or new):  # It was stated when its stores were closed already.
+        new = frozenset(sorted(named)[:1])
+    if new:
+        own = [move for move in own if move.state is not MoveState.DONE]
+        own += [Move(Reason.DRAIN, source, since=now) for source in sorted(new)]
+    after = (*(move for move in moves if move.reason is not Reason.DRAIN), *(replace(move, to=to) for move in own))
+    return after if new or any(move.to != to for move in own) else moves
+
+
+def resumed(moves: Moves, terms: Terms, grid: Grid) -> Moves:
+    """For a rule that is placed again. If it is still on its way to stores that are heirs no longer, it turns back."""
+
+    def anew(move: Move) -> Move:
+        if move.state is MoveState.DONE:
+            return move
+        if move.reason is not Reason.DRAIN or move.source not in grid.heirs:  # What has moved stays where it is.
+            return replace(move, state=MoveState.MOVING)
+        to = {}
+        for clause in terms.clauses:
+            had = granted(moves, clause)
+            if stores := had & (grid.stores_for(clause, had, anyway=True) | grid.closed):
+                to[clause.words] = tuple(sorted(stores))
+        return replace(move, to=to, state=MoveState.MOVING)
+
+    return tuple(map(anew, moves))
+
+
+def reworded(moves: Moves, old: Terms, new: Terms) -> Moves:
+    """For new terms. The drains that moved a rule are nothing to one with other words."""
+    kept = {clause.words for clause in old.clauses} & {clause.words for clause in new.clauses}
+    return tuple(move for move in moves if move.reason is not Reason.FULL and (kept or move.reason is not Reason.DRAIN))
+
+
+def avoiding(moves: Moves, stores: Iterable[int], now: datetime) -> Moves:
+    """With these as the only stores that are left for being full or failing."""
+    known = {move.source: move for move in moves if move.reason is Reason.FULL}
+    full = (known.get(store) or Move(Reason.FULL, store, since=now) for store in sorted(stores))
+    return (*without(moves, Reason.FULL), *full)
+
+
+def without(moves: Moves, reason: Reason) -> Moves:
+    return tuple(move for move in moves if move.reason is not reason)
+
+
+def due(moves: Moves) -> Moves:
+    """For a rule that has moved, and that is to be placed again."""
+    reasons = {Reason.DRAIN} if any(move.reason is Reason.DRAIN for move in moves) else {Reason.FULL, Reason.UNDO}
+    return tuple(replace(move, state=MoveState.DUE) if move.reason in reasons else move for move in moves)
+
+
+def ended(moves: Moves, reasons: Collection[Reason]) -> Moves:
+    """Nothing of an undo matters afterwards."""
+    return tuple(
+        replace(move, state=MoveState.DONE) if move.reason in reasons else move
+        for move in moves
+        if not (move.reason is Reason.UNDO and move.reason in reasons)
+    )
