@@ -12,6 +12,7 @@ from kestrel.catalogue.db import timekeeping
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import ledger
 from kestrel.catalogue.grid.ledger import MISSING, Earlier
+from kestrel.catalogue.migrations.frozen import keys as old_keys
 from kestrel.catalogue.people import revocations
 from kestrel.catalogue.restoring import doubts, downtimes, markers, replaced
 from kestrel.catalogue.restoring.replaced import Replaced, Unreadable, attempt
@@ -129,6 +130,7 @@ class Past:
             notes += await revocations.repeat(tx, self._later)
         if not self._trusted and (missing or not self._live_is_read):
             notes += await doubts.withhold_access(tx, self._fresh if stale else self._keys or self._fresh)
+        await old_keys.complete(tx.connection)  # They may come from a catalogue that was never migrated.
         await markers.take_over(tx, self._markers.get(line, {}), renew=missing or not self._live_is_read)
         notes += await downtimes.take_over(tx, self._downtimes.get(line, {}))
         return list(dict.fromkeys(notes))
