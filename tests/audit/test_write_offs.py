@@ -337,15 +337,14 @@ async def test_a_dcache_that_says_tape_is_believed_only_of_a_file_that_is_online
 async def test_a_file_adopted_at_a_dcache_is_no_witness_until_it_was_seen_online_and_on_tape(
     rig, audit, monkeypatch, online
 ):
-    doubts, answer = Doubts(rig), Locality.TAPE
+    doubts, answer, really = Doubts(rig), Locality.TAPE, TapeApi.localities
 
     async def localities(_, store, paths):
         return dict.fromkeys(paths, answer)
 
     async def spare_goes():
-        file = await rig.file("f")
         with suppress(Later):
-            await reaper.Reaper(rig.context).reap(doubts.task("reap", "A", file), file.id)
+            await reaper.Reaper(rig.context).reap(deletion, deletion.files[0])
         return "A" not in rig.on_disk("f")
 
     monkeypatch.setattr(TapeApi, "localities", localities)
@@ -356,10 +355,13 @@ async def test_a_file_adopted_at_a_dcache_is_no_witness_until_it_was_seen_online
     await audit.register("f", "T", "old", b"physics")
     await rig.add_rule("f", "T")
     await rig.evaluate()
+    deletion = doubts.task("reap", "A", await rig.file("f"))
     assert not await spare_goes()
     verifier, file = Verifier(rig.context), await rig.file("f")
     with pytest.raises(Later, match="recalled"):
         await verifier.probe(doubts.task("probe", "T", file), file.id)
+    while not (await really(rig.context.driver.tape(tape := rig.store("T")), tape, ["old"]))["old"].readable:
+        await asyncio.sleep(0.05)  # Its bytes are read too, so the recall must have ended.
     answer = online
     await verifier.probe(doubts.task("probe", "T", file), file.id)
     answer = Locality.TAPE
