@@ -5,7 +5,7 @@ import shlex
 import pytest
 from playwright.sync_api import expect
 
-from tests.dashboard.browser import chromium, new_page
+from tests.dashboard.browser import chromium, dry_run, signed_in
 
 pytestmark = pytest.mark.slow
 STORES = "[stores.A]\n[stores.B]\n[stores.C]\n[stores.SICK]\n"
@@ -21,9 +21,7 @@ def browser():
 
 @pytest.fixture
 def page(browser, cluster):
-    page = new_page(browser, cluster)
-    page.goto(cluster.json("dashboard", "--link")["url"])
-    expect(page.get_by_role("heading", name="Throughput")).to_be_visible(**PATIENCE)
+    page = signed_in(browser, cluster)
     yield page
     page.context.close()
 
@@ -116,15 +114,6 @@ def test_one_slow_answer_does_not_freeze_a_page(page, cluster):
         expect(page.get_by_role("row", name="B disk")).to_contain_text("downtime", timeout=15_000)
     finally:
         cluster.cli("store", "downtime", "B", "--cancel")
-
-
-def dry_run(page, did, where, copies=1):
-    page.goto("/ui/#/stores")
-    shown(page, f"new-rule?did={did}").to_contain_text("What you want", **PATIENCE)
-    page.get_by_label("Where").fill(where)
-    page.get_by_role("spinbutton").fill(str(copies))
-    page.get_by_role("button", name="Dry run").click()
-    return expect(page.locator("[aria-live]"))
 
 
 def test_a_form_stays_fresh_and_keeps_what_was_typed(page, cluster):

@@ -131,7 +131,9 @@ class AccountImport:
                 self._job.taken.presume(thing, in_words)
             with self._ledger.trying(thing):
                 if theirs in shared:
-                    self._expressions.translated(theirs)
+                    self._expressions.translated(theirs, for_limit=True)
+                else:
+                    self._expressions.require_store(theirs)
                 if (limit := ours.get(expression, -1)) is not None and limit <= size:  # An operator may have raised it.
                     body = {"bytes": -1 if size == math.inf else int(size)}
                     take = partial(self._job.post, path + route("global", expression), body)

@@ -58,13 +58,17 @@ class Expressions:
         self._theirs: dict[str, set[str]] = {}
         self._compared: dict[tuple[str, str], Comparison] = {}
 
-    def translated(self, theirs: str) -> str:
+    def translated(self, theirs: str, *, for_limit: bool = False) -> str:
         """It may pick stores that Rucio does not have: an operator has labelled those to be picked."""
         ours = self.renaming.expression(theirs)
         if others := [name for name in self.compare(theirs, ours).only_kestrel if name in self._in_rucio]:
             raise InvalidRSEExpression(f"It was left out, since {ours} picks {_some(others)} here, and not in Rucio.")
-        self._index.checked(ours)
+        (self._index.checked if for_limit else self._index.spelled)(ours)
         return ours
+
+    def require_store(self, name: str) -> None:
+        """So that a dry run foresees the refusal."""
+        self._index.checked(name)
 
     def agrees(self, theirs: str, ours: str) -> bool:
         """Whether words that Kestrel has already pick none of Rucio's stores but those that Rucio's words do."""

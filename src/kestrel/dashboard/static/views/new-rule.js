@@ -72,9 +72,10 @@ export async function newRule(query) {
     tell(
       banner("ok", "This rule would be accepted. Nothing has been changed yet."),
       warnings,
+      plan.notes.map((note) => banner("warn", note)),
       facts({
         Data: `${plan.at_most ? "at most " : ""}${plural(plan.files, "file")}, ${size(plan.bytes)}`,
-        Understood: [...plan.understood, ...plan.notes].map((line) => h("p", line)),
+        Understood: plan.understood.map((line) => h("p", line)),
         Stores: plan.stores.map((name) => [storeLink(name), " "]),
         "To move": (plan.at_most ? "at most " : "") + size(plan.bytes_to_move),
         "Quota left": Object.entries(plan.quota_left).map(([where, left]) =>
