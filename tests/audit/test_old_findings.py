@@ -14,10 +14,10 @@ async def test_the_migration_refuses_a_dump_of_the_year_one_and_doubts_what_nobo
             INSERT INTO stores (name, url) VALUES ('A', 'https://a/');
             INSERT INTO dumps (store, name, sender, state, earliest, latest)
             VALUES (1, 'odd', 'root', 'judging', '-infinity', '-infinity'),
-                (1, 'fine', 'root', 'waiting', catalogue_now(), catalogue_now());
+                (1, 'fine', 'root', 'waiting', now(), now());
             INSERT INTO dark_files (store, key, path, first_dump, second_dump, last_dump, state, approved_at)
             VALUES (1, md5('a')::uuid, 'a', 1, 2, 2, 'condemned', NULL),
-                (1, md5('b')::uuid, 'b', 1, 2, 2, 'condemned', catalogue_now())
+                (1, md5('b')::uuid, 'b', 1, 2, 2, 'condemned', now())
         """)
         await migrate.migrate(database_url)
         assert old.execute("SELECT state FROM dumps ORDER BY id").fetchall() == [("refused",), ("waiting",)]

@@ -175,7 +175,7 @@ async def test_quiet_is_promised_only_once_no_store_honours_an_old_token(rig, do
     now, quiet_at, _ = await rig.db.run(pause)
     await rig.db.refresh_grid()
     resume_after = (await rig.db.read(pausing.state)).resume_after
-    assert 60 + seconds <= (resume_after - now).total_seconds() < 90 + seconds
+    assert 60 + seconds <= (rig.db.grid.timeline.from_wall(resume_after) - now).total_seconds() < 90 + seconds
     assert quiet_at - now >= timedelta(seconds=110 + seconds)
 
 

@@ -37,7 +37,7 @@ async def test_each_clause_ends_in_its_own_time(rig):
     rule = await state(rig, "one at A for 30 days, one at B forever, one at C for 7 days")
     assert [await after(rig, days) for days in (6, 2, 21, 2, 999)] == ["ABC", "AB", "AB", "B", "B"]
     assert await locked_at(rig, "f", leaving=True) == "A"  # Until the copy at B is made.
-    assert (await rig.db.read(lambda tx: rules.get(tx, [rule])))[rule].wish == "1 of B"
+    assert (await rig.db.read(lambda tx: rules.get(tx, [rule])))[rule].wish(rig.db.grid.timeline) == "1 of B"
     assert await rig.breaches() == []
 
 

@@ -229,7 +229,8 @@ async def test_only_an_unbroken_spell_of_not_being_found_uses_up_the_patience(ri
 async def test_a_file_whose_every_copy_is_hidden_is_a_problem(rig):
     async def hide(store, seconds):
         report = reports.Report(did("f"), store, rig.author._replace(admin=True))
-        only(await rig.db.run(lambda tx: reports.hide(tx, [report], file.seen_at + timedelta(seconds=seconds))))
+        until = rig.db.grid.timeline.to_wall(file.seen_at) + timedelta(seconds=seconds)
+        only(await rig.db.run(lambda tx: reports.hide(tx, [report], until)))
 
     await rig.upload("f", "A")
     file = await rig.upload("f", "B")

@@ -5,7 +5,7 @@ import psycopg
 from kestrel.catalogue.db import migrate
 
 EARLIER = """INSERT INTO events (tx, at, did, rule, store, kind, actor, detail)
-    SELECT (CASE WHEN n < 100 THEN 10 + n % 3 ELSE 20 END)::text::xid8, catalogue_now() - (n / 450) * interval '1 day',
+    SELECT (CASE WHEN n < 100 THEN 10 + n % 3 ELSE 20 END)::text::xid8, now() - (n / 450) * interval '1 day',
         nullif(n % 40, 0), CASE WHEN n % 9 > 0 THEN gen_random_uuid() END, nullif(n % 200, 0),
         'kind.' || n, 'person ' || n, CASE WHEN n % 7 > 0 THEN '"é\\' || n END
     FROM generate_series(1, 500) n"""

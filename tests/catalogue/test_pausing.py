@@ -33,7 +33,7 @@ async def test_no_deletion_can_land_after_the_time_that_a_pause_names(rig, monke
 
     quiet_at = await rig.db.run(pause)
     [warrant] = await deciding[0]
-    assert warrant.expires <= quiet_at
+    assert warrant.expires <= rig.db.grid.timeline.to_wall(quiet_at)
     [refusal] = await rig.db.run(lambda tx: deletion.commit(tx, intents))
     assert isinstance(refusal, Later) and "paused" in refusal.reason
 
