@@ -22,7 +22,7 @@ and each try paid for all 1,500 locks of each file, several times over.
 | The locks that files share are gone through once, not once a file | 4.2 s | 10.5 s | 8.2 s |
 
 With 1,500 rules the old code never finished: the evaluator fell so far behind that the API refused the other account's rules. The first change alone brought that account's slowest to 2.4 s.
-With all of them it was 0.65, 0.68 and 1.8 s, and the evaluator used 13 s. Before the last in the table it was 0.95 and 2.3 s, and 18 to 20 s.
+With all of them it was 0.45, 0.65, 0.68 and 1.8 s, and the evaluator used 11 to 13 s. Before the last in the table it was 0.95 and 2.3 s, and 18 to 20 s.
 
 ## Many accounts
 Each account has its own turn, so all 1,000 pieces were in the small lane, six to a transaction, and each transaction compressed and wrote every file's locks again.

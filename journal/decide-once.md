@@ -46,5 +46,5 @@ The cost is that more orders on old data wait, visibly. No exact answer can exis
 the same catalogue as one that always said B and was applied again.
 
 ## Checked
-The seven scripts of earlier finds that involve subscriptions ran unchanged, and none showed its bug.
+The seven scripts of earlier finds that involve subscriptions ran unchanged, and none showed its bug. One of them races a call, and in one run lost that race and gave no verdict.
 The tests that expected a new filter to drop a match by metadata were replaced by ones that expect it to stand, and to be dropped by name, scope, type and owner.
