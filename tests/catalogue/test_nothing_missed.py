@@ -64,6 +64,7 @@ async def test_a_subscription_that_is_off_during_the_upgrade_keeps_its_backlog(r
     await update(rig, active=False)
     await rig.create("raw_off")
     await sql(rig, "UPDATE subscriptions SET active_until = NULL")
+    await sql(rig, "UPDATE migrations SET applied_at = (SELECT created_at FROM subscriptions)")  # On one clock.
     await sql(rig, "ALTER TABLE subscriptions DROP passed_over CASCADE")
     [migration] = (one.read_text() for one in MIGRATIONS if one.stem == "0401_offers_passed_over")
     await rig.db.run(lambda tx: tx.connection.execute(migration))
