@@ -29,3 +29,9 @@ After a restore a write-off is accepted at once, so a dataset can lack a file un
 
 ## The fault test
 Its check was that a write-off of good bytes is refused, and that they stay. It is now that they stay, and that the file is no longer written off at the end.
+With seed 7451 both held for 41 of 41 files. With the planted bug `final_write_offs`, 39 of 39 were reported.
+
+## The scripts of older bugs
+Those for [write-off-while-server-away](bugs/write-off-while-server-away.md) and [write-off-unread-after-an-hour](bugs/write-off-unread-after-an-hour.md) take any accepted write-off for the bug.
+Copies that accept it, and demand the bytes and the file's return to its dataset, are clean. The script for [late-release-ignores-outage](bugs/late-release-ignores-outage.md) stops only the expirer,
+which no longer stops the catalogue's clock. A copy that stops the whole cluster is clean.

@@ -127,9 +127,10 @@ async def test_the_target_of_a_registered_link_stays_and_a_true_copy_goes_on_app
     assert target.exists() == linked and registered.read_bytes() == DATA
 
 
-async def test_a_dark_path_that_decodes_to_a_replicas_waits_for_an_operator(rig, audit):
-    rig.sites["A"].plant("old/run 7.dat", DATA)
-    rig.sites["A"].plant("old/run%207.dat", b"junk")
+@pytest.mark.parametrize("junk", [b"junk", bytes(len(DATA))], ids=["other size", "same size and date"])
+async def test_a_dark_path_that_decodes_to_a_replicas_waits_for_an_operator(rig, audit, junk):
+    stat = rig.sites["A"].plant("old/run 7.dat", DATA).stat()
+    os.utime(rig.sites["A"].plant("old/run%207.dat", junk), (stat.st_atime, stat.st_mtime))
     await audit.register("run7", "A", "old/run 7.dat", DATA)
     await audit.twice("A")
     assert await audit.dark() == {"old/run%207.dat": "held"}

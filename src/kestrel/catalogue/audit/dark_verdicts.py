@@ -66,7 +66,7 @@ async def originals(tx: Tx, sightings: Iterable[Sighting]) -> dict[str, Original
 async def twins_of(tx: Tx, store: int, sightings: Iterable[Sighting]) -> dict[str, twins.Twins]:
     """By path that is due for deletion: those of the listed replicas for which it may be only another name."""
     due = [
-        twins.Doomed(store, one.file.path, one.bytes, one.adler32)
+        twins.Doomed(store, one.file.path, one.bytes, one.adler32, unapproved=not one.file.approved_at)
         for one in sightings
         if one.bytes is not None and one.file.state is not DarkState.SIGHTED
     ]

@@ -24,6 +24,7 @@ class Doomed(NamedTuple):
     path: str
     bytes: int
     adler32: int | None  # An unknown one matches any.
+    unapproved: bool = False  # A dark file that no operator has let go. Its checksum alone does not acquit it.
 
 
 class Twins(NamedTuple):
@@ -32,7 +33,7 @@ class Twins(NamedTuple):
 
 
 async def of(tx: Tx, doomed: Sequence[Doomed]) -> list[Twins]:
-    wanted = [(*one, _suffix(one.path), MOST) for one in doomed]
+    wanted = [(*one[:4], _suffix(one.path), MOST) for one in doomed]
     alike = [row[0] for row in await tx.for_all(SQL.same_content, wanted)]
     complete = [len(ids) < MOST for ids in alike]
     for one, ids in zip(doomed, alike, strict=True):
@@ -51,7 +52,7 @@ async def _in_use_for_its_content(tx: Tx, doomed: Doomed, path: str) -> set[str]
     """A replica of a file with other content is another file, since the store has given the doomed path's checksum."""
     file, _ = (await paths.listed(tx, doomed.store, [path])).get(path, (None, None))
     differs = file and doomed.adler32 is not None and (file.bytes, file.adler32) != (doomed.bytes, doomed.adler32)
-    return set() if differs else await paths.in_use(tx, doomed.store, [path])
+    return set() if differs and not doomed.unapproved else await paths.in_use(tx, doomed.store, [path])
 
 
 def _suffix(path: str) -> str | None:
