@@ -24,6 +24,9 @@ The gate is in the driver, on the way of every check, copy and deletion. The cho
 Removing the former marker was not enough. An erased or dark file goes with no witness, and so with no look at any marker, and the successor's new files are dark to the old cluster.
 So each process looks at a store's marker before it deletes there, at most once in 10 s.
 
+Two scripts of older bugs, [dark-name-with-escape-deletes-replica](bugs/dark-name-with-escape-deletes-replica.md) and [redirect-garbles-accented-path](bugs/redirect-garbles-accented-path.md),
+wait for Kestrel to mark a cluster. Copies that make the folder which `store test` names are clean.
+
 ## What cannot be caught
 - **A marker that is made on a bare mount point,** by a site or when a single server is added. Every answer of such a server is one that a mounted, empty server gives, so no client can tell them apart.
   When the mount returns the marker is gone, and the store is no longer trusted.

@@ -56,6 +56,8 @@ def copies_made(rig, store):
 
 async def test_one_copy_within_the_store_proves_it_and_goes_with_the_spare_one(rig, doubts, audit, calls):
     file = await doubts.leave_spare("f", "A", keep="B", data=LARGE)
+    for store in "AB":  # One look serves all their deletions.
+        await rig.context.driver.webdav.mounts.require_lately(rig.store(store))
     calls.clear()
     await reap(rig, doubts, file)
     assert calls == ["COPY", "PROPFIND", "HEAD", "DELETE", "DELETE"]

@@ -111,7 +111,7 @@ async def test_two_deletions_that_vouch_for_each_other_through_a_second_name_lea
     rig, three_listed, monkeypatch
 ):
     alias(rig, "B", rig.sites["A"].root)
-    fault_of = reaper.fault_of
+    fault_of = reaper.Reaper._fault_of
 
     async def with_b_reaped_meanwhile(*arguments, **options):
         monkeypatch.undo()
@@ -119,7 +119,7 @@ async def test_two_deletions_that_vouch_for_each_other_through_a_second_name_lea
         await reap(rig, "B")
         return fault
 
-    monkeypatch.setattr(reaper, "fault_of", with_b_reaped_meanwhile)
+    monkeypatch.setattr(reaper.Reaper, "_fault_of", with_b_reaped_meanwhile)
     await reap(rig, "C")
     assert [store for store in "AC" if (rig.sites[store].root / "old/f").exists()] == ["A"]
 
