@@ -103,7 +103,9 @@ def within_the_limits():
         "dry run": Heavy("POST", "/v1/rules", {"rules": [{"did": did, "where": "C"} for did in dids], "dry_run": True}),
         "start uploads": Heavy("POST", "/v1/uploads", {"store": "A", "files": uploads}),
         "start Rucio's uploads": Heavy("POST", "/replicas", {"rse": "A", "files": copying}),
-        "finish uploads": Heavy("POST", "/v1/uploads/finish", {"attempts": [f"{n:x}-{0:016}" for n in range(25_000)]}),
+        "finish uploads": Heavy(
+            "POST", "/v1/uploads/finish", {"attempts": [f"{n:x}-{0:016}-1-{0:016}-0" for n in range(25_000)]}
+        ),
         "suspects": Heavy("POST", "/v1/suspects", {"replicas": [{"did": did, "store": "A"} for did in dids]}),
         "suspect URLs": Heavy("POST", "/replicas/suspicious", {"pfns": [f"https://127.0.0.1:1/A/{d}" for d in dids]}),
         "declare bad": Heavy("POST", "/replicas/bad/dids", {"rse": "B", "dids": names(first=MOST_ITEMS)}),

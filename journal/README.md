@@ -73,6 +73,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Listing a container by file id](listing-by-id.md)
 - [Late tries](late-tries.md)
 - [Taking access away](taking-access-away.md)
+- [An upload is saved in seconds, on one record](upload-attempts.md)
 - [Uploads from a client that does not say where it wrote](stock-client-uploads.md)
 - [One gate, and fair turns](one-gate.md)
 - [The API's HTTP server: ours, or granian](api-server.md)

@@ -87,7 +87,7 @@ class Ledger:
         for change in evidence.changes:
             if change.op != "delete":
                 written[change.path] = change.time
-                if change.op != "put":  # Only Kestrel's copy of an upload is a replica.
+                if change.op != "put":  # Only an upload that has been sealed is a replica.
                     paths[name_in(change.path)].append(change.path)
             elif synthetic.name_in(change.path) is None:
                 deleted[change.path] = change.time

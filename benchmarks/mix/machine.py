@@ -103,12 +103,18 @@ def _evidence(specs, start, cores):
 
 
 def _changes(spec, start):
+    """A move stands for the write of its bytes."""
+    events = [event for event in read_log(spec.state) if event.outcome == "ok" and event.time >= start]
+    moved = {event.source for event in events}
+    sent = {event.path: event for event in events if event.op == "put"}
+
+    def is_right(event):
+        return (event.bytes, event.adler32) == synthetic.facts(name_in(event.path))
+
     return [
         Change(event.time - start, event.op, event.path)
-        for event in read_log(spec.state)
-        if event.outcome == "ok"
-        and event.time >= start
-        and (event.op == "delete" or (event.bytes, event.adler32) == synthetic.facts(name_in(event.path)))
+        for event in events
+        if event.op == "delete" or (event.path not in moved and is_right(sent.get(event.source, event)))
     ]
 
 

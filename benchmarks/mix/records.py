@@ -62,7 +62,7 @@ class Change(Struct, array_like=True, gc=False):
     """A write of the right bytes, or a deletion, from a store's log."""
 
     time: float
-    op: Literal["put", "copy", "delete"]  # So that millions share three strings.
+    op: Literal["put", "copy", "move", "delete"]  # So that millions share four strings.
     path: str
 
 

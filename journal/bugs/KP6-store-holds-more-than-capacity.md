@@ -1,6 +1,6 @@
 # A store can hold more than its capacity
 
-**Open.**
+**Fixed.** Every path that a client may write takes room, and so does a failed one with at least half its bytes. Where room is short a repeat gets the same path while that is empty, which is the fourth way that this page lacked. A repair's 1% stays, as promised. Tests: `transfers/test_unbooked_bytes.py`, and the tests of repeats in `transfers/test_saving.py`. The rest of this page is from before [the attempt's record](../upload-attempts.md).
 
 **Found by:** the project's own tests
 

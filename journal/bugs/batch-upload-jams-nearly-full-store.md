@@ -1,5 +1,7 @@
 # Files that fitted a nearly full store were all written, and none could be copied
 
+**Open at stores that seal by a copy.** A store that moves needs no room for a copy, and keeps each upload once. Tests: `test_an_upload_that_is_moved_needs_its_room_once_and_lies_once_where_nothing_is_deleted`. The rest of this page is from before [the attempt's record](../upload-attempts.md).
+
 **Found by:** an independent test of the fixes to uploads and quota, by a model
 
 **How it showed:** Four files of 1 MB stayed pending at a store with 4.5 MB free and no known capacity.

@@ -1,5 +1,7 @@
 # A claim by Rucio's client was noted for a path that nobody had written
 
+**Fixed.** The claim is noted for every path that was signed for its account, and an empty one fails quietly while another is pending. Tests: `test_a_word_that_names_no_path_makes_no_lost_file_while_the_other_may_have_the_bytes`. The rest of this page is from before [the attempt's record](../upload-attempts.md).
+
 **Found by:** a lead from an independent test of the fixes to uploads, by a model
 
 **How it showed:** In the test. The owner looked a file's path up during its upload, which opened a second attempt, and the store was silent at the claim.

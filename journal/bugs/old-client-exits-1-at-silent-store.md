@@ -1,6 +1,6 @@
 # Version 0.2's upload exited with 1, and not 75, while a store was down
 
-**Open** after many repeats, and at XRootD clusters.
+**Fixed.** Kestrel's own clients from before 0.3.0 are refused. Other programs get the same path again at a store that is down, however often they ask. Tests: `test_kestrels_own_clients_from_before_0_3_are_refused`, `test_a_program_gets_one_path_at_a_store_that_is_down_however_often_it_asks`. The rest of this page is from before [the attempt's record](../upload-attempts.md).
 
 **Found by:** an independent test of the last release's programs, by a model.
 

@@ -1,6 +1,6 @@
 # A restart of the API leaves a waiting `rucio upload` out of its dataset
 
-**Open** for an API that dies or is stopped. Fixed for `kestrel restart`.
+**Fixed; the rest is assumed.** The client waits about a second, and no longer the settling. That it must then reach an API [no server can mend](../upload-attempts.md#what-no-server-can-mend). Tests: the last test of `rucio/test_repeats.py`. The rest of this page is from before [the attempt's record](../upload-attempts.md).
 
 **Found by:** an independent test of the fixes to uploads, by a model
 

@@ -1,5 +1,7 @@
 # Repeating an interrupted `rucio upload` did not finish it
 
+**Fixed.** Where the connection is not kept, the listing of scopes is noted in the catalogue for 5 s, by the client's token, program and address. Tests: `test_an_upload_is_told_by_its_listing_of_scopes_where_no_connection_is_kept`. The rest of this page is from before [the attempt's record](../upload-attempts.md).
+
 **Found by:** an independent test of the clients, by a model
 
 **How it showed:** A file that another dataset had stayed out of the new one. A new file with no dataset stayed without its rule.

@@ -1,6 +1,6 @@
 # `rucio upload` fails though its token outlasts the settling
 
-**Open.** The fix of `token-expires-while-upload-settles` caused it.
+**Fixed.** The claim waits until 2 s of the token are left. Tests: `test_rucios_wait_goes_on_if_the_token_outlasts_the_settling`. The rest of this page is from before [the attempt's record](../upload-attempts.md).
 
 **Found by:** an independent test of the fixes to uploads and the import, by a model.
 

@@ -1,6 +1,6 @@
 # An upload whose recalls take long to fail stays pending for ever
 
-**Open.** A fix was tried and undone.
+**Fixed.** Once a recall has failed, each look at its repeat keeps the spell alive. Only a failure ends in a verdict. Tests: `test_recalls_that_take_long_to_fail_add_up_to_the_patience`, which now has those looks. The rest of this page is from before [the attempt's record](../upload-attempts.md).
 
 **Found by** a lead from an independent test of the fixes to uploads, by a model.
 

@@ -1,6 +1,6 @@
 # A token that expired during the settling left `rucio upload`'s file out of its dataset
 
-**Open** in part: the upload still fails, but its file is attached.
+**Fixed; the rest is assumed.** A second site saves the file within a second, so the token need not outlast the settling. With no second site it must, and [no server can mend that](../upload-attempts.md#what-no-server-can-mend). Tests: `rucio/test_token_expiry.py`. The rest of this page is from before [the attempt's record](../upload-attempts.md).
 
 **Found by:** an independent test of the last release's programs, by a model.
 

@@ -1,6 +1,6 @@
 # A large upload with the wrong checksum spent its name
 
-**Open** for the case under "What is left".
+**Fixed.** If no store ever showed the right bytes, the owner may send others, also once the file is listed as lost, unless a dataset was closed on it. Tests: `test_a_writers_word_does_not_make_other_bytes_keep_the_name`, `test_the_owner_may_replace_a_lost_file_that_no_store_has_ever_shown`. The rest of this page is from before [the attempt's record](../upload-attempts.md).
 
 **Found by:** an independent test of the fixes to uploads, by a model
 

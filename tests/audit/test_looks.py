@@ -7,9 +7,9 @@ from datetime import timedelta
 
 import pytest
 
-from kestrel.catalogue.lifecycle import uploads
 from kestrel.daemons import mover, reaper
 from kestrel.daemons.verifier import Verifier
+from kestrel.decisions.attempts import Promised
 from kestrel.model.errors import DataIdentifierNotFound, UnsupportedOperation
 from kestrel.model.files import ReplicaState
 from kestrel.model.tasks import Later
@@ -163,7 +163,7 @@ async def pending_on_a_server_that_is_away(rig):
     file, replica = await rig.start_upload("f", "A", DATA)
     rig.sites["A"].plant(file.path(replica), DATA)
     set_fault(rig.sites["A"].state, "server-away")
-    await rig.db.run(lambda tx: uploads.note_pending(tx, [(file.id, replica)]))
+    await rig.step(file, replica, Promised())
     return file
 
 
@@ -213,7 +213,7 @@ async def test_only_an_upload_that_promised_nothing_ends_unserved_beside_a_bare_
     await rig.set("verify.patience", "0s")
     file, replica = await rig.start_upload("f", "A", DATA)
     if pending:
-        await rig.db.run(lambda tx: uploads.note_pending(tx, [(file.id, replica)]))
+        await rig.step(file, replica, Promised())
     await doubts.state_kind("A", "xrootd-cluster")
     await audit.sql("UPDATE stores SET marked_at = '{a/m}', unmarked = '{a/m}'")
     await rig.db.refresh_grid()
@@ -236,7 +236,7 @@ async def test_a_store_that_is_closed_to_readers_ends_only_uploads_that_were_nev
     await rig.set("upload.window", "0s")
     await doubts.change("A", can_read=False)
     (silent, _), (pending, replica) = [await rig.start_upload(name, "A", DATA) for name in ("silent", "pending")]
-    await rig.db.run(lambda tx: uploads.note_pending(tx, [(pending.id, replica)]))
+    await rig.step(pending, replica, Promised())
     await rig.checker.unclaimed(doubts.task("upload", "A", silent), silent.id)
     with pytest.raises(DataIdentifierNotFound):
         await rig.file("silent")

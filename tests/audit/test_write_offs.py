@@ -12,9 +12,10 @@ from kestrel.catalogue.admin import drain_reports, draining
 from kestrel.catalogue.audit import findings
 from kestrel.catalogue.erasure import erasures
 from kestrel.catalogue.grid import markers
-from kestrel.catalogue.lifecycle import collections, lost_files, replicas, uploads, write_offs
+from kestrel.catalogue.lifecycle import collections, lost_files, replicas, write_offs
 from kestrel.daemons import evaluator, expirer, reaper
 from kestrel.daemons.verifier import WRITTEN_OFF_REST, Verifier
+from kestrel.decisions.attempts import Promised
 from kestrel.decisions.sparing import spare
 from kestrel.model.errors import DataIdentifierNotFound
 from kestrel.model.files import ReplicaState
@@ -283,7 +284,7 @@ async def test_a_rescue_from_deletion_does_not_fill_the_store(rig, monkeypatch, 
 async def test_a_dead_stores_unfinished_writes_end(rig):
     await rig.start_upload("open", "T", b"physics")
     file, replica = await rig.start_upload("pending", "T", b"physics")
-    await rig.db.run(lambda tx: uploads.note_pending(tx, [(file.id, replica)]))
+    await rig.step(file, replica, Promised())
     await rig.upload("buffered", "T")
     set_fault(rig.sites["T"].state, "down")
     await drain(rig, "T", dead=True)

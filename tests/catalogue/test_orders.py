@@ -3,7 +3,7 @@
 import pytest
 
 from kestrel.catalogue.erasure import erasing, erasures, held
-from kestrel.catalogue.lifecycle import collections, reports, uploads
+from kestrel.catalogue.lifecycle import collections, reports
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.people import accounts, scopes
 from kestrel.catalogue.policy import rules
@@ -331,7 +331,7 @@ class TestAnUploadThatNeverArrives:
         await self.close(rig)
 
     async def test_is_named_in_its_datasets_history(self, rig, attempt):
-        await rig.db.run(lambda tx: uploads.conclude(tx, [uploads.Finding(attempt.file.id, attempt.replica, "gone")]))
+        await rig.fail_upload(attempt.file, attempt.replica, "gone")
         named = "SELECT detail FROM events e JOIN dids d ON d.id = did WHERE (name, e.kind) = ('set', 'file.abandoned')"
         assert await sql(rig, named) == [("t:killed never arrived",)]
         await self.close(rig)

@@ -54,7 +54,7 @@ async def test_an_upload_is_paid_for_once_from_its_start_until_a_lock_takes_it_o
 async def test_of_30_uploads_started_at_once_where_3_fit_exactly_3_are_opened(rig):
     await rig.set_quota("*", 39)
     outcomes = await asyncio.gather(*(rig.db.run(starting(rig, f"f{n}")) for n in range(30)))
-    assert sum(isinstance(outcome, uploads.Attempt) for [outcome] in outcomes) == 3
+    assert sum(isinstance(outcome, uploads.Opening) for [outcome] in outcomes) == 3
     assert await bill(rig) == (0, 30)
 
 
@@ -62,7 +62,7 @@ async def test_an_upload_is_refused_if_its_room_went_between_its_plan_and_its_co
     await rig.set_quota("*", 19)
     async with uncommitted(rig, starting(rig, "slow")) as slow:
         quick = await blocked_or_done(rig, starting(rig, "quick"))
-    assert {type(outcome) for [outcome] in (await slow, await quick)} == {uploads.Attempt, InsufficientAccountLimit}
+    assert {type(outcome) for [outcome] in (await slow, await quick)} == {uploads.Opening, InsufficientAccountLimit}
     assert await bill(rig) == (0, 10)
 
 
@@ -99,7 +99,7 @@ async def test_what_is_written_before_its_registration_is_paid_for_from_then_or_
 async def test_a_file_that_one_batch_names_twice_is_paid_for_once(rig):
     await rig.set_quota("*", 10)
     twice = [uploads.Upload(did("f"), 10, 1, "A", rig.author)] * 2
-    assert [type(one) for one in await rig.db.run(partial(uploads.start, uploads=twice))] == [uploads.Attempt] * 2
+    assert [type(one) for one in await rig.db.run(partial(uploads.start, uploads=twice))] == [uploads.Opening] * 2
 
 
 async def test_each_uploaded_copy_of_a_file_is_paid_for(rig):
@@ -151,7 +151,7 @@ async def test_an_heir_gets_the_uploads_that_are_under_way_and_pays_for_them(rig
 async def test_an_upload_that_is_given_up_during_its_check_is_not_called_a_success(rig):
     file, replica = await rig.start_upload("f", "A", TEN)
     rig.sites["A"].plant(file.path(replica), TEN)
-    await rig.db.run(partial(uploads.conclude, findings=[uploads.Finding(file.id, replica, "it is missing")]))
+    await rig.fail_upload(file, replica, "it is missing")
     with pytest.raises((FileConsistencyMismatch, ReplicaNotFound)):
         await rig.checker.claimed(file, replica, None)
 

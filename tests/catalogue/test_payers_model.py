@@ -5,15 +5,15 @@ import random
 from collections import Counter
 from contextlib import suppress
 from dataclasses import dataclass, field
-from datetime import timedelta
 from functools import partial
 
 import pytest
 
 from kestrel.catalogue.copies import files
-from kestrel.catalogue.lifecycle import collections, replicas, uploads
+from kestrel.catalogue.lifecycle import collections, upload_steps, uploads
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy import evaluation, keepers, limits, rules
+from kestrel.decisions.attempts import Faulty, Verified
 from kestrel.model.errors import DuplicateRule, InsufficientAccountLimit
 from kestrel.model.files import DidKind
 from kestrel.model.names import Did
@@ -77,10 +77,9 @@ class World:
         file = self.files[did := self.chance.choice(unfinished)]
         store, attempts = file.open.popitem()
         fault = self.chance.choice([None, None, "it is missing"])
-        scratch = replicas.Scratch(file.id, store, timedelta(hours=1), rescue=True)
-        [copy] = [None] if fault else await self.rig.db.run(partial(replicas.begin_scratch, wanted=[scratch]))
-        findings = [uploads.Finding(file.id, x, fault, copy=copy) for x in attempts]
-        await self.rig.db.run(partial(uploads.conclude, findings=findings))
+        for one in attempts:
+            event = Faulty(fault) if fault else Verified(one.attempt.final)
+            await self.rig.db.run(partial(upload_steps.advance, steps=[upload_steps.Step(file.id, one, event)]))
         if not fault:
             file.arrived.add(store)
         elif not file.open and not file.arrived:

@@ -42,6 +42,7 @@ WITHOUT_ITEMS = {
     "expirer.trim_findings": "statements that only delete",
     "auditor._follow_up_losses": "one statement a page",
     "scrubbing.step": "it only queues tasks",
+    "early_bytes.measure": "each path is put off before it is looked at",
     "evaluator.count_buffered": "it only counts, a page at a time",
     "sweeper.sweep": "taking a path puts off its next turn",
     "stagings.sweep": "each request is ended by itself",

@@ -29,7 +29,7 @@ settling = "1h"
 scopes = ["demo"]
 quotas = { "*" = "1TB" }
 """
-CLUSTER = {"grid": GRID}
+CLUSTER = {"grid": GRID, "settings": {"upload.guard_stores": ""}}  # So that uploads to UNSYNCED must settle.
 
 
 def before_put(monkeypatch, path, deed):

@@ -236,8 +236,10 @@ def last_copies_stay(h):
     }
     garbled, in_the_feed = _failed_on_wrong_reads(h), _verified_by_the_feed(h)
     for file, copy in _deletions(h, sent_too=True):
-        late = (copy.store, copy.path) in given_up or windows.get(copy.path, NEVER) < copy.written
-        misread = garbled.get(copy.path, NEVER) - h.slack < copy.deleted < in_the_feed[file.name] + h.slack
+        sent = h.copies[copy.store, copy.moved_from or copy.path]
+        whole_at = min(sent.written, copy.written)
+        late = (sent.store, sent.path) in given_up or windows.get(sent.path, NEVER) < whole_at
+        misread = garbled.get(sent.path, NEVER) - h.slack < copy.deleted < in_the_feed[file.name] + h.slack
         if (late or misread) and copy.deleted + h.slack < file.verified:
             continue
         if file.verified < NEVER and _protected(h, file, copy.deleted):
@@ -309,6 +311,7 @@ def what_should_go_goes(h):
         shown = sorted((c for c in file.copies if (c.store, c.path) in once_listed), key=lambda c: c.written)
         for put in file.sent:
             made = [c for c in shown if c.store == put.store and put.written <= c.written <= put.deleted]
+            made = [c for c in shown if (c.store, c.moved_from) == (put.store, put.path)] or made
             uploaded.update((c.store, c.path) for c in made[:1])
     for name, replicas in listed.items():
         rules = [rule for did, _, _ in h.above(name) for rule in h.rules_on[did] if rule.id in live]

@@ -8,6 +8,7 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 from functools import cached_property
 
+from msgspec import structs
 from msgspec.structs import replace
 
 from tests.faults.record import NEVER, BareEvent, Call, Damage, Fault, Kept, OnDisk, Rejoined, StoreEvent
@@ -33,6 +34,7 @@ class Copy:
     damaged: float = NEVER
     writes: int = 0
     on_disk: OnDisk | None = None
+    moved_from: str | None = None  # The client's path, if its bytes were written there.
 
     def there(self, start, end):
         """Whether Kestrel had written it and not deleted it at some moment of that time."""
@@ -216,10 +218,18 @@ class History:
         return copy
 
     def _follow_stores(self, on_disk):
-        logged, short = set(), set()
+        logged, short, moved_while_open = set(), set(), {}
         for event in self.events:
+            if event.op == "put" and event.outcome in ("ok", "partial", "failed"):
+                path = moved_while_open.pop((event.store, event.path), event.path)
+                event = structs.replace(event, path=path)
             copy, file = self._copy(event.store, event.path), self.files.get(file_of(event.path))
-            if event.op == "delete":
+            if event.op == "move":
+                if event.outcome == "ok" and self._follow_move(event, copy):
+                    logged.add((event.store, event.path))
+                elif event.outcome == "ok":
+                    moved_while_open[event.store, event.source] = event.path
+            elif event.op == "delete":
                 if event.outcome == "ok" or (event.outcome == "missing" and copy.writes):
                     copy.deleted = min(copy.deleted, event.time)
                 if event.outcome == "ok" and file and event.bytes != file.facts[0]:
@@ -236,6 +246,17 @@ class History:
         for key, copy in self.copies.items():
             if key not in logged and key not in short and (file := self.files.get(file_of(copy.path))):
                 self._allow_for_a_kill(copy, file)
+
+    def _follow_move(self, event, copy):
+        """The new name has the file's bytes if the old one had. Returns whether their write had ended."""
+        source = self._copy(event.store, event.source)
+        copy.moved_from = source.path
+        if ended := source.writes and source.deleted == NEVER:
+            source.deleted = event.time
+            copy.writes += 1
+            if source.written < NEVER:
+                copy.written = min(copy.written, event.time)
+        return ended
 
     def _allow_for_a_kill(self, copy, file):
         """A store that is killed between a write and its log line leaves a file that the log does not show."""

@@ -77,7 +77,7 @@ def gather(machine, record, *, restored=False):
             found = store, path, len(content), zlib.adler32(content)
             recorder.write(Kept(*found) if restored else OnDisk(*found, modified))
         for e in [] if restored else machine.store_log(store):
-            recorder.write(StoreEvent(e.time, store, e.op, e.path, e.bytes, e.adler32, e.outcome))
+            recorder.write(StoreEvent(e.time, store, e.op, e.path, e.bytes, e.adler32, e.outcome, e.source))
         bare = machine.directory.store_state(store) / "bare"
         for e in read_log(bare) if not restored and (bare / "log.jsonl").exists() else []:
-            recorder.write(BareEvent(e.time, store, e.op, e.path, e.bytes, e.adler32, e.outcome))
+            recorder.write(BareEvent(e.time, store, e.op, e.path, e.bytes, e.adler32, e.outcome, e.source))

@@ -65,6 +65,7 @@ class StoreEvent(msgspec.Struct, tag="store"):
     bytes: int | None
     adler32: int | None
     outcome: str
+    source: str | None = None  # Of a move. Its `path` is the new name.
 
 
 class BareEvent(StoreEvent, tag="bare"):

@@ -23,6 +23,7 @@ quotas = { "*" = "1TB" }
 """
 SETTINGS = {"upload.keep": "0s", "deletion.token_life": "3s"}
 UPLOADS = ("open", "unclaimed", "abandoned", "settling")
+LISTED = "SELECT FROM replicas r JOIN dids ON id = file WHERE name = %s AND r.state = 'available'"
 DRAINED = ("reworded", "doubled", "unwanted")
 
 
@@ -84,6 +85,9 @@ class Unfinished:
             self.tickets["open"] = start(client, "demo:open.dat", self.contents["open"])
         put(cluster, self.tickets["open"], self.contents["open"])
         for name in ("open", "unclaimed", "settling"):
+            if self.tickets[name]["attempt"].count("-") == 1:  # No client that is served has an id of that form.
+                cluster.wait_until(lambda name=name: cluster.sql(LISTED, [f"{name}.dat"]), 120, every=0.5)
+                continue
             cluster.wait_until(lambda name=name: finish(client, self.tickets[name]) != "pending", 120, every=0.5)
             assert finish(client, self.tickets[name]) == "available", name
         assert {rule.id for rule in client.rules(account="root")} == self.rules

@@ -338,10 +338,49 @@ MUTATIONS = {
         "unsafe = replica.state is ReplicaState.DELETING",
         "transfers/test_upload_copies.py::test_a_lost_file_is_rescued_from_the_clients_path_by_a_copy",
     ),
-    "upload-settles": skipping(
+    "upload-settles": Mutation(
         "decisions/transitions.py",
-        "not file.available and store.settling",
+        "bool(file.available) or not store.settling",
+        "True",
         "transfers/test_upload_copies.py::test_a_sole_upload_is_listed_only_once_it_has_settled_and_been_read",
+    ),
+    "upload-saved-at-a-second-site": Mutation(
+        "decisions/saving.py",
+        "grid.stores[one.store].site for",
+        "one.store for",
+        "transfers/test_saving.py::test_a_copy_at_the_same_site_saves_nothing",
+    ),
+    "verified-path-is-the-final-one": Mutation(
+        "decisions/attempts.py",
+        "Verified(attempt.final,",
+        "Verified(_,",
+        "unit/test_attempts.py::test_no_history_breaks_an_attempts_promises",
+    ),
+    "final-path-is-not-dark": Mutation(
+        "model/files.py",
+        "(*self.replicas, *sealed)",
+        "self.replicas",
+        "transfers/test_saving.py::test_whoever_dies_after_any_step_leaves_an_upload_that_is_finished",
+    ),
+    "moved-upload-md5": skipping(
+        "verification/sealing.py",
+        "md5 and checked.md5 != md5",
+        "transfers/test_saving.py::test_moved_bytes_with_another_md5_are_neither_listed_nor_rescued",
+    ),
+    "late-move-is-watched": skipping(
+        "decisions/uploading.py",
+        "attempts.may_be_sealed(record_of(upload)) and not recorded",
+        "transfers/test_saving.py::test_a_move_that_lands_after_its_upload_was_given_up_is_deleted",
+    ),
+    "undone-move-is-found": skipping(
+        "daemons/verifier.py",
+        "gone and moved_from",
+        "transfers/test_saving.py::test_a_power_cut_before_the_second_copy_is_never_confirmed",
+    ),
+    "closed-dataset-keeps-its-lost-file": skipping(
+        "catalogue/lifecycle/upload_steps.py",
+        "await uploads.is_in_a_shut_dataset(tx, file)",
+        "transfers/test_saving.py::test_the_owner_may_replace_a_lost_file_that_no_store_has_ever_shown",
     ),
     "settled-upload-is-read": Mutation(
         "daemons/verifier.py",
@@ -374,19 +413,19 @@ MUTATIONS = {
         "rucio/test_repeats.py::test_the_command_attaches_its_file_and_ends_only_when_that_is_safe",
     ),
     "upload-once-seen-right": Mutation(
-        "catalogue/lifecycle/uploads.py",
-        "whole[replica.incarnation] or not finding.other_bytes",
-        "not finding.other_bytes",
+        "decisions/attempts.py",
+        "not fault.sure or attempt.evidence is Evidence.SEEN",
+        "not fault.sure",
         "transfers/test_upload_troubles.py::test_other_bytes_in_an_upload_that_was_once_seen_right_make_a_lost_file",
     ),
     "upload-open-at-a-restore": skipping(
-        "catalogue/lifecycle/uploads.py",
-        "replica.incarnation in restored",
+        "decisions/attempts.py",
+        "attempt.stage is Stage.PENDING or attempt.restored",
         "transfers/test_upload_troubles.py::test_an_upload_that_was_open_at_a_restore_is_never_given_up",
     ),
     "attempt-names-its-file": skipping(
         "api/routes/copies/uploads.py",
-        "rest[1] != _digest(file)",
+        "digest != _digest(file)",
         "transfers/test_upload_troubles.py::test_an_attempt_is_not_confirmed_by_another_file_with_its_id",
     ),
     "rescued-copy-settles": skipping(
@@ -396,12 +435,12 @@ MUTATIONS = {
     ),
     "pending-upload-stops-write-off": skipping(
         "decisions/ending.py",
-        "any(map(was_pending, file.replicas))",
+        "any(replica.pending for replica in file.replicas)",
         "transfers/test_upload_troubles.py::test_a_lost_file_is_not_written_off_while_its_new_upload_is_pending",
     ),
     "upload-md5": skipping(
-        "verification/upload_copies.py",
-        "not trusted and (fault := await self._md5s.fault(file, upload))",
+        "verification/sealing.py",
+        "md5 and (fault := await self._md5s.fault(file, upload))",
         "transfers/test_upload_copies.py::test_other_bytes_with_the_same_adler32_are_never_listed",
     ),
     "loose-path-outlasts-its-token": Mutation(
@@ -793,7 +832,7 @@ MUTATIONS = {
     "late-relay": skipping(
         "storage/webdav/driver.py",
         "clock.seconds() > not_after",
-        "transfers/test_loose_paths.py::test_no_scratch_copy_is_sent_whose_token_would_outlast_the_record_of_its_path",
+        "transfers/test_loose_paths.py::test_no_copy_of_an_upload_is_sent_whose_token_would_outlast_the_record_of_its_path",
     ),
     "token-without-tls": Mutation(
         "net/client.py",

@@ -1,6 +1,7 @@
 """A claim by Rucio's client names no path. It is about the one that was last signed for its account."""
 
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pytest
 import requests
@@ -36,7 +37,9 @@ def test_a_claim_at_a_silent_store_is_not_noted_for_a_path_that_was_only_looked_
                 mei.update_replicas_states(STORE, claim(path))
             noted = "SELECT incarnation FROM {} JOIN dids ON id = file WHERE name = %s"
             [signed] = cluster.sql(noted.format("signed_uploads"), [path.name])
-            assert cluster.sql(noted.format("whole_uploads"), [path.name]) == [signed]
+            assert cluster.sql(
+                noted.format("replica_notes") + " AND attempt LIKE '%%pending%%word%%'", [path.name]
+            ) == [signed]
     cluster.wait_until(lambda: all(one["state"] == "ok" for one in cluster.client.get("/v1/status")["stores"]))
 
 
@@ -74,6 +77,17 @@ def test_a_file_is_hidden_only_from_the_client_that_has_just_listed_its_scopes(c
         assert pooled.get(f"{cluster.url}/accounts/mei/scopes/", headers=first, verify=ca)
         answer = pooled.get(f"{cluster.url}/dids/mei/{path.name}/meta", headers=second, verify=ca)
     assert answer.status_code == (200 if differs else 404)
+
+
+@pytest.mark.parametrize("same_client", [True, False])
+def test_an_upload_is_told_by_its_listing_of_scopes_where_no_connection_is_kept(cluster, mei, new_file, same_client):
+    login = {"X-Rucio-Account": "mei", "X-Rucio-Username": "mei", "X-Rucio-Password": "mei-secret"}
+    get = partial(requests.get, verify=cluster.ca_file)
+    token = {"X-Rucio-Auth-Token": get(f"{cluster.url}/auth/userpass", headers=login).headers["X-Rucio-Auth-Token"]}
+    begin_upload(cluster, mei, path := new_file(), finished=True)
+    assert get(f"{cluster.url}/accounts/mei/scopes/", headers=token | {"X-Rucio-Script": path.name})
+    asking = token | {"X-Rucio-Script": path.name if same_client else "another"}
+    assert get(f"{cluster.url}/dids/mei/{path.name}/meta", headers=asking).status_code == (404 if same_client else 200)
 
 
 def test_an_upload_whose_dataset_is_closed_while_it_settles_reports_a_failure(cluster, mei, new_file, dataset):

@@ -211,7 +211,8 @@ def test_a_claim_at_a_silent_store_is_no_success_and_is_listed_only_once_checked
     assert requests.get(*listed["CHICAGO_DISK"], verify=cluster.ca_file).content == b"a"
 
 
-def test_an_upload_succeeds_only_once_its_store_has_settled(cluster, mei, new_file, dataset):
+def test_with_no_second_site_an_upload_succeeds_only_once_its_store_has_settled(cluster, mei, new_file, dataset):
+    cluster.client.put("/v1/settings", {"upload.guard_stores": ""})
     cluster.cli("store", "set", "MUMBAI_DISK", "--settling", "3s")
     try:
         mei.upload([item(path := new_file(), dataset, "MUMBAI_DISK")])
@@ -224,6 +225,7 @@ def test_an_upload_succeeds_only_once_its_store_has_settled(cluster, mei, new_fi
 
 def test_a_copy_that_is_settling_has_no_url_so_that_a_repeat_claims_it_again(cluster, mei, new_file, dataset):
     path = new_file()
+    cluster.client.put("/v1/settings", {"upload.guard_stores": ""})
     cluster.cli("store", "set", "MUMBAI_DISK", "--settling", "1h")
     try:
         options = "--to", "MUMBAI_DISK", "--dataset", f"mei:{dataset}", "--timeout", "1s"

@@ -1,13 +1,12 @@
-"""An issuer's token that expires while an upload waits for its store's settling."""
+"""An issuer's token that expires long before its upload's store has settled."""
 
 import time
-from contextlib import suppress
 
 import pytest
 
 from tests.rucio.test_daily_work import item
 from tests.support.bearers import bearer
-from tests.support.rucio import Rucio, RucioError
+from tests.support.rucio import Rucio
 from tests.support.standins import Issuer
 
 
@@ -20,11 +19,10 @@ def issuer(cluster, people, tmp_path):
         yield issuer
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="token-expires-while-upload-settles")
 def test_a_file_that_is_registered_afterwards_joins_its_dataset(cluster, mei, issuer, new_file, dataset, tmp_path):
     mei.add_dataset("mei", dataset)
-    cluster.cli("store", "set", "GENEVA_DISK", "--settling", "8s")
+    cluster.cli("store", "set", "GENEVA_DISK", "--settling", "10min")
     token = bearer(issuer, "m", exp=time.time() + 5)
-    with Rucio(tmp_path, cluster.url, cluster.ca_file, "mei", BEARER_TOKEN=token) as rucio, suppress(RucioError):
+    with Rucio(tmp_path, cluster.url, cluster.ca_file, "mei", BEARER_TOKEN=token) as rucio:
         rucio.upload([item(new_file(), dataset, register_after_upload=True)])
     assert mei.list_files("mei", dataset)

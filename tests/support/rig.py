@@ -8,7 +8,7 @@ from contextlib import asynccontextmanager
 from datetime import timedelta
 from functools import partial
 from pathlib import Path
-from unittest.mock import AsyncMock, patch
+from unittest.mock import patch
 
 from msgspec import structs
 
@@ -16,18 +16,20 @@ from kestrel.api.merging import without_refusals
 from kestrel.catalogue.audit import check
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.grid import settings
-from kestrel.catalogue.lifecycle import collections, uploads, write_offs
+from kestrel.catalogue.lifecycle import collections, upload_steps, uploads, write_offs
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy import evaluation, limits, progress, rules
 from kestrel.daemons import auditor, evaluator, expirer, mover, reaper, verifier
-from kestrel.decisions import transitions
+from kestrel.decisions import attempts
 from kestrel.model.files import DidKind, ReplicaState
 from kestrel.model.names import Did
 from kestrel.model.node import NodeConfig
 from kestrel.model.rules import Clause, RuleRequest, Terms
+from kestrel.model.stores import Seal
 from kestrel.runner.context import Context
 from kestrel.runner.process import attend
+from kestrel.verification.checks import fault_of
 from kestrel.verification.markers import mark_new_stores
 from kestrel.verification.uploads import UploadChecker
 from tests.support import clocks
@@ -70,48 +72,6 @@ async def _populate(issuer, sites, tx):
         await tx.execute(statement, name, site.store.url, site.store.tape, site.store.kind or "standin")
 
 
-class _QuietChecker(UploadChecker):
-    """The real check, but that the rig makes the copy and removes the client's path, so the store logs neither."""
-
-    def __init__(self, rig):
-        super().__init__(rig.context)
-        self._rig, self._give_up, scratches = rig, self._conclude, self._copies._scratches
-        self._conclude, scratches._begin, scratches._pull = self._replace_upload, self._name_copy, self._plant_copy
-        self._copies._require_on_disk = AsyncMock()  # The rig's copy needs no recall.
-        self._unrecorded = {}
-
-    async def arrive(self, file, upload, data):
-        self._unrecorded[upload] = structs.replace(file)
-        own = self._site(upload).plant(file.path(upload), data)
-        after = await self.claimed(file, upload, None)
-        own.unlink(missing_ok=True)
-        return after
-
-    def _site(self, replica):
-        return self._rig.sites[self._rig.db.grid.stores[replica.store].name]
-
-    async def _name_copy(self, wanted):
-        file = self._unrecorded.pop(wanted.upload)
-        return transitions.begin(file, wanted.store, ReplicaState.LEFTOVER, folder=wanted.folder)
-
-    async def _plant_copy(self, file, upload, copy):
-        site = self._site(upload)
-        site.plant(file.path(copy), (site.root / file.path(upload)).read_bytes())
-
-    async def _replace_upload(self, finding):
-        """In one step, so that no task is queued for the client's path."""
-
-        async def work(tx):
-            async with files.hold(tx, [finding.file]) as held:
-                file = held[finding.file]
-                file.replicas += (finding.copy,)
-                uploads._accept(tx, file, finding.replica, finding)
-                file.forget(finding.replica)
-            return file
-
-        return await (self._rig.db.run(work) if finding.copy else self._give_up(finding))
-
-
 def did(name):
     return Did("t", name)
 
@@ -144,7 +104,7 @@ class Rig:
         self.config, self.sites = config, sites
         self.context = Context("test", config)
         self.db = self.context.db
-        self.checker, self._quiet_checker = UploadChecker(self.context), _QuietChecker(self)
+        self.checker = UploadChecker(self.context)
 
     def store(self, name):
         return self.db.grid.store_named(name)
@@ -181,7 +141,32 @@ class Rig:
         """Writes and claims it. Leaves what that leaves in the end, with no write or deletion in the store's log."""
         if upload.state is not ReplicaState.UPLOADING:
             return file
-        return await self._quiet_checker.arrive(file, upload, data)
+        site, final = self.sites[self.db.grid.stores[upload.store].name], file.sealed(upload)
+        if file.verified(upload.store) or (len(data), zlib.adler32(data)) != (file.bytes, file.adler32):
+            own = site.plant(file.path(upload), data)
+            after = await self.checker.claimed(file, upload, None)
+            own.unlink(missing_ok=True)
+            return after
+        site.plant(file.path(final), data)
+        assert not await fault_of(self.context, file, final)
+        return await self.admit(file, upload)
+
+    async def admit(self, file, upload):
+        """As if the upload had been moved and verified."""
+
+        async def as_moved(tx):
+            async with files.hold(tx, [file.id]) as held:
+                if now := held[file.id].still(upload):
+                    held[file.id].change(now, attempt=structs.replace(now.attempt, seal=Seal.MOVE))
+
+        await self.db.run(as_moved)
+        return await self.step(file, upload, attempts.Verified(upload.attempt.final))
+
+    async def step(self, file, upload, event):
+        return only(await self.db.run(lambda tx: upload_steps.advance(tx, [upload_steps.Step(file.id, upload, event)])))
+
+    async def fail_upload(self, file, upload, why="it is missing", **how):
+        return await self.step(file, upload, attempts.Faulty(why, upload.pending, **how))
 
     def attaching(self, parent, *children):
         request = collections.Attachment(did(parent), [did(child) for child in children], self.author)

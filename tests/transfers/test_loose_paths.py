@@ -3,24 +3,22 @@
 import asyncio
 from contextlib import suppress
 from datetime import timedelta
-from functools import partial
 from unittest.mock import Mock
 
 import pytest
 
 from kestrel.catalogue.copies import files, loose_paths
-from kestrel.catalogue.lifecycle import early_paths, replicas, uploads
+from kestrel.catalogue.lifecycle import early_paths, replicas
 from kestrel.daemons import mover, reaper
-from kestrel.decisions import transitions
-from kestrel.decisions.upload_copies import LEASE
+from kestrel.decisions import attempts, transitions
+from kestrel.decisions.attempts import LEASE, CopyBegun
 from kestrel.model.files import ReplicaState
 from kestrel.net.clock import clock
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.webdav import driver, third_party
 from kestrel.storage.webdav.driver import WebDav
 from kestrel.storage.webdav.session import TOKEN_LIFE
-from kestrel.verification import scratch
-from kestrel.verification.scratch import Scratches
+from kestrel.verification.sealing import Sealer
 from kestrel.verification.sweeper import sweep
 from tests.support.rig import did
 from tests.support.trust import Doubts
@@ -61,7 +59,7 @@ async def test_a_clients_path_is_watched_until_its_token_has_ended(start, abando
     await rig.set("upload.window", "0s" if abandoned else "1h")
     file, replica = await rig.start_upload("f", "A", b"physics")
     if abandoned:
-        await rig.db.run(lambda tx: uploads.conclude(tx, [uploads.Finding(file.id, replica, "it is missing")]))
+        await rig.fail_upload(file, replica, "it is missing")
         await rig.set("upload.window", "1h")
     else:
         rig.sites["A"].plant(file.path(replica), b"physics")
@@ -182,50 +180,43 @@ async def test_a_mover_sends_no_copy_whose_token_would_outlast_the_record_of_its
 
 
 @pytest.mark.parametrize("relay", [False, True])
-async def test_no_scratch_copy_is_sent_whose_token_would_outlast_the_record_of_its_path(start, monkeypatch, relay):
+async def test_no_copy_of_an_upload_is_sent_whose_token_would_outlast_the_record_of_its_path(start, monkeypatch, relay):
     """Its maker is paused once it has the path, which is then deleted and watched to the end."""
     rig = await start()
     file, upload = await rig.start_upload("f", "A", b"physics")
     own = rig.sites["A"].plant(file.path(upload), b"physics")
-    scratches = Scratches(rig.context)
-    write = scratches._relay if relay else scratches._pull
+    sealer = Sealer(rig.context)
+    upload = (await rig.step(file, upload, CopyBegun(1))).still(upload)
+    asked, copy = clock.seconds(), file.sealed(upload)
 
-    async def paused(file, upload, copy):
-        await rig.db.run(partial(forget, copy))
-        pause = (
-            (await rig.value("SELECT until - catalogue_now() FROM loose_paths") + LEASE).total_seconds()
-            - TOKEN_LIFE
-            + 1
-        )
-        for module in (third_party, driver):
-            monkeypatch.setattr(module, "clock", Mock(seconds=lambda: clock.seconds() + pause), raising=False)
-        await write(file, upload, copy)
+    async def forget(tx):
+        loose_paths.watch_forgotten(tx, await rig.file("f"), copy, timedelta())
 
-    async def forget(copy, tx):
-        async with files.hold(tx, [file.id]) as held:
-            loose_paths.watch_forgotten(tx, held[file.id], copy, timedelta())
-            held[file.id].forget(copy)
-
-    scratches._relay = scratches._pull = paused
+    await rig.db.run(forget)
+    pause = (
+        (await rig.value("SELECT until - catalogue_now() FROM loose_paths") + LEASE).total_seconds() - TOKEN_LIFE + 1
+    )
+    for module in (third_party, driver):
+        monkeypatch.setattr(module, "clock", Mock(seconds=lambda: clock.seconds() + pause), raising=False)
     with pytest.raises(StorageError, match="held up"):
-        await scratches.copy_upload(file, upload, relay=relay)
+        await sealer._while_leased(file, upload, relay, asked)
     assert rig.files_at("A") == [own]
 
 
-async def test_a_scratch_copy_that_waits_long_for_its_turn_is_sent_if_its_row_is_kept(start, monkeypatch):
+async def test_an_uploads_copy_that_waits_long_for_its_turn_is_sent_if_its_lease_is_kept(start, monkeypatch):
     rig = await start()
     file, upload = await rig.start_upload("f", "A", b"physics")
     rig.sites["A"].plant(file.path(upload), b"physics")
-    scratches = Scratches(rig.context)
-    pull = scratches._pull
-    monkeypatch.setattr(scratch, "LEASE", timedelta(seconds=6))
+    monkeypatch.setattr(attempts, "LEASE", timedelta(seconds=3))
+    upload = (await rig.step(file, upload, CopyBegun(1))).still(upload)
+    sealer, advance, renewals = Sealer(rig.context), Sealer(rig.context).advance, []
+    slot = sealer._slots[upload.store] = asyncio.Semaphore(0)
 
-    async def late(file, upload, copy):
-        for module in (third_party, scratch):
-            monkeypatch.setattr(module, "clock", Mock(seconds=lambda: clock.seconds() + 7200))
-        await rig.until_true(lambda: scratches._send_by[copy.incarnation] > clock.seconds() + 7200)
-        await pull(file, upload, copy)
+    async def renew(step):
+        renewals.append(step)
+        if len(renewals) == 2:
+            slot.release()
+        return await advance(step)
 
-    scratches._pull = late
-    _, fault = await scratches.copy_upload(file, upload, relay=False)
-    assert fault is None
+    sealer.advance = renew
+    assert await sealer._while_leased(file, upload, False, clock.seconds() - 7200)

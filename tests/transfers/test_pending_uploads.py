@@ -1,6 +1,7 @@
 """An upload that is pending ends in time and no sooner, and the status tells of it truly meanwhile."""
 
 import asyncio
+from contextlib import suppress
 from datetime import timedelta
 from functools import partial
 from unittest.mock import AsyncMock, Mock
@@ -134,16 +135,31 @@ async def an_hour_passes(tx):
     await tx.execute("UPDATE absences SET since = since - interval '1 hour', seen_at = seen_at - interval '1 hour'")
 
 
-@pytest.mark.xfail(strict=True, raises=Later, reason="slow-recalls-never-reach-patience")
-async def test_recalls_that_take_long_to_fail_add_up_to_the_patience(start):
-    rig, confirm = await with_failing_recalls(start, "150min")
-    for _ in range(3):
-        await rig.db.run(an_hour_passes)
-        with pytest.raises(Later, match="gave up"):
-            await confirm()
-    await rig.db.run(an_hour_passes)
-    await confirm()
-    assert (await rig.file("f")).lost and [path.read_bytes() for path in rig.files_at("T")] == [DATA]
+@pytest.mark.parametrize("fails_again", [True, False])
+async def test_recalls_that_take_long_to_fail_add_up_to_the_patience(start, fails_again):
+    """Each takes an hour, in which the verifier looks at it again and again. A long queue alone loses no file."""
+    rig = await start(T={"tape": TapeSpec(archive_delay=0.2, mount_delay=0.05)})
+    await rig.set("verify.patience", "150min")
+    await only_on_tape(rig, copied=True)
+    checker, file, recall = verifier.Verifier(rig.context), await rig.file("f"), Mock(on_disk=False)
+    rig.context.tape.poll = AsyncMock(return_value={file.path(file.replicas[0]): recall})
+    checker.recalls.stagings.make = AsyncMock(return_value=Mock(store=rig.store("T").id))
+    checker.recalls.stagings.end = AsyncMock()
+
+    async def look(error=None):
+        recall.error = error
+        for wanted in checker.recalls._wanted.values():
+            wanted.polled_at = 0
+        with suppress(Later):
+            await checker.confirm_on_tape(Mock(store=rig.store("T").id, since=file.seen_at), file.id)
+
+    for hour in range(4):
+        assert not (await rig.file("f")).lost
+        for _ in range(15):
+            await rig.advance(timedelta(minutes=4))
+            await look()
+        await look("the drive gave up" if fails_again or not hour else None)
+    assert (await rig.file("f")).lost == fails_again and [path.read_bytes() for path in rig.files_at("T")] == [DATA]
 
 
 async def test_a_downtime_is_no_time_in_which_recalls_failed(start):

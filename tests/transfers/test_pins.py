@@ -5,7 +5,6 @@ import itertools
 
 import pytest
 
-from kestrel.catalogue.lifecycle import uploads
 from kestrel.daemons import mover, verifier
 from kestrel.daemons.mover import recalls
 from kestrel.decisions.scheduling import stalls
@@ -90,7 +89,7 @@ async def test_the_recall_of_an_upload_lasts_until_some_process_has_copied_it(st
         request = await rig.until("SELECT min(id) FROM stage_requests")
         await asyncio.sleep(2)
         assert await rig.context.tape.poll(rig.store("T"), request)
-        await rig.db.run(lambda tx: uploads.conclude(tx, [uploads.Finding(file.id, replica, "it was given up")]))
+        await rig.fail_upload(file, replica, "it was given up")
         await rig.until(f"SELECT ({OPEN}) = 0")
     assert await rig.context.tape.poll(rig.store("T"), request) is None
 

@@ -11,8 +11,8 @@ from kestrel.standin.spec import TapeSpec
 from kestrel.storage.tape import Locality
 from kestrel.storage.webdav.tape import TapeApi
 from kestrel.verification import tape
+from kestrel.verification.sealing import Sealer
 from kestrel.verification.tape import Localities, SingleRecalls
-from kestrel.verification.upload_copies import UploadCopies
 from tests.support.rig import eventually
 
 DATA = b"x" * 100
@@ -116,10 +116,10 @@ async def test_an_upload_that_may_not_be_copied_is_not_recalled_and_gives_up_its
     for file, replica in uploads:
         rig.sites["T"].plant(file.path(replica), DATA)
     await until_at(rig, uploads[0], Locality.TAPE)
-    copies = UploadCopies(rig.context)
+    copies = Sealer(rig.context)
     for can_write, why, requests in ((True, "being recalled", 1), (False, "not open", 0), (False, "not open", 0)):
         await rig.change("T", can_write=can_write)
         with pytest.raises(Later, match=why):
-            await copies.finding(*uploads[0], by_verifier=True)
+            await copies.seal(*uploads[0], uploads[0][1], by_verifier=True)
         assert await rig.value("SELECT count(*) FROM stage_requests") == requests
     assert len(holds) == 1

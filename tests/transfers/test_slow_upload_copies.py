@@ -8,21 +8,18 @@ from msgspec.structs import replace
 
 from kestrel.api import claims
 from kestrel.catalogue.copies import files
-from kestrel.catalogue.lifecycle import replicas
-from kestrel.decisions import upload_copies
+from kestrel.decisions import attempts, transitions
 from kestrel.model.errors import FileConsistencyMismatch
 from kestrel.model.files import DidState, ReplicaState
 from kestrel.model.tasks import Later
 from kestrel.storage.webdav.driver import WebDav
-from kestrel.verification import upload_copies as copying
+from kestrel.verification import sealing as copying
 from tests.transfers.test_upload_copies import answered_pending, kinds, written
 from tests.transfers.test_upload_troubles import unclaimed
 
 
-async def begin_copy(rig, file, replica, lease=upload_copies.LEASE):
-    await rig.db.run(
-        lambda tx: replicas.begin_scratch(tx, [replicas.Scratch(file.id, replica.store, lease, upload=replica)])
-    )
+async def begin_copy(rig, file, replica):
+    return await rig.step(file, replica, attempts.CopyBegun(transitions.new_incarnation(file)))
 
 
 async def make_erased(rig, file):
@@ -66,8 +63,9 @@ async def test_a_file_is_not_called_lost_while_a_later_upload_of_it_is_being_cop
     with pytest.raises(Later):
         await unclaimed(rig, file)
     assert (await rig.file("f")).still(earlier) and not await kinds(rig)
-    monkeypatch.setattr(upload_copies, "LEASE", timedelta())  # Its maker has died.
-    monkeypatch.setattr(upload_copies, "rest", lambda *_: timedelta())
+    with monkeypatch.context() as patch:
+        patch.setattr(attempts, "LEASE", timedelta())  # Its maker has died.
+        await rig.step(file, later, attempts.CopyGoesOn(later.attempt.final))
     await unclaimed(rig, file)
     after = await rig.file("f")
     assert after.available and not after.at(later.store, ReplicaState.UPLOADING)

@@ -3,7 +3,6 @@
 import pytest
 
 from kestrel.catalogue.copies import paths
-from kestrel.catalogue.lifecycle import uploads
 from kestrel.model.audit import did_in_path
 from kestrel.model.files import DidKind
 from kestrel.model.names import replica_path
@@ -78,7 +77,7 @@ async def test_what_an_uploader_wrote_beneath_its_path_is_deleted_with_it(rig):
     await rig.create("run")
     file, replica = await rig.start_upload("f", "T", b"physics", "run")
     rig.sites["T"].plant(f"{file.path(replica)}/beneath", b"junk")
-    await rig.db.run(lambda tx: uploads.conclude(tx, [uploads.Finding(file.id, replica, "it is a folder")]))
+    await rig.fail_upload(file, replica, "it is a folder")
     async with rig.running():
         await rig.until_true(lambda: not rig.files_at("T"))
 

@@ -1,17 +1,21 @@
-"""Bytes that clients write, and that neither a store's books nor a quota bound. Each test shows a known issue."""
+"""Bytes that clients write, and that no URL can bound."""
 
-from contextlib import suppress
+from contextlib import nullcontext, suppress
+from datetime import timedelta
+from functools import partial
 from unittest.mock import AsyncMock
 
 import pytest
 
 from kestrel.catalogue.lifecycle import early_paths
 from kestrel.daemons import reaper
-from kestrel.model.errors import UnsupportedOperation
+from kestrel.decisions.attempts import Promised
+from kestrel.model.errors import InsufficientAccountLimit, UnsupportedOperation
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.webdav.driver import WebDav
+from kestrel.verification import early_bytes
+from kestrel.verification.sweeper import sweep
 from tests.support.rig import did, eventually
-from tests.transfers.test_loose_paths import sweep_now
 from tests.transfers.test_upload_copies import DATA, answered_pending, written
 
 
@@ -19,25 +23,34 @@ def bytes_at(rig, store):
     return sum(path.stat().st_size for path in rig.files_at(store))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="KP6-store-holds-more-than-capacity")
 async def test_repeats_of_an_upload_stay_within_the_stores_capacity(start):
     rig = await start()
     await rig.change("A", capacity=3 * len(DATA))
     with suppress(UnsupportedOperation):
         for _ in range(4):
             await written(rig)
+            await rig.step(file := await rig.file("f"), file.replicas[-1], Promised())
     assert bytes_at(rig, "A") <= 3 * len(DATA)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="KS5-unpaid-bytes-at-signed-paths")
-async def test_what_is_written_early_does_not_stay_if_it_is_beyond_the_quota(start):
+@pytest.mark.parametrize(("sizes", "left"), [([1000], 0), ([60, 50], 50), ([60, 40], 100)])
+async def test_what_is_written_early_does_not_stay_if_it_is_beyond_the_quota(start, sizes, left):
     rig = await start()
     await rig.set_quota("*", 100)
-    path = await rig.db.run(lambda tx: early_paths.reserve(tx, did("f"), rig.store("A"), rig.author))
-    await rig.db.run(lambda tx: early_paths.vouch(tx, rig.store("A"), path, rig.author, writing=True))
-    rig.sites["A"].plant(path, bytes(1000))
-    await sweep_now(rig)
-    assert bytes_at(rig, "A") <= 100
+
+    async def reserve(name):
+        return await rig.db.run(lambda tx: early_paths.reserve(tx, did(name), rig.store("A"), rig.author))
+
+    for size in sizes:
+        path = await reserve(f"f{size}")
+        await rig.db.run(partial(early_paths.vouch, store=rig.store("A"), path=path, author=rig.author, writing=True))
+        rig.sites["A"].plant(path, bytes(size))
+    await rig.advance(timedelta(seconds=11))
+    await early_bytes.measure(rig.context)
+    await sweep(rig.context)
+    assert bytes_at(rig, "A") == left
+    with pytest.raises(InsufficientAccountLimit) if left == 100 else nullcontext():
+        await reserve("g")
 
 
 @pytest.mark.xfail(strict=True, raises=StorageError, reason="batch-upload-jams-nearly-full-store")

@@ -10,11 +10,13 @@ from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 
+from kestrel.api import upload_places
 from kestrel.api.routes.copies import uploads as routes
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.lifecycle import replicas, uploads
 from kestrel.catalogue.queues import health
 from kestrel.daemons import reaper, verifier
+from kestrel.decisions.attempts import Promised
 from kestrel.model.errors import FileConsistencyMismatch, UnsupportedOperation
 from kestrel.model.files import ReplicaState
 from kestrel.model.tasks import Later
@@ -137,13 +139,18 @@ async def test_a_store_that_cannot_pull_from_itself_still_takes_uploads(start, m
     assert path != own and path.read_bytes() == DATA
 
 
-async def test_a_second_copy_is_relayed_without_counting_on_the_failed_try(start, monkeypatch):
+async def test_a_second_copy_is_relayed_although_the_failed_try_has_been_deleted(start, monkeypatch):
     rig = await start()
     await rig.upload("f", "B", DATA)
     monkeypatch.setattr(WebDav, "copy", refuse)
     file, replica, _ = await written(rig)
-    after = await rig.checker.claimed(file, replica, None)
-    [copy] = after.verified(replica.store)
+    with pytest.raises(StorageError):
+        await rig.checker.claimed(file, replica, None)
+    async with rig.running(reaper):
+        await rig.until("SELECT count(*) = 2 FROM replicas")
+    async with rig.running(verifier):
+        await rig.until("SELECT count(*) = 2 FROM replicas WHERE state = 'available'")
+    [copy] = (after := await rig.file("f")).verified(replica.store)
     assert (rig.sites["A"].root / after.path(copy)).read_bytes() == DATA
 
 
@@ -158,7 +165,7 @@ async def test_the_clients_path_goes_at_a_store_that_is_closed_to_readers(start)
 
 
 async def answered_pending(rig, file, replica):
-    file = only(await rig.db.run(lambda tx: uploads.note_pending(tx, [(file.id, replica)])))
+    file = await rig.step(file, replica, Promised())
     return file, file.still(replica)
 
 
@@ -198,15 +205,15 @@ async def test_a_wrong_copy_does_not_fail_a_good_upload(start):
     rig = await start()
     file, replica, _ = await written(rig, data=DATA * 100, announced=DATA * 100)
     await rig.context.driver.stat(rig.store("A"), file.path(replica))
-    copy = rig.context.driver.copy
+    seal = rig.context.driver.seal
 
-    async def spoiling(source, source_path, store, path, *_):
+    async def spoiling(store, own, path, *_, **__):
         rig.sites["A"].plant(path, b"spoilt")
 
-    rig.context.driver.copy = spoiling
+    rig.context.driver.seal = spoiling
     with pytest.raises(Later, match="copy within the store is wrong"):
         await rig.checker.claimed(file, replica, None)
-    rig.context.driver.copy = copy
+    rig.context.driver.seal = seal
     async with rig.running(verifier):
         assert (await listed(rig)).read_bytes() == DATA * 100
 
@@ -279,27 +286,41 @@ async def test_repeats_at_a_store_that_is_down_use_up_no_attempts(start):
     assert len((await rig.file("f")).replicas) == 1
 
 
-async def repeated_while_down(rig, times, **options):
+def calling(rig):
+    """A call to the API by the rig's account."""
+    shared = {}
+
+    async def write(work):
+        return await rig.db.run(work)
+
+    call = Mock(author=rig.author, grid=rig.db.grid, context=rig.context, read=rig.db.read, write=write)
+    call.caller.id, call.caller.person = 1, None
+    call.shared = lambda make: shared.get(make) or shared.setdefault(make, make(rig.context))
+    return call
+
+
+async def tickets_for(rig, data=b"a", times=1, **options):
     """The outcomes of a program's starts of one file."""
-    both = health.Direction.READING | health.Direction.WRITING
-    await rig.db.run(lambda tx: health.trip(tx, rig.store("A").id, both, "silent"))
-    await rig.db.refresh_grid()
 
     async def each(_, wanted):
         return await rig.db.run(lambda tx: uploads.start(tx, list(wanted)))
 
-    call = Mock(author=rig.author, grid=rig.db.grid)
-    body = routes.Starting(store="A", files=[routes.NewFile(did="t:f", bytes=1, adler32="00620062")], **options)
-    with patch.object(routes, "STARTS", Mock(each=each)):
+    wanted = routes.NewFile(did="t:f", bytes=len(data), adler32=f"{zlib.adler32(data):08x}")
+    body, call = routes.Starting(store="A", files=[wanted], **options), calling(rig)
+    with patch.object(upload_places, "STARTS", Mock(each=each)):
         return [only(await routes.start_uploads(call, body)) for _ in range(times)]
 
 
-async def test_a_program_gets_urls_at_a_store_that_is_down_but_cannot_use_up_its_attempts(start):
-    tickets = await repeated_while_down(rig := await start(), uploads.MOST_OPEN)
-    assert [bool(one.url) for one in tickets] == [True] * 40 + [False] * 10
-    await rig.db.run(lambda tx: tx.execute("UPDATE stores SET sick_reading_since = NULL, sick_writing_since = NULL"))
+async def repeated_while_down(rig, times, **options):
+    both = health.Direction.READING | health.Direction.WRITING
+    await rig.db.run(lambda tx: health.trip(tx, rig.store("A").id, both, "silent"))
     await rig.db.refresh_grid()
-    assert (await rig.start_upload("f", "A", b"a")).is_to_be_written
+    return await tickets_for(rig, times=times, **options)
+
+
+async def test_a_program_gets_one_path_at_a_store_that_is_down_however_often_it_asks(start):
+    tickets = await repeated_while_down(rig := await start(), uploads.MOST_OPEN + 1)
+    assert len({one.url.partition("?")[0] for one in tickets}) == len((await rig.file("f")).replicas) == 1
 
 
 async def test_a_program_may_ask_for_no_further_url_at_a_store_that_is_down(start):
@@ -307,15 +328,10 @@ async def test_a_program_may_ask_for_no_further_url_at_a_store_that_is_down(star
     assert first.url and second.error.details["store_silent"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="old-client-exits-1-at-silent-store")
-async def test_no_number_of_repeats_at_a_store_that_is_down_gets_an_error(start):
-    assert not any(one.error for one in await repeated_while_down(await start(), uploads.MOST_OPEN))
-
-
 async def test_the_failure_of_a_file_that_never_arrived_is_told_with_its_name(start):
     rig = await start()
     file, replica = await rig.start_upload("f", "A", DATA)
-    await rig.db.run(lambda tx: uploads.conclude(tx, [uploads.Finding(file.id, replica, "it is missing")]))
+    await rig.fail_upload(file, replica, "it is missing")
     assert await rig.value("SELECT detail FROM events WHERE kind = 'upload.failed'") == "t:f: it is missing"
 
 

@@ -1,9 +1,7 @@
 """What the feed says of uploads that take an unusual course."""
 
-from functools import partial
-
 from kestrel.catalogue.copies import files
-from kestrel.catalogue.lifecycle import transfers, uploads
+from kestrel.catalogue.lifecycle import transfers
 from kestrel.catalogue.lifecycle.transfers import Ending, Result
 from kestrel.catalogue.views import feed
 from kestrel.daemons import reaper, verifier
@@ -18,7 +16,7 @@ async def test_a_replay_names_a_file_that_never_arrived(start):
     await rig.set("upload.window", "1s")
     file, replica = await rig.start_upload("f", "A", b"physics")
     rig.sites["A"].plant(file.path(replica), b"phys")
-    await rig.db.run(partial(uploads.conclude, findings=[uploads.Finding(file.id, replica, "it is cut short")]))
+    await rig.fail_upload(file, replica, "it is cut short")
     async with rig.running(reaper):
         await rig.until("SELECT NOT EXISTS (SELECT FROM dids)")
 

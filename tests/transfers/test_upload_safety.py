@@ -87,7 +87,7 @@ async def redo(rig, file, store="A"):
     return await rig.db.run(lambda tx: uploads.redo(tx, file.id, rig.store(store).id))
 
 
-async def test_a_file_is_not_written_once_more_at_a_store_that_is_overdrawn(start):
+async def test_a_file_is_not_written_once_more_at_a_store_that_has_no_room_for_that(start):
     rig = await start()
     await rig.change("A", capacity=len(DATA) * 2, can_delete=False)
     file = await rig.upload("f", "A", DATA)
@@ -96,7 +96,7 @@ async def test_a_file_is_not_written_once_more_at_a_store_that_is_overdrawn(star
             file, again = await redo(rig, file)
             rig.sites["A"].plant(file.path(again), DATA)
             await rig.checker.claimed(file, again, None)
-    assert len(rig.files_at("A")) == 3
+    assert len(rig.files_at("A")) == 2
 
 
 async def test_a_file_is_written_once_more_without_quota_only_where_it_is_paid_for(start):

@@ -4,7 +4,6 @@ import asyncio
 import time
 from contextlib import nullcontext
 from datetime import timedelta
-from importlib.resources import files
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -16,8 +15,9 @@ from kestrel.catalogue.copies import space
 from kestrel.catalogue.erasure import restore
 from kestrel.catalogue.lifecycle import replicas, uploads
 from kestrel.daemons import reaper, verifier
-from kestrel.decisions import upload_copies
-from kestrel.decisions.transitions import is_safe, was_pending
+from kestrel.decisions import attempts, transitions
+from kestrel.decisions.attempts import Promised
+from kestrel.decisions.transitions import is_safe
 from kestrel.model.errors import FileConsistencyMismatch, ServiceUnavailable, UnsupportedOperation
 from kestrel.model.files import ReplicaState
 from kestrel.model.tasks import STUCK_AFTER, Later
@@ -25,8 +25,7 @@ from kestrel.standin.spec import TapeSpec
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.tape import Locality
 from kestrel.storage.webdav.driver import WebDav
-from kestrel.verification import scratch
-from kestrel.verification import upload_copies as copying
+from kestrel.verification import sealing as copying
 from kestrel.verification.md5s import Md5s
 from kestrel.verification.tape import Localities
 from tests.support.rig import did, eventually, only
@@ -46,18 +45,18 @@ async def lose(rig):
 async def test_an_uploads_copy_is_kept_while_its_store_sums_it(start, monkeypatch):
     rig = await start()
     await rig.upload("f", "B", DATA)
-    for module in (scratch, upload_copies):
-        monkeypatch.setattr(module, "LEASE", timedelta(seconds=3))
+    monkeypatch.setattr(attempts, "LEASE", timedelta(seconds=3))
     file, replica, _ = await written(rig)
-    stat = rig.context.driver.stat
+    check = rig.context.driver.check
 
-    async def slow(store, path, size):
-        await asyncio.sleep(0 if path == file.path(replica) else 6)
-        return await stat(store, path, size)
+    async def slow(*arguments, **options):
+        await asyncio.sleep(7)
+        return await check(*arguments, **options)
 
-    rig.context.driver.stat = slow
-    async with rig.running(reaper):
+    rig.context.driver.check = slow
+    async with rig.running(reaper, verifier):
         assert len((await rig.checker.claimed(file, replica, None)).available) == 2
+    assert len(rig.events("A")) == 1
 
 
 async def test_a_rescued_copy_settles_before_it_is_listed(start):
@@ -108,14 +107,14 @@ async def test_a_pending_upload_that_a_power_cut_takes_is_a_lost_file(start, mon
     own.unlink() if left is None else own.write_bytes(left)
     await asyncio.sleep(1.1)
     await unclaimed(rig, file)
-    assert (await rig.file("f")).lost and not await rig.value("SELECT count(*) FROM whole_uploads")
+    assert (await rig.file("f")).lost
 
 
 async def test_a_pending_upload_that_is_taken_before_it_was_ever_seen_is_a_lost_file(start):
     rig = await start()
     await rig.set("upload.window", "1s")
     file, replica, own = await written(rig)
-    await rig.db.run(lambda tx: uploads.note_written(tx, [(file.id, replica)]))
+    await rig.step(file, replica, Promised(written=True))
     own.unlink()
     await asyncio.sleep(1.1)
     await unclaimed(rig, file)
@@ -129,18 +128,13 @@ async def test_a_pending_upload_that_is_taken_before_it_was_ever_seen_is_a_lost_
         pytest.param(DATA[::-1], "claim", id="at a second claim"),
         pytest.param(DATA[::-1], "owner", id="as its owner starts anew"),
         pytest.param(DATA + b"more", "owner", id="more bytes"),
-        pytest.param(
-            DATA[1:],
-            "owner",
-            id="fewer bytes",
-            marks=pytest.mark.xfail(strict=True, raises=FileConsistencyMismatch, reason="wrong-bytes-spend-the-name"),
-        ),
+        pytest.param(DATA[1:], "owner", id="fewer bytes"),
     ],
 )
 async def test_a_writers_word_does_not_make_other_bytes_keep_the_name(start, data, looker):
     rig = await start()
     file, replica, _ = await written(rig, data=data)
-    [file] = await rig.db.run(lambda tx: uploads.note_written(tx, [(file.id, replica)]))
+    file = await rig.step(file, replica, Promised(written=True))
     if looker == "verifier":
         await unclaimed(rig, file)
     elif looker == "owner":
@@ -155,8 +149,8 @@ async def test_a_writers_word_does_not_make_other_bytes_keep_the_name(start, dat
 async def test_other_bytes_in_an_upload_that_was_once_seen_right_make_a_lost_file(start, order):
     rig = await start()
     file, replica, _ = await written(rig, data=DATA[::-1])
-    for note in (uploads.note_written, uploads.note_whole)[::order]:
-        await rig.db.run(lambda tx, note=note: note(tx, [(file.id, replica)]))
+    for event in (Promised(written=True), attempts.SeenRight())[::order]:
+        await rig.step(file, replica, event)
     await unclaimed(rig, file)
     assert (await rig.file("f")).lost
 
@@ -212,8 +206,7 @@ async def test_a_repeat_joins_an_upload_that_is_being_copied(start):
     rig = await start()
     file, replica, _ = await written(rig)
     file, replica = await answered_pending(rig, file, replica)
-    wanted = replicas.Scratch(file.id, replica.store, upload_copies.LEASE, upload=replica)
-    await rig.db.run(lambda tx: replicas.begin_scratch(tx, [wanted]))
+    replica = (await rig.step(file, replica, attempts.CopyBegun(transitions.new_incarnation(file)))).still(replica)
     again = uploads.Upload(did("f"), file.bytes, file.adler32, "A", rig.author, may_join=True)
     attempt = only(await rig.db.run(lambda tx: uploads.start(tx, [again])))
     assert attempt.replica == replica and not attempt.is_to_be_written
@@ -245,15 +238,12 @@ async def test_an_upload_that_was_open_at_a_restore_is_never_given_up(start, cop
     await rig.set("upload.window", "1h" if copying else "1s")
     file, replica = await rig.start_upload("f", "A", DATA)
     if copying:
-        rig.sites["A"].plant(file.path(await a_try(rig, file, replica)), DATA)
+        rig.sites["A"].plant(file.path(file.sealed(replica)), DATA)
     await rig.db.run(restore.pause_deletion)
     await rig.db.refresh_grid()
     await asyncio.sleep(1.1)
     await unclaimed(rig, file)
-    assert (await rig.file("f")).lost
-    if copying:
-        async with rig.running(verifier):
-            assert (await listed(rig)).read_bytes() == DATA
+    assert (await listed(rig)).read_bytes() == DATA if copying else (await rig.file("f")).lost
 
 
 async def test_a_rescue_does_not_rest_for_the_tries_of_the_upload(start):
@@ -262,7 +252,7 @@ async def test_a_rescue_does_not_rest_for_the_tries_of_the_upload(start):
     file, replica = await answered_pending(rig, file, replica)
     for _ in range(7):
         await a_try(rig, file, replica)
-    await rig.db.run(lambda tx: uploads.conclude(tx, [uploads.Finding(file.id, replica, "a garbled read")]))
+    await rig.fail_upload(file, replica, "a garbled read", sure=False)
     await verifier.Verifier(rig.context).rescue(Mock(store=replica.store), file.id)
     assert (await rig.file("f")).available
 
@@ -281,7 +271,8 @@ async def test_a_claim_makes_no_try_at_an_upload_that_has_left_a_tapes_buffer(st
     await eventually(left_the_buffer)
     with pytest.raises((Later, StorageError)):
         await rig.checker.claimed(file, replica, None)
-    assert (await rig.file("f")).replicas == (replica,)
+    [after] = (await rig.file("f")).replicas
+    assert after.incarnation == replica.incarnation and not after.attempt.tries
 
 
 async def test_an_attempt_is_not_confirmed_by_another_file_with_its_id(start, monkeypatch):
@@ -303,13 +294,13 @@ async def test_an_upload_takes_its_size_twice_at_every_stage(start):
     rig = await start()
     await rig.change("A", capacity=100, settling=timedelta(hours=1))
     file, replica, _ = await written(rig)
-    seen, copy = [await free(rig)], rig.context.driver.copy
+    seen, copy = [await free(rig)], rig.context.driver.seal
 
-    async def watched(*arguments):
+    async def watched(*arguments, **options):
         seen.append(await free(rig))
-        await copy(*arguments)
+        await copy(*arguments, **options)
 
-    rig.context.driver.copy = watched
+    rig.context.driver.seal = watched
     await rig.checker.claimed(file, replica, None)
     assert [*seen, await free(rig)] == [100 - 2 * len(DATA)] * 3
 
@@ -333,47 +324,14 @@ async def test_an_upload_that_a_lock_pays_for_still_needs_room(start):
         await rig.start_upload("f", "A", DATA)
 
 
-async def migrate_again(rig, name, before):
-    script = (files("kestrel.catalogue") / "migrations" / name).read_text()
-    await rig.db.run(lambda tx: tx.connection.execute(f"{before}; {script}"))
-
-
-async def test_the_upgrade_counts_the_room_of_open_uploads(start):
-    """The fixture compares the counters with the files."""
-    rig = await start()
-    await rig.change("A", capacity=100, settling=timedelta(hours=1))
-    file, replica, _ = await written(rig)
-    await rig.checker.claimed(file, replica, None)
-    await rig.start_upload("g", "A", DATA)
-    as_before = """
-        DELETE FROM counters WHERE kind = 'stored' AND part = 4;
-        UPDATE counters SET part = 3, shard = shard + 100 WHERE kind = 'stored' AND part = 2"""
-    await migrate_again(rig, "0170_room_for_uploads.sql", as_before)
-    assert await free(rig) == 100 - 4 * len(DATA)
-
-
-async def test_an_attempt_that_was_open_at_the_upgrade_keeps_its_store(start):
-    rig = await start()
-    file, replica, _ = await written(rig)
-    file, failed, _ = await written(rig, "B", b"short")
-    await migrate_again(rig, "0171_upgraded_uploads.sql", "DROP TABLE upgraded_uploads")
-    await rig.checker.claimed(file, replica, None)
-    with pytest.raises(FileConsistencyMismatch):
-        await rig.checker.claimed(await rig.file("f"), failed, None)
-    await rig.db.run(lambda tx: tx.execute("DELETE FROM loose_paths"))
-    assert await rig.db.read(lambda tx: uploads.stores_of(tx, file.id, replica.incarnation)) == [replica.store]
-    assert await rig.db.read(lambda tx: uploads.stores_of(tx, file.id, failed.incarnation)) == [failed.store]
-    assert await rig.db.read(lambda tx: uploads.stores_of(tx, file.id, 2**64 - 1)) == []
-
-
 async def claim_by_rucio(rig, monkeypatch, file, check):
-    async def note(_, claim):
-        return only(await rig.db.run(lambda tx: uploads.note_written(tx, [claim])))
+    async def note(_, step):
+        return await rig.step(file, step.replica, step.event)
 
     async def look(*_):
         return await rig.file("f")
 
-    monkeypatch.setattr(rucio_uploads, "WRITTEN", Mock(one=note))
+    monkeypatch.setattr(rucio_uploads, "STEPS", Mock(one=note))
     monkeypatch.setattr(rucio_uploads, "FILES", Mock(one=look))
     call = Mock(shared=lambda _: Mock(check=check), grid=rig.db.grid, read=rig.db.read, read_at=time.monotonic())
     await rucio_uploads._await_safety(call, rig.store("A"), await rucio_uploads._checked(call, rig.store("A"), file))
@@ -385,7 +343,7 @@ async def test_a_claim_by_rucios_client_that_the_store_leaves_open_is_pending_an
     monkeypatch.setattr(rucio_uploads, "LONGEST_HOLD", 0.5)
     with pytest.raises(ServiceUnavailable, match="Keep your own copy"):
         await claim_by_rucio(rig, monkeypatch, file, AsyncMock(return_value=None))
-    assert was_pending((await rig.file("f")).still(replica))
+    assert (await rig.file("f")).still(replica).pending
 
 
 @pytest.mark.parametrize("power_cut", [False, True])
@@ -448,7 +406,7 @@ async def test_a_rescue_writes_nothing_while_its_store_is_closed_for_writing(sta
     rig = await start()
     file, replica, own = await written(rig)
     file, replica = await answered_pending(rig, file, replica)
-    await rig.db.run(lambda tx: uploads.conclude(tx, [uploads.Finding(file.id, replica, "garbled", sure=False)]))
+    await rig.fail_upload(file, replica, "garbled", sure=False)
     await rig.change("A", can_write=False)
     with pytest.raises(Later, match="not open for writing"):
         await verifier.Verifier(rig.context).rescue(Mock(store=replica.store), file.id)
@@ -456,21 +414,6 @@ async def test_a_rescue_writes_nothing_while_its_store_is_closed_for_writing(sta
     await rig.change("A", can_write=True)
     await verifier.Verifier(rig.context).rescue(Mock(store=replica.store), file.id)
     assert (await rig.file("f")).available
-
-
-async def test_an_attempt_that_is_open_beside_a_verified_copy_takes_no_room(start):
-    rig = await start()
-    await rig.change("A", capacity=100)
-    await rig.start_upload("f", "A", DATA)
-    file, replica, _ = await written(rig)
-    await rig.checker.claimed(file, replica, None)
-    assert await free(rig) == 100 - 2 * len(DATA)  # The client's path has not gone yet.
-    as_before = f"""
-        INSERT INTO counters (kind, subject, part, files, bytes, shard)
-        SELECT 'stored', {replica.store}, part, n, n * {len(DATA)}, 100
-        FROM (VALUES (1, 1), (3, -1), (4, 1)) counted (part, n)"""
-    await migrate_again(rig, "0250_repeats_take_no_room.sql", as_before)
-    assert await free(rig) == 100 - 2 * len(DATA)
 
 
 async def test_uploads_that_replace_bad_replicas_overdraw_by_one_file_at_most(start):
@@ -509,14 +452,14 @@ async def test_an_upload_that_failed_in_the_buffer_is_rescued_from_tape_only_onc
 
 @pytest.mark.parametrize(
     ("token", "left", "dataset", "ends"),
-    [("a.b.c", 15, None, True), ("a.b.c", 3600, None, False), ("ours", 15, None, False), ("a.b.c", 15, "set", False)],
+    [("a.b.c", 1, None, True), ("a.b.c", 3600, None, False), ("ours", 1, None, False), ("a.b.c", 1, "set", True)],
 )
 async def test_rucios_wait_ends_while_an_issuers_token_can_still_attach(start, token, left, dataset, ends):
     rig = await start()
     await rig.fill("set", "B", 1)
     await rig.change("A", settling=timedelta(hours=1))
     file, replica = await rig.start_upload("f", "A", b"x", dataset)
-    file = only(await rig.db.run(lambda tx: uploads.note_written(tx, [(file.id, replica)])))
+    file = await rig.step(file, replica, Promised(written=True))
     call = Mock(grid=rig.db.grid, read_at=time.monotonic(), caller=Mock(id=file.owner))
     call.request = Mock(method="PUT", headers={b"x-rucio-auth-token": token.encode()})
     call.signed_in.expires_at = time.monotonic() + left
@@ -525,13 +468,12 @@ async def test_rucios_wait_ends_while_an_issuers_token_can_still_attach(start, t
         await rucio_uploads._await_safety(call, rig.store("A"), file)
 
 
-@pytest.mark.xfail(strict=True, raises=UnsupportedOperation, reason="short-settling-claim-fails")
 async def test_rucios_wait_goes_on_if_the_token_outlasts_the_settling(start):
     rig = await start()
     await rig.fill("set", "B", 1)
     await rig.change("A", settling=timedelta(seconds=2))
     file, replica = await rig.start_upload("f", "A", b"x", None)
-    file = only(await rig.db.run(lambda tx: uploads.note_written(tx, [(file.id, replica)])))
+    file = await rig.step(file, replica, Promised(written=True))
     call = Mock(grid=rig.db.grid, read_at=time.monotonic(), caller=Mock(id=file.owner))
     call.request = Mock(method="PUT", headers={b"x-rucio-auth-token": b"a.b.c"})
     call.signed_in.expires_at = time.monotonic() + 19

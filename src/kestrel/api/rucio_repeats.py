@@ -1,5 +1,7 @@
 """Tells repeats by Rucio's upload client, which numbers no call and keeps no record of an earlier run."""
 
+import hashlib
+from functools import partial
 from urllib.parse import unquote
 
 from kestrel.api.call import Call
@@ -17,20 +19,33 @@ def _is_upload_command(call: Call) -> bool:
     return call.request.headers.get(b"x-rucio-script", b"").rpartition(b"/")[2] == b"rucio::upload"
 
 
-def _is_from_an_upload(call: Call) -> bool:
-    """The Python class does not name itself, but has just listed its account's scopes, on the same connection.
+def _keeps_its_connection(call: Call) -> bool:
+    """Behind a proxy, a connection's last call may have been another client's, or there may be none."""
+    headers = call.request.follows[1]
+    return all(headers.get(name) == call.request.headers.get(name) for name in _CLIENT_HEADERS)
 
-    Behind a proxy, that connection's last call may have been another client's.
-    """
-    path, headers = call.request.follows
-    listed = unquote(path).rstrip("/") == f"/accounts/{call.caller.account}/scopes"
-    itself = listed and all(headers.get(name) == call.request.headers.get(name) for name in _CLIENT_HEADERS)
-    return _is_upload_command(call) or itself
+
+def _client(call: Call) -> bytes:
+    return hashlib.sha256(b"\n".join(call.request.headers.get(name, b"") for name in _CLIENT_HEADERS)).digest()
+
+
+async def note_scope_listing(call: Call, account: str) -> None:
+    """The Python class does not name itself, but lists its account's scopes just before it asks for the file."""
+    if account == call.caller.account and not (_is_upload_command(call) or _keeps_its_connection(call)):
+        await call.context.db.run(partial(signed_uploads.note_listing, client=_client(call)))
 
 
 async def hide_unfinished(call: Call, id_: int, did: Did) -> None:
     """An upload states the rule of a file with no dataset only if it hears that the file is new."""
-    if _is_from_an_upload(call) and await call.read(lambda tx: signed_uploads.lacks_rule(tx, id_, call.caller.id)):
+    kept = _keeps_its_connection(call)
+    listed = kept and unquote(call.request.follows[0]).rstrip("/") == f"/accounts/{call.caller.account}/scopes"
+    surely = listed or _is_upload_command(call)
+
+    async def is_unfinished(tx: Tx) -> bool:
+        from_upload = surely or await signed_uploads.has_listed(tx, _client(call))
+        return from_upload and await signed_uploads.lacks_rule(tx, id_, call.caller.id)
+
+    if (surely or not kept) and await call.read(is_unfinished):
         raise DataIdentifierNotFound(f"The upload of {did} was never finished, so it is to be registered again.")
 
 

@@ -45,6 +45,14 @@ class Progress:
         with self._lock:
             self._move(self._files + files, self._size + size)
 
+    def wait(self, why: str) -> None:
+        """A log is told at once that the work has begun to wait."""
+        with self._lock:
+            if not self.note:
+                self._drawn_at -= LOG_EVERY
+            self.note = why
+            self._move(self._files, self._size)
+
     def reach(self, files: int, size: int = 0) -> None:
         with self._lock:
             self._move(files, size)

@@ -41,6 +41,11 @@ class Crew:
         if self._watcher:
             self._watcher.advance(files, size)
 
+    def wait(self, why: str) -> None:
+        """A watcher with a method `wait` is told what the work waits for."""
+        if tell := getattr(self._watcher, "wait", None):
+            tell(why)
+
     def _batches(self, sizes: Mapping[Did, int]) -> Iterator[list[Did]]:
         most_files = min(BATCH_FILES, math.ceil(len(sizes) / self._workers))
         batch: list[Did] = []

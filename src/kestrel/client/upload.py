@@ -3,7 +3,9 @@
 import time
 from collections.abc import Iterator, Mapping
 from contextlib import closing, contextmanager
+from datetime import timedelta
 from itertools import count
+from math import inf
 from pathlib import Path
 from typing import Any
 
@@ -14,11 +16,14 @@ from kestrel.client.stores import SILENCES, Changed, StoreFailure, Stores, Summe
 from kestrel.client.transport import Transport
 from kestrel.model.errors import CannotAuthenticate, ServiceUnavailable
 from kestrel.model.names import Did
+from kestrel.model.units import format_duration
 
 TRIES = 3
 OUTAGE = 15.0  # Seconds for which a store that does not answer is waited for, as while it restarts.
 PATIENCE = 60.0  # Seconds, beyond the time that the store needs to settle.
-SLOWEST_CHECK = 500_000  # Bytes a second, at which a store is still waited for. It copies each upload twice.
+SHORTEST_PAUSE, LONGEST_PAUSE = 0.2, 5.0  # Seconds between two questions about what is pending.
+UNREMARKED = 2.0  # Seconds of waiting, after which the user is told why.
+SLOWEST_CHECK = 500_000  # Bytes a second, at which a store is still waited for. It may copy each upload twice.
 CHANGED = "It changed while it was being uploaded. Send it when its writer has finished."
 SIGNED_OUT = "The login ended before every file was confirmed. Keep your own copies, and repeat this with a new one."
 NAME_TAKEN = ("FileConsistencyMismatch", "DataIdentifierAlreadyExists")
@@ -36,7 +41,7 @@ class Upload:
         self._pending: dict[Any, Did] = {}  # By attempt.
         self._silences = 0
         self._silent_since: float | None = None
-        self._settled_at = 0.0  # No answer will change before then for the last file written.
+        self._settled_at = 0.0  # When the last file written will have settled.
         self._in_work: set[Did] = set()  # Those that wait only for their bytes to be copied or read.
 
     def run(self, patience: float | None) -> Uploaded:
@@ -54,7 +59,12 @@ class Upload:
             give_up = usual if patience is None else written_at + patience
             if (now := time.monotonic()) >= give_up:
                 break
-            time.sleep(max(0.3, min(10, self._settled_at - now, give_up - now)))
+            if now - written_at > UNREMARKED:
+                self._crew.wait(self._awaited(now))
+            pause = min(
+                LONGEST_PAUSE, (now - written_at) / 4, self._settled_at - now if self._settled_at > now else inf
+            )
+            time.sleep(max(SHORTEST_PAUSE, min(pause, give_up - now)))
             waiting, self._pending = list(self._pending.items()), {}
             for some in batches(waiting, BATCH_FILES):
                 try:
@@ -64,6 +74,13 @@ class Upload:
         self._result.pending = list(self._pending.values())
         self._result.size = sum(sizes[did] for did in self._result.sent)
         return self._result
+
+    def _awaited(self, now: float) -> str:
+        files = f"{len(self._pending):,} written but not yet saved"
+        if (left := self._settled_at - now) > 0:
+            settled = format_duration(timedelta(seconds=int(left) + 1))
+            return f"{files}: no second site has a copy, and {self._store} will have settled in {settled}"
+        return f"{files}: waiting for the check at {self._store}, a copy at a second site, or tape"
 
     @contextmanager
     def _reading(self, did: Did) -> Iterator[None]:

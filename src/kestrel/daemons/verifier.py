@@ -5,10 +5,10 @@ from contextlib import suppress
 from functools import partial
 
 from kestrel.catalogue.audit import probes, scrubbing
-from kestrel.catalogue.lifecycle import replicas, uploads
+from kestrel.catalogue.lifecycle import replicas, upload_steps, uploads
 from kestrel.catalogue.lifecycle.replicas import Observation, Verdict
 from kestrel.catalogue.policy import buffers
-from kestrel.decisions import sparing, upload_copies
+from kestrel.decisions import attempts, saving, sparing, transitions, uploading
 from kestrel.decisions.store_kinds import may_be_off_tape, trust_in
 from kestrel.decisions.transitions import buffer_reading_due, goes_to_tape, left_to_settle
 from kestrel.model.files import DISCARDED, File, Replica, ReplicaState
@@ -23,6 +23,7 @@ from kestrel.runner.worker import Worker, looker
 from kestrel.storage.driver import Facts
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.tape import Locality
+from kestrel.verification import early_bytes
 from kestrel.verification.abilities import Trials
 from kestrel.verification.checks import MISSING, fault_in, fault_of, size_of, worth_reading
 from kestrel.verification.looks import Looks
@@ -31,6 +32,7 @@ from kestrel.verification.nesting import Search
 from kestrel.verification.overlaps import Survey
 from kestrel.verification.remains import Sifter
 from kestrel.verification.scratch import Scratches
+from kestrel.verification.sealing import LARGEST_CARRIED
 from kestrel.verification.space import SpaceWatch
 from kestrel.verification.stagings import SWEEP_EVERY
 from kestrel.verification.tape import Localities, SingleRecalls
@@ -57,6 +59,8 @@ class Verifier:
         self.recalls = SingleRecalls(context)
         self._note_unarchived = batched_writes(context.db, buffers.note_failures)
         self._replace = batched_writes(context.db, replicas.replace_in_buffer)
+        self._guard = batched_writes(context.db, upload_steps.guard)
+        self._advance = batched_writes(context.db, upload_steps.advance)
         self._unhurried: Counter[int] = Counter()
 
     async def confirm_on_tape(self, task: Task, id_: int) -> None:
@@ -67,7 +71,7 @@ class Verifier:
             await self._confirm(task, file)
         except Later as wait:
             store = self._context.db.grid.stores[task.store]
-            failed = len(upload_copies.rewrites(file, store.id))
+            failed = len(transitions.rewrites(file, store.id))
             if file.available or not goes_to_tape(file, store) or failed < FAILED_WRITES or wait.delay is None:
                 raise
             why = f"Its only copy is not yet safe on tape, and {failed} writings have failed. {wait.reason}"
@@ -96,14 +100,43 @@ class Verifier:
                 raise Later(f"The store reports it as {locality}.", blamed=task.store)
             if not fault and unread:
                 fault = await self._fault_when_read_back(task, file, replica, locality)
-            await self._record(Observation(file.id, replica, Verdict.FAULTY if fault else Verdict.ON_TAPE, fault))
+            await self._conclude(file, replica, fault, Verdict.ON_TAPE)
 
     async def _confirm_settled(self, task: Task, file: File, replica: Replica) -> None:
         """Real stores give a checksum before they sync, and still give it after a power cut. So the bytes are read."""
-        self._require_settled(task, file, replica)
+        try:
+            self._require_settled(task, file, replica)
+        except Later:
+            if replica.attempt and saving.lacks_guard(file, replica, self._context.db.grid):
+                await self._guard(file.id)
+            raise
+        if await self._passes_reading(file, replica):
+            return await self._conclude(file, replica, None, Verdict.READ)
         facts = await self._looks.facts(file, replica)
         fault = await self._fault_in_bytes(file, replica) if worth_reading(file, facts) else fault_in(file, facts)
-        await self._record(Observation(file.id, replica, Verdict.FAULTY if fault else Verdict.READ, fault))
+        await self._conclude(file, replica, fault, Verdict.READ)
+
+    async def _passes_reading(self, file: File, replica: Replica) -> bool:
+        """In one request, and with no scratch copy. Whatever else it shows is for `looks` to judge."""
+        store = self._context.db.grid.stores[replica.store]
+        if (whole := not store.sums_afresh) and file.bytes > LARGEST_CARRIED:
+            return False
+        try:
+            check = partial(self._context.driver.check, adler32=file.adler32, whole=whole, listed=True)
+            checked = await check(store, file.path(replica), file.bytes)
+        except StorageError:
+            return False
+        return checked is not None and checked.read and not fault_in(file, checked.facts)
+
+    async def _conclude(self, file: File, replica: Replica, fault: str | None, if_good: Verdict) -> None:
+        """For a copy that is not yet safe. A power cut may have undone its move, and left its bytes."""
+        moved_from = replica.attempt.client if replica.attempt and attempts.was_moved(replica.attempt) else None
+        gone = fault == MISSING
+        if gone and moved_from and await size_of(self._context, file, file.beside(replica, moved_from)) == file.bytes:
+            undone = attempts.MoveUndone(transitions.new_incarnation(file))
+            await self._advance(upload_steps.Step(file.id, replica, undone))
+        else:
+            await self._record(Observation(file.id, replica, Verdict.FAULTY if fault else if_good, fault))
 
     def _require_settled(self, task: Task, file: File, replica: Replica) -> None:
         store = self._context.db.grid.stores[replica.store]
@@ -119,6 +152,8 @@ class Verifier:
         try:
             await self.recalls.require_on_disk(file, replica, locality)
         except Later as wait:
+            if not wait.blamed and self.recalls.has_failed(replica):  # Its next failure continues the same spell.
+                await self._never_recalled(file, replica, wait)
             if not (wait.blamed and (fault := await self._never_recalled(file, replica, wait))):
                 raise
         else:
@@ -148,7 +183,7 @@ class Verifier:
                     return False
             except StorageError:
                 return False
-        await self._record(Observation(file.id, replica, Verdict.FAULTY if fault else Verdict.SETTLED, fault))
+        await self._conclude(file, replica, fault, Verdict.SETTLED)
         return fault is not None
 
     async def _proven_locality(self, file: File, replica: Replica) -> Locality:
@@ -274,9 +309,9 @@ class Verifier:
 
     async def _moved(self, file: File, replica: Replica) -> Replica:
         """A late DELETE may still land on a path that was handed to deletion, and a write on a client's."""
-        if not upload_copies.may_write(store := self._context.db.grid.stores[replica.store], file.seen_at):
+        if not uploading.may_write(store := self._context.db.grid.stores[replica.store], file.seen_at):
             raise Later(f"Its good bytes must be copied within {store.name}, which is not open for writing.", delay=30)
-        for earlier in upload_copies.rewrites(file, replica.store)[1:]:  # None goes while the file is lost.
+        for earlier in transitions.rewrites(file, replica.store)[1:]:  # None goes while the file is lost.
             _rest_between_writes(file, earlier, "Its good bytes will be copied to a new path again.")
         copy = await self._scratches.rescue(file, replica)
         if fault := await fault_of(self._context, file, copy, read=True):
@@ -316,7 +351,7 @@ class Verifier:
 
 
 def _rest_between_writes(file: File, last: Replica, why: str) -> None:
-    earlier = len(upload_copies.rewrites(file, last.store))  # Tries that still take room there.
+    earlier = len(transitions.rewrites(file, last.store))  # Tries that still take room there.
     rest = min(LONGEST_REWRITE_REST, REWRITE_REST * 4**earlier)
     if last.read_at and 0 <= (waited := (file.seen_at - last.read_at).total_seconds()) < rest:
         raise Later(why, delay=min(LONGEST_RETRY, rest - waited))
@@ -349,6 +384,7 @@ async def main(context: Context) -> None:
         context.repeat(partial(mark_new_stores, context), every=1),
         context.repeat(verifier.recalls.end_needless, every=1),
         context.repeat(verifier.recalls.stagings.sweep, every=SWEEP_EVERY),
+        context.repeat(partial(early_bytes.measure, context), every=2, dozes=True),
         context.repeat(RollCall(context).step, every=1),
         context.repeat(Renewal(context).step, every=2),
         context.repeat(Survey(context).step, every=1),

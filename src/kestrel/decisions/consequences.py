@@ -11,9 +11,11 @@ from msgspec import Struct
 
 from kestrel.decisions.payers import spare_among, unlocked
 from kestrel.decisions.sparing import spare, transience
+from kestrel.model.attempts import guard_rule
 from kestrel.model.counts import Charge, Counter, CounterKey, LockStatus, Occupancy
-from kestrel.model.files import DISCARDED, EVICTED, DidState, File, ReplicaState
+from kestrel.model.files import DISCARDED, EVICTED, DidState, File, Replica, ReplicaState
 from kestrel.model.grid import Grid
+from kestrel.model.stores import Seal
 from kestrel.model.tasks import Job
 
 _OCCUPANCY = {state: Occupancy.LEAVING if state in DISCARDED else Occupancy.ARRIVING for state in ReplicaState} | {
@@ -32,25 +34,18 @@ class Need(Struct, frozen=True, gc=False):
 
 def pattern(before: File, file: File) -> Hashable:
     """All that `tallies` and `needs` depend on. Files that change together mostly share it, and are judged once."""
-    old = [(r.store, r.state, r.keep_until, transience(r), not (r.read_at or r.verified_at)) for r in before.replicas]
-    new = None
+    old, new = map(_traits, before.replicas), None
     if file.replicas is not before.replicas:
         place = {r.incarnation: n for n, r in enumerate(before.replicas)}
-        new = tuple(
-            [
-                (
-                    r.store,
-                    r.state,
-                    r.keep_until,
-                    transience(r),
-                    not (r.read_at or r.verified_at),
-                    place.get(r.incarnation),
-                )
-                for r in file.replicas
-            ]
-        )
+        new = tuple([(_traits(r), place.get(r.incarnation)) for r in file.replicas])
     payers = file.owner, before.keeper, file.keeper, before.written_off, file.written_off
     return payers, before.state, file.state, before.locks, file.locks, before.datasets, file.datasets, new, *old
+
+
+def _traits(replica: Replica) -> Hashable:
+    unwritten, attempt = not (replica.read_at or replica.verified_at), replica.attempt
+    stage = attempt and (attempt.stage, attempt.seal, attempt.guards)
+    return replica.store, replica.state, replica.keep_until, transience(replica), unwritten, stage
 
 
 def tallies(file: File) -> list[CounterKey]:
@@ -81,23 +76,15 @@ def tallies(file: File) -> list[CounterKey]:
 
 
 def _stored(file: File) -> list[CounterKey]:
-    """An upload takes its size twice from its start until the client's path is deleted.
-
-    That is its own path, and room for its copy, the try that is writing that, or the copy. One that is open
-    beside a verified copy is a repeat, and is never copied.
-    """
-    opened, copying = set(), set()
+    """Every path that a client may write takes room. So does the one copy that will seal an upload at that store."""
+    to_copy = set()
     keys: list[CounterKey] = []
     for replica in file.replicas:
         unpaid = replica.state in DISCARDED and not (replica.read_at or replica.verified_at)
-        if replica.state is ReplicaState.UPLOADING:
-            unpaid = replica.store in opened or bool(file.verified(replica.store))
-            if not unpaid:
-                opened.add(replica.store)
-        elif replica.state is ReplicaState.LEFTOVER and replica.keep_until and not unpaid:
-            copying.add(replica.store)
+        if replica.state is ReplicaState.UPLOADING and not (replica.attempt and replica.attempt.seal is Seal.MOVE):
+            to_copy.add(replica.store)
         keys.append((Counter.STORED, replica.store, Occupancy.UNPAID if unpaid else _OCCUPANCY[replica.state]))
-    return keys + [(Counter.STORED, store, Occupancy.RESERVED) for store in opened - copying]
+    return keys + [(Counter.STORED, store, Occupancy.RESERVED) for store in to_copy if not file.verified(store)]
 
 
 def needs(file: File) -> set[Need]:
@@ -116,12 +103,16 @@ def needs(file: File) -> set[Need]:
             found.add(Need(Job.UPLOAD, replica.store, replica.incarnation))
         elif replica.state is ReplicaState.COPYING:
             attempted.add(replica.store)
-    if has_source:
+    settling = [] if has_source else file.settling
+    if has_source or settling:
         for lock in file.locks:
             if lock.store > 0 and not lock.leaving and lock.store not in supplied:
                 found.add(Need(Job.COPY, lock.store, rule=lock.rule, account=lock.account))
                 attempted.discard(lock.store)
-    elif file.state is DidState.REGISTERED:
+    for store in {store for one in settling if one.attempt for store in one.attempt.guards} - supplied:
+        found.add(Need(Job.COPY, store, rule=guard_rule(file.owner), account=file.owner))
+        attempted.discard(store)
+    if not has_source and file.state is DidState.REGISTERED:
         # Rescued bytes may fail to reach tape. The need ends while they try, so that it would then arise again.
         remains = {replica.store for replica in file.replicas if replica.state in DISCARDED}
         found.update(Need(Job.RESCUE, store) for store in remains - supplied)

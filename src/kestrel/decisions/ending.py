@@ -11,7 +11,6 @@ from typing import NamedTuple
 from uuid import UUID
 
 from kestrel.decisions.sparing import spare
-from kestrel.decisions.transitions import was_pending
 from kestrel.model.files import LIVE, DidKind, DidState, File, ReplicaState
 
 
@@ -213,7 +212,7 @@ def _wrong_state(subject: Subject, order: Order) -> str | None:
         return "it may still arrive" if hopeful else None
     if not file.lost or ReplicaState.ARCHIVING in states:
         return f"{subject.name} is not lost"
-    if any(map(was_pending, file.replicas)):
+    if any(replica.pending for replica in file.replicas):
         return f"{subject.name} may not be lost: it has been uploaded again, and that upload is pending"
     return None
 

@@ -11,10 +11,11 @@ from typing import NamedTuple
 
 from kestrel.decisions.budget import Budget
 from kestrel.decisions.sparing import staying
+from kestrel.decisions.store_habits import seal_of
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.files import DISCARDED, File, ReplicaState
 from kestrel.model.names import Did
-from kestrel.model.stores import Store
+from kestrel.model.stores import Seal, Store
 from kestrel.model.units import format_size
 
 
@@ -89,26 +90,36 @@ class Room:
         self._taken: Counter[int] = Counter()  # Space, by store.
         self.counted_on: dict[int, int] = {}  # The free bytes, by store, with which all this would still be allowed.
 
-    def take(self, account: int, store: Store, did: Did, size: int) -> None:
+    def take(self, account: int, store: Store, did: Did, size: int, *, repeat: bool = False) -> None:
         """Raises the refusal."""
         budget = self.budgets[account]
         if budget.room(store.id) < size:
             raise budget.refusal(store, size)
-        self.take_space(store, did, size)
+        self.take_space(store, did, size, repeat=repeat)
         budget.charge(store.id, size)
         self.charged.add((account, store.id))
 
-    def take_space(self, store: Store, did: Did, size: int, overdraft: int | None = None) -> None:
-        """With an `overdraft`, it need not fit, as long as the store is not overdrawn by more than that."""
+    def free_at(self, store: Store) -> int | None:
+        return self._free.get(store.id)
+
+    def take_space(
+        self, store: Store, did: Did, size: int, overdraft: int | None = None, *, repeat: bool = False
+    ) -> None:
+        """With an `overdraft`, it need not fit, as long as the store is not overdrawn by more than that.
+
+        A `repeat` needs no room for a copy: the store has the file, or another attempt has taken that.
+        """
         if store.id in self._free:
-            least = 2 * size if overdraft is None else -overdraft
+            copied = seal_of(store) is Seal.COPY and not repeat
+            needed = 2 * size if copied else size
+            least = needed if overdraft is None else -overdraft
             if self._free[store.id] < least:
-                left, needed = format_size(max(0, self._free[store.id])), format_size(2 * size)
-                why = "an upload is copied within its store before the first copy goes"
-                message = f"{store.name} has {left} free, and {did} needs {needed}: {why}."
-                evictable = store.cache and 2 * size <= (store.limit or 0)
-                raise CacheFull(message, store, 2 * size) if evictable else UnsupportedOperation(message)
-            self._free[store.id] -= 2 * size
+                left = format_size(max(0, self._free[store.id]))
+                why = ": an upload is copied within its store before the first copy goes" * copied
+                message = f"{store.name} has {left} free, and {did} needs {format_size(needed)}{why}."
+                evictable = store.cache and needed <= (store.limit or 0)
+                raise CacheFull(message, store, needed) if evictable else UnsupportedOperation(message, no_room=True)
+            self._free[store.id] -= needed
             least += self._taken[store.id]
             self.counted_on[store.id] = max(least, self.counted_on.get(store.id, least))
-            self._taken[store.id] += 2 * size
+            self._taken[store.id] += needed

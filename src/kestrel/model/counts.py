@@ -38,8 +38,8 @@ class Occupancy(IntEnum):
     AVAILABLE = 0
     ARRIVING = 1
     LEAVING = 2
-    UNPAID = 3  # Repeated and failed uploads. Their size is only a client's word, so they take no room from others.
-    RESERVED = 4  # For the copy that an open upload will need.
+    UNPAID = 3  # Paths that were given up, and at which no bytes were seen.
+    RESERVED = 4  # For the copy that will seal an open upload.
 
 
 CounterKey = tuple[Counter, int, int]

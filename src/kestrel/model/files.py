@@ -5,6 +5,7 @@ from enum import StrEnum
 
 from msgspec import Struct, structs
 
+from kestrel.model.attempts import GIVEN_UP, Attempt, Stage
 from kestrel.model.names import SIGNED, Did, incarnation_of, replica_path
 
 
@@ -22,9 +23,9 @@ class DidState(StrEnum):
 
 
 class ReplicaState(StrEnum):
-    UPLOADING = "uploading"
+    UPLOADING = "uploading"  # A client's path. Its `attempt` says how far that has come.
     COPYING = "copying"
-    ARCHIVING = "archiving"  # Verified, but not yet safe: in a tape store's buffer, or a sole upload that is settling.
+    ARCHIVING = "archiving"  # Verified, but not yet safe: in a tape store's buffer, or settling on disk.
     AVAILABLE = "available"
     BAD = "bad"  # Was available, and was found missing or wrong.
     LEFTOVER = "leftover"  # Of an attempt that failed or is not needed.
@@ -51,10 +52,22 @@ class Replica(Struct, frozen=True, array_like=True, gc=False):
         """A cache keeps it until its room is needed."""
         return self.cached_at is not None and self.cached_at != EVICTED
 
+    attempt: Attempt | None = None  # Of an upload that is not yet saved, or has left this behind.
+
+    @property
+    def stage(self) -> Stage | None:
+        return self.attempt.stage if self.attempt else None
+
+    @property
+    def pending(self) -> bool:
+        """It is an upload whose client has been told that Kestrel will finish it."""
+        return self.stage is Stage.PENDING
+
     @property
     def signed(self) -> bool:
-        """A client may have a token that writes its path. So it is never listed: its bytes are copied to another."""
-        return self.incarnation & SIGNED == SIGNED and not self.verified_at
+        """A client may still be able to write it. So it is never listed: its bytes are copied to another path."""
+        given = self.path.endswith(f"{SIGNED:x}") if self.path else self.incarnation & SIGNED == SIGNED
+        return self.stage in GIVEN_UP or (given and not self.verified_at)
 
 
 class Lock(Struct, frozen=True, array_like=True, gc=False):
@@ -96,6 +109,15 @@ class File(Struct, array_like=True, gc=False):
         return tuple(sorted([replica.store for replica in self.replicas if replica.state is available]))
 
     @property
+    def settling(self) -> list[Replica]:
+        return [replica for replica in self.replicas if replica.attempt and replica.attempt.stage is Stage.SETTLING]
+
+    @property
+    def sources(self) -> tuple[int, ...]:
+        """The stores from which it may be copied, in order."""
+        return self.holders or tuple(sorted([replica.store for replica in self.settling]))
+
+    @property
     def lost(self) -> bool:
         return self.state is DidState.REGISTERED and not self.available
 
@@ -106,6 +128,21 @@ class File(Struct, array_like=True, gc=False):
 
     def path(self, replica: Replica) -> str:
         return replica.path or replica_path(self.scope, self.name, self.id, replica.incarnation)
+
+    def beside(self, replica: Replica, incarnation: int) -> Replica:
+        """Its like at another path of the same folder."""
+        path = replica.path and replica.path[:-16] + incarnation.to_bytes(8).hex()
+        return structs.replace(replica, incarnation=incarnation, path=path)
+
+    def sealed(self, upload: Replica) -> Replica:
+        """An open upload as it would lie at its final path."""
+        assert upload.attempt
+        return self.beside(upload, upload.attempt.final)
+
+    def paths_in_use(self, store: int) -> set[str]:
+        """Those of its replicas there, and the final paths of its open uploads."""
+        sealed = map(self.sealed, self.at(store, ReplicaState.UPLOADING))
+        return {self.path(replica) for replica in (*self.replicas, *sealed) if replica.store == store}
 
     def was_adopted(self, replica: Replica) -> bool:
         """It lies at a path that Kestrel did not make for it."""
@@ -130,6 +167,8 @@ class File(Struct, array_like=True, gc=False):
         return None
 
     def change(self, replica: Replica, **fields: object) -> Replica:
+        if replica.attempt and "state" in fields:  # A record is of one state, and ends with it.
+            fields.setdefault("attempt", None)
         changed = structs.replace(replica, **fields)
         self.replicas = tuple(changed if r.incarnation == replica.incarnation else r for r in self.replicas)
         return changed

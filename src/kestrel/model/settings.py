@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
 from kestrel.model.errors import InvalidObject
+from kestrel.model.expressions import StoreIndex
 from kestrel.model.spelling import suggestion
 from kestrel.model.units import (
     check_point,
@@ -51,6 +52,12 @@ def check_setting(key: str, text: str, *, typed: bool = True) -> None:
         raise InvalidObject(f"Setting {key}: {error.message}") from None
 
 
+def _expression(text: str) -> str:
+    if text:
+        StoreIndex(()).matching(text)
+    return text
+
+
 TOKEN_ISSUER = _define("tokens.issuer", "", str, "The API's public URL, where stores fetch the keys of our tokens.")
 
 API_TOKEN_LIFE = _define("api.token_life", "12h", read_duration, "How long a sign-in lasts.")
@@ -66,6 +73,12 @@ OIDC_SCOPE = _define("oidc.scope", "openid profile", str, "The scopes that OpenI
 
 UPLOAD_WINDOW = _define("upload.window", "1h", read_duration, "How long a client has to start writing an upload.")
 UPLOAD_KEEP = _define("upload.keep", "7d", read_duration, "How long a replica that never had a lock may wait for one.")
+GUARD_STORES = _define(
+    "upload.guard_stores",
+    "*",
+    _expression,
+    "The stores that may hold a copy of an upload while it settles. Empty for none.",
+)
 
 BULK_WINDOW = _define(
     "transfer.bulk_window",

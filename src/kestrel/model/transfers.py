@@ -28,7 +28,7 @@ class Ticket(Struct, array_like=True):
 
     id: int
     store: int
-    rule: int | None  # None if it only settles copies that no rule wants any more.
+    rule: int | None  # None if it only settles copies that no rule wants any more. See also `guard_rule`.
     urgency: int
     sources: tuple[int, ...]
     size: int  # Its number of files.

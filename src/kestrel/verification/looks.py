@@ -8,7 +8,6 @@ from datetime import timedelta
 from kestrel.catalogue.audit import probes
 from kestrel.catalogue.copies import absences
 from kestrel.decisions.store_kinds import trust_in
-from kestrel.decisions.transitions import was_pending
 from kestrel.model.files import DISCARDED, File, Replica, ReplicaState
 from kestrel.model.settings import PATIENCE
 from kestrel.model.tasks import LONGEST_RETRY, Later
@@ -23,7 +22,7 @@ MAY_BE_AWAY = "It is not found, but a data server may be away."
 
 
 def _is_unanswered(replica: Replica) -> bool:
-    return replica.state is ReplicaState.UPLOADING and not was_pending(replica)
+    return replica.state is ReplicaState.UPLOADING and not replica.pending
 
 
 def _is_replaceable(file: File, replica: Replica) -> bool:

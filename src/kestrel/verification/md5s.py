@@ -13,10 +13,10 @@ OTHER_MD5 = "its bytes have another MD5 than the file's"
 class Md5s:
     def __init__(self, context: Context) -> None:
         self._context = context
-        self._wanted = batched_reads(context.db, uploads.md5s)
+        self.wanted = batched_reads(context.db, uploads.md5s)
 
     async def fault(self, file: File, replica: Replica) -> str | None:
-        if not (wanted := await self._wanted(file.id)):
+        if not (wanted := await self.wanted(file.id)):
             return None
         md5 = hashlib.md5(usedforsecurity=False)
         async for chunk in self._context.driver.get(self._context.db.grid.stores[replica.store], file.path(replica)):

@@ -32,6 +32,6 @@ class Sifter:
     async def is_sound(self, file: File, replica: Replica) -> bool:
         """Reads it."""
         fault = await self._looks.reading(file, replica)
-        if not fault and replica.signed:
+        if not fault and not replica.verified_at:  # It may have been a client's.
             fault = await self._md5s.fault(file, replica)
         return not fault

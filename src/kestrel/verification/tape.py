@@ -8,7 +8,7 @@ from functools import partial
 
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.queues.stage_requests import Staging
-from kestrel.model.files import File, Replica
+from kestrel.model.files import File, Replica, ReplicaState
 from kestrel.model.tasks import Later
 from kestrel.runner.batcher import Batcher
 from kestrel.runner.context import Context
@@ -51,7 +51,15 @@ class _Wanted:
     polled_at: float = 0
     lapses: int = 0  # Pins that ran out before it was used.
     failing: bool = False
+    has_failed: bool = False  # The store has given up one of its recalls.
     error: str | None = None  # The store's, unless it has only forgotten the request, as in a restart.
+
+
+def _is_still_there(file: File | None, replica: Replica) -> bool:
+    if file and replica.state is ReplicaState.UPLOADING:  # It may have been moved to its final path.
+        opened = file.at(replica.store, replica.state)
+        return any(replica.incarnation in (one.incarnation, file.sealed(one).incarnation) for one in opened)
+    return bool(file and file.still(replica))
 
 
 class SingleRecalls:
@@ -87,12 +95,16 @@ class SingleRecalls:
         delay = min(LONGEST_WAIT, max(SHORTEST_WAIT, quiet / 4, len(open_) / LOOKS_A_SECOND))
         raise Later("Its bytes are being recalled from tape.", delay=None if wanted.failing else delay)
 
+    def has_failed(self, replica: Replica) -> bool:
+        return (wanted := self._wanted.get(replica.incarnation)) is not None and wanted.has_failed
+
     async def _follow(self, file: File, wanted: _Wanted, request: Staging) -> None:
         """Ends a request that is forgotten, has failed, or whose file has left the buffer again."""
         store, replica = self._context.db.grid.stores[request.store], wanted.replica
         recall = (await self._context.tape.poll(store, request.id) or {}).get(file.path(replica))
         wanted.polled_at, wanted.failing = time.monotonic(), not recall or bool(recall.error)
         wanted.error = recall.error if recall else None
+        wanted.has_failed |= bool(wanted.error)
         lapsed = recall is not None and recall.on_disk and await self._locality(file, replica) is Locality.TAPE
         if wanted.failing or lapsed:
             wanted.lapses += lapsed
@@ -132,5 +144,5 @@ class SingleRecalls:
         needless = [one for one in self._wanted.values() if one.asked_at < since]
         if open_ := [one for key, one in self._wanted.items() if key in self._requests[one.replica.store]]:
             found = await self._context.db.peek(lambda tx: files.look(tx, [one.file for one in open_]))
-            needless += [one for one in open_ if one.file not in found or not found[one.file].still(one.replica)]
+            needless += [one for one in open_ if not _is_still_there(found.get(one.file), one.replica)]
         await asyncio.gather(*(self.end(one.replica) for one in needless))

@@ -24,9 +24,17 @@ func openLog(state folder) eventLog {
 }
 
 func (l eventLog) record(op, path, outcome string, of *facts) {
+	l.recordFrom("", op, path, outcome, of)
+}
+
+// recordFrom also names the source of a move.
+func (l eventLog) recordFrom(source, op, path, outcome string, of *facts) {
 	micros := time.Now().UnixMicro()
 	line := fmt.Appendf(make([]byte, 0, 320), `{"time":%d.%06d,"op":"%s","outcome":"%s","path":`, micros/1e6, micros%1e6, op, outcome)
 	line, _ = jsontext.AppendQuote(line, path) // It mends what is not UTF-8.
+	if source != "" {
+		line, _ = jsontext.AppendQuote(append(line, `,"source":`...), source)
+	}
 	if of == nil {
 		line = append(line, `,"bytes":null,"adler32":null}`...)
 	} else {

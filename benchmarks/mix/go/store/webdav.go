@@ -121,7 +121,7 @@ func (s *store) move(r *request) error {
 		return refusal{409, "no such folder"}
 	}
 	sum, _ := file.adler32()
-	s.disk.log.record("move", to, "ok", &facts{file.size, sum})
+	s.disk.log.recordFrom(r.path, "move", to, "ok", &facts{file.size, sum})
 	if err = s.disk.root.unlink(r.path); err != nil {
 		return err
 	}

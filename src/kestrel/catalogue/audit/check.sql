@@ -9,7 +9,7 @@ SELECT id FROM cuts WHERE id IS NOT NULL AND n > 0 ORDER BY n
 -- name: among
 -- Stands before `recount` in place of `in_range`, for the files whose ids are in $1.
 WITH files AS NOT MATERIALIZED (SELECT * FROM dids WHERE id = ANY($1::bigint[])),
-replicas AS (SELECT file, store, state, verified_at, read_at, keep_until, cached_at FROM replicas WHERE file = ANY($1)),
+replicas AS (SELECT file, incarnation, store, state, verified_at, read_at, keep_until, cached_at FROM replicas WHERE file = ANY($1)),
 locks AS (SELECT * FROM locks WHERE file = ANY($1)),
 contents AS NOT MATERIALIZED (SELECT * FROM contents WHERE file = ANY($1))
 
@@ -36,7 +36,7 @@ direct AS (
 -- name: recount
 -- What the files add to any counter.
 WITH placed AS MATERIALIZED (
-    SELECT file, store, r.state, keep_until, cached_at, bytes, coalesce(read_at, verified_at) IS NULL AS unwritten
+    SELECT file, incarnation, store, r.state, keep_until, cached_at, bytes, coalesce(read_at, verified_at) IS NULL AS unwritten
     FROM replicas r JOIN files f ON f.id = r.file),
 present AS NOT MATERIALIZED (SELECT file, store, bytes FROM placed WHERE state = 'available'),
 summary AS MATERIALIZED (
@@ -63,23 +63,19 @@ unlocked AS (
         count(*) AS files, sum(bytes) AS bytes
     FROM (SELECT *, 'held' AS kind, 1 AS charge FROM held UNION ALL SELECT *, 'fresh', 2 FROM fresh) u
     JOIN summary USING (file) GROUP BY 1, 2, 3, 4),
-opened AS (
-    SELECT file, store, bytes, count(*) AS attempts FROM placed WHERE state = 'uploading' GROUP BY file, store, bytes),
 to_be_copied AS (
-    SELECT file, store, bytes FROM opened
+    SELECT file, store, bytes FROM placed p WHERE state = 'uploading' AND (
+        SELECT attempt::jsonb ->> 'seal' FROM replica_notes n WHERE (n.file, n.incarnation) = (p.file, p.incarnation))
+        IS DISTINCT FROM 'move'
     EXCEPT SELECT file, store, bytes FROM placed WHERE state IN ('available', 'archiving')),
 recount (kind, subject, part, files, bytes) AS (
     SELECT 'content', dataset, 0, count(*), sum(bytes) FROM contents JOIN summary USING (file) GROUP BY dataset
     UNION ALL SELECT 'present', dataset, store, count(*), sum(bytes) FROM contents JOIN present USING (file) GROUP BY 2, 3
     UNION ALL SELECT 'stored', store,
-        CASE WHEN state = 'available' THEN 0 WHEN state IN ('copying', 'archiving') THEN 1 WHEN unwritten THEN 3 ELSE 2 END,
-        count(*), sum(bytes) FROM placed WHERE state <> 'uploading' GROUP BY store, state, unwritten
-    UNION ALL SELECT 'stored', store, 1, 1, bytes FROM to_be_copied
-    UNION ALL SELECT 'stored', store, 3, attempts, attempts * bytes FROM opened
-    UNION ALL SELECT 'stored', store, 3, -1, -bytes FROM to_be_copied
-    UNION ALL SELECT 'stored', store, 4, 1, bytes FROM (
-        TABLE to_be_copied
-        EXCEPT SELECT file, store, bytes FROM placed WHERE state = 'leftover' AND keep_until IS NOT NULL AND NOT unwritten) r
+        CASE WHEN state = 'available' THEN 0 WHEN state IN ('uploading', 'copying', 'archiving') THEN 1
+            WHEN unwritten THEN 3 ELSE 2 END,
+        count(*), sum(bytes) FROM placed GROUP BY store, state, unwritten
+    UNION ALL SELECT 'stored', store, 4, 1, bytes FROM to_be_copied
     UNION ALL SELECT 'rule', rule, status, files, bytes FROM locked
     UNION ALL SELECT 'usage', account, store, files, bytes FROM locked WHERE store > 0
     UNION ALL SELECT 'charged', account, 0, files, bytes FROM locked WHERE store > 0
@@ -183,6 +179,11 @@ EXCEPT SELECT rule, file, store FROM queued WHERE job = 'copy'
 SELECT file, store, CASE state WHEN 'uploading' THEN 'upload' WHEN 'copying' THEN 'copy' ELSE 'archive' END AS job
 FROM replicas WHERE state IN ('uploading', 'copying', 'archiving')
 EXCEPT SELECT file, store, job::text FROM queued
+
+-- name: every_open_upload_has_its_record
+SELECT file, store FROM replicas r WHERE state = 'uploading' AND (
+    SELECT attempt::jsonb ->> 'stage' IN ('open', 'pending') FROM replica_notes n
+    WHERE (n.file, n.incarnation) = (r.file, r.incarnation)) IS NOT TRUE
 
 -- name: every_spare_replica_is_queued
 WITH unmet AS MATERIALIZED (

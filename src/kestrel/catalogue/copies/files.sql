@@ -34,9 +34,9 @@ FROM unnest($1::bigint[], $2::boolean[], $3::bytea[], $4::bytea[], $5::bytea[]) 
 WHERE f.file = new.file;
 
 -- name: put_notes
-INSERT INTO replica_notes (file, incarnation, store, cached_at, path)
-SELECT * FROM unnest($1::bigint[], $2::bigint[], $3::int[], $4::timestamptz[], $5::text[])
-ON CONFLICT (file, incarnation) DO UPDATE SET cached_at = excluded.cached_at;
+INSERT INTO replica_notes (file, incarnation, store, cached_at, path, attempt)
+SELECT * FROM unnest($1::bigint[], $2::bigint[], $3::int[], $4::timestamptz[], $5::text[], $6::text[])
+ON CONFLICT (file, incarnation) DO UPDATE SET cached_at = excluded.cached_at, attempt = excluded.attempt;
 
 -- name: drop_notes
 DELETE FROM replica_notes r USING unnest($1::bigint[], $2::bigint[]) old (file, incarnation)

@@ -9,6 +9,9 @@ from datetime import UTC, datetime, timedelta
 from struct import Struct
 from typing import TypeVar
 
+import msgspec
+
+from kestrel.model.attempts import Attempt
 from kestrel.model.files import Lock, Replica, ReplicaState
 
 Key = TypeVar("Key")
@@ -53,6 +56,11 @@ unpack_locks = _Memo[bytes, frozenset[Lock]](
 pack_locks = _Memo(_pack_locks).__getitem__
 unpack_ids = _Memo[bytes, frozenset[int]](lambda packed: frozenset([n for (n,) in _ID.iter_unpack(packed)])).__getitem__
 pack_ids = _Memo[frozenset[int], bytes](lambda ids: b"".join(map(_ID.pack, sorted(ids)))).__getitem__
+unpack_attempt = msgspec.json.Decoder(Attempt).decode
+
+
+def pack_attempt(attempt: Attempt) -> str:
+    return msgspec.json.encode(attempt).decode()
 
 
 def unpack_replicas(packed: bytes) -> tuple[Replica, ...]:

@@ -6,6 +6,7 @@ replica, or is handed to deletion, only by claiming its row in `claimed_paths`.
 
 from collections.abc import Collection, Iterable
 from enum import Enum, auto
+from itertools import chain
 from typing import NamedTuple
 
 from kestrel.catalogue.copies import files
@@ -39,14 +40,18 @@ class Standing(Enum):
     SPENT = auto()  # It has been handed to deletion, so a DELETE may land on it at any time.
 
 
-async def listed(tx: Tx, store: int, paths: Collection[str]) -> Listed:
-    """The replicas, in any state, that have these paths at the store."""
+async def _owners(tx: Tx, store: int, paths: Collection[str]) -> Iterable[File]:
     ids = await tx.column(SQL.claimants, store, list(paths))
     ids += [suffix[0] for path in paths if (suffix := incarnation_of(path))]
+    return (await files.look(tx, ids)).values()
+
+
+async def listed(tx: Tx, store: int, paths: Collection[str]) -> Listed:
+    """The replicas, in any state, that have these paths at the store."""
     wanted = set(paths)
     return {
         file.path(replica): (file, replica)
-        for file in (await files.look(tx, ids)).values()
+        for file in await _owners(tx, store, paths)
         for replica in file.replicas
         if replica.store == store and file.path(replica) in wanted
     }
@@ -70,7 +75,9 @@ async def _reserved(tx: Tx, store: int, paths: Iterable[str]) -> set[str]:
 
 async def in_use(tx: Tx, store: int, paths: Collection[str]) -> set[str]:
     """A reservation turns into a replica, so the reservations are read first."""
-    return await _reserved(tx, store, paths) | (await listed(tx, store, paths)).keys()
+    reserved = await _reserved(tx, store, paths)
+    used = (file.paths_in_use(store) for file in await _owners(tx, store, paths))
+    return reserved | set(paths).intersection(chain.from_iterable(used))
 
 
 async def writers(tx: Tx, paths: Iterable[str]) -> dict[str, Writer]:

@@ -1,6 +1,6 @@
 """Room at stores. A replica counts from the moment its path is recorded until its deletion is confirmed.
 
-Repeated and failed uploads do not, since they cost no quota and could otherwise fill a store with no byte sent.
+A failed upload at whose path nothing was seen does not, since it costs no quota.
 """
 
 from collections.abc import Collection, Iterable

@@ -2,7 +2,7 @@
 
 from datetime import timedelta
 
-from kestrel.catalogue.copies import restored_uploads
+from kestrel.catalogue.copies import open_uploads
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import settings
 from kestrel.decisions.store_kinds import longest_overrun
@@ -30,7 +30,7 @@ async def pause_deletion(tx: Tx, old_token_life: timedelta = timedelta()) -> Non
     Nor does it know which undo windows have started anew since, or which lifetimes were cancelled, so all windows start
     anew, and no lifetime comes back from behind another order.
     """
-    await restored_uploads.note_all(tx)
+    await open_uploads.note_restore(tx)
     await tx.execute("UPDATE clock SET restarted = catalogue_now()")
     await tx.execute("UPDATE erasures SET displaced = NULL WHERE displaced IS NOT NULL")
     await _pause_for(tx, max(old_token_life, await settings.token_life(tx)) + longest_overrun(tx.grid.stores.values()))

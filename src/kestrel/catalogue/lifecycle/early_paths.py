@@ -1,17 +1,20 @@
 """Paths for `rucio upload --register-after-upload`, which writes a file before it gives its size or checksum.
 
 Each is recorded before any byte moves, and becomes an ordinary upload when the file is registered. Bytes that are
-never registered go when the record ends, as those at any loose path.
+never registered go when the record ends, as those at any loose path. It ends at once if they pass the quota.
 """
 
+from collections import Counter
+from collections.abc import Collection, Mapping
 from dataclasses import replace
 from datetime import datetime, timedelta
+from typing import NamedTuple
 
 from kestrel.catalogue.copies import loose_paths
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.lifecycle import signed_uploads, uploads
-from kestrel.catalogue.lifecycle.uploads import Attempt, Upload
+from kestrel.catalogue.lifecycle.uploads import Early, Opening, Upload
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy import quotas
@@ -26,35 +29,73 @@ KEPT = timedelta(days=1)
 MOST_TAKEN = 10  # Earlier tries at one file.
 
 
+class Unregistered(NamedTuple):
+    scope: str
+    name: str
+    file: int
+    incarnation: int
+    store: int
+    account: int
+    server: str
+
+    @property
+    def path(self) -> str:
+        return replica_path(self.scope, self.name, self.file, self.incarnation)
+
+
+async def _written(tx: Tx, accounts: Collection[int]) -> Counter[tuple[int, int]]:
+    """The bytes that have been seen, by account and store."""
+    return Counter({(account, store): size for account, store, size in await tx.rows(SQL.written, list(accounts))})
+
+
+async def take_due(tx: Tx, most: int) -> list[Unregistered]:
+    return [Unregistered(*row) for row in await tx.rows(SQL.take_due, most, KEPT)]
+
+
+async def note_sizes(tx: Tx, sizes: Mapping[Unregistered, int]) -> None:
+    """Ends the paths whose bytes pass their account's quota, the largest first. They could not be registered."""
+    await tx.for_all(SQL.note_sizes, [(one.file, one.incarnation, size) for one, size in sizes.items()])
+    accounts, now = {one.account for one in sizes}, await tx.now()
+    budgets, written = await quotas.budgets(tx, accounts, with_held=True), await _written(tx, accounts)
+    for one in sorted(sizes, key=sizes.__getitem__, reverse=True):
+        if one.store in tx.grid.stores and written[one.account, one.store] > budgets[one.account].room(one.store):
+            written[one.account, one.store] -= sizes[one]
+            tx.defer(SQL.end, [(one.file, one.incarnation)])
+            loose_paths.watch(tx, one.store, one.path, now)
+
+
 async def reserve(tx: Tx, did: Did, store: Store, author: Author) -> str:
     """A new path each time, since the client cannot write where an earlier try has left bytes."""
     dids.check_scope(await dids.scope_owners(tx, [did.scope]), did.scope, author)
     budget = (await quotas.budgets(tx, [author.account], with_held=True))[author.account]
-    if budget.room(store.id) <= 0:
-        raise budget.refusal(store, 1)
+    written = (await _written(tx, [author.account]))[author.account, store.id]
+    if budget.room(store.id) <= written:
+        raise budget.refusal(store, written + 1)
     await tx.execute(SQL.forget_expired)
     incarnation = client_incarnation()
     return replica_path(*did, await tx.value(SQL.reserve, *did, store.id, incarnation, KEPT), incarnation)
 
 
-async def vouch(tx: Tx, store: Store, path: str, author: Author, *, writing: bool) -> datetime:
-    """Raises unless this path was reserved and the author may use it. Returns until when."""
+async def vouch(
+    tx: Tx, store: Store, path: str, author: Author, *, writing: bool, server: str = ""
+) -> tuple[datetime, str]:
+    """Raises unless this path was reserved and the author may use it. Returns until when, and its one data server."""
     ids = incarnation_of(path)
-    row = await tx.row(SQL.find, *ids, store.id, writing) if ids else None
+    row = await tx.row(SQL.find, *ids, store.id, writing, server, author.account) if ids else None
     if not (ids and row and path == replica_path(row["scope"], row["name"], *ids)):
         raise ReplicaNotFound(f"Kestrel signs only URLs that it gave out, and this is not one at {store.name}.")
     dids.check_scope(await dids.scope_owners(tx, [row["scope"]]), row["scope"], author)
     until: datetime = row["expires_at"]
     if writing:
         loose_paths.watch(tx, store.id, path, until)
-    return until
+    return until, row["server"]
 
 
-async def start(tx: Tx, upload: Upload) -> list[Attempt | KestrelError]:
+async def start(tx: Tx, upload: Upload) -> list[Opening | KestrelError]:
     """Opens an upload at each path that was signed for this file, the latest first."""
     taken = await tx.rows(SQL.take, *upload.did, tx.grid.store_named(upload.store).id, MOST_TAKEN)
-    opened = await uploads.start(tx, [replace(upload, early=(file, incarnation)) for file, incarnation in taken])
+    opened = await uploads.start(tx, [replace(upload, early=Early(*row)) for row in taken])
     for attempt in opened:
-        if isinstance(attempt, Attempt) and attempt.is_to_be_written:
+        if isinstance(attempt, Opening) and attempt.is_to_be_written:
             await signed_uploads.note(tx, attempt.file, attempt.replica, upload.author.account)
     return opened

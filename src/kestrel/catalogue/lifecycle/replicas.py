@@ -8,8 +8,11 @@ from typing import NamedTuple
 from kestrel.catalogue.audit import losses, probes
 from kestrel.catalogue.copies import files, loose_paths, space
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.lifecycle import upload_steps
+from kestrel.catalogue.lifecycle.upload_steps import Step
 from kestrel.catalogue.policy import rules
-from kestrel.decisions import ending, transitions, upload_copies
+from kestrel.decisions import attempts, ending, saving, transitions
+from kestrel.model.attempts import Stage
 from kestrel.model.events import Event
 from kestrel.model.files import File, Replica, ReplicaState
 from kestrel.model.settings import PATIENCE
@@ -34,6 +37,7 @@ class Observation(NamedTuple):
     verdict: Verdict
     detail: str | None = None
     person: str | None = None
+    unlisted: bool = False  # Of a deletion: the path was only ever a leftover.
 
 
 class Scratch(NamedTuple):
@@ -42,7 +46,6 @@ class Scratch(NamedTuple):
     keep_for: timedelta
     rescue: bool = False  # It may hold a lost file's only bytes, and so needs no room.
     folder: str | None = None  # At tape it may take its original's place, so it goes into the same folder.
-    upload: Replica | None = None  # What it is to replace. That took room for both, and has one try at a time.
 
 
 async def record(tx: Tx, observations: list[Observation]) -> list[bool]:
@@ -53,7 +56,12 @@ async def record(tx: Tx, observations: list[Observation]) -> list[bool]:
         for observation in observations:
             file = held.get(observation.file)
             replica = file.still(observation.replica) if file else None
-            if file and replica and (kind := _apply(tx, file, replica, observation.verdict)):
+            if file and replica and replica.state is ReplicaState.UPLOADING:  # Its store is dead.
+                assert observation.verdict is Verdict.FAULTY
+                fault = attempts.Faulty(observation.detail or "its store is dead", replica.pending, sure=False)
+                if upload_steps.take(tx, file, Step(file.id, replica, fault, observation.person)) is Stage.LOST:
+                    condemned.append((file, replica.store, fault.why))
+            elif file and replica and (kind := _apply(tx, file, replica, observation)):
                 tx.events.append(Event(kind, file.id, None, replica.store, observation.detail, observation.person))
                 if kind == "replica.bad":
                     condemned.append((file, replica.store, observation.detail or "it failed its check"))
@@ -64,9 +72,9 @@ async def record(tx: Tx, observations: list[Observation]) -> list[bool]:
     return applied
 
 
-def _apply(tx: Tx, file: File, replica: Replica, verdict: Verdict) -> str | None:
+def _apply(tx: Tx, file: File, replica: Replica, observation: Observation) -> str | None:
     """Returns the kind of event, if it is one."""
-    store = tx.grid.stores[replica.store]
+    store, verdict = tx.grid.stores[replica.store], observation.verdict
     if verdict is Verdict.LEFT:
         assert replica.state is ReplicaState.DELETING
         file.forget(replica)
@@ -84,9 +92,9 @@ def _apply(tx: Tx, file: File, replica: Replica, verdict: Verdict) -> str | None
         loose_paths.watch_forgotten(
             tx, file, replica, tx.grid[PATIENCE] if verdict is Verdict.NOT_FOUND else timedelta()
         )
-        # The client's path goes after every upload, before or after its copy, and must not read as the end of that.
-        handed_in = replica.signed and (replica.read_at or file.verified(replica.store))
-        return None if handed_in else "replica.deleted"
+        # A client's path or a scratch copy must not read as the end of the replica beside it.
+        beside = (observation.unlisted or replica.signed) and file.verified(replica.store)
+        return None if beside or (replica.signed and replica.read_at and file.available) else "replica.deleted"
     if verdict is Verdict.SETTLED:
         file.change(replica, verified_at=file.seen_at)
         return None
@@ -98,21 +106,23 @@ def _apply(tx: Tx, file: File, replica: Replica, verdict: Verdict) -> str | None
             file.change(replica, read_at=file.seen_at)
         return None
     if verdict is Verdict.FAULTY:
-        if transitions.lose_if_acknowledged(file, replica):
+        if transitions.lose_if_verified(file, replica):
             return "replica.bad"
         if replica.state is ReplicaState.ARCHIVING and file.lost:  # It stands for the loss, as before its rescue.
             file.change(transitions.condemn(file, replica), verified_at=None)  # So no rescue takes it back unread.
             return None
         transitions.discard(file, replica)
-        return "upload.failed" if replica.state is ReplicaState.UPLOADING else None
+        failed = replica.attempt and replica.attempt.client and replica.stage is Stage.SETTLING
+        return "upload.failed" if failed else None
     keep_until = replica.keep_until if replica.state is ReplicaState.ARCHIVING else None
     if verdict is Verdict.READ and replica.state is ReplicaState.LEFTOVER and not replica.verified_at:
-        admitted = transitions.admit_when_settled(file, replica, store)
+        admitted = transitions.admit_when_saved(file, replica, store)
     else:
         admitted = transitions.admit(file, replica, store, on_tape=verdict is Verdict.ON_TAPE, keep_until=keep_until)
     if admitted.state is ReplicaState.LEFTOVER:  # Another there was quicker, or the file has ended.
         return None
-    safe = "replica.archived" if verdict is Verdict.ON_TAPE else "replica.uploaded"
+    copied = bool(replica.attempt and replica.attempt.copied)
+    safe = "replica.archived" if verdict is Verdict.ON_TAPE else saving.arrival(copied)
     kinds = {ReplicaState.COPYING: "replica.copied", ReplicaState.ARCHIVING: safe}
     return kinds.get(replica.state, "replica.recovered")
 
@@ -148,15 +158,15 @@ async def suspect(tx: Tx, pairs: Sequence[tuple[int, int]], *, afresh: bool = Tr
 async def begin_scratch(tx: Tx, wanted: list[Scratch]) -> list[Replica | None]:
     """Records paths for copies that no lock asks for. Each is a leftover from birth, so a crash leaves nothing dark.
 
-    None means that the file is gone, its store has no room for the copy, or it is not the upload's turn.
+    None means that the file is gone, or its store has no room for the copy.
     """
     begun: list[Replica | None] = []
     async with files.hold(tx, (one.file for one in wanted)) as held:
-        room = await space.hold_room(tx, {one.store for one in wanted if not one.upload} & tx.grid.stores.keys())
-        for id_, store, keep_for, rescue, folder, upload in wanted:
+        room = await space.hold_room(tx, {one.store for one in wanted} & tx.grid.stores.keys())
+        for id_, store, keep_for, rescue, folder in wanted:
             file = held.get(id_)
             fits = file and (rescue or file.bytes <= room.get(store, file.bytes))
-            if file and (upload_copies.may_begin(file, upload) if upload else fits):
+            if file and fits:
                 until = file.seen_at + keep_for
                 begun.append(transitions.begin(file, store, ReplicaState.LEFTOVER, keep_until=until, folder=folder))
                 if store in room:

@@ -16,6 +16,7 @@ from kestrel.model.files import DISCARDED, DidState, File, Replica
 SQL = statements_beside(__file__)
 
 KEPT = timedelta(days=1)
+LISTING_KEPT = timedelta(seconds=5)  # Until the client's next call.
 
 
 class Signed(NamedTuple):
@@ -48,6 +49,14 @@ async def may_be_for(tx: Tx, id_: int, account: int, dataset: int) -> bool:
         return False
     [(before, unlisted)] = latest
     return (unlisted and dataset in before) or file.datasets.difference(before) == {dataset}
+
+
+async def note_listing(tx: Tx, client: bytes) -> None:
+    await tx.execute(SQL.note_listing, client, LISTING_KEPT)
+
+
+async def has_listed(tx: Tx, client: bytes) -> bool:
+    return bool(await tx.value(SQL.has_listed, client))
 
 
 async def lacks_rule(tx: Tx, id_: int, account: int) -> bool:

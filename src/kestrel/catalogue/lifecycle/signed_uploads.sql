@@ -16,3 +16,12 @@ ORDER BY expires_at + '0' DESC LIMIT 1;
 
 -- name: has_rule
 SELECT EXISTS (SELECT FROM rules WHERE did = $1 AND NOT ended);
+
+-- name: note_listing
+WITH forgotten AS (
+    DELETE FROM scope_listings WHERE client IN (
+        SELECT client FROM scope_listings WHERE until < catalogue_now() AND client <> $1 LIMIT 10 FOR UPDATE SKIP LOCKED))
+INSERT INTO scope_listings VALUES ($1, catalogue_now() + $2::interval) ON CONFLICT (client) DO UPDATE SET until = excluded.until;
+
+-- name: has_listed
+SELECT EXISTS (SELECT FROM scope_listings WHERE client = $1 AND until > catalogue_now());

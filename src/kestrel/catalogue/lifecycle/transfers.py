@@ -13,9 +13,10 @@ from kestrel.catalogue.lifecycle import tape_folders
 from kestrel.catalogue.lifecycle.tape_folders import Folders
 from kestrel.catalogue.queues import backlog, leases, tasks
 from kestrel.catalogue.queues.tasks import Remainder
-from kestrel.decisions import transitions
+from kestrel.decisions import saving, transitions
 from kestrel.decisions.consequences import needs
 from kestrel.decisions.store_kinds import trust_in
+from kestrel.model.attempts import guard_rule
 from kestrel.model.events import Event
 from kestrel.model.files import File, Replica, ReplicaState
 from kestrel.model.grid import Grid
@@ -101,12 +102,17 @@ def _end(tx: Tx, file: File | None, result: Result) -> bool:
     if not (file and (replica := file.still(result.replica))):
         return False
     if result.ending in (Ending.VERIFIED, Ending.ADOPTED):
-        admitted = transitions.admit(file, replica, tx.grid.stores[replica.store])
+        admitted = transitions.admit_when_saved(file, replica, tx.grid.stores[replica.store], copied=True)
         if result.ending is Ending.ADOPTED and admitted.state is ReplicaState.AVAILABLE:
             file.change(admitted, read_at=None)  # So it is read before it bears witness.
-        tx.events.append(Event("replica.copied", file.id, None, replica.store, result.detail))
+        copied = Event("replica.copied", file.id, None, replica.store, result.detail)
+        if admitted.attempt:  # It is announced when it is listed, which is now if its source is at another site.
+            tx.events += [copied if one.store == copied.store else one for one in saving.follow(file, tx.grid)]
+        else:
+            tx.events.append(copied)
         # At a tape store, only the buffer was read.
-        if (source := result.source and file.still(result.source)) and not tx.grid.stores[source.store].tape:
+        source = result.source and file.still(result.source)
+        if source and source.state is ReplicaState.AVAILABLE and not tx.grid.stores[source.store].tape:
             file.change(source, read_at=file.seen_at)
     elif result.ending is Ending.FAILED:
         _give_up(tx, file, replica)
@@ -163,11 +169,14 @@ def resting(grid: Grid, file: File, ticket: Ticket, back_at: datetime | None) ->
 
 def _queue_of(file: File, ticket: Ticket) -> Queue | None:
     """Where the file belongs now, if the ticket's rule still needs it copied, and it can be."""
-    sources = file.holders
+    sources = file.sources
     if sources and ticket.store not in sources and not file.at(ticket.store, ReplicaState.ARCHIVING):
         for lock in file.locks:
             if lock.rule == ticket.rule and lock.store == ticket.store and not lock.leaving:
                 return Queue(Job.COPY, ticket.store, Urgency(ticket.urgency), lock.rule, lock.account, None, sources)
+        guards = (store for one in file.settling if one.attempt for store in one.attempt.guards)
+        if ticket.rule == guard_rule(file.owner) and ticket.store in guards:
+            return Queue(Job.COPY, ticket.store, Urgency.REPAIR, ticket.rule, file.owner, None, sources)
     return None
 
 

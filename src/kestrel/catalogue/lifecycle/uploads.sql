@@ -10,27 +10,14 @@ FROM unnest($1::bigint[], $2::text[], $3::text[], $4::bigint[], $5::bigint[], $6
 ON CONFLICT (scope, name) WHERE state <> 'abandoned' DO NOTHING
 RETURNING id, scope, name, bytes, adler32, owner, (SELECT catalogue_clock()) AS seen_at;
 
--- name: upgraded
-SELECT store FROM upgraded_uploads WHERE file = $1 AND incarnation::text = $2::numeric::text;
-
--- name: note_whole
-INSERT INTO whole_uploads SELECT *, true FROM unnest($1::bigint[], $2::bigint[])
-ON CONFLICT (file, incarnation) DO UPDATE SET seen = true WHERE NOT whole_uploads.seen;
-
--- name: note_written
-INSERT INTO whole_uploads SELECT *, false FROM unnest($1::bigint[], $2::bigint[]) ON CONFLICT DO NOTHING;
-
--- name: seen_whole
-SELECT incarnation, seen FROM whole_uploads WHERE file = ANY($1::bigint[]);
-
--- name: forget_whole
-DELETE FROM whole_uploads WHERE (file, incarnation) IN (SELECT * FROM unnest($1::bigint[], $2::bigint[]));
-
 -- name: md5s
 SELECT id, md5 FROM dids WHERE id = ANY($1::bigint[]);
 
 -- name: still_open
 SELECT file FROM replicas WHERE file = ANY($1::bigint[]) AND state = 'uploading';
+
+-- name: shut
+SELECT EXISTS (SELECT FROM collections WHERE id = ANY($1::bigint[]) AND (monotonic OR NOT open));
 
 -- name: was_listed
 SELECT EXISTS (SELECT FROM events_of($1) WHERE store = $2 AND at >= $3 AND kind = ANY($4::text[]));

@@ -47,7 +47,7 @@ def upload(
     """Upload files and folders into a dataset.
 
     The dataset gets a one-copy rule at the store. A file is named by its base name, and a folder's files by their
-    paths within it. Exit code 0 means that every file was verified at the store. Repeat the command to resume.
+    paths within it. Exit code 0 means that every file is verified and saved. Repeat the command to resume.
     """
     started = time.monotonic()
     with Progress("Uploading") as progress:
@@ -81,7 +81,7 @@ def upload(
     _note_names(done)
     if done.pending:
         output.warn(
-            f"{output.plural(len(done.pending), 'file')} written but not yet verified, settled or on tape. Kestrel "
+            f"{output.plural(len(done.pending), 'file')} written but not yet verified, saved or on tape. Kestrel "
             f"carries on by itself. Keep your own copies until they show in: kestrel replica list {dataset}"
         )
     failures.exit_if_any(

@@ -16,7 +16,7 @@ from kestrel.daemons.mover.writer import Writer
 from kestrel.decisions.scheduling.lanes import Copy
 from kestrel.decisions.scheduling.scheduler import Scheduler
 from kestrel.decisions.transitions import SENT_WITHIN
-from kestrel.model.files import File, Replica, ReplicaState
+from kestrel.model.files import File, Replica
 from kestrel.model.settings import READ_DIRECTLY
 from kestrel.model.tasks import LONGEST_RETRY, STUCK_AFTER, Later, Obstructed
 from kestrel.net.clock import clock
@@ -105,9 +105,9 @@ class Copier:
             raise Obstructed("Several movers ended while they made this copy.", delay=rest)
 
     async def _copy(self, copy: Copy, file: File, replica: Replica) -> None:
-        has_slot = self._scheduler.prepared(copy, file.bytes, file.holders, time.monotonic())
+        has_slot = self._scheduler.prepared(copy, file.bytes, file.sources, time.monotonic())
         lane, stores = copy.lane, self._context.db.grid.stores
-        source = file.at(lane.source, ReplicaState.AVAILABLE)[0]
+        source = file.verified(lane.source)[0]
         token = self._context.driver.permit_ahead(stores[lane.source], file.path(source), stores[lane.store])
         if has_slot:
             await asyncio.sleep(0)  # So that the others of its batch can join its token.

@@ -31,7 +31,8 @@ class Relocation:
         if self._refuges.have_grown(grid, clock.now()):
             self._tried.clear()
         self._tried = {key: at for key, at in self._tried.items() if key[1] in hopeless and now - at < TRY_AGAIN_AFTER}
-        stranded = {(f.key.rule, f.key.store) for f in self._backlog.hindered if f.key.store in hopeless and f.key.rule}
+        keys = (flow.key for flow in self._backlog.hindered if flow.key.store in hopeless)
+        stranded = {(key.rule, key.store) for key in keys if key.rule and key.rule > 0}
         for rule, store in stranded - self._tried.keys():
             try:
                 await self._db.run(partial(revision.replace, id_=rule, avoid=hopeless))

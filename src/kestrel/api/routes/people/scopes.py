@@ -3,6 +3,7 @@
 import msgspec
 
 from kestrel.api.call import Call
+from kestrel.api.rucio_repeats import note_scope_listing
 from kestrel.api.table import Who, route
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.people import accounts, scopes
@@ -28,6 +29,7 @@ async def list_scopes_of_account(call: Call, account: str) -> list[str]:
     async def work(tx: Tx) -> list[str]:
         return await scopes.of_account(tx, (await accounts.named(tx, account)).id)
 
+    await note_scope_listing(call, account)
     return await call.read(work)
 
 

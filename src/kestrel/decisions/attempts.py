@@ -1,0 +1,163 @@
+"""An upload's steps: `step` says what an event makes of an attempt. See journal/upload-attempts.md."""
+
+from datetime import datetime, timedelta
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from kestrel.model.attempts import UNSEALED, Attempt, Evidence, Stage
+from kestrel.model.stores import Seal
+
+LEASE = timedelta(seconds=24)  # For which a try at a copy is its maker's alone. Its maker renews that.
+
+
+class Event(Struct, frozen=True, gc=False):
+    pass
+
+
+class Placed(Event, frozen=True):
+    """Its first URL is about to be signed, for this data server."""
+
+    server: str
+    seal: Seal  # How that server seals.
+
+
+class Promised(Event, frozen=True):
+    """Its client is about to be told `pending`."""
+
+    written: bool = False  # The client says that the store took it.
+
+
+class SeenRight(Event, frozen=True):
+    """The store has shown the right size and checksum at the client's path."""
+
+
+class Restored(Event, frozen=True):
+    pass
+
+
+class CopyBegun(Event, frozen=True):
+    fresh: int  # An unused incarnation, should the final path have been tried. It also tells this copier from others.
+
+
+class CopyGoesOn(Event, frozen=True):
+    final: int
+
+
+class CopyFailed(Event, frozen=True):
+    final: int
+    fresh: int
+
+
+class Verified(Event, frozen=True):
+    """The final path has passed its check."""
+
+    final: int
+    synced: bool = False
+    # The rest follows from its file and store, under the hold.
+    wanted: bool = True
+    saved: bool = False
+    tape: bool = False
+
+
+class Unneeded(Event, frozen=True):
+    """Its bytes are right, and the store has the file already, or the file has ended."""
+
+
+class Faulty(Event, frozen=True):
+    """It is missing or wrong."""
+
+    why: str
+    pending: bool = False  # As it was when the store was asked.
+    sure: bool = True  # That what the store showed is all that ever arrived.
+    other_bytes: bool = False  # Nothing of it is missing, and it is wrong. Its writer's word is no proof against that.
+    disowned: bool = False  # Its owner has sent other bytes under that name, and so taken its word back.
+    lies_at: int | None = None  # The incarnation at whose path the store showed bytes.
+    scant: bool = False  # Those are under half of its size, so that they could fill a store's books and not its disks.
+    # The rest follows from its file, under the hold.
+    sole: bool = True  # The file has never been verified.
+    word_stands: bool = False  # Another attempt is pending on the same word, which named no path.
+
+
+class Guarded(Event, frozen=True):
+    store: int
+
+
+class Saved(Event, frozen=True):
+    """A second site has the file, or it is listed elsewhere."""
+
+
+class MoveUndone(Event, frozen=True):
+    """The final path is missing and the client's is back, as after a power cut."""
+
+    fresh: int
+
+
+def step(attempt: Attempt, event: Event, now: datetime) -> Attempt:
+    """An event that has come too late changes nothing, so any number of processes may work on one attempt."""
+    if attempt.stage in UNSEALED:
+        return _while_unsealed(attempt, event, now)
+    match attempt.stage, event:
+        case Stage.SETTLING, Saved():
+            return replace(attempt, stage=Stage.SAVED)
+        case Stage.SETTLING, Guarded(store) if store not in attempt.guards:
+            return replace(attempt, guards=(*attempt.guards, store))
+        case Stage.SETTLING | Stage.BUFFERED, MoveUndone(fresh) if was_moved(attempt):
+            return replace(attempt, stage=Stage.PENDING, final=fresh, guards=())
+    return attempt
+
+
+def _while_unsealed(attempt: Attempt, event: Event, now: datetime) -> Attempt:
+    match event:
+        case Placed(server, seal) if not attempt.server:
+            return replace(attempt, server=server, seal=Seal.COPY if seal is Seal.COPY else attempt.seal)
+        case Promised(written):
+            worded = written and attempt.evidence is Evidence.NONE
+            return replace(attempt, stage=Stage.PENDING, evidence=Evidence.WORD if worded else attempt.evidence)
+        case SeenRight():
+            return replace(attempt, evidence=Evidence.SEEN)
+        case Restored():
+            return replace(attempt, restored=True)
+        case CopyBegun(fresh) if not is_being_copied(attempt, now) and not rest(attempt, now):
+            begun = replace(attempt, seal=Seal.COPY, evidence=Evidence.SEEN, tries=attempt.tries + 1, copier=fresh)
+            return replace(begun, final=fresh if may_be_sealed(attempt) else attempt.final, copying_until=now + LEASE)
+        case CopyGoesOn(attempt.final) if attempt.copying_until:
+            return replace(attempt, copying_until=now + LEASE)
+        case CopyFailed(attempt.final, fresh):  # The rest doubles, since nothing of an unlisted file is deleted.
+            until = now + timedelta(seconds=2 ** min(attempt.tries - 1, 16))
+            return replace(attempt, final=fresh, copying_until=None, resting_until=until)
+        case Verified(attempt.final, synced, wanted, saved, tape):
+            stage = Stage.BUFFERED if tape else Stage.SAVED if synced or saved else Stage.SETTLING
+            return replace(attempt, stage=stage if wanted else Stage.SPARE, evidence=Evidence.SEEN, copying_until=None)
+        case Unneeded():
+            return replace(attempt, stage=Stage.SPARE, evidence=Evidence.SEEN)
+        case Faulty() if event.pending or attempt.stage is Stage.OPEN:  # Else it is judged anew, with more patience.
+            return replace(attempt, stage=Stage.LOST if _is_a_loss(attempt, event) else Stage.FAILED)
+    return attempt
+
+
+def _is_a_loss(attempt: Attempt, fault: Faulty) -> bool:
+    """Its client may count on it, and its bytes were once whole or may yet turn up. So its file keeps its place."""
+    if not fault.sole or not (attempt.stage is Stage.PENDING or attempt.restored):
+        return False
+    if attempt.restored or not fault.sure or attempt.evidence is Evidence.SEEN:
+        return True
+    return attempt.evidence is Evidence.WORD and not (fault.other_bytes or fault.disowned or fault.word_stands)
+
+
+def was_moved(attempt: Attempt) -> bool:
+    return attempt.client is not None and attempt.seal is Seal.MOVE
+
+
+def may_be_sealed(attempt: Attempt) -> bool:
+    """Whether its final path may have been written, with no record of that."""
+    return attempt.seal is Seal.MOVE or attempt.restored or attempt.copying_until is not None
+
+
+def is_being_copied(attempt: Attempt, now: datetime) -> bool:
+    return attempt.copying_until is not None and now < attempt.copying_until
+
+
+def rest(attempt: Attempt, now: datetime) -> timedelta:
+    """Until the next try at its copy."""
+    return max(timedelta(), (attempt.resting_until or now) - now)

@@ -1,0 +1,95 @@
+"""When a verified upload is out of a power cut's reach, and which copy is to bring that about."""
+
+from collections.abc import Iterator, Mapping
+from datetime import timedelta
+
+from kestrel.decisions import attempts, uploading
+from kestrel.model.attempts import Stage
+from kestrel.model.events import Event
+from kestrel.model.files import File, Replica, ReplicaState
+from kestrel.model.grid import Grid
+from kestrel.model.settings import GUARD_STORES
+from kestrel.model.stores import Store
+
+TO_BEGIN = timedelta(seconds=2)  # The time that the first copy has to begin. Each further one has three times as long.
+MOST_GUARDS = 8
+LEFT_FREE = 0.05  # Of a store's capacity, which guard copies leave to rules.
+RUN = 8  # Bits. Files that were registered together mostly get the same store, and so share their tasks.
+
+
+def follow(file: File, grid: Grid) -> list[Event]:
+    """Lists each settling replica that needs to settle no longer. Returns the events.
+
+    Invariant: a file is first listed only if it is verified at two sites, synced, or settled.
+    """
+    events = []
+    if settling := file.settling:
+        verified = (one for one in file.replicas if one.state is ReplicaState.ARCHIVING)
+        if file.available or len({grid.stores[one.store].site for one in verified}) > 1:
+            for replica in settling:
+                attempt = uploading.take(file, replica, attempts.Saved(), grid)
+                if replica.incarnation in (one.incarnation for one in file.available):
+                    events.append(Event(arrival(attempt.copied), file.id, store=replica.store))
+    for replica in file.replicas:
+        if replica.attempt and replica.attempt.stage is Stage.LOST and (file.available or settling):
+            file.change(replica, attempt=None)  # See `uploading.never_seen`.
+    return events
+
+
+def arrival(copied: bool) -> str:
+    return "replica.copied" if copied else "replica.uploaded"
+
+
+def in_reach(file: File, replica: Replica, grid: Grid) -> bool:
+    """Whether a copy at another site may save it before it has settled."""
+    wanted = (grid.stores[id_] for id_ in _wanted_at(file))
+    return any(_can_save(file, replica, store, grid) for store in wanted) or any(_fit(file, replica, grid))
+
+
+def lacks_guard(file: File, replica: Replica, grid: Grid) -> bool:
+    """No copy that would save it is under way or about to begin, and a store might take one."""
+    guards = uploading.record_of(replica).guards
+    in_time = file.seen_at - (replica.read_at or file.seen_at) < TO_BEGIN * 3 ** len(guards)
+    for id_ in _wanted_at(file):
+        hopeful = file.at(id_, ReplicaState.COPYING) or (in_time and not file.at(id_, ReplicaState.LEFTOVER))
+        if hopeful and _can_save(file, replica, grid.stores[id_], grid):
+            return False
+    return len(guards) < MOST_GUARDS and any(_untried(file, replica, grid))
+
+
+def choose_guard(file: File, replica: Replica, grid: Grid, free: Mapping[int, int]) -> Store | None:
+    """The nearest that has room. `free` has the stores with a capacity."""
+    home = grid.stores[replica.store].attributes.get("continent")
+    roomy = (
+        store
+        for store in _untried(file, replica, grid)
+        if store.id not in free or free[store.id] - file.bytes >= LEFT_FREE * (store.limit or 0)
+    )
+    return min(
+        roomy, key=lambda one: (one.attributes.get("continent") != home, hash((file.id >> RUN, one.id))), default=None
+    )
+
+
+def _wanted_at(file: File) -> set[int]:
+    guards = {id_ for one in file.settling for id_ in uploading.record_of(one).guards}
+    return guards | {lock.store for lock in file.locks if lock.store > 0 and not lock.leaving}
+
+
+def _can_save(file: File, replica: Replica, store: Store, grid: Grid) -> bool:
+    home, now = grid.stores[replica.store], file.seen_at
+    sound = store.writable(now) and not store.sick and not store.is_full(now)
+    return sound and store.site != home.site and home.readable(now)
+
+
+def _fit(file: File, replica: Replica, grid: Grid) -> Iterator[Store]:
+    """The stores that may take its guard copy: disks from which it will go again, and that evict nothing for it."""
+    for id_ in grid.index.matching(expression) if (expression := grid[GUARD_STORES]) else ():
+        store = grid.stores[id_]
+        plain = store.takes_rules and store.can_read and store.can_delete and not (store.tape or store.cache)
+        if plain and _can_save(file, replica, store, grid):
+            yield store
+
+
+def _untried(file: File, replica: Replica, grid: Grid) -> Iterator[Store]:
+    wanted = _wanted_at(file)
+    return (store for store in _fit(file, replica, grid) if store.id not in wanted)

@@ -1,0 +1,181 @@
+"""Makes a held file's replicas follow the steps of its uploads."""
+
+from datetime import datetime, timedelta
+
+from msgspec.structs import replace
+
+from kestrel.decisions import attempts, transitions
+from kestrel.decisions.attempts import Event, Faulty, Verified
+from kestrel.decisions.store_habits import seal_of
+from kestrel.model.attempts import GIVEN_UP, UNSEALED, Attempt, Evidence, Stage
+from kestrel.model.files import LIVE, DidState, File, Replica, ReplicaState
+from kestrel.model.grid import Grid
+from kestrel.model.settings import UPLOAD_KEEP
+from kestrel.model.stores import Seal, Store
+
+AMPLE, LAST_PART = 100, 0.1  # A repeat gets a new path if it fits so often, and leaves this much of the store.
+
+
+def begin(
+    file: File,
+    store: Store,
+    until: datetime,
+    *,
+    first: bool,
+    client: int | None = None,
+    folder: str | None = None,
+    server: str = "",
+) -> Replica:
+    """Records both paths. The client may write its own `until` then."""
+    client = client or transitions.client_incarnation()
+    replica = transitions.begin(
+        file, store.id, ReplicaState.UPLOADING, keep_until=until, incarnation=client, folder=folder
+    )
+    attempt = Attempt(Stage.OPEN, client, transitions.new_incarnation(file), seal_of(store, server), server, first)
+    return file.change(replica, attempt=attempt)
+
+
+def record_of(upload: Replica) -> Attempt:
+    assert upload.attempt
+    return upload.attempt
+
+
+def deadline(file: File, upload: Replica) -> datetime:
+    """When an upload that began at the last moment should have ended."""
+    return (upload.keep_until or file.seen_at) + transitions.time_to_write(file)
+
+
+def open_at(file: File, store: int) -> list[Replica]:
+    """The latest first."""
+    return sorted(file.at(store, ReplicaState.UPLOADING), key=lambda one: deadline(file, one))[::-1]
+
+
+def is_wanted(file: File, store: int) -> bool:
+    return file.state in LIVE and not file.verified(store)
+
+
+def under_way(file: File, store: int) -> Replica | None:
+    """The pending upload that is being copied there now."""
+    copied = (one for one in open_at(file, store) if attempts.is_being_copied(record_of(one), file.seen_at))
+    return next((one for one in copied if one.pending), None)
+
+
+def may_write(store: Store, now: datetime) -> bool:
+    """A drain can move an upload only once it is listed, so it lets those that are open finish."""
+    return (store.can_write or store.draining) and not store.in_downtime(now)
+
+
+def moves(upload: Replica, store: Store) -> bool:
+    """A store may lose the right to that while an upload is open."""
+    attempt = record_of(upload)
+    return attempt.seal is Seal.MOVE and seal_of(store, attempt.server) is Seal.MOVE
+
+
+def has_ample_room(file: File, store: Store, free: int | None) -> bool:
+    return free is None or (free >= AMPLE * file.bytes and free >= LAST_PART * (store.limit or 0))
+
+
+def never_seen(file: File) -> list[Replica]:
+    """The uploads whose failure made it a lost file, if no store has ever shown its bytes."""
+    records = [one.attempt for one in file.replicas]
+    if not file.lost or file.written_off or not all(one and one.stage in GIVEN_UP for one in records):
+        return []
+    if any(one and (one.evidence is Evidence.SEEN or one.restored) for one in records):
+        return []
+    return [one for one in file.replicas if one.state is ReplicaState.BAD]
+
+
+def take(file: File, replica: Replica, event: Event, grid: Grid) -> Attempt:
+    """Returns the attempt as it is afterwards.
+
+    Invariant: only a final path that has been verified is ever listed, and each path that may have bytes stays on
+    record or is among `unrecorded`.
+    """
+    before, store = record_of(replica), grid.stores[replica.store]
+    if isinstance(event, attempts.Unneeded) and is_wanted(file, store.id):
+        return before
+    after = attempts.step(before, _in_context(file, replica, event, store), file.seen_at)
+    if after == before:
+        return before
+    if before.stage not in UNSEALED:
+        _after_sealing(file, replica, after, store)
+    elif after.stage in UNSEALED:
+        if after.final != before.final and attempts.may_be_sealed(before):
+            _leave(file, file.sealed(replica))
+        file.change(replica, attempt=after)
+    elif after.stage in GIVEN_UP:
+        _give_up(file, replica, after, event)
+    else:
+        _admit(file, replica, after, store, grid[UPLOAD_KEEP])
+    return after
+
+
+def unrecorded(file: File, upload: Replica) -> list[Replica]:
+    """For an upload that was given up: its final path, if a move that is held up may yet land there."""
+    final = file.sealed(upload)
+    recorded = any(one.incarnation == final.incarnation for one in file.replicas)
+    return [final] if attempts.may_be_sealed(record_of(upload)) and not recorded else []
+
+
+def _in_context(file: File, upload: Replica, event: Event, store: Store) -> Event:
+    if isinstance(event, Verified):
+        saved, tape = transitions.needs_no_settling(file, store), transitions.goes_to_tape(file, store)
+        return replace(event, wanted=is_wanted(file, store.id), saved=saved, tape=tape)
+    if isinstance(event, Faulty):
+        verified = any(one.state is ReplicaState.ARCHIVING for one in file.replicas)
+        others = (record_of(one) for one in open_at(file, store.id) if one.incarnation != upload.incarnation)
+        stands = any(one.stage is Stage.PENDING and one.evidence is not Evidence.NONE for one in others)
+        return replace(event, sole=file.state is DidState.PROVISIONAL and not verified, word_stands=stands)
+    return event
+
+
+def _leave(file: File, path: Replica, attempt: Attempt | None = None, *, takes_room: bool = True) -> None:
+    """For a path that may have bytes, and has no replica yet."""
+    written = file.seen_at if takes_room else None
+    file.replicas += (replace(path, state=ReplicaState.LEFTOVER, read_at=written, keep_until=None, attempt=attempt),)
+
+
+def _admit(file: File, upload: Replica, attempt: Attempt, store: Store, keep: timedelta) -> None:
+    final, until = file.sealed(upload), file.seen_at + keep
+    if attempts.was_moved(attempt):
+        file.forget(upload)
+    else:
+        spare = replace(attempt, stage=Stage.SPARE)
+        file.change(upload, state=ReplicaState.LEFTOVER, read_at=file.seen_at, keep_until=None, attempt=spare)
+    file.replicas += (final,)
+    if attempt.stage is Stage.SAVED:
+        transitions.admit(file, final, store, keep_until=until)
+    else:
+        file.change(final, state=ReplicaState.ARCHIVING, read_at=file.seen_at, keep_until=until, attempt=attempt)
+
+
+def _give_up(file: File, upload: Replica, attempt: Attempt, event: Event) -> None:
+    """What the store has shown takes room until it is deleted. A path that it has shown empty waits for its writer."""
+    lies_at = event.lies_at if isinstance(event, Faulty) else event.final if isinstance(event, Verified) else None
+    lost, scant = attempt.stage is Stage.LOST, isinstance(event, Faulty) and event.scant
+    if lies_at == attempt.final or attempt.copying_until or (lost and attempts.may_be_sealed(attempt)):
+        _leave(file, file.sealed(upload), attempt, takes_room=not scant)
+    if lost:
+        file.state = DidState.REGISTERED
+        file.change(upload, state=ReplicaState.BAD, read_at=file.seen_at, keep_until=None, attempt=attempt)
+    elif lies_at == attempt.final and attempts.was_moved(attempt):
+        file.forget(upload)
+    elif lies_at or attempt.stage is Stage.SPARE:
+        written = None if scant else file.seen_at
+        file.change(upload, state=ReplicaState.LEFTOVER, read_at=written, keep_until=None, attempt=attempt)
+    else:
+        file.change(upload, state=ReplicaState.LEFTOVER, read_at=None, attempt=attempt)
+
+
+def _after_sealing(file: File, final: Replica, attempt: Attempt, store: Store) -> None:
+    if attempt.stage is Stage.SAVED:
+        transitions.admit(file, final, store, keep_until=final.keep_until)
+    elif attempt.stage is Stage.PENDING:
+        assert attempt.client
+        file.change(final, state=ReplicaState.LEFTOVER, read_at=None, keep_until=None)
+        back = file.beside(final, attempt.client)
+        if late := next((one for one in file.replicas if one.incarnation == back.incarnation), None):
+            file.forget(late)
+        file.replicas += (replace(back, state=ReplicaState.UPLOADING, keep_until=file.seen_at, attempt=attempt),)
+    else:
+        file.change(final, attempt=attempt)
