@@ -1,0 +1,36 @@
+-- The migrations that were applied, and the catalogue's clock.
+
+CREATE TABLE migrations (name text PRIMARY KEY, additive boolean, applied_at timestamptz);
+
+-- The catalogue's time runs with the time of day while some process reads it every few seconds. See docs/clocks.md.
+CREATE TABLE clock (
+    reading   timestamptz NOT NULL,
+    restarted timestamptz,  -- When all windows last started anew.
+    moment    timestamptz NOT NULL  -- The catalogue's time when the time of day was `reading`.
+);
+
+-- At that moment of the catalogue's, the time of day went on from `wall`. So a stamp is shown as it was when it was made.
+CREATE TABLE clock_gaps (
+    id     bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+    moment timestamptz NOT NULL,
+    wall   timestamptz NOT NULL
+);
+
+-- How much of a step of the time of day counts.
+CREATE FUNCTION time_counted(step interval) RETURNS interval LANGUAGE sql IMMUTABLE
+RETURN least(greatest(step, '0'), '10 seconds');
+
+-- In the place of clock_timestamp().
+CREATE FUNCTION catalogue_clock() RETURNS timestamptz LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN (SELECT moment + time_counted(clock_timestamp() - reading) FROM clock);
+END $$;
+
+CREATE FUNCTION raise_grid_version() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+    -- Drawn from the clock, so that a version lost in a failover or restore is not given to another change.
+    UPDATE grid_version SET version = greatest(version + 1, (extract(epoch FROM clock_timestamp()) * 1e6)::bigint);
+    RETURN NULL;
+END $$;
+
+CREATE TRIGGER changed AFTER INSERT ON clock_gaps FOR EACH STATEMENT EXECUTE FUNCTION raise_grid_version();

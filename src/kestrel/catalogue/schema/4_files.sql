@@ -1,0 +1,344 @@
+-- Files with their replicas and locks. Only `copies.files` writes these and `contents`, while it holds the file.
+-- Per-file tables have no foreign keys, which would cost a look-up and a row lock for each file; `kestrel check` tests those references.
+
+CREATE EXTENSION pg_trgm;
+
+-- The value cut into records of so many bytes. As bits, their fields can be cast to numbers.
+CREATE FUNCTION records(packed bytea, width integer) RETURNS SETOF bit LANGUAGE sql STABLE AS $$
+    SELECT substring(bits FROM generate_series(1, length(bits), 8 * width) FOR 8 * width)
+    FROM (SELECT ('x' || encode(packed, 'hex'))::varbit AS bits OFFSET 0) whole
+$$;
+
+CREATE FUNCTION unpacked_locks(bytea) RETURNS TABLE (rule bigint, store integer, account integer, leaving boolean)
+LANGUAGE sql STABLE AS $$
+    SELECT substring(bits FROM 1 FOR 64)::bigint, substring(bits FROM 65 FOR 32)::int,
+        substring(bits FROM 97 FOR 32)::int, get_bit(bits, 135) = 1
+    FROM records($1, 17) bits
+$$;
+
+-- What only some replicas have, and is searched for.
+CREATE TABLE replica_notes (
+    file        bigint NOT NULL,
+    incarnation bigint NOT NULL,
+    store       integer NOT NULL,
+    cached_at   timestamptz,  -- Set while a cache keeps it without a lock: its last use.
+    path        text,  -- Only for a replica that Kestrel did not write.
+    -- An `Attempt` of `model/attempts.py`, as JSON. It is text because the driver cannot read jsonb within a row.
+    attempt     text,
+    PRIMARY KEY (file, incarnation)
+);
+CREATE INDEX replica_notes_cached ON replica_notes (store, cached_at) WHERE cached_at IS NOT NULL;
+CREATE INDEX replica_notes_by_ending ON replica_notes ((left(reverse(path), 64) COLLATE "C")) WHERE path IS NOT NULL;
+
+CREATE TYPE replica_state AS ENUM ('uploading', 'copying', 'archiving', 'available', 'bad', 'leftover', 'deleting');
+
+CREATE FUNCTION replica_states() RETURNS replica_state[] LANGUAGE sql IMMUTABLE
+RETURN '{uploading, copying, archiving, available, bad, leftover, deleting}'::replica_state[];
+
+CREATE FUNCTION unpacked_time(bit) RETURNS timestamptz LANGUAGE sql STABLE
+RETURN timestamptz 'epoch' + nullif($1::bigint, 0) * interval '1 microsecond';
+
+CREATE FUNCTION unpacked_replicas(bytea) RETURNS TABLE (incarnation bigint, store integer, state replica_state,
+    verified_at timestamptz, read_at timestamptz, keep_until timestamptz) LANGUAGE sql STABLE AS $$
+    SELECT substring(bits FROM 1 FOR 64)::bigint, substring(bits FROM 65 FOR 32)::int,
+        (replica_states())[substring(bits FROM 97 FOR 8)::int + 1], unpacked_time(substring(bits FROM 105 FOR 64)),
+        unpacked_time(substring(bits FROM 169 FOR 64)), unpacked_time(substring(bits FROM 233 FOR 64))
+    FROM records($1, 37) bits
+$$;
+
+CREATE TABLE file_states (
+    file     bigint PRIMARY KEY,
+    noted    boolean NOT NULL,  -- Some of its replicas have a row in `replica_notes`.
+    replicas bytea NOT NULL,  -- 37 bytes each: incarnation 8, store 4, state 1, verified_at 8, read_at 8, keep_until 8.
+    locks    bytea COMPRESSION lz4 NOT NULL,  -- 17 bytes each: rule 8, store 4, account 4, leaving 1.
+    datasets bytea NOT NULL  -- 8 bytes each. `contents` has the same pairs, to list a dataset.
+) WITH (fillfactor = 85);
+
+-- A total is the sum of its shards. `model.counts` says what subject and part are for each kind.
+CREATE TYPE counter_kind AS ENUM ('content', 'present', 'rule', 'usage', 'held', 'charged', 'lost', 'stored', 'fresh',
+    'spare');
+
+CREATE TABLE counters (
+    subject bigint NOT NULL,
+    files   bigint NOT NULL,
+    bytes   bigint NOT NULL,
+    kind    counter_kind NOT NULL,
+    part    integer NOT NULL,
+    shard   smallint NOT NULL,
+    PRIMARY KEY (kind, subject, part, shard)
+) WITH (fillfactor = 60);
+CREATE INDEX counters_present_at ON counters (part, subject) WHERE kind = 'present' AND part > 0;
+
+-- Replicas that an operator has hidden from readers for a while.
+CREATE TABLE outages (
+    file        bigint NOT NULL,
+    incarnation bigint NOT NULL,
+    until       timestamptz NOT NULL,
+    PRIMARY KEY (file, incarnation)
+);
+CREATE INDEX ON outages (until);
+
+-- A path given out for a file that its writer registers only afterwards.
+CREATE TABLE early_paths (
+    scope       text NOT NULL,
+    name        text NOT NULL,
+    store       integer NOT NULL,
+    file        bigint NOT NULL,  -- The id that the file will get.
+    incarnation bigint NOT NULL,
+    signed      boolean NOT NULL DEFAULT false,  -- Bytes may be there.
+    expires_at  timestamptz NOT NULL,
+    server      text NOT NULL DEFAULT '',  -- At a cluster, the one data server for which its URLs are signed.
+    account     integer,  -- For which it was signed for writing.
+    due         timestamptz,  -- When it is next measured.
+    bytes       bigint NOT NULL DEFAULT 0,  -- Seen there.
+    PRIMARY KEY (file, incarnation)
+);
+CREATE INDEX ON early_paths (scope, name, store);
+CREATE INDEX ON early_paths (expires_at);
+CREATE INDEX early_paths_due ON early_paths (due) WHERE due IS NOT NULL;
+CREATE INDEX early_paths_written ON early_paths (account) WHERE bytes > 0;
+
+-- Paths that Kestrel did not write. Registering one and cleaning it up both insert its row, so only one of them wins.
+-- A row is never removed: once its replica has gone, the path was handed to deletion and cannot be registered.
+CREATE TABLE claimed_paths (
+    key        uuid NOT NULL,  -- The MD5 of the path.
+    file       bigint,
+    store      integer NOT NULL,
+    bytes      bigint,  -- A path of the site's may be a link to any other, so such replicas must be found by their content.
+    adler32    bigint,
+    -- Two paths that Kestrel wrote are no links to each other, so the search for links passes over them, however many.
+    own_suffix text NOT NULL DEFAULT '',
+    PRIMARY KEY (key, store)
+);
+CREATE INDEX claimed_paths_at ON claimed_paths (store) WHERE store > 0;
+CREATE INDEX claimed_paths_by_content ON claimed_paths (bytes, adler32, store) WHERE bytes IS NOT NULL;
+CREATE INDEX claimed_paths_by_suffix ON claimed_paths (own_suffix, bytes, adler32, store) WHERE bytes IS NOT NULL;
+
+-- New replicas that their store does not find, where a data server may be away. Rows are hints, and go by age.
+CREATE TABLE absences (
+    file        bigint NOT NULL,
+    incarnation bigint NOT NULL,
+    since       timestamptz NOT NULL DEFAULT catalogue_now(),
+    seen_at     timestamptz NOT NULL DEFAULT catalogue_now(),
+    PRIMARY KEY (file, incarnation)
+);
+CREATE INDEX ON absences (seen_at);
+
+-- Bit n is set if the file `block * 512 + n` has a replica at the store, in any state.
+CREATE TABLE store_files (
+    block bigint NOT NULL,
+    store integer NOT NULL,
+    bits  bit(512) NOT NULL,
+    PRIMARY KEY (store, block)
+) WITH (fillfactor = 90);
+
+-- Files that gained their first replica at a store or, where its id is negated, lost their last.
+-- The row is written under the files' holds, so the changes of one file are numbered in their order.
+CREATE TABLE store_changes (
+    id     bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+    stores integer[] STORAGE EXTERNAL NOT NULL,
+    files  bigint[] STORAGE EXTERNAL NOT NULL
+) WITH (toast_tuple_target = 8160, autovacuum_vacuum_cost_delay = 0, autovacuum_vacuum_scale_factor = 0,
+    autovacuum_vacuum_threshold = 1000, vacuum_truncate = false);
+
+-- The files that each transaction has changed. Written only while a long `kestrel check` is running.
+CREATE TABLE changed_files (tx xid8 NOT NULL DEFAULT pg_current_xact_id(), files bigint[] NOT NULL);
+CREATE INDEX ON changed_files (tx);
+
+-- Paths that Kestrel does not want, and that a token or a request in flight may still write.
+CREATE TABLE loose_paths (
+    store integer NOT NULL,
+    path  text NOT NULL,
+    since timestamptz NOT NULL DEFAULT catalogue_now(),
+    due   timestamptz NOT NULL,  -- The next look.
+    until timestamptz NOT NULL,  -- No write begins after this.
+    PRIMARY KEY (store, path)
+);
+CREATE INDEX ON loose_paths (due);
+
+-- The paths that were lately signed for Rucio's client to write.
+CREATE TABLE signed_uploads (
+    file        bigint NOT NULL,
+    incarnation bigint NOT NULL,
+    store       integer NOT NULL,
+    account     integer NOT NULL,
+    datasets    bigint[] NOT NULL,  -- The file's at that moment.
+    expires_at  timestamptz NOT NULL,
+    unlisted    boolean NOT NULL DEFAULT false,  -- The file had no listed copy then, so the write was not a needless repeat.
+    PRIMARY KEY (file, incarnation)
+);
+CREATE INDEX ON signed_uploads (expires_at);
+
+-- Files that are written off. They stay registered, with their remains. A row changes only under its file's hold,
+-- and the file is `noted` while it has one.
+CREATE TABLE write_offs (
+    file     bigint PRIMARY KEY,
+    bytes    bigint NOT NULL,
+    adler32  bigint NOT NULL,
+    at       timestamptz NOT NULL DEFAULT catalogue_now(),
+    wanted   boolean NOT NULL DEFAULT false,  -- It has a dataset or a lock again, and so counts as lost.
+    datasets bytea NOT NULL  -- Those that it goes back into, packed as in `file_states`.
+);
+CREATE INDEX write_offs_content ON write_offs (bytes, adler32);
+CREATE INDEX write_offs_wanted ON write_offs (file) WHERE wanted;
+
+-- Files whose MD5 came with their registration, and was never compared with their bytes. It is shown, and proves nothing.
+CREATE TABLE unchecked_md5s (file bigint PRIMARY KEY);
+
+-- Written-off files that have a good copy again, and are yet to be put back.
+CREATE TABLE returned_files (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, file bigint NOT NULL);
+CREATE INDEX dids_collection_text ON dids USING gin (name gin_trgm_ops) WITH (gin_pending_list_limit = 256)
+WHERE kind <> 'file';
+
+-- The files that were registered at this path, at an ending of it or at one that ends with it, at any store. Where one
+-- store is a folder of another, those are the same bytes.
+CREATE FUNCTION files_at_like_paths(wanted text) RETURNS bigint[] LANGUAGE sql STABLE AS $$
+    SELECT ARRAY(
+        SELECT file FROM claimed_paths WHERE file IS NOT NULL AND key = ANY(ARRAY(
+            SELECT md5(array_to_string(parts[n:], '/'))::uuid
+            FROM string_to_array(wanted, '/') parts, generate_subscripts(parts, 1) n))
+        UNION
+        SELECT file FROM replica_notes
+        WHERE path IS NOT NULL AND right(path, length(wanted) + 1) = '/' || wanted
+            AND left(reverse(path), 64) COLLATE "C"
+                BETWEEN left(reverse(wanted) || '/', 64) AND left(reverse(wanted) || '0', 64))
+$$;
+
+-- The transaction that wrote a row with this xmin, if it is from `since` up to `upto`. Otherwise 0.
+CREATE FUNCTION recent_writer(xmin xid, since bigint, upto bigint) RETURNS bigint LANGUAGE sql STABLE
+RETURN coalesce(nullif(least(since + ((xmin::text::bigint - since) & 4294967295), upto), upto), 0);
+
+CREATE FUNCTION packed_time(timestamptz) RETURNS bytea LANGUAGE sql STABLE
+RETURN int8send(coalesce((extract(epoch FROM $1) * 1000000)::bigint, 0));
+
+CREATE FUNCTION packed_replica(bigint, integer, replica_state, timestamptz, timestamptz, timestamptz) RETURNS bytea
+LANGUAGE sql STABLE
+RETURN int8send($1) || int4send($2) || set_byte('\x00', 0, array_position(replica_states(), $3) - 1)
+    || packed_time($4) || packed_time($5) || packed_time($6);
+
+CREATE FUNCTION packed_lock(bigint, integer, integer, boolean) RETURNS bytea LANGUAGE sql STABLE
+RETURN int8send($1) || int4send($2) || int4send($3) || boolsend($4);
+
+-- For questions in SQL. Narrow them by file, since no other column has an index.
+CREATE VIEW replicas AS
+SELECT file, r.*,
+    CASE WHEN noted THEN (SELECT cached_at FROM replica_notes n WHERE (n.file, n.incarnation) = (f.file, r.incarnation)) END
+        AS cached_at,
+    CASE WHEN noted THEN (SELECT path FROM replica_notes n WHERE (n.file, n.incarnation) = (f.file, r.incarnation)) END
+        AS path,
+    f.replicas AS packed
+FROM file_states f, unpacked_replicas(f.replicas) r;
+
+CREATE VIEW locks AS SELECT file, l.* FROM file_states f, unpacked_locks(f.locks) l;
+
+-- What a look-up needs. `paths` are those that Kestrel did not choose, and `hidden` are kept from readers for now.
+CREATE VIEW listed_replicas AS
+SELECT file, replicas,
+    CASE WHEN noted THEN (SELECT jsonb_agg(jsonb_build_array(incarnation, path)) FROM replica_notes n WHERE n.file = f.file)
+        END AS paths,
+    -- The least file is asked for once, and spares most probes.
+    CASE WHEN file >= (SELECT min(file) FROM outages)
+        THEN ARRAY(SELECT incarnation FROM outages o WHERE o.file = f.file AND until > catalogue_now()) END AS hidden
+FROM file_states f;
+
+-- One row of columns, on which both ends spend less than on a row for each file.
+CREATE TYPE file_columns AS (
+    ids bigint[], scopes text[], names text[], sizes bigint[], adler32s bigint[], owners integer[], states did_state[],
+    replicas bytea[], locks bytea[], datasets bytea[], keepers integer[], notes replica_notes[], written_off bigint[]);
+
+-- One pass of each table's index is cheaper than a join, which descends one of them for each file.
+CREATE FUNCTION look_at(wanted bigint[]) RETURNS SETOF file_columns LANGUAGE sql STABLE AS $$
+    SELECT ids, scopes, names, sizes, adler32s, owners, states, replicas, locks, datasets, keepers,
+        CASE WHEN noted IS NOT NULL THEN ARRAY(SELECT n FROM replica_notes n WHERE n.file = ANY(noted)) END,
+        CASE WHEN noted IS NOT NULL THEN ARRAY(SELECT file FROM write_offs WHERE file = ANY(noted)) END
+    FROM (SELECT array_agg(file) AS ids, array_agg(replicas) AS replicas, array_agg(locks) AS locks,
+              array_agg(datasets) AS datasets, array_agg(file) FILTER (WHERE noted) AS noted
+          FROM (SELECT * FROM file_states WHERE file = ANY(wanted) ORDER BY file) sorted) s,
+        LATERAL (SELECT array_agg(scope) AS scopes, array_agg(name) AS names, array_agg(bytes) AS sizes,
+                     array_agg(adler32) AS adler32s, array_agg(owner) AS owners, array_agg(state) AS states,
+                     array_agg(keeper) AS keepers
+                 FROM (SELECT * FROM dids WHERE id = ANY(s.ids) ORDER BY id) sorted) d
+$$;
+
+-- Waits for the holds on `awaited`, in their order, and takes those on `tried` that are free. An advisory lock, unlike
+-- a row lock, writes nothing.
+CREATE FUNCTION hold_and_look(awaited bigint[], tried bigint[], OUT busy bigint[], OUT found_files file_columns)
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF cardinality(awaited) > 0 THEN
+        PERFORM count(pg_advisory_xact_lock(id)) FROM unnest(awaited) id;
+    END IF;
+    IF cardinality(tried) > 0 THEN
+        busy := ARRAY(SELECT id FROM unnest(tried) id WHERE NOT pg_try_advisory_xact_lock(id));
+    END IF;
+    SELECT * INTO found_files FROM look_at(awaited || tried);
+END $$;
+
+CREATE FUNCTION bit_of(file bigint) RETURNS bit LANGUAGE sql IMMUTABLE RETURN B'1'::bit(512) >> (file & 511)::int;
+
+-- Every file with an id in the range that has a replica at the store, and some whose last one there has just gone.
+CREATE FUNCTION files_at(wanted integer, first_file bigint, last_file bigint) RETURNS SETOF bigint LANGUAGE sql STABLE AS $$
+    SELECT DISTINCT file FROM (
+        SELECT block * 512 + n FROM store_files, generate_series(0, 511) n
+        WHERE store = wanted AND block BETWEEN first_file >> 9 AND last_file >> 9 AND get_bit(bits, n) = 1
+        UNION ALL
+        SELECT file FROM (SELECT unnest(stores), unnest(files) FROM store_changes WHERE wanted = ANY(stores)) c (store, file)
+        WHERE store = wanted) listed (file)
+    WHERE file BETWEEN first_file AND last_file
+$$;
+
+-- An id up to which the store has at least so many more files, or the greatest possible id if none was found.
+CREATE FUNCTION end_of_page_at(wanted integer, after_file bigint, files integer) RETURNS bigint LANGUAGE sql STABLE
+RETURN coalesce(
+    (SELECT block * 512 + 511 FROM (
+        SELECT block, sum(bit_count(bits)) OVER (ORDER BY block ROWS UNBOUNDED PRECEDING) AS so_far
+        FROM store_files WHERE store = wanted AND block > after_file >> 9) counted
+     WHERE so_far >= files ORDER BY block LIMIT 1),
+    9223372036854775807);
+
+-- Most files that have no replica at the store are passed over without being unpacked.
+CREATE FUNCTION replicas_at(wanted integer, first_file bigint, last_file bigint) RETURNS SETOF replicas
+LANGUAGE sql STABLE AS $$
+    SELECT * FROM replicas WHERE file = ANY(ARRAY(SELECT * FROM files_at(wanted, first_file, last_file))) AND store = wanted
+$$;
+
+-- What `with_held` adds to `charges_of`.
+CREATE FUNCTION held_by(payer integer, in_total boolean) RETURNS TABLE (store integer, bytes bigint)
+LANGUAGE sql STABLE AS $$
+    SELECT NULL::int, bytes FROM counters WHERE in_total AND kind = 'charged' AND subject = payer AND part > 0
+    UNION ALL SELECT part, bytes FROM counters WHERE NOT in_total AND kind IN ('held', 'fresh') AND subject = payer
+$$;
+
+CREATE VIEW totals AS
+SELECT kind, subject, part, sum(files)::bigint AS files, sum(bytes)::bigint AS bytes FROM counters GROUP BY 1, 2, 3;
+
+-- The suffix of a path that has the name which Kestrel would give this file, as after a restore. Otherwise empty.
+CREATE FUNCTION suffix_if_own(path text, file_name text) RETURNS text LANGUAGE sql IMMUTABLE AS $$
+    SELECT CASE WHEN split_part(path, '/', -1) = replace(left(file_name, 200), '/', '~') || suffix THEN suffix ELSE '' END
+    FROM substring(path FROM '\.[0-9a-f]{1,15}-[0-7][0-9a-f]{15}$') suffix
+$$;
+
+CREATE FUNCTION wall_now() RETURNS timestamptz LANGUAGE sql STABLE RETURN now();
+
+CREATE FUNCTION wall_clock() RETURNS timestamptz LANGUAGE sql RETURN clock_timestamp();
+
+-- The part of a file's packed locks that is one rule's. They are sorted by rule, so a popular file's need not be unpacked.
+CREATE FUNCTION locks_of_rule(packed bytea, rule bigint) RETURNS bytea LANGUAGE plpgsql IMMUTABLE STRICT AS $$
+DECLARE
+    whole constant bytea := packed || '';  -- Or each look at it would fetch it again.
+    wanted constant bytea := int8send(rule);
+    low integer := 0;
+    high integer := length(whole) / 17;
+BEGIN
+    WHILE low < high LOOP
+        IF substr(whole, (low + high) / 2 * 17 + 1, 8) < wanted THEN
+            low := (low + high) / 2 + 1;
+        ELSE
+            high := (low + high) / 2;
+        END IF;
+    END LOOP;
+    WHILE substr(whole, high * 17 + 1, 8) = wanted LOOP
+        high := high + 1;
+    END LOOP;
+    RETURN substr(whole, low * 17 + 1, (high - low) * 17);
+END $$;
