@@ -80,6 +80,7 @@ The price is a recall for each such deletion, and its bytes through a reaper: a 
 Movers, verifiers and reapers each kept to a store's limits, and together passed them. Lending the movers' slots on demand needs every mover to confirm that its long copies have ended, since all of them share a source's.
 So the movers leave a fixed tenth, and verifiers and reapers borrow that from the catalogue, twice a second while they want any. A slot for each copy would have cost two more transactions for each.
 The price is a tenth of the movers' slots, and 20 such copies at once by default where a reaper had 100. A store that sums afresh gives up none. Nor does one with a limit under 10, whose files Kestrel reads itself.
+With the benchmark above, one run each on a busy VM, a deletion cost the reaper 1,608 µs before and 1,650 after, and the catalogue 1,025 and 1,150. Both kept up with 300 a second. Higher rates, and the movers' loss on long links, were not measured.
 
 ## What would reopen it
 A tape API that can verify a file where it lies.

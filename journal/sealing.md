@@ -65,3 +65,9 @@ The looks now include those that go by the clock and not by the file: pings of i
 | EOS's permit can rewrite a file | It seals by a copy |
 | StoRM 1.14 can have a least file size | The tests' files grow to it. A smaller file's copy fails with the store's words, and counts nothing against the store. Placement does not know the size |
 | dCache no longer holds an address to 250 requests a second | The docs. Kestrel only ever slowed down after a 429 |
+
+## The scripts of earlier finds
+Of the 19 on storage, 15 were clean as they stood. The one on power cuts found the trap of `ofs.persist` above, and was clean, unchanged, once the log was in memory.
+Two time out in their set-up, waiting for an upload to a tape store with the default `settling`, and were clean with that at zero. The one on scratch copies wants to see
+such a copy at a store whose limits are 2, where none is made any more. With limits of 20, which leave 2 slots, and the same threshold, it saw 2 and was clean.
+That was with 12 files. With its 40 it saw none, because its first look at the store waits for the clients' paths to go; the store's log showed them ending in pairs.

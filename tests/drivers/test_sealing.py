@@ -13,6 +13,7 @@ import pytest
 from kestrel.decisions.store_habits import seal_of
 from kestrel.model.stores import Seal, Store, StoreKind
 from kestrel.standin.faults import set_fault
+from kestrel.standin.log import read_log
 from kestrel.standin.power import cut_power
 from kestrel.standin.spec import TapeSpec
 from kestrel.storage.driver import Checked, Facts
@@ -112,6 +113,8 @@ async def test_the_trial_allows_a_move_only_where_it_shuts_the_writer_out(driver
 async def test_a_store_that_serves_an_open_file_may_not_move(driver, standins):
     found = await driver.abilities(standins["no-persist"].store)
     assert not found.moves_safely and "ofs.persist" in found.move_problem
+    written = [e.path for e in read_log(standins["no-persist"].state) if e.op != "delete" and e.outcome == "ok"]
+    assert len(written) == len(set(written))
 
 
 def test_no_store_moves_before_its_trial_and_eos_only_by_choice():

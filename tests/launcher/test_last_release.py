@@ -140,3 +140,13 @@ def assert_work_goes_on(cluster, contents, folder):
         f"demo:{path.name}": path.read_bytes() for path in (folder / "back").rglob("*") if path.is_file()
     } == contents
     cluster.check()
+
+
+def test_a_folder_with_a_setting_that_is_gone_is_upgraded(tmp_path):
+    gone = "deletion.earlier_reading"
+    with ReleasedCluster(tmp_path / "cluster", {gone: "1h"}, grid="[stores.A]", commit=RELEASES[-1]) as cluster:
+        assert cluster.sql("SELECT value FROM settings WHERE key = %s", [gone]) == [{"value": "1h"}]
+        cluster.upgrade()
+        assert gone not in cluster.cli("settings", "list").stdout
+        assert cluster.client.store("A")["seal"] == "move"
+        cluster.check()
