@@ -225,7 +225,7 @@ class Workload:
             return
         file, how = self._rng.choice(files), self._rng.choice(["lost", "lost", "rotten", "quietly rotten"])
         replicas = (await self._user.look_up([file])).get(file, {})
-        if home in replicas and second in replicas:
+        if replicas.get(home) and second in replicas:  # A store that is down has no URL.
             self._spoil(home, path_of(replicas[home][0]), how)
         # A store's cached checksum hides quiet rot, and the promises trust a copy that was written this recently.
         if how == "quietly rotten" or self._rng.random() < 0.3:

@@ -346,8 +346,8 @@ MUTATIONS = {
     ),
     "upload-saved-at-a-second-site": Mutation(
         "decisions/saving.py",
-        "grid.stores[one.store].site for",
-        "one.store for",
+        "one.site != other.site",
+        "one.id != other.id",
         "transfers/test_saving.py::test_a_copy_at_the_same_site_saves_nothing",
     ),
     "verified-path-is-the-final-one": Mutation(

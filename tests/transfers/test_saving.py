@@ -17,6 +17,7 @@ from kestrel.decisions import saving
 from kestrel.decisions.attempts import Promised
 from kestrel.model.attempts import Stage
 from kestrel.model.errors import FileConsistencyMismatch, InvalidObject
+from kestrel.model.stores import Store
 from kestrel.model.tasks import Later
 from kestrel.net.client import Http
 from kestrel.standin.power import LOSSES, cut_power
@@ -196,6 +197,14 @@ async def test_a_guard_copy_goes_only_where_it_can_go_again_and_has_room(grid, u
     file = await claimed(rig)
     await rig.db.run(lambda tx: upload_steps.guard(tx, [file.id]))
     assert not (await rig.file("f")).settling[0].attempt.guards
+
+
+@pytest.mark.parametrize("doubt", ["awaits_marker", "overlaps"])
+async def test_a_store_that_may_be_the_same_storage_takes_no_guard_copy(grid, monkeypatch, doubt):
+    rig = await grid()
+    file = await claimed(rig)
+    monkeypatch.setattr(Store, doubt, True if doubt == "awaits_marker" else lambda *_: True)
+    assert not saving.in_reach(file, file.settling[0], rig.db.grid)
 
 
 async def test_a_guard_copy_stays_on_its_continent_if_it_can(grid):
@@ -430,7 +439,7 @@ async def test_a_word_that_names_no_path_makes_no_lost_file_while_the_other_may_
     assert await kinds(rig) == ["replica.written"]
 
 
-async def test_an_upload_that_is_held_open_stays_unverified(grid, monkeypatch):
+async def test_an_upload_that_is_held_open_stays_unverified(grid):
     rig = await grid()
     file, upload = await rig.start_upload("f", "A", SMALL)
     closing = asyncio.Event()

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Mapping
 from datetime import timedelta
+from itertools import combinations
 
 from kestrel.decisions import attempts, uploading
 from kestrel.model.attempts import Stage
@@ -24,8 +25,8 @@ def follow(file: File, grid: Grid) -> list[Event]:
     """
     events = []
     if settling := file.settling:
-        verified = (one for one in file.replicas if one.state is ReplicaState.ARCHIVING)
-        if file.available or len({grid.stores[one.store].site for one in verified}) > 1:
+        verified = [grid.stores[one.store] for one in file.replicas if one.state is ReplicaState.ARCHIVING]
+        if file.available or any(_apart(*pair) for pair in combinations(verified, 2)):
             for replica in settling:
                 attempt = uploading.take(file, replica, attempts.Saved(), grid)
                 if replica.incarnation in (one.incarnation for one in file.available):
@@ -34,6 +35,10 @@ def follow(file: File, grid: Grid) -> list[Event]:
         if replica.attempt and replica.attempt.stage is Stage.LOST and (file.available or settling):
             file.change(replica, attempt=None)  # See `uploading.never_seen`.
     return events
+
+
+def _apart(one: Store, other: Store) -> bool:
+    return one.site != other.site and not one.overlaps(other)
 
 
 def arrival(copied: bool) -> str:
@@ -77,8 +82,8 @@ def _wanted_at(file: File) -> set[int]:
 
 def _can_save(file: File, replica: Replica, store: Store, grid: Grid) -> bool:
     home, now = grid.stores[replica.store], file.seen_at
-    sound = store.writable(now) and not store.sick and not store.is_full(now)
-    return sound and store.site != home.site and home.readable(now)
+    sound = store.writable(now) and not (store.sick or store.awaits_marker or store.is_full(now))
+    return sound and _apart(store, home) and home.readable(now)
 
 
 def _fit(file: File, replica: Replica, grid: Grid) -> Iterator[Store]:
