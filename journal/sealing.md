@@ -48,6 +48,8 @@ Counted from the servers' logs over 20 files, with the two requests of a pulling
 
 | | 0.3 | Now | Of which looks at the marker |
 |---|---|---|---|
+| Upload, 4 MB, with the checksum program | | 4.2 | 1.25 |
+| Upload, 4 MB, with its guard copy at the other server and that copy's end | 25, with no guard copy | 10.8 | 1.75 |
 | Copy, 10 kB and 4 MB | 5, 5 | 4.5, 4.2 | 0.55, 0.25 |
 | Copy, 4 MB, with the checksum program | | 4.9 | 0.9 |
 | Deletion, 10 kB | 3 | 2.4 | 0.4 |
