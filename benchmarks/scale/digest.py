@@ -13,7 +13,7 @@ import psycopg
 from msgspec import Struct, field
 
 from benchmarks.mix.machine import OTHERS, cpu_by_role
-from kestrel.catalogue.db.database import FENCE
+from kestrel.catalogue.db.fences import FENCE
 from kestrel.launcher.roster import Roster
 
 KINDS = 12  # Of log lines and of waits, in a report.

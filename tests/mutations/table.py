@@ -450,9 +450,9 @@ MUTATIONS = {
         "transfers/test_loose_paths.py::test_a_clients_path_is_watched_until_its_token_has_ended",
     ),
     # Answering only what a standby has.
-    "cancelled-commit": Mutation(CONNECTIONS, "connection.add_log_listener(_drop_if_unreplicated)", "pass", CANCELLED),
+    "cancelled-commit": Mutation(CONNECTIONS, "connection.add_log_listener(drop_if_unreplicated)", "pass", CANCELLED),
     "cancelled-commit-returns": Mutation(
-        CONNECTIONS, 'raise ConnectionError("no standby confirmed the commit")', "pass", CANCELLED
+        "catalogue/db/fences.py", 'raise ConnectionError("no standby confirmed the commit")', "pass", CANCELLED
     ),
     "fence-of-refusals": Mutation(DATABASE, "ROLLBACK; EXECUTE fence{reset}", "ROLLBACK{reset}", STANDBY),
     "fence-of-commits": Mutation(DATABASE, "EXECUTE fence; COMMIT{reset}", "COMMIT{reset}", STANDBY),

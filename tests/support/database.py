@@ -39,7 +39,7 @@ def running_server(folder, *, durable=True):
     """One that is not durable survives its own crashes, but not the machine's."""
     server = postgres.Server(folder / "data", free_ports(1)[0], secrets.token_hex(16))
     with (folder / "postgres.log").open("w") as log:
-        command = server.prepare(postgres.Sizing()) + ([] if durable else ["-c", "fsync=off"])
+        command = server.prepare(postgres.Sizing(crossings=True)) + ([] if durable else ["-c", "fsync=off"])
         process = subprocess.Popen(command, stdout=log, stderr=log)
     try:
         with ThreadPoolExecutor(1) as thread:  # A test may have an event loop in this thread.
@@ -59,6 +59,9 @@ def fresh_database(server):
         try:
             yield server.url(name)
         finally:
+            for (gid,) in admin.execute("SELECT gid FROM pg_prepared_xacts WHERE database = %s", [name]).fetchall():
+                with psycopg.connect(server.url(name), autocommit=True) as own:
+                    own.execute(f"ROLLBACK PREPARED '{gid}'")
             admin.execute(f"DROP DATABASE {name} WITH (FORCE)")
 
 

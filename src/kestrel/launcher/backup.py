@@ -11,7 +11,8 @@ from pathlib import Path
 import asyncpg
 
 from kestrel.catalogue.db import migrate
-from kestrel.catalogue.db.database import FENCE, PATIENCE
+from kestrel.catalogue.db.database import PATIENCE
+from kestrel.catalogue.db.fences import FENCE
 from kestrel.client.private_files import move_durably, write_private
 from kestrel.launcher import binaries, tools
 from kestrel.launcher.errors import LaunchError

@@ -62,7 +62,11 @@ class Plan(msgspec.Struct, kw_only=True):
         connections = CONNECTIONS_PER_PROCESS * (sum(self.processes.values()) + self.processes_elsewhere)
         connections += options["catalogue.spare_connections"]
         return Sizing(
-            options["catalogue.memory"], connections, options["catalogue.kept_wal"], bool(options["backup.to"])
+            options["catalogue.memory"],
+            connections,
+            options["catalogue.kept_wal"],
+            bool(options["backup.to"]),
+            bool(self.cells),
         )
 
     def host_standin(self, name: str, entry: StoreEntry, port: int) -> None:

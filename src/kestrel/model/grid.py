@@ -5,6 +5,7 @@ from datetime import datetime
 from functools import lru_cache, partial
 from typing import Any, NamedTuple, TypeVar, cast
 
+from kestrel.model.cells import Cell
 from kestrel.model.errors import RSENotFound
 from kestrel.model.expressions import StoreIndex
 from kestrel.model.rules import Clause
@@ -31,7 +32,13 @@ class Grid:
         version: int = 0,
         timeline: Timeline = LEVEL,
         former: Iterable[Store] = (),
+        cell: int = 0,
+        cells: Iterable[Cell] = (),
+        revision: int = 0,
     ) -> None:
+        self.cell = cell  # The one that this was read from.
+        self.cells = {each.id: each for each in cells}  # Empty while there is only one.
+        self.revision = revision  # Of what all cells share. `version` also changes with what is a cell's own.
         self.version = version
         self.timeline = timeline
         self.keys = keys  # Oldest first.

@@ -2,7 +2,8 @@
 -- Other checks write nothing, and are known by their lock.
 SELECT EXISTS (
     SELECT FROM pg_stat_activity WHERE datname = current_database() AND usename = current_user AND xact_start < $1
-        AND pid <> ALL(ARRAY(SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND classid = $2::int::oid AND objsubid = 2)));
+        AND pid <> ALL(ARRAY(SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND classid = $2::int::oid AND objsubid = 2)))
+    OR EXISTS (SELECT FROM pg_prepared_xacts WHERE database = current_database());  -- These do not say when they began.
 
 -- name: begin
 INSERT INTO settings VALUES ($1, 'true') ON CONFLICT (key) DO UPDATE SET value = 'true';

@@ -8,17 +8,21 @@ import asyncio
 import math
 import random
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager, suppress
-from functools import cache
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from contextlib import AsyncExitStack, asynccontextmanager, nullcontext, suppress
+from functools import cache, partial
 from typing import TypeVar
 from weakref import WeakSet
 
 import asyncpg
 
-from kestrel.catalogue.db import timekeeping
-from kestrel.catalogue.db.connections import Pool
+from kestrel.catalogue.db import timekeeping, verdicts
+from kestrel.catalogue.db.across import CROSSING, Away, Crossing
+from kestrel.catalogue.db.connections import Pool, for_everyone
+from kestrel.catalogue.db.fences import FENCE, require_replicated
 from kestrel.catalogue.db.transaction import Retry, Tx
+from kestrel.catalogue.db.verdicts import Verdict
+from kestrel.model.cells import Cell
 from kestrel.model.errors import KestrelError, ServiceUnavailable
 from kestrel.model.grid import Grid, KeyRecord
 from kestrel.model.stores import Store
@@ -31,7 +35,7 @@ DEADLINE = 25.0
 LONG_DEADLINE = 3600.0
 FENCE_DEADLINE = 3.0  # After a partition, a new connection is quicker than the old one's next retransmission.
 PATIENCE = 30.0  # How long a call waits for a catalogue that is away.
-FENCE = "SELECT pg_logical_emit_message(true, 'f', '')"
+CELL_PATIENCE = 10.0  # How long it waits for another cell, which may be failing over.
 # These share a message with BEGIN or COMMIT. Such a message is not prepared, so each would else be planned every time.
 PREPARED = """PREPARE fence AS {fence}; PREPARE grid_is (bigint) AS SELECT FROM grid_version WHERE version = $1;
     PREPARE confirm (text) AS SELECT confirm_charges(convert_from(decode($1, 'hex'), 'UTF8')::jsonb)"""
@@ -40,6 +44,8 @@ UNPINNED = """SET transaction_timeout = 0; BEGIN {}; SET LOCAL idle_in_transacti
     SET LOCAL tcp_user_timeout = '60s'; SET LOCAL plan_cache_mode = force_custom_plan; SET LOCAL enable_seqscan = on;
     SET LOCAL enable_hashjoin = on; SET LOCAL enable_mergejoin = on; SET LOCAL enable_bitmapscan = on"""
 CONFLICTS = (Retry, asyncpg.DeadlockDetectedError, asyncpg.SerializationError, asyncpg.LockNotAvailableError)
+# The SQLSTATE 09000, with which a cell refuses to commit a change that other cells have yet to be sent.
+UNSENT = asyncpg.TriggeredActionError
 LOCK_WAIT = "15s"  # Less than a transaction may take, so that waiting for another is not taken for too much work.
 
 
@@ -74,6 +80,39 @@ class Database:
         self._loading_grid = asyncio.Lock()
         self._prepared: WeakSet[asyncpg.Connection] = WeakSet()
         self._time_kept = -math.inf
+        # Brings the other cells up to what a transaction has changed. It is run before a commit that may need it.
+        self.send: Work[None] = _nothing
+        self._url, self._size, self._own = url, size, True
+        self._cells: dict[int, Database] = {}  # All the cells of one process share this.
+
+    def cell(self, number: int) -> "Database":
+        """The way into that cell, opened on demand. It must be in the grid that was last read."""
+        if number == self.grid.cell:
+            return self
+        if number not in self._cells:
+            self._cells.setdefault(self.grid.cell, self)
+            cell = self.grid.cells[number]
+            self._cells[number] = other = Database(cell.url(self._url), self.name, self._size)
+            other.pool.system, other.pool.on_estranged = cell.system, self.pool.on_estranged
+            other.send, other._cells, other._own = self.send, self._cells, False
+            other.grid = Grid(cell=number, cells=self.grid.cells.values())  # Until it has read its own.
+        return self._cells[number]
+
+    @asynccontextmanager
+    async def reach(self, cell: int) -> AsyncIterator[asyncpg.Connection]:
+        """A bare connection, for `verdicts`."""
+        with for_everyone(queue=False):
+            async with self.cell(cell).pool.borrow(FENCE_DEADLINE) as connection:
+                yield connection
+
+    async def finish_crossings(self, subjects: Iterable[int]) -> None:
+        """Returns once every cell has what this one has committed about these collections.
+
+        A repeat that finds its work done calls this before it answers, since the first try may have died half-way.
+        """
+        if self.grid.cells and (wanted := list(subjects)):
+            for verdict in await self.read(lambda tx: verdicts.unfinished(tx.connection, wanted)):
+                await self._finish(verdict)
 
     async def run(self, work: Work[T], *, actor: str | None = None, long: bool = False) -> T:
         """Runs `work` in a transaction, again if need be, so it must do nothing but talk to the catalogue.
@@ -131,11 +170,12 @@ class Database:
 
     async def _keep_time(self, connection: asyncpg.Connection) -> None:
         if steady() - self._time_kept > timekeeping.KEPT_EVERY:
-            await timekeeping.keep(connection)
+            await timekeeping.keep(connection, own=self._own)
             self._time_kept = steady()
 
     def close(self) -> None:
-        self.pool.close()
+        for each in (self, *self._cells.values()) if self._own else (self,):
+            each.pool.close()
 
     @asynccontextmanager
     async def _reaching(self, deadline: float) -> AsyncIterator[asyncpg.Connection]:
@@ -159,16 +199,27 @@ class Database:
                 return outcome
             if isinstance(outcome, KestrelError):
                 raise outcome
+            if isinstance(outcome, Away):
+                await self._await_cell(outcome.cell)
             if time.monotonic() > give_up:
                 raise ServiceUnavailable(f"The catalogue is away or too busy: {outcome}. It is safe to try again.")
             await asyncio.sleep(random.uniform(0, pause))
             pause = min(2 * pause, 0.4)
 
-    async def _transact(self, work: Work[T], actor: str, long: bool) -> T | Exception:
+    async def _await_cell(self, cell: int) -> None:
+        """For as long as a failover takes, and holding nothing."""
+        try:
+            await asyncio.wait_for(self.cell(cell).await_fence(), CELL_PATIENCE)
+        except TimeoutError:
+            raise ServiceUnavailable(f"Cell {cell} is not answering. It is safe to try again.", cell=cell) from None
+
+    async def _transact(self, work: Work[T], actor: str, long: bool, *, sending: bool = False) -> T | Exception:
         """Refusals and conflicts are returned, not raised, so that their connection goes back to the pool."""
-        committing = False
+        committing = committed = whole = False
+        crossing: Crossing | None = None
         reset = "; RESET transaction_timeout" if long else ""
         deadline = LONG_DEADLINE if long else DEADLINE
+        outcome: T | Exception
         try:
             async with self.pool.borrow(deadline, repeatable=lambda: not committing) as connection:
                 await self._keep_time(connection)
@@ -176,22 +227,70 @@ class Database:
                     connection, UNPINNED.format("") if long else f"BEGIN; SET LOCAL lock_timeout = '{LOCK_WAIT}'"
                 )
                 tx = Tx(connection, self.grid, actor)
-                try:
-                    result = await work(tx)
-                    await tx.flush()
-                    committing = True
-                    await connection.execute(f"{tx.last_checks()}; EXECUTE fence; COMMIT{reset}")
-                except (KestrelError, *CONFLICTS) as refusal:
-                    committing = False
-                    await connection.execute(f"ROLLBACK; EXECUTE fence{reset}")
-                    return refusal
+                async with AsyncExitStack() if tx.grid.cells else nullcontext() as others:
+                    if others is not None:
+                        crossing = Crossing(tx, partial(self._join, others, actor, long))
+                    try:
+                        outcome = await work(tx)
+                        if crossing and (sending or crossing.others):
+                            await self.send(tx)
+                        await tx.flush()
+                        if crossing and crossing.others:
+                            await crossing.prepare()
+                        committing = True
+                        await connection.execute(f"{tx.last_checks()}; EXECUTE fence; COMMIT{reset}")
+                    except (KestrelError, UNSENT, *CONFLICTS) as refusal:
+                        committing, outcome = False, refusal
+                        await connection.execute(f"ROLLBACK; EXECUTE fence{reset}")
+                        if crossing:
+                            await crossing.roll_back()
+                    else:
+                        require_replicated(connection)
+                        committed = True
+                        whole = not (crossing and crossing.others) or await crossing.commit()
         except ConnectionError as error:
-            if committing:
+            if committing and not committed:
                 raise ServiceUnavailable("The catalogue went away while saving. It is safe to try again.") from error
-            raise
-        if tx.wakes:
+            if not committed:
+                raise
+        if committed and tx.wakes:
             self.on_wake(tx.wakes)
-        return result
+        if committed and crossing and not whole:
+            await self._finish(crossing.verdict)
+        if isinstance(outcome, UNSENT):
+            if sending:
+                raise outcome
+            return await self._transact(work, actor, long, sending=True)
+        return outcome
+
+    async def _join(self, loans: AsyncExitStack, actor: str, long: bool, cell: int) -> Tx:
+        """It waits for no turn, since two crossings could each hold the connections that the other waits for."""
+        db = self.cell(cell)
+        try:
+            async with asyncio.timeout(FENCE_DEADLINE), AsyncExitStack() as loan:
+                with for_everyone(queue=False):
+                    connection = await loan.enter_async_context(db.pool.borrow(LONG_DEADLINE if long else DEADLINE))
+                await db._keep_time(connection)
+                await db._begin(connection, f"{UNPINNED.format('') if long else 'BEGIN'}; {CROSSING}")
+                if long:
+                    loan.push_async_exit(partial(_limit_again, connection))
+                loans.push_async_exit(loan.pop_all())
+        except (ConnectionError, TimeoutError) as error:
+            raise Away(cell) from error
+        return Tx(connection, db.grid, actor)
+
+    async def _finish(self, verdict: Verdict) -> None:
+        give_up = time.monotonic() + CELL_PATIENCE
+        while True:
+            try:
+                return await verdicts.finish(self.reach, verdict)
+            except ConnectionError as error:
+                if time.monotonic() > give_up:
+                    cells = ", ".join(map(str, verdict.cells))
+                    raise ServiceUnavailable(
+                        f"The change is saved, but not yet in each of the cells {cells}. It is safe to try again."
+                    ) from error
+                await asyncio.sleep(0.2)
 
     async def _read(self, work: Work[T]) -> T | Exception:
         async with self.pool.borrow(DEADLINE, repeatable=lambda: True) as connection:
@@ -229,22 +328,36 @@ class Database:
                 # The version is read first, so a change or a migration made meanwhile only causes another load.
                 version = await connection.fetchval("SELECT version FROM grid_version")
                 await self.pool.recognise(connection)
-                self.grid = await _read_grid(connection, version)
+                self.grid = await _read_grid(connection, version, own=self._own)
 
 
-async def _read_grid(connection: asyncpg.Connection, version: int) -> Grid:
+async def _nothing(tx: Tx) -> None:
+    pass
+
+
+async def _limit_again(connection: asyncpg.Connection, failure: object, *_: object) -> None:
+    if not failure:
+        await connection.execute("RESET transaction_timeout")
+
+
+async def _read_grid(connection: asyncpg.Connection, version: int, *, own: bool) -> Grid:
+    [(cell, revision)] = await connection.fetch("SELECT id, revision FROM this_cell")
+    cells = await connection.fetch("SELECT * FROM cells ORDER BY id")
     stores = await connection.fetch("SELECT * FROM stores ORDER BY id")
     former = await connection.fetch("SELECT *, '' AS url, true AS draining FROM former_stores ORDER BY id")
     settings = await connection.fetch("SELECT key, value FROM settings")
     keys = await connection.fetch(
         "SELECT id, private_pem, extract(epoch FROM signs_from)::float8 FROM signing_keys ORDER BY signs_from"
     )
-    timeline = await timekeeping.follow(connection)
+    timeline = await timekeeping.follow(connection, own=own)
     return Grid(
         [Store(**dict(row.items()), timeline=timeline) for row in stores],
         {row["key"]: row["value"] for row in settings},
         [KeyRecord(*row) for row in keys],
         version,
         timeline,
+        cell=cell,
+        cells=[Cell(**dict(row.items())) for row in cells],
+        revision=revision,
         former=[Store(**dict(row.items())) for row in former],
     )

@@ -14,7 +14,10 @@ from pathlib import Path
 
 import asyncpg
 
+from kestrel.catalogue.db import verdicts
+from kestrel.catalogue.db.fences import drop_if_unreplicated
 from kestrel.catalogue.db.primary import connect_to_primary
+from kestrel.model.cells import Cell
 from kestrel.model.errors import KestrelError
 
 MIGRATIONS = sorted((Path(__file__).parents[1] / "migrations").glob("[0-9]*"))
@@ -45,6 +48,7 @@ async def migrate(url: str) -> list[str]:
         for _ in range(ATTEMPTS):
             if not (missing := await _missing(connection)):
                 return []
+            await _settle_crossings(url, connection)
             try:
                 await _apply(connection, missing, first=f"BEGIN; {_FREEZE_LIMIT}", last="COMMIT")
             except (asyncpg.LockNotAvailableError, asyncpg.DeadlockDetectedError):
@@ -77,6 +81,28 @@ async def held_off(url: str) -> AsyncIterator[None]:
         yield
     finally:
         connection.terminate()
+
+
+async def _settle_crossings(url: str, connection: asyncpg.Connection) -> None:
+    """A prepared transaction keeps its locks, and no steward may be running."""
+
+    @asynccontextmanager
+    async def reach(cell: int) -> AsyncIterator[asyncpg.Connection]:
+        [row] = await connection.fetch("SELECT id, servers, database FROM cells WHERE id = $1", cell)
+        (other := await connect_to_primary(Cell(*row).url(url))).add_log_listener(drop_if_unreplicated)
+        try:
+            yield other
+        finally:
+            other.terminate()
+
+    for branch in await verdicts.prepared(connection):
+        try:
+            await verdicts.settle(reach, branch)
+        except (OSError, asyncpg.PostgresError) as error:
+            raise KestrelError(
+                f"The migration must first finish a change that cell {branch.leader} has led: {error}. "
+                "Start that cell, and try again. Nothing was changed."
+            ) from error
 
 
 async def _apply(connection: asyncpg.Connection, missing: list[Path], *, first: str, last: str) -> None:

@@ -19,13 +19,15 @@ class Reading(NamedTuple):
     gaps: list[Gap]
 
 
-async def keep(connection: asyncpg.Connection) -> None:
-    """Outside any transaction."""
-    await _note(connection, "SELECT keep_time()")
+async def keep(connection: asyncpg.Connection, *, own: bool = True) -> None:
+    """Outside any transaction. A process goes by the clock of its `own` cell."""
+    await (_note(connection, "SELECT keep_time()") if own else connection.execute("SELECT keep_time()"))
 
 
-async def follow(connection: asyncpg.Connection) -> Timeline:
-    """Sets this process's `clock` by this catalogue's."""
+async def follow(connection: asyncpg.Connection, *, own: bool = True) -> Timeline:
+    """Sets this process's `clock` by this catalogue's, if it is its `own`."""
+    if not own:
+        return Timeline(await _gaps(connection))
     clock.timeline = Timeline(await _gaps(connection))
     await _note(connection, "SELECT catalogue_clock()")
     return clock.timeline

@@ -2,9 +2,10 @@
 
 from collections import defaultdict
 from collections.abc import AsyncIterator, Iterable
+from contextlib import asynccontextmanager
 from datetime import datetime
 from enum import IntEnum
-from typing import Any, TypeVar
+from typing import Any, Protocol, TypeVar
 
 import asyncpg
 import msgspec
@@ -48,6 +49,17 @@ def _keys(ids: Iterable[int]) -> list[int]:
     return sorted({id_ & 0x7FFFFFFF for id_ in ids})
 
 
+class Across(Protocol):
+    """What work sees of an `across.Crossing`."""
+
+    subjects: set[int]
+
+    @property
+    def members(self) -> list["Tx"]: ...
+
+    async def at(self, cell: int) -> "Tx": ...
+
+
 class Tx:
     def __init__(self, connection: asyncpg.Connection, grid: Grid, actor: str) -> None:
         self.connection = connection
@@ -60,7 +72,29 @@ class Tx:
         self.holds: dict[int, File | None] = {}  # What `files.hold_free` has taken and read, and has yet to lend out.
         self.charges: list[dict[str, Any]] = []  # The limits that must hold at the commit: see `quotas.confirm`.
         self.added: dict[int, int] = defaultdict(int)  # By account, bytes charged or reserved. Refunds do not count.
+        self.crossing: Across | None = None  # Set for the transactions of a catalogue that has several cells.
         self._deferred: dict[str, list[tuple[object, ...]]] = {}
+
+    async def at(self, cell: int) -> "Tx":
+        """This transaction in that cell. All commit or none. Only `Database.run` can reach another cell."""
+        if cell == self.grid.cell:
+            return self
+        if not self.crossing:
+            raise RuntimeError(f"This work is in cell {self.grid.cell}, and cannot reach cell {cell}.")
+        return await self.crossing.at(cell)
+
+    @asynccontextmanager
+    async def impatient(self) -> AsyncIterator[None]:
+        """Surrounds the taking of an exclusive lock that crossings share.
+
+        A prepared one may keep its share for long, and all others would queue behind this wait. So it gives up soon.
+        """
+        if not self.grid.cells:
+            yield
+            return
+        usual = await self.value("SELECT current_setting('lock_timeout'), set_config('lock_timeout', '200ms', true)")
+        yield
+        await self.execute("SELECT set_config('lock_timeout', $1, true)", usual)
 
     async def rows(self, statement: str, *arguments: object) -> list[asyncpg.Record]:
         if self._deferred:

@@ -173,11 +173,11 @@ END $$;
 -- `known` has the expressions of all the account's limits when the charge was planned. The sum may pass the limit by `excess`.
 --
 -- A small charge only shares its account's lock, so it cannot see the others that are committing. But there is at most one
--- for each connection, and they are so small that all together fit into an eighth of the limit, which it must leave free.
+-- for each connection or prepared transaction, and they are so small that all together fit into an eighth of the limit, which it must leave free.
 -- Any other charge, and any change of a limit, waits for them all.
 CREATE FUNCTION confirm_charges(charged jsonb) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-    parts bigint := 8 * current_setting('max_connections')::bigint;
+    parts bigint := 8 * (current_setting('max_connections')::bigint + current_setting('max_prepared_transactions')::bigint);
     sharing integer[];
 BEGIN
     SELECT coalesce(array_agg(account) FILTER (WHERE small), '{}') INTO sharing FROM (

@@ -15,7 +15,7 @@ from typing import Any
 
 import asyncpg
 
-from kestrel.catalogue.db.database import FENCE
+from kestrel.catalogue.db.fences import FENCE
 from kestrel.decisions.backups import SEGMENT, Cut, History, parse_history
 from kestrel.launcher import tools
 from kestrel.launcher.archive.folder import Series

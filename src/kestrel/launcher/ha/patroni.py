@@ -25,6 +25,7 @@ _REPLICATION = {
     "wal_receiver_status_interval": "1s",
     "wal_retrieve_retry_interval": "500ms",
 }
+_THE_SAME = ("max_connections", "max_locks_per_transaction", "max_prepared_transactions")  # On every node.
 _CLONING = "-c wal_sender_timeout=10min"  # Else one stall of a disk, in hours of copying, starts the clone again.
 _PATIENCE = {
     # An absent standby's slot keeps the WAL that it needs, up to a limit in bytes. Patroni's default is 30 minutes.
@@ -173,6 +174,6 @@ def _shared_configuration(parameters: Mapping[str, str | int]) -> dict[str, Any]
             "use_slots": True,
             "remove_data_directory_on_rewind_failure": True,
             "remove_data_directory_on_diverged_timelines": True,
-            "parameters": {name: parameters[name] for name in ("max_connections", "max_locks_per_transaction")},
+            "parameters": {name: parameters[name] for name in _THE_SAME},
         },
     }

@@ -1,0 +1,107 @@
+"""One transaction in several cells: a crossing.
+
+It begins in one cell, which leads, and grows when its work asks for another with `tx.at`. At its end the leader
+writes a verdict, the others prepare, the leader commits, and the others commit. `verdicts` finishes the rest.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Iterable
+from contextlib import suppress
+from uuid import uuid4
+
+import asyncpg
+
+from kestrel.catalogue.db import verdicts
+from kestrel.catalogue.db.fences import require_replicated
+from kestrel.catalogue.db.transaction import Retry, Tx
+from kestrel.catalogue.db.verdicts import Branch, Verdict
+
+# No server sees a deadlock between cells, so no wait is long. And one cell is idle while the work is in another.
+CROSSING = "SET LOCAL lock_timeout = '1s'; SET LOCAL idle_in_transaction_session_timeout = '20s'"
+# Branches stay prepared for as long as a frozen process keeps the leader's transaction open.
+_DECIDING = "SET LOCAL idle_in_transaction_session_timeout = '3s'"
+_WAKE = "SELECT set_config('synchronous_commit', 'off', true), pg_notify(queue, '') FROM unnest($1::text[]) queue"
+
+
+class Away(Retry):
+    """A cell that the work needs does not answer."""
+
+    def __init__(self, cell: int) -> None:
+        super().__init__(f"cell {cell} is not answering")
+        self.cell = cell
+
+
+class Crossing:
+    def __init__(self, leader: Tx, begin: Callable[[int], Awaitable[Tx]]) -> None:
+        self.leader, self._begin = leader, begin
+        self.others: dict[int, Tx] = {}
+        self.subjects: set[int] = set()  # The collections that it changes: see `Database.finish_crossings`.
+        self._id = uuid4()
+        self._prepared: set[int] = set()
+        leader.crossing = self
+
+    @property
+    def members(self) -> list[Tx]:
+        return [self.leader, *self.others.values()]
+
+    @property
+    def verdict(self) -> Verdict:
+        return Verdict(self._id, self.leader.grid.cell, tuple(self.others))
+
+    async def at(self, cell: int) -> Tx:
+        if cell == self.leader.grid.cell:
+            return self.leader
+        if cell not in self.others:
+            if not self.others:
+                await self.leader.connection.execute(CROSSING)
+            self.others[cell] = tx = await self._begin(cell)
+            tx.crossing = self
+            if tx.grid.revision != self.leader.grid.revision:
+                raise Retry(f"cell {cell} has other stores, settings or accounts than cell {self.leader.grid.cell}")
+        return self.others[cell]
+
+    async def prepare(self) -> None:
+        """From here on the leader's commit decides."""
+        for tx in self.others.values():
+            await tx.flush()
+        await self.leader.execute(verdicts.WRITE, self._id, list(self.others), list(self.subjects))
+        await self.leader.connection.execute(_DECIDING)
+        await _all(map(self._prepare, self.others))
+
+    async def _prepare(self, cell: int) -> None:
+        tx = self.others[cell]
+        await tx.connection.execute(f"{tx.last_checks()}; PREPARE TRANSACTION '{self._branch(cell)}'")
+        require_replicated(tx.connection)
+        self._prepared.add(cell)
+
+    async def commit(self) -> bool:
+        """After the leader has. Returns whether all did."""
+        with suppress(OSError, asyncpg.PostgresError, asyncpg.InterfaceError):
+            await _all(map(self._commit, self.others))
+            await self.leader.connection.execute(verdicts.FORGET, self._id)
+            return True
+        return False
+
+    async def _commit(self, cell: int) -> None:
+        tx = self.others[cell]
+        await verdicts.conclude(tx.connection, self._branch(cell), commit=True)
+        if tx.wakes:
+            await tx.connection.execute(_WAKE, list(tx.wakes))
+
+    async def roll_back(self) -> None:
+        """After the leader has. A refusal may rest on what any of them read, so each is fenced."""
+        for cell, tx in self.others.items():
+            if cell in self._prepared:
+                await verdicts.conclude(tx.connection, self._branch(cell), commit=False)
+            else:
+                await tx.connection.execute("ROLLBACK; EXECUTE fence")
+
+    def _branch(self, cell: int) -> Branch:
+        return Branch(self._id, self.leader.grid.cell, cell)
+
+
+async def _all(steps: Iterable[Awaitable[None]]) -> None:
+    """Side by side. None is cancelled, since a cancelled commit is not replicated."""
+    for outcome in await asyncio.gather(*steps, return_exceptions=True):
+        if outcome:
+            raise outcome

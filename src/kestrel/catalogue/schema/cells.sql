@@ -1,0 +1,24 @@
+-- What joins several databases into one catalogue.
+
+-- The cells of a catalogue that has several. It is empty while there is one.
+CREATE TABLE cells (
+    id        integer PRIMARY KEY CHECK (id BETWEEN 0 AND 32767),
+    servers   text NOT NULL,  -- As in a URL: HOST:PORT, with commas.
+    database  text NOT NULL,
+    system    text NOT NULL DEFAULT '',  -- PostgreSQL's system identifier.
+    births    boolean NOT NULL DEFAULT false,  -- Whether new names may be born there.
+    directory boolean NOT NULL DEFAULT false  -- Whether it holds a share of the directory of names.
+);
+CREATE TRIGGER changed BEFORE INSERT OR UPDATE OR DELETE ON cells EXECUTE FUNCTION raise_grid_version();
+
+-- Which of them this is, and the last revision of cell 0's grid that it has.
+CREATE TABLE this_cell (id integer NOT NULL, revision bigint NOT NULL);
+CREATE TRIGGER changed BEFORE UPDATE ON this_cell EXECUTE FUNCTION raise_grid_version();
+
+-- The crossings that this cell has led and committed, until each of their other cells is known to have committed too.
+CREATE TABLE verdicts (
+    id       uuid PRIMARY KEY,
+    cells    integer[] NOT NULL,
+    subjects bigint[] NOT NULL  -- The collections that it changed.
+) WITH (autovacuum_vacuum_cost_delay = 0, autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 1000,
+    vacuum_truncate = false);

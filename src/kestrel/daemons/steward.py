@@ -1,0 +1,41 @@
+"""Keeps one cell in step with the others. Only a catalogue of several cells needs it."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable
+from functools import partial
+
+import asyncpg
+
+from kestrel.catalogue.db import verdicts
+from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db.verdicts import Branch, Verdict
+from kestrel.runner.context import Context
+from kestrel.runner.process import together
+
+log = logging.getLogger(__name__)
+
+EVERY = 1.0  # Seconds.
+
+
+async def main(context: Context) -> None:
+    await together(context.repeat(partial(settle_crossings, context.db, set()), every=EVERY))
+
+
+async def settle_crossings(db: Database, seen: set[Branch | Verdict]) -> None:
+    """Finishes those that were already `seen` in the last round. Their own processes finish the others sooner."""
+    branches = await db.peek(lambda tx: verdicts.prepared(tx.connection))
+    led = await db.peek(lambda tx: verdicts.unfinished(tx.connection))
+    steps = [verdicts.settle(db.reach, one) for one in branches if one in seen]
+    steps += [verdicts.finish(db.reach, one) for one in led if one in seen]
+    seen.clear()
+    seen.update(branches, led)
+    await asyncio.gather(*map(_unless_away, steps))
+
+
+async def _unless_away(step: Awaitable[None]) -> None:
+    """A cell that is away must not hold up the crossings of others."""
+    try:
+        await step
+    except (ConnectionError, asyncpg.LockNotAvailableError) as error:
+        log.warning("A change to several cells cannot be finished yet: %s", error)
