@@ -8,7 +8,6 @@ At a store that its owner did name, the same is only a preference.
 The evaluator asks under each file's hold, and that decides. The planner asks beforehand, of what it can see.
 """
 
-from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Hashable, Iterable, Mapping
 from datetime import datetime
@@ -69,11 +68,8 @@ class Hindrance(NamedTuple):
 def party(grid: Grid, terms: Terms, moves: Moves, worded_at: datetime | None, *, as_one: bool) -> Party:
     """With `as_one`, the rule has the same stores for all its files."""
     clauses = tuple((clause, granted(moves, clause)) for clause in terms.clauses)
-    known = bisect_left(grid.bequests, worded_at) if worded_at else 0
     left = frozenset(move.source for move in moves if move.reason is Reason.DRAIN and move.source)
-    words, sure = _words(
-        grid, clauses, left if terms.copies == 1 else Ids(), grid.bequests[known - 1] if known else None
-    )
+    words, sure = _words(grid, clauses, left if terms.copies == 1 else Ids(), grid.last_bequest(worded_at))
     return Party(words, moves, sure | left if as_one else sure)
 
 

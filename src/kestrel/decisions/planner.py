@@ -74,6 +74,7 @@ class Snapshot:
     moves: Moves = ()
     had: Stores | None = None  # Its stores, if they were the same for every file.
     heirless: Collection[str] = ()  # The expressions that get no new heirs.
+    worded_at: datetime | None = None  # It gets none that were named before.
     stays: bool = False  # Only its account changes, so no copy may move.
     party: Party | None = None  # Set where a drain may have to keep it apart from others.
     others: Mapping[int, Sequence[Seat]] = field(default_factory=dict)  # The choices of other rules, by unit.
@@ -94,7 +95,8 @@ class Snapshot:
 
     def placer(self) -> Placer:
         chance = CHANCE if self.seed is None else random.Random(self.seed)
-        placer = Placer(self.terms, self.grid, chance, self.now, self.free, self.moves, self.heirless, stays=self.stays)
+        past = self.moves, self.heirless, self.worded_at
+        placer = Placer(self.terms, self.grid, chance, self.now, self.free, *past, stays=self.stays)
         placer.evictable = self.evictable
         return placer
 

@@ -1,5 +1,6 @@
 """One version of the stores and settings, as every process caches it."""
 
+from bisect import bisect_left
 from collections.abc import Iterable, Mapping, Sequence
 from datetime import datetime
 from functools import lru_cache, partial
@@ -67,22 +68,32 @@ class Grid:
         *,
         anyway: bool = False,
         as_of: datetime | None = None,
+        worded_at: datetime | None = None,
     ) -> frozenset[int]:
         """The stores that a clause names. If too few of them stay, or `anyway`, also the heirs of the others.
 
         Heirs' heirs follow while there are still too few, and so do those of the heirs that it has `used`.
+        Heirs that were named before it was `worded_at` are nothing to it: its owner could not count on their store.
         """
         if not self.heirs:
             return self.index.matching(clause.expression)
-        return self._with_heirs(clause, used, anyway, as_of)
+        return self._with_heirs(clause, used, anyway, as_of, self.last_bequest(worded_at))
+
+    def last_bequest(self, before: datetime | None) -> datetime | None:
+        """When heirs had last been named by then."""
+        known = bisect_left(self.bequests, before) if before else 0
+        return self.bequests[known - 1] if known else None
 
     def sources_for(self, expression: str | None) -> frozenset[int]:
         """The stores from which a rule with this source expression may copy."""
         return self.index.everything if expression is None else self.stores_for(Clause(1, expression))
 
-    def _add_heirs(self, clause: Clause, used: frozenset[int], anyway: bool, as_of: datetime | None) -> frozenset[int]:
+    def _add_heirs(
+        self, clause: Clause, used: frozenset[int], anyway: bool, as_of: datetime | None, known: datetime | None
+    ) -> frozenset[int]:
         later = {id_ for id_, store in self.heirs.items() if as_of and store.heirs_at and store.heirs_at > as_of}
-        leaving, closed = self.heirs.keys() - later, self.closed - later
+        earlier = {id_ for id_, store in self.heirs.items() if known and store.heirs_at and store.heirs_at <= known}
+        leaving, closed = self.heirs.keys() - later - earlier, self.closed - later
 
         def too_few(ids: frozenset[int]) -> bool:
             places = {clause.place_of(self.stores.get(id_) or self.former[id_]) for id_ in ids - closed}

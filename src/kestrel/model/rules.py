@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass, field, fields, replace
-from datetime import datetime, timedelta
+from datetime import UTC, datetime, timedelta
 from enum import StrEnum
 from itertools import repeat
 from uuid import UUID, uuid4
@@ -15,6 +15,7 @@ from kestrel.model.timeline import Timeline
 
 DEFAULT_ACTIVITY = "User Subscriptions"
 DEFAULT_PRIORITY = 3
+LONG_AGO = datetime.fromtimestamp(0, UTC)  # For a rule of whose age nothing is known.
 
 
 class Grouping(StrEnum):

@@ -6,7 +6,9 @@ ON CONFLICT (store) DO UPDATE SET destination = $2, move_rules = $3, dead = $4, 
 WHERE (d.destination, d.move_rules, d.dead) <> ($2, $3, $4) RETURNING true;
 
 -- name: set_heirs
-UPDATE stores SET heirs = $2, heirs_at = CASE WHEN $2::text IS NOT NULL THEN catalogue_now() END WHERE id = $1 AND heirs IS DISTINCT FROM $2;
+-- By the clock, with the grid held, so that every rule which saw the store open is older.
+UPDATE stores SET heirs = $2, heirs_at = CASE WHEN $2::text IS NOT NULL THEN catalogue_clock() END
+WHERE id = $1 AND heirs IS DISTINCT FROM $2;
 
 -- name: cancel
 DELETE FROM drains WHERE store = $1;

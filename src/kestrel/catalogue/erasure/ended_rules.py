@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Collection, Sequence
-from datetime import UTC, datetime, timedelta
+from datetime import datetime, timedelta
 
 import asyncpg
 import msgspec
@@ -14,12 +14,11 @@ from kestrel.model.erasure import EndedRule
 from kestrel.model.errors import KestrelError
 from kestrel.model.events import Event
 from kestrel.model.names import Did
-from kestrel.model.rules import CameBack, Move, Reason, RuleRequest
+from kestrel.model.rules import LONG_AGO, CameBack, Move, Reason, RuleRequest
 
 SQL = statements_beside(__file__)
 
 MOST_PLACEMENTS = 100_000  # In one transaction. Other datasets go back to wherever their copies are.
-LONG_AGO = datetime.fromtimestamp(0, UTC)  # For a rule of whose age nothing is known.
 
 Placements = dict[int, tuple[int, ...]]
 

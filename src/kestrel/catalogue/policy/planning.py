@@ -85,13 +85,13 @@ def snapshot_of(
     task: Task, rule: Rule, grid: Grid, grouping: Grouping, units: Sequence[Unit], budget: Budget, **more: Any
 ) -> Snapshot:
     """For a rule that exists already. Only with `others` is it kept apart from them."""
-    own: dict[str, Any] = {"rule": rule.id, "moves": rule.moves, "heirless": rule.heirless}
+    own: dict[str, Any] = {"rule": rule.id, "moves": rule.moves, "heirless": rule.heirless, "worded_at": rule.worded_at}
     party = company.party_of(rule, grid) if "others" in more else None
     return Snapshot(task, grid, clock.now(), rule.terms, grouping, units, budget, party=party, **own | more)
 
 
 def placer_for(rule: Rule, grid: Grid, free: Mapping[int, int] | None = None) -> Placer:
-    return Placer(rule.terms, grid, planner.CHANCE, clock.now(), free, rule.moves, rule.heirless)
+    return Placer(rule.terms, grid, planner.CHANCE, clock.now(), free, rule.moves, rule.heirless, rule.worded_at)
 
 
 async def keep_grid(tx: Tx) -> None:

@@ -102,7 +102,12 @@ async def _unlike_others(tx: Tx, rule: Rule, clauses: tuple[Clause, ...]) -> Ter
 
 async def _set_terms(tx: Tx, rule: Rule, new: Rule, actor: str | None) -> None:
     old_words = {clause.words for clause in rule.terms.clauses}
-    worded = any(clause.words not in old_words for clause in new.terms.clauses)
+    kept = [clause for clause in new.terms.clauses if clause.words in old_words]
+    # A clause that stays must not lose its heirs to another's new words.
+    worded = len(kept) < len(new.terms.clauses) and not any(
+        tx.grid.stores_for(clause, worded_at=rule.worded_at) - tx.grid.index.matching(clause.expression)
+        for clause in kept
+    )
     try:
         await tx.execute(SQL.set_terms, rule.id, new.account, *rules.columns_of(new.terms), worded)
     except asyncpg.UniqueViolationError:

@@ -192,6 +192,7 @@ async def add(
                 free=space.left_for(target.id),
                 moves=request.moves,
                 heirless=() if inherits else request.terms.expressions,
+                worded_at=request.worded_at,
             )
             if anyhow or (inherits and tx.grid.heirs):
                 snapshot = await _with_its_past(tx, snapshot, request, planned[target.id])
@@ -279,7 +280,8 @@ async def _store(tx: Tx, accepted: Sequence[tuple[RuleRequest, Entry, Plan]]) ->
         if request.clause_lifetimes:
             await set_clause_lifetimes(tx, ids[request.uuid], request.clause_lifetimes)
     await note_dates(tx, {ids[one.uuid]: one.wall_ahead for one, _, _ in accepted if one.wall_ahead is not None})
-    past = ((ids[one.uuid], moves.as_text(plan.moves), one.worded_at) for one, _, plan in accepted if plan.moves)
+    older = ((one, plan) for one, _, plan in accepted if plan.moves or (one.worded_at and tx.grid.heirs))
+    past = ((ids[one.uuid], moves.as_text(plan.moves), one.worded_at) for one, plan in older)
     await tx.for_all(SQL.note_past, past)
     await tx.for_all(
         SQL.note_shortfall, ((ids[one.uuid], plan.shortfall) for one, _, plan in accepted if plan.shortfall)
