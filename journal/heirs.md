@@ -41,7 +41,21 @@ The snapshot holds values only, so its totals could be summed from several datab
 Old words come from the expirer's `rule.changed` events, and are taken only if they and their heirs still allow all that the rule allows now. Of a removed store only the name is known,
 so words that named it by an attribute are lost, and the rule means what it says.
 
+## Numbers
+`tests/catalogue/test_drains_against_model.py` with `DRAIN_SEEDS=50` runs 50 histories with few stores and 50 with plenty.
+
+| Code | A copy merged unseen, of 100 | A rule unmet or a drain unfinished among plenty of stores, of 50 |
+|---|---|---|
+| Rewording | 1 | 7 |
+| Heirs | 0 | 0 |
+
+So that test finds the old merges only seldom, and the written cases in `test_later_data_stays_apart.py` carry most of the weight.
+
+One run each on a busy machine, in CPU seconds of the one Python process: moving 305 rules on 200 files took 12.2 with rewording, and 6.4 with heirs under a profiler.
+Stating 1,000 rules took 0.14 to 0.17, and 0.18 through the planner: its snapshot costs some 20 µs a rule.
+
 ## Wrong guesses
+- The check was thought linear in a file's rules. It was so only for rules of the same text, and those 305 did not move in 90 s. Rules are now judged once for each meaning.
 - The first random test found no merge in the old code at all. It drew the second drain evenly, and did not follow the choices made for empty datasets.
 - A rule's move from the store seemed to prove that it had shared every dataset there. It may have had only another one there, so a placement now keeps the time of its choice.
 - A very wide rule's totals count a leaving lock beside its successor. The other store then seemed full, and the rule settled for a shared copy. Room is not weighed in that try.
@@ -49,4 +63,6 @@ so words that named it by an attribute are lost, and the rule means what it says
 
 ## Limits
 - Rules choose one after another, those with the least choice first. With few heirs one can be stuck, and says so, though another order would have met all.
+- Where a rule's empty datasets have over 50,000 choices of other rules between them, and it keeps all its data together, only those of the rules above it are looked at.
+  For the rest, the words alone keep later files apart.
 - Two rules that both name a store may come to share it if no other fits.

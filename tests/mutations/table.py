@@ -91,7 +91,7 @@ MUTATIONS = {
     ),
     "locked-rule-gets-no-heirs": Mutation(
         "decisions/placement.py",
-        "if clause.expression in self._heirless:",
+        "if grid.heirs and clause.expression in self._heirless:",
         "if False:",
         "transfers/test_leaving_copies.py::test_a_drain_does_not_move_a_locked_rule",
     ),

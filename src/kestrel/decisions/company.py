@@ -67,10 +67,21 @@ class Hindrance(NamedTuple):
 
 def party(grid: Grid, terms: Terms, moves: Moves, worded_at: datetime | None, *, as_one: bool) -> Party:
     """With `as_one`, the rule has the same stores for all its files."""
-    clauses = tuple((clause, granted(moves, clause)) for clause in terms.clauses)
+    clauses = tuple((_plainest(grid, clause), granted(moves, clause)) for clause in terms.clauses)
     left = frozenset(move.source for move in moves if move.reason is Reason.DRAIN and move.source)
     words, sure = _words(grid, clauses, left if terms.copies == 1 else Ids(), grid.last_bequest(worded_at))
     return Party(words, moves, sure | left if as_one else sure)
+
+
+def _plainest(grid: Grid, clause: Clause) -> Clause:
+    """The first that was met of those which mean the same."""
+    meaning = grid.named_by(clause.expression), clause.copies, clause.distinct_sites, clause.apart_by
+    return _met(grid).setdefault(meaning, clause)
+
+
+@_per_grid
+def _met(grid: Grid) -> dict[Hashable, Clause]:
+    return {}
 
 
 def party_of(rule: Rule, grid: Grid) -> Party:
@@ -156,7 +167,8 @@ class Company:
                     self._at[store][seat.party.words].discard(rule)
 
     def _count(self, seat: Seat, step: int) -> None:
-        self._all.update(dict.fromkeys(seat.stores, step))
+        for store in seat.stores:
+            self._all[store] += step
         for left, counts in self._separate.items():
             counts.update(dict.fromkeys(self._apart_from(seat, left), step))
 

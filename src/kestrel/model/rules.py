@@ -151,7 +151,7 @@ Moves = tuple[Move, ...]
 
 def granted(moves: Moves, clause: Clause) -> frozenset[int]:
     """The heirs that the clause has used."""
-    return frozenset(store for move in moves for store in move.to.get(clause.words, ()))
+    return frozenset([store for move in moves for store in move.to.get(clause.words, ())])
 
 
 def avoided(moves: Moves) -> tuple[int, ...]:

@@ -185,10 +185,12 @@ class _Coverage:
                 choices[id_].add(route[id_])
                 if self._purse.joinings.was_counted(id_, self._rules[id_].did, alike[0].id, did):
                     promised.setdefault(id_, set()).update(route[id_] or ())
-        by_file = self._apart and len(alike) > 1 and any(self._rules[id_].each_file_alone for id_ in choices)
-        if by_file and len(self.rules_of(alike[0])) > 1:  # Each file's choices bear on its other rules.
+        alone = self.by_file & choices.keys() if self._apart and len(alike) > 1 else ()
+        if alone and len(self.rules_of(alike[0])) > 1:  # Each file's choices bear on its other rules.
+            if others_asked := set(asked).difference(alone):
+                self.apply(alike, others_asked)
             for file in alike:
-                self.apply([file], asked)
+                self.apply([file], set(alone))
             return
         for id_ in choices:
             self._former.give_back(alike, self._rules[id_])

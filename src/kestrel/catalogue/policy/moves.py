@@ -3,7 +3,7 @@
 Lock order: a rule's row, then the turn among rules that move.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Mapping
 
 import msgspec
@@ -18,6 +18,7 @@ from kestrel.model.rules import Moves, MoveState, Reason, Rule
 SQL = statements_beside(__file__)
 
 MOST_UNITS, MOST_PAIRS = 20_000, 50_000  # Whose other rules are looked up at once, and units with such a rule.
+MOST_RULES = 100  # Each of so many on one dataset reads all the others.
 DUE_AT_ONCE = 1000
 TURN = 100  # Among the singletons.
 
@@ -63,13 +64,21 @@ async def take_turn(tx: Tx) -> None:
     await tx.lock(Gate.SINGLETON, [TURN])
 
 
-async def others(tx: Tx, rule: int, copies_of: Collection[int]) -> dict[int, list[Seat]] | None:
-    """For each of these datasets or files, the stores that other rules have chosen. None if there are too many."""
+async def others(
+    tx: Tx, rule: int, copies_of: Collection[int], empty: Collection[int] = ()
+) -> dict[int, list[Seat]] | None:
+    """For each of these datasets or files, the stores that other rules have chosen. None if there are too many.
+
+    The many rules on an `empty` one are read anyway, since no lock could show later what was separate.
+    """
     if len(copies_of) > MOST_UNITS:
         return None
     for has_turn in False, True:
         rows = await tx.rows(SQL.chosen, list(copies_of), rule, MOST_PAIRS + 1) if copies_of else []
-        if len(rows) > MOST_PAIRS:
+        if (
+            len(rows) > MOST_PAIRS
+            or max(Counter(row["did"] for row in rows if row["did"] not in empty).values(), default=0) > MOST_RULES
+        ):
             return None
         found = await by_id(tx, {row["rule"] for row in rows})
         staying = ((len(set(stores or ()) - tx.grid.closed), found.get(id_)) for _, id_, stores, _ in rows)

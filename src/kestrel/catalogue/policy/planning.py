@@ -128,7 +128,8 @@ async def plan(
     briefly: bool = False,
 ) -> Plan:
     """Raises the refusal. With no `holdings` the rule is forced on its account, so that held bytes do not count."""
-    snapshot = replace(snapshot, weighs_held=True) if holdings else snapshot
+    if holdings and not snapshot.weighs_held:
+        snapshot = replace(snapshot, weighs_held=True)
     while True:
         try:
             if len(snapshot.units) <= MANY_UNITS and not snapshot.groups:

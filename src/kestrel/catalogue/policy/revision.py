@@ -198,7 +198,8 @@ async def _place_again(
         units = [changed(unit, current=own or (), placed=own is not None) for unit, own in zip(units, had, strict=True)]
     company: dict[str, Any] = {}
     if following and (tx.grid.closed or clashes or new.came_back):
-        others = await moves.others(tx, old.id, [unit.id for unit in units if _may_move(tx, new, unit, clashes)])
+        asked = [unit for unit in units if _may_move(tx, new, unit, clashes)]
+        others = await moves.others(tx, old.id, [one.id for one in asked], {one.id for one in asked if not one.files})
         if others is None and divisible:
             return await _place_in_parts(tx, old, new, grouping, clashes)
         company = {"others": others or {}, "clashes": clashes}

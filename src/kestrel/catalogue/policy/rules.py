@@ -191,6 +191,7 @@ async def add(
                 seed=target.id,
                 free=space.left_for(target.id),
                 moves=request.moves,
+                weighs_held=not anyhow,
                 heirless=() if inherits else request.terms.expressions,
                 worded_at=request.worded_at,
             )
