@@ -68,7 +68,7 @@ MUTATIONS = {
         "catalogue/policy/apartness.py",
         "refused |= clashing",
         "pass",
-        "catalogue/test_copies_stay_apart.py::test_a_large_rule_keeps_apart_from_a_rule_on_its_last_file",
+        "catalogue/test_heirs.py::test_a_rule_gives_way_when_its_file_joins_an_older_rule_at_its_heir",
     ),
     "heirs-keep-apart": Mutation(
         "decisions/company.py",
