@@ -6,7 +6,7 @@ from datetime import datetime
 from msgspec.structs import replace
 
 from kestrel.model.grid import Grid
-from kestrel.model.rules import Move, Moves, MoveState, Reason, Terms, granted
+from kestrel.model.rules import Move, Moves, MoveState, Reason, Rule, Terms, granted
 
 
 def drained(moves: Moves, terms: Terms, grid: Grid, left: Iterable[int], used: Collection[int], now: datetime) -> Moves:
@@ -56,6 +56,22 @@ def reworded(moves: Moves, old: Terms, new: Terms) -> Moves:
     """For new terms. The drains that moved a rule are nothing to one with other words."""
     kept = {clause.words for clause in old.clauses} & {clause.words for clause in new.clauses}
     return tuple(move for move in moves if move.reason is not Reason.FULL and (kept or move.reason is not Reason.DRAIN))
+
+
+def astray(rule: Rule, grid: Grid) -> set[str]:
+    """The words of its clauses that stay at heirs, though they name stores enough again, as after a cancelled drain."""
+    return {
+        clause.words
+        for clause in rule.terms.clauses
+        if (used := granted(rule.moves, clause) - grid.index.matching(clause.expression))
+        and (rule.stores is None or not used.isdisjoint(rule.stores))
+        and len(grid.index.matching(clause.expression) - grid.closed) >= clause.copies
+    }
+
+
+def homeward(moves: Moves, words: Collection[str]) -> Moves:
+    """Without the heirs that these clauses have used."""
+    return tuple(replace(move, to={one: to for one, to in move.to.items() if one not in words}) for move in moves)
 
 
 def avoiding(moves: Moves, stores: Iterable[int], now: datetime) -> Moves:

@@ -31,7 +31,6 @@ from kestrel.model.events import Event
 from kestrel.model.files import DidKind
 from kestrel.model.rules import (
     OPTIONS,
-    Clause,
     Grouping,
     Move,
     Moves,
@@ -41,6 +40,7 @@ from kestrel.model.rules import (
     RuleState,
     Terms,
     avoided,
+    granted,
 )
 from kestrel.net.clock import clock
 
@@ -61,19 +61,23 @@ async def revise(
     account: int | None = None,
     actor: str | None = None,
     inherited: bool = False,
+    restated: bool = False,
 ) -> Plan | None:
     """Gives a taken rule new terms or a new account, or raises the refusal. Returns a plan if it needed one.
 
     Invariant: as for a new rule, quota is reserved for every copy that the account does not pay for yet, as far
     as it is not the rule's unmet locks that pay. Where only the account changes, no copy moves.
     What an account holds counts against the rule, unless that is `inherited`.
+    If its stores are `restated`, even in the same words, it leaves the heirs that it can do without.
     """
     new = changed(rule, terms=terms or rule.terms, account=account or rule.account)
+    if restated and (astray := moving.astray(rule, tx.grid)):
+        new = changed(new, moves=moving.homeward(rule.moves, astray))
     if new == rule:
         return None
     _check_unlocked(rule, new)
     rules.check_terms(new.terms, tx.grid, rule.terms)
-    if twin := await tx.value(SQL.twin, rule.id, rule.did, new.account, rules.columns_of(new.terms)[0]):
+    if twin := await rules.twin_of(tx, new):
         raise DuplicateRule(f"The account already has such a rule there: {twin.hex}.", rule=twin.hex)
     await _set_terms(tx, rule, new, actor)
     if _decisive(new) == _decisive(rule):
@@ -81,23 +85,15 @@ async def revise(
             await moves.put(tx, {rule.id: moving.due(rule.moves)})
         return None
     await moves.forget_clashes(tx, [rule.id])
-    new = changed(new, moves=moving.reworded(rule.moves, rule.terms, new.terms))
+    new = changed(new, moves=moving.reworded(new.moves, rule.terms, new.terms))
     return await _place_again(tx, rule, new, Task.REVISE, inherited=inherited)
 
 
 def _check_unlocked(rule: Rule, new: Rule) -> None:
-    if rule.terms.locked and new.terms.locked and _placing(new.terms) != _placing(rule.terms):
+    if rule.terms.locked and new.terms.locked and _placing(new) != _placing(rule):
         raise UnsupportedOperation(
             f"Rule {rule.uuid.hex} is locked. Unlock it before changing its copies, stores, grouping or weight."
         )
-
-
-async def _unlike_others(tx: Tx, rule: Rule, clauses: tuple[Clause, ...]) -> Terms:
-    """The rule's terms with these clauses, in words that no other rule of its account has there."""
-    terms = changed(rule.terms, clauses=clauses)
-    while await tx.value(SQL.twin, rule.id, rule.did, rule.account, rules.columns_of(terms)[0]):
-        terms = terms.reworded()
-    return terms
 
 
 async def _set_terms(tx: Tx, rule: Rule, new: Rule, actor: str | None) -> None:
@@ -122,7 +118,7 @@ async def end_clauses(tx: Tx, share: Share = WHOLE) -> bool:
     rule = rules.from_row(row := due[0])
     pairs = zip(rule.terms.clauses, row["clause_ends"], strict=True)
     left = [(clause, end) for clause, end in pairs if not end or end > row["now"]]
-    terms = await _unlike_others(tx, rule, tuple(clause for clause, _ in left))
+    terms = await rules.unlike_others(tx, rule, changed(rule.terms, clauses=tuple(clause for clause, _ in left)))
     await _set_terms(tx, rule, new := changed(rule, terms=terms), None)
     await tx.execute(SQL.keep_clause_ends, rule.id, [end for _, end in left])
     await _place_again(tx, rule, new, Task.FOLLOW)
@@ -203,7 +199,7 @@ async def _place_again(
         if others is None and divisible:
             return await _place_in_parts(tx, old, new, grouping, clashes)
         company = {"others": others or {}, "clashes": clashes}
-    stays = new.account != old.account and _placing(new.terms) == _placing(old.terms)
+    stays = new.account != old.account and _placing(new) == _placing(old)
     if new.avoid:
         await moves.take_turn(tx)
     free, evictable = await room.for_rule(tx, new)
@@ -336,12 +332,13 @@ async def _walk(tx: Tx, rule: Rule, stores: Stores | None, shortfall: str | None
 
 
 def _decisive(rule: Rule) -> object:
-    return rule.account, _placing(rule.terms)
+    return rule.account, _placing(rule)
 
 
-def _placing(terms: Terms) -> object:
+def _placing(rule: Rule) -> object:
     """All that says where its copies go."""
-    return terms.clauses, terms.grouping, terms.weight
+    heirs = [granted(rule.moves, clause) for clause in rule.terms.clauses]
+    return rule.terms.clauses, rule.terms.grouping, rule.terms.weight, heirs
 
 
 def _as_sets(stores: Stores | None, placements: dict[int, Stores]) -> object:
@@ -352,4 +349,5 @@ def _difference(old: Rule, new: Rule) -> str:
     pairs = [("copies", old.terms.wish, new.terms.wish)]
     pairs += [(name, getattr(old.terms, name), getattr(new.terms, name)) for name in OPTIONS]
     changes = [f"{name} {before} -> {after}" for name, before, after in pairs if before != after]
+    changes += ["back from its heirs"] * (old.terms == new.terms and _placing(old) != _placing(new))
     return ", ".join(changes + ["another account"] * (old.account != new.account))

@@ -20,7 +20,7 @@ from kestrel.catalogue.policy import moves, pending, planning, quotas, room, rul
 from kestrel.catalogue.policy.counting import Holdings
 from kestrel.catalogue.policy.rule_rows import from_row as from_row
 from kestrel.catalogue.queues.aside import WHOLE, Share
-from kestrel.decisions import company, plans
+from kestrel.decisions import company, moving, plans
 from kestrel.decisions.company import Seat
 from kestrel.decisions.placement import Stores, Unit, weight_of
 from kestrel.decisions.planner import Snapshot, Task
@@ -137,6 +137,9 @@ async def add(
     digests = {uuid: asked[1] for _, uuid, asked in found if asked}
     of_uploads = {row[0] for row in await earlier if row[2]}
     live = await get(tx, stated) if stated else {}
+    moved = {row[0] for row in await earlier if row[3] and not anyhow} - stated.keys()
+    astray = {one.uuid: one for one in (await get(tx, moved) if moved else {}).values() if moving.astray(one, tx.grid)}
+    replaced: list[Rule] = []  # Twins that are not where their words say, and so are no duplicates.
     units, budgets, space = await beneath, await allowed, await room.read(tx, [one.id for one in targets.values()])
     few = {id_: some for id_, some in units.items() if id_ not in held and len(some) <= planning.MANY_UNITS}
     choosing = (key for key, request in zip(keys, requests, strict=True) if request.terms.grouping is not Grouping.NONE)
@@ -157,7 +160,8 @@ async def add(
                 rule_ids.check_repeat(request, target.id, stated[request.uuid], live.get(request.uuid))
                 outcomes.append(Accepted(request.uuid, None))
                 continue
-            if twin := twins.get(key[1:]):
+            away = astray.get(twin) if (twin := twins.get(key[1:])) else None
+            if twin and (not away or (away.subscription and away.subscription == request.subscription)):
                 message = f"The account already has this rule on {request.did}: {twin.hex}."
                 repeated = digests.get(twin) == rule_ids.digest(request)
                 if twin in of_uploads and not request.by_upload:
@@ -209,13 +213,34 @@ async def add(
         space.claim(target.id, {} if grouping is Grouping.NONE else plan.to_move)
         twins[key[1:]], stated[request.uuid] = request.uuid, rule_ids.Stated(target.id, rule_ids.digest(request))
         accepted.append((request, target, plan))
+        replaced += [away] if away else []
         outcomes.append(Accepted(request.uuid, plan))
     if accepted and not dry_run:
+        await _make_way(tx, replaced)
         for start in range(0, len(accepted), A_STATEMENT):
             await _store(tx, accepted[start : start + A_STATEMENT])
         charged = {(request.account, store) for request, _, plan in accepted for store in +plan.cost}
         await quotas.confirm(tx, budgets, charged, beside_held=not anyhow)
     return outcomes
+
+
+async def twin_of(tx: Tx, rule: Rule) -> UUID | None:
+    """Another rule of its account there, with the same text."""
+    twin: UUID | None = await tx.value(SQL.twin, rule.id, rule.did, rule.account, columns_of(rule.terms)[0])
+    return twin
+
+
+async def unlike_others(tx: Tx, rule: Rule, terms: Terms) -> Terms:
+    """These terms for the rule, in words that no other rule of its account has there."""
+    while await twin_of(tx, replace(rule, terms=terms)):
+        terms = terms.reworded()
+    return terms
+
+
+async def _make_way(tx: Tx, twins: Collection[Rule]) -> None:
+    """They leave their text to new rules."""
+    for rule in await moves.take(tx, [one.id for one in twins]):
+        await tx.execute(SQL.reword, rule.id, columns_of(await unlike_others(tx, rule, rule.terms.reworded()))[0])
 
 
 async def _with_its_past(
