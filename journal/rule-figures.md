@@ -11,7 +11,8 @@ its store was left out of the shortlist's draw. Scaling each weight by the share
 up to 200,000. Beyond that the answer is marked as an upper bound. The plan itself is still made and reserved by totals, so a rule gets the stores of its dry run.
 
 **Slips.** `continent=asia\site=tokio` chose Tokyo. Refusing every value that no store has would break rules written for stores to come, which 0.3 allows.
-So a value is refused only if it is one letter, or only case, away from a known one. Short words and numbers are not judged, since `de` and `dk` are both meant. The answer names the others.
+So a value is refused only if it is one letter, or only case, away from a known one. Short words and numbers are not judged, since `de` and `dk` are both meant. Nor is a value that a removed store had,
+one that stands beside its other spelling, or one of a series (`diskC` beside `diskA` and `diskB`): programs written for 0.3 have those. The answer names the others.
 
 **Shortfalls.** "Needs 300 kB" did not say that the account was already 900 kB over. A refusal now gives the least limit that would do, with every digit, for each limit that is passed.
 Held bytes count only up to the limit, so raising it by the apparent shortfall made more of them count. The figure allows for that, and a test checks that one byte less is still refused.

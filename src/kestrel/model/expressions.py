@@ -53,7 +53,8 @@ def of_fair_length(expression: str) -> str:
 class StoreIndex:
     """Answers expressions over one fixed set of stores."""
 
-    def __init__(self, stores: Iterable[Store]) -> None:
+    def __init__(self, stores: Iterable[Store], removed: Iterable[Store] = ()) -> None:
+        self._once_had = {pair for store in removed for pair in attributes_of(store).items()}
         self.values: dict[str, dict[str, set[int]]] = defaultdict(lambda: defaultdict(set))
         ids = set()
         for store in stores:
@@ -73,16 +74,23 @@ class StoreIndex:
     def spelled(self, expression: str) -> StoreIds:
         """Like `checked`, for words that will place data: a value that no store has is refused if it looks mistyped.
 
-        Any other may be meant for stores to come.
+        Any other may be meant for stores to come, or be left from one that was removed.
         """
         found = self.checked(expression)
         for term in self.idle_terms(expression):
             key, _, value = term.partition("=")
-            if meant := sorted(known for known in self.values[key] if is_slip_for(value, known)):
+            if (key, value) not in self._once_had and (meant := self._meant(key, value, expression)):
                 raise InvalidRSEExpression(
                     f"No store has {term}. Did you mean {' or '.join(meant[:3])}? If not, leave that term out."
                 )
         return found
+
+    def _meant(self, key: str, value: str, expression: str) -> list[str]:
+        """Nothing if the expression has the other spelling too, or if it would be one of a series, like `diskC`."""
+        near = sorted(known for known in self.values[key] if is_slip_for(value, known))
+        if not {f"{key}={known}" for known in near}.isdisjoint(_TOKEN.findall(expression)):
+            return []
+        return [known for known in near if len(near) == 1 or known.lower() == value.lower()]
 
     def idle_terms(self, expression: str) -> list[str]:
         """Those that give a known key a value which no store has."""

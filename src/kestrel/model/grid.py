@@ -45,8 +45,8 @@ class Grid:
         self.keys = keys  # Oldest first.
         self.stores = {store.id: store for store in stores}
         self.down = [store.id for store in self.stores.values() if store.down]
-        self.index = StoreIndex(self.stores.values())
         self.former = {store.id: store for store in former}  # Removed. Rules may still name them.
+        self.index = StoreIndex(self.stores.values(), self.former.values())
         ever = self.former | self.stores
         self.named_by = (StoreIndex(ever.values()) if self.former else self.index).matching
         self.closed = frozenset(id_ for id_, store in ever.items() if store.draining or id_ in self.former)
