@@ -28,7 +28,7 @@ def test_a_full_cache_makes_room_for_an_upload_and_refuses_what_cannot_fit(site,
             if one.get("error")
         ]
 
-    site.wait_until(lambda: not refusals(1, 1000))  # It takes twice its size for a while.
-    assert len(site.store_files("CACHE")) == 2
+    site.wait_until(lambda: not refusals(1, 1000))
+    assert len(site.store_files("CACHE")) == 3
     assert "B free" in str(refusals(1, 5000))
-    assert len(site.store_files("CACHE")) == 2
+    assert len(site.store_files("CACHE")) == 3
