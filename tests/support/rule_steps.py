@@ -53,8 +53,11 @@ async def settle(rig):
     while await evaluator.follow_stores(rig.db):
         pass
     await rig.evaluate()
-    while await evaluator.follow_stores(rig.db):  # A rule whose locks clashed with another's is placed again.
+    for _ in range(50):  # A rule whose locks clashed with another's is placed again.
+        if not await evaluator.follow_stores(rig.db):
+            return
         await rig.evaluate()
+    raise AssertionError("Some rule is placed again without end.")
 
 
 async def expire(rig):
