@@ -1,45 +1,59 @@
 """One transaction in several cells."""
 
-from uuid import uuid4
+import asyncio
+import signal
+from contextlib import asynccontextmanager
+from datetime import UTC, datetime
+from urllib.parse import urlsplit
 
+import asyncpg
 import pytest
 
-from kestrel.model.errors import InvalidObject
+from kestrel.catalogue.db import database, migrate, verdicts
+from kestrel.catalogue.db.transaction import Gate
+from kestrel.catalogue.grid import store_removal
+from kestrel.daemons.steward import settle_crossings
+from kestrel.launcher.postgres import connected
+from kestrel.model.errors import InvalidObject, ServiceUnavailable
+from tests.catalogue.test_standby_away import admin, standby_away  # noqa: F401
+from tests.support.crossings import DECIDED, STEPS, after, frozen_crossing, left, settle, writing, written
 
 
-def writing(*numbers, then=None):
-    async def work(tx):
-        for number in numbers:
-            await (await tx.at(number)).execute("INSERT INTO erasure_requests VALUES ($1)", uuid4())
-        if then:
-            await then(tx)
-
-    return work
+@pytest.fixture
+def dbs(cells):
+    return [rig.db for rig in cells]
 
 
-async def written(cells):
-    return [await rig.db.read(lambda tx: tx.value("SELECT count(*) FROM erasure_requests")) for rig in cells]
+async def test_all_cells_commit(dbs):
+    await dbs[1].run(writing(0, 1, 2))
+    assert await written(dbs) == [1, 1, 1] and await left(dbs) == (0, 0)
 
 
-async def left(cells):
-    """How many branches are prepared, and how many verdicts are kept."""
-    counts = """SELECT (SELECT count(*) FROM pg_prepared_xacts WHERE database = current_database()),
-        (SELECT count(*) FROM verdicts)"""
-    return tuple(map(sum, zip(*[await rig.db.read(lambda tx: tx.row(counts)) for rig in cells], strict=True)))
-
-
-async def test_all_cells_commit(cells):
-    await cells[1].db.run(writing(0, 1, 2))
-    assert await written(cells) == [1, 1, 1] and await left(cells) == (0, 0)
-
-
-async def test_a_refusal_leaves_nothing_anywhere(cells):
+async def test_a_refusal_leaves_nothing_anywhere(dbs):
     async def refuse(tx):
         raise InvalidObject("no")
 
     with pytest.raises(InvalidObject):
-        await cells[0].db.run(writing(0, 1, 2, then=refuse))
-    assert await written(cells) == [0, 0, 0] and await left(cells) == (0, 0)
+        await dbs[0].run(writing(0, 1, 2, then=refuse))
+    assert await written(dbs) == [0, 0, 0] and await left(dbs) == (0, 0)
+
+
+@pytest.mark.parametrize("objector", [0, 2])
+async def test_a_conflict_at_the_very_end_rolls_back_what_was_prepared(dbs, objector):
+    tries = []
+
+    async def conflict_once(tx):
+        tries.append(tx)
+        if len(tries) == 1:
+            (await tx.at(objector)).charges.append({"account": 1, "expression": "gone", "known": []})
+
+    await dbs[0].run(writing(0, 1, 2, then=conflict_once))
+    assert len(tries) == 2 and await written(dbs) == [1, 1, 1] and await left(dbs) == (0, 0)
+
+
+async def test_a_long_crossing_leaves_its_connections_their_time_limit(dbs):
+    await dbs[0].run(writing(0, 1), long=True)
+    assert await dbs[0].cell(1).read(lambda tx: tx.value("SHOW transaction_timeout")) == "20s"
 
 
 async def test_a_file_in_any_cell_is_locked_there(cells):
@@ -47,3 +61,188 @@ async def test_a_file_in_any_cell_is_locked_there(cells):
     await cells[2].add_rule("far", "B")
     await cells[2].evaluate()
     assert file.id >> 48 == 2 and (await cells[2].file("far")).locks
+
+
+@pytest.mark.parametrize("step", STEPS)
+async def test_a_kill_after_any_step_leaves_all_or_nothing(cells, dbs, step):
+    async with frozen_crossing(cells[1].config.database_url, step):
+        pass
+    await settle(dbs)
+    assert await written(dbs) == [step in DECIDED] * 3
+
+
+@pytest.mark.parametrize("step", STEPS)
+async def test_a_process_that_wakes_after_the_stewards_have_tidied_up_commits_nothing_alone(cells, dbs, step):
+    """Its first try is void unless it was decided, so it tries again or says that it does not know."""
+    async with frozen_crossing(cells[1].config.database_url, step) as process:
+        await settle(dbs)
+        process.send_signal(signal.SIGCONT)
+        said = (await process.communicate())[0].decode().strip()
+    await settle(dbs)
+    assert said == "done" or (said == "ServiceUnavailable" and step not in DECIDED)
+    assert await written(dbs) == [said == "done"] * 3
+
+
+async def test_a_steward_waits_for_a_leader_that_is_only_slow(dbs):
+    async def steward():
+        [branch] = await dbs[1].peek(lambda tx: verdicts.prepared(tx.connection))
+        with pytest.raises(asyncpg.LockNotAvailableError):
+            await verdicts.settle(dbs[1].reach, branch)
+
+    with after("all prepared", steward):
+        await dbs[0].run(writing(0, 1, 2))
+    assert await written(dbs) == [1, 1, 1]
+
+
+async def test_a_repeat_finishes_what_its_first_try_left(cells, dbs):
+    async def about_seven(tx):
+        tx.crossing.subjects.add(7)
+
+    async def die():
+        running.cancel()
+        await asyncio.sleep(60)
+
+    with after("leader committed", die), pytest.raises(asyncio.CancelledError):
+        await (running := asyncio.create_task(dbs[0].run(writing(0, 1, 2, then=about_seven))))
+    await dbs[0].finish_crossings([8])
+    assert await written(dbs) == [1, 0, 0]
+    await dbs[0].finish_crossings([7])
+    assert await written(dbs) == [1, 1, 1] and await left(dbs) == (0, 0)
+
+
+@asynccontextmanager
+async def away(server, rig):
+    name = urlsplit(rig.config.database_url).path[1:]
+    async with connected(server.url()) as own:
+        await own.execute(f"ALTER DATABASE {name} ALLOW_CONNECTIONS false")
+        await own.execute("SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity WHERE datname = $1", name)
+        await own.execute(f"ALTER DATABASE {name} RENAME TO away_{name}")
+        try:
+            yield
+        finally:
+            await own.execute(f"ALTER DATABASE away_{name} RENAME TO {name}")
+            await own.execute(f"ALTER DATABASE {name} ALLOW_CONNECTIONS true")
+
+
+@pytest.fixture
+def impatient(monkeypatch):
+    monkeypatch.setattr(database, "CELL_PATIENCE", 0.5)
+
+
+async def test_a_cell_that_is_away_is_named_and_stops_no_other(postgres_server, cells, dbs, impatient):
+    await dbs[0].run(writing(0, 1, 2))
+    async with away(postgres_server, cells[2]):
+        with pytest.raises(ServiceUnavailable, match="Cell 2 is not answering"):
+            await dbs[0].run(writing(0, 1, 2))
+        await dbs[0].run(writing(0, 1))
+    assert await written(dbs) == [2, 2, 1]
+
+
+async def test_a_cell_that_is_lost_after_the_decision_commits_when_it_is_back(postgres_server, cells, dbs, impatient):
+    outage = away(postgres_server, cells[2])
+    with after("leader committed", outage.__aenter__), pytest.raises(ServiceUnavailable, match="is saved"):
+        await dbs[0].run(writing(0, 1, 2))
+    seen = set()
+    for _ in range(3):
+        await settle_crossings(dbs[0], seen)
+    assert await left(dbs[:2]) == (0, 1)  # Without its verdict, the last branch would be void.
+    await outage.__aexit__(None, None, None)
+    await settle(dbs)
+    assert await written(dbs) == [1, 1, 1]
+
+
+@pytest.mark.parametrize("step", ["verdict written", "all prepared"])
+async def test_a_step_that_no_standby_has_confirmed_is_not_built_on(dbs, admin, step):  # noqa: F811
+    """Its wait is cancelled, so that it succeeds on a server that may be deposed."""
+    outage, waits = (
+        standby_away(admin),
+        "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'",
+    )
+    tries = []
+
+    async def once(tx):
+        tries.append(tx)
+        if len(tries) > 1:
+            raise InvalidObject("the first try has failed")
+
+    async def lose_standby():
+        outage.__enter__()
+
+    with after(step, lose_standby):
+        running = asyncio.create_task(dbs[0].run(writing(0, 1, 2, then=once)))
+        while not admin.execute(waits).rowcount:
+            await asyncio.sleep(0.01)
+        outage.__exit__(None, None, None)
+        with pytest.raises(ServiceUnavailable if step == "all prepared" else InvalidObject):
+            await running
+    assert await written(dbs) == [step == "all prepared", 0, 0]
+    await settle(dbs)
+    assert await written(dbs) == [step == "all prepared"] * 3
+
+
+async def test_two_crossings_that_wait_for_each_other_both_finish(dbs):
+    begun = [asyncio.Event(), asyncio.Event()]
+
+    def locking(own):
+        async def work(tx):
+            await tx.lock(Gate.SINGLETON, [99])
+            begun[own].set()
+            await begun[1 - own].wait()
+            await (await tx.at(1 - own)).lock(Gate.SINGLETON, [99])
+            await writing(0, 1)(tx)
+
+        return work
+
+    async with asyncio.timeout(14):  # A wait within one cell lasts longer.
+        await asyncio.gather(dbs[0].run(locking(0)), dbs[1].run(locking(1)))
+    assert await written(dbs) == [2, 2, 0]
+
+
+async def test_a_cell_waits_while_the_work_is_long_in_another(dbs):
+    tries = []
+
+    async def plan(tx):
+        tries.append(await (await tx.at(1)).execute("SELECT pg_sleep(3.5)"))
+
+    await dbs[0].run(writing(0, 1, 2, then=plan))
+    assert len(tries) == 1
+
+
+async def test_nobody_queues_behind_one_that_waits_for_a_prepared_share(dbs):
+    async def share(tx):
+        await (await tx.at(1)).lock(Gate.COLLECTION, [5], shared=True)
+
+    async def close(tx):
+        waiting.set()
+        async with tx.impatient():
+            await tx.lock(Gate.COLLECTION, [5])
+
+    async def meanwhile():
+        closing.append(asyncio.create_task(dbs[1].run(close)))
+        await waiting.wait()
+        await asyncio.sleep(0.1)
+        await asyncio.wait_for(dbs[1].run(share), 10)
+        assert not closing[0].done()
+
+    waiting, closing = asyncio.Event(), []
+    with after("leader committed", meanwhile):
+        await dbs[0].run(writing(0, 1, 2, then=share))
+    await closing[0]
+
+
+async def test_a_prepared_transaction_counts_as_running(cells, dbs):
+    async with frozen_crossing(cells[0].config.database_url, "all prepared"):
+        pass
+    long_ago = datetime(2000, 1, 1, tzinfo=UTC)
+    assert await dbs[1].read(lambda tx: tx.value(store_removal.SQL.older_transactions, long_ago))
+
+
+@pytest.mark.parametrize("step", ["all prepared", "leader committed"])
+async def test_a_migration_settles_what_is_prepared(cells, dbs, tmp_path, monkeypatch, step):
+    async with frozen_crossing(cells[0].config.database_url, step):
+        pass
+    (later := tmp_path / "9000_later.sql").write_text("ALTER TABLE erasure_requests ADD later int")
+    monkeypatch.setattr(migrate, "MIGRATIONS", [*migrate.MIGRATIONS, later])
+    for rig in cells:
+        assert await migrate.migrate(rig.config.database_url) == ["9000_later"]
+    assert await written(dbs) == [step in DECIDED] * 3

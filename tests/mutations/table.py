@@ -25,6 +25,7 @@ def skipping(file: str, condition: str, caught_by: str) -> Mutation:
 
 DOOMING = "decisions/dooming.py"
 OF_DOOMING = "unit/test_dooming.py::test_"
+ACROSS, OF_ACROSS = "catalogue/db/across.py", "cells/test_across.py::test_"
 CONNECTIONS, DATABASE = "catalogue/db/connections.py", "catalogue/db/database.py"
 STANDBY = "catalogue/test_standby_away.py::test_an_answer_waits_for_the_standby_even_if_the_wait_is_cancelled"
 CANCELLED = "catalogue/test_standby_away.py::test_a_cancelled_write_is_not_acknowledged_however_the_server_is_set"
@@ -458,6 +459,43 @@ MUTATIONS = {
     "fence-of-commits": Mutation(DATABASE, "EXECUTE fence; COMMIT{reset}", "COMMIT{reset}", STANDBY),
     "fence-of-reads": Mutation(
         DATABASE, '(connection, "EXECUTE fence", tx.grid)', '(connection, "", tx.grid)', STANDBY
+    ),
+    # Crossing cells.
+    "verdict-before-prepare": Mutation(
+        ACROSS,
+        "await self.leader.execute(verdicts.WRITE, self._id, list(self.others), list(self.subjects))",
+        "pass",
+        f"{OF_ACROSS}a_steward_waits_for_a_leader_that_is_only_slow",
+    ),
+    "unreplicated-prepare": Mutation(
+        ACROSS,
+        "require_replicated(tx.connection)",
+        "pass",
+        f"{OF_ACROSS}a_step_that_no_standby_has_confirmed_is_not_built_on",
+    ),
+    "unreplicated-verdict": Mutation(
+        DATABASE,
+        "require_replicated(connection)",
+        "pass",
+        f"{OF_ACROSS}a_step_that_no_standby_has_confirmed_is_not_built_on",
+    ),
+    "deadlock-between-cells": Mutation(
+        ACROSS,
+        "lock_timeout = '1s'",
+        "lock_timeout = '15s'",
+        f"{OF_ACROSS}two_crossings_that_wait_for_each_other_both_finish",
+    ),
+    "convoy-behind-prepared": Mutation(
+        "catalogue/db/transaction.py",
+        "'200ms'",
+        "'15s'",
+        f"{OF_ACROSS}nobody_queues_behind_one_that_waits_for_a_prepared_share",
+    ),
+    "migration-settles-first": Mutation(
+        "catalogue/db/migrate.py",
+        "await _settle_crossings(url, connection)",
+        "pass",
+        f"{OF_ACROSS}a_migration_settles_what_is_prepared",
     ),
     # Setting work aside.
     "aside-in-an-outage": Mutation(
