@@ -1,6 +1,6 @@
 # The seam between a hub and shards
 
-**Status:** declared and checked, on one database. Nothing is sharded.
+**Status:** dropped for [cells](crossings.md), with `sides.toml` and `tests/seam`.
 
 ## The plan
 A hub is to own people, stores, collections and their rules, and to write each change of policy to a numbered log. Each shard

@@ -116,11 +116,9 @@ async def away(server, rig):
     async with connected(server.url()) as own:
         await own.execute(f"ALTER DATABASE {name} ALLOW_CONNECTIONS false")
         await own.execute("SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity WHERE datname = $1", name)
-        await own.execute(f"ALTER DATABASE {name} RENAME TO away_{name}")
         try:
             yield
         finally:
-            await own.execute(f"ALTER DATABASE away_{name} RENAME TO {name}")
             await own.execute(f"ALTER DATABASE {name} ALLOW_CONNECTIONS true")
 
 
