@@ -72,7 +72,19 @@ Each is one run of `tests/scenarios/test_quick_uploads.py`, on a machine that wa
 | XRootD cluster | 0.54 s | 0.66 s | 0.60 s |
 
 Version 0.3 took 600 s for each. The calls at the upload's store, for 10 kB and for 4 MB, are counted in `tests/transfers/test_saving.py`: PUT, MOVE, the marker and one GET.
-A file that must settle gets a fifth. Rucio's client adds its own looks for the file.
+A file that must settle gets a fifth. Rucio's client adds its own looks for the file. The whole `kestrel upload` command, with its start, took 0.45 s.
+
+The quick daily mix at K = 5, whose stores do not settle, ran once before and once after this change, side by side on the busy machine. So it shows the move alone, and only roughly.
+
+| | Before | After |
+|---|---|---|
+| An upload is available, median and 99% | 189 and 600 ms | 113 and 349 ms |
+| CPU for K = 1 | 505 ms | 456 ms |
+
+The fault test's checker now follows a move: the new name has the file's bytes only if the old one had, and is excused only for what the old one was. It found no breach in 120 s with seed 7301
+(5,699 moves), nor in 100 s with seed 7302, narrow, and with every disk set to settle for 5 s, so that uploads needed second copies (4,129 moves). Its stores do not settle by default, and lose no power.
+
+Of the scripts for earlier bugs, the 22 for clients that could be set up and the six for uploads at stores are clean, all unchanged. Four for the import stop at their mock, which lacks routes that the import now reads.
 
 ## What failed, and wrong guesses
 - A new path for every repeat, all booked, brings back [a retry that takes its room three times](bugs/retried-upload-takes-room-thrice.md). The same path for every repeat makes two jobs that upload one file spoil each other's

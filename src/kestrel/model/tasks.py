@@ -16,7 +16,7 @@ class Job(StrEnum):
     COPY = "copy"
     REAP = "reap"
     UPLOAD = "upload"  # Verify or give up an open upload.
-    ARCHIVE = "archive"  # Confirm arrival on tape.
+    ARCHIVE = "archive"  # Confirm arrival on tape, or see that an upload on disk is saved.
     CHECK = "check"  # Ask the store for an available replica's size and checksum.
     PROBE = "probe"  # Really read an available replica.
     RESCUE = "rescue"  # Look for good bytes of a lost file.

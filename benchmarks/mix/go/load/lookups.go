@@ -70,6 +70,9 @@ func (w *work) lookUp(file did, homes []string, counted, keep bool) (paths map[s
 	} else if keep {
 		paths = map[string]string{}
 		for store, urls := range found[0].URLs {
+			if len(urls) == 0 && store == w.Hung { // A store that is down is not offered to readers.
+				continue
+			}
 			if len(urls) == 0 {
 				w.nonsense("a look-up", found)
 				continue
