@@ -18,6 +18,7 @@ People write a file off so that its datasets' rules can be met, and its store be
 | What if it is attached again, or gets a rule? | It counts as lost for as long as that lasts | Refusing breaks `rucio upload`, which states its rule first. Ending the write-off lets anyone stick others' rules again |
 | Do rules on the file itself return? | No. It comes back as a held copy | Kept without locks, such a rule would say OK of a file with no copy |
 | When may a drain forget the remains? | When the verifier finds no good bytes and has no doubt, or the store is dead | At once was the first plan. But a slip and a write-off would then let a drain call a store empty that has the only copy |
+| What of an erasure that its datasets or rules held up? | It waits, until it is asked for again | Otherwise the write-off [destroys after all](bugs/write-off-frees-erasure.md) |
 | How is the flag read? | Only for files that are `noted` | A probe for every file would slow each hold |
 
 The rescue of a written-off file rests for a quarter of its age, up to a day, and its failures are no problem in the status. Dark files are matched against `write_offs`

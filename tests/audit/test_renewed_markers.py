@@ -1,6 +1,7 @@
 """A restore into a new cluster renews the markers, so that the backup's cluster deletes nothing more."""
 
 import time
+from contextlib import suppress
 from datetime import timedelta
 from functools import partial
 from unittest.mock import AsyncMock
@@ -38,6 +39,32 @@ async def test_the_backups_cluster_can_no_longer_delete(rig):
     await steps(rig, markers.Renewal(rig.context))
     assert markers_at(rig, "A") == {rig.store("A").marker} != {as_it_knows_it.marker}
     with pytest.raises(StorageError, match="lacks its marker"):
+        await rig.context.driver.delete(as_it_knows_it, "new/f", time.time() + 60)
+    assert kept.exists()
+
+
+@pytest.mark.parametrize("made_by", ["Kestrel", "its site"])
+async def test_nor_at_a_store_that_got_its_marker_only_after_the_backup(rig, made_by):
+    as_it_knows_it, kept = rig.store("A"), rig.sites["A"].plant("new/f", b"physics")
+    await sql(rig, "UPDATE stores SET next_marker = marker, marker = NULL WHERE name = 'A'")
+    if made_by == "its site":
+        await change_store(rig, "A", can_write=False)
+    await renew(rig)
+    await rig.context.new_markers(rig.context.driver, rig.store("A"))
+    await change_store(rig, "A", can_write=True)
+    await steps(rig, markers.Renewal(rig.context))
+    with pytest.raises(StorageError, match="lacks its marker"):
+        await rig.context.driver.delete(as_it_knows_it, "new/f", time.time() + 60)
+    assert kept.exists() and markers_at(rig, "A") == {rig.store("A").marker}
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="old-cluster-deletes-at-later-store")
+async def test_nor_at_a_store_that_was_opened_for_deletion_after_the_backup(rig):
+    as_it_knows_it, kept = rig.store("A"), rig.sites["A"].plant("new/f", b"physics")
+    await change_store(rig, "A", can_delete=False)
+    await renew(rig)
+    await steps(rig, markers.Renewal(rig.context))
+    with suppress(StorageError):
         await rig.context.driver.delete(as_it_knows_it, "new/f", time.time() + 60)
     assert kept.exists()
 

@@ -13,11 +13,13 @@ from kestrel.catalogue.audit import findings
 from kestrel.catalogue.erasure import erasures
 from kestrel.catalogue.grid import markers
 from kestrel.catalogue.lifecycle import collections, lost_files, replicas, write_offs
+from kestrel.catalogue.names import dids
+from kestrel.catalogue.names.dids import Author
 from kestrel.daemons import evaluator, expirer, reaper
 from kestrel.daemons.verifier import WRITTEN_OFF_REST, Verifier
 from kestrel.decisions.attempts import Promised
 from kestrel.decisions.sparing import spare
-from kestrel.model.errors import DataIdentifierNotFound
+from kestrel.model.errors import DataIdentifierNotFound, UnsupportedOperation
 from kestrel.model.files import ReplicaState
 from kestrel.model.markers import Roll
 from kestrel.model.names import replica_path
@@ -28,7 +30,7 @@ from kestrel.storage.errors import StorageError
 from kestrel.storage.tape import Locality
 from kestrel.storage.webdav.tape import TapeApi
 from tests.support.rig import did, eventually, running_rig
-from tests.support.rule_steps import expire, sql
+from tests.support.rule_steps import expire, pass_time, sql
 from tests.support.trust import Doubts
 
 LARGE = os.urandom(3000)
@@ -156,6 +158,24 @@ async def test_an_upload_brings_it_back_and_no_copy_goes_before_its_rules_have_h
     assert (await rig.file("f")).datasets
 
 
+@pytest.mark.parametrize("how", ["upload", "registration"])
+async def test_it_can_be_sent_again_to_its_closed_dataset_and_to_no_other(rig, audit, how):
+    async def send(dataset):
+        if how == "upload":
+            return await rig.upload("f", "B", dataset=dataset)
+        rig.sites["B"].plant("found/f", b"physics")
+        return await audit.register("f", "B", "found/f", b"physics", dataset)
+
+    await written_off(rig)
+    await rig.create("other")
+    await rig.db.run(lambda tx: collections.set_status(tx, did("other"), rig.author, open=False))
+    with pytest.raises(UnsupportedOperation, match="closed"):
+        await send("other")
+    await send("set")
+    await expire(rig)
+    assert (file := await rig.file("f")).available and len(file.datasets) == 1 and not file.written_off
+
+
 async def test_a_file_that_is_lost_again_before_it_is_put_back_stays_written_off(rig):
     await written_off(rig)
     await step(rig, Verifier(rig.context).rescue, "A")
@@ -200,6 +220,50 @@ async def test_only_an_erasure_deletes_what_is_left(rig):
         await rig.db.run(lambda tx: erasures.erase(tx, did("f"), rig.author))
         await rig.until_on_disk("f", "")
     assert not await sql(rig, "SELECT FROM write_offs")
+
+
+async def outlast_windows(rig):
+    for _ in range(3):
+        await expire(rig)
+        await rig.evaluate()
+        await pass_time(rig, 4 * 24 * 60)
+
+
+@pytest.mark.parametrize("keeper", ["monotonic dataset", "locked rule on its dataset", "locked rule"])
+@pytest.mark.parametrize("lifetime", [None, timedelta(days=1)])
+async def test_a_write_off_lets_no_earlier_order_erase_the_file(rig, keeper, lifetime):
+    admin = Author(1, admin=True)
+    await rig.create("set")
+    await rig.upload("f", "A", dataset="set")
+    if keeper == "monotonic dataset":
+        await rig.db.run(lambda tx: collections.set_status(tx, did("set"), rig.author, monotonic=True))
+    else:
+        await rig.add_rule("f" if keeper == "locked rule" else "set", "A", locked=True)
+    await rig.evaluate()
+    entry = (await rig.db.read(lambda tx: dids.find(tx, [did("f")])))[did("f")]
+    if lifetime:
+        await rig.db.run(lambda tx: erasures.set_lifetime(tx, entry, lifetime, rig.author))
+    else:
+        await rig.db.run(lambda tx: erasures.erase(tx, did("f"), rig.author))
+    await declare_bad(rig, "A")
+    assert await rig.write_off("f", author=admin) == [None]
+    await outlast_windows(rig)
+    assert not spare(await rig.file("f"))
+    [[obstacle]] = (await rig.db.read(lambda tx: erasures.obstacles(tx, [entry.id]))).values()
+    assert "written off" in obstacle
+    await rig.db.run(lambda tx: erasures.erase(tx, did("f"), rig.author))
+    await outlast_windows(rig)
+    assert await sql(rig, "SELECT state::text FROM dids WHERE name = 'f'") == [("erased",)]
+
+
+async def test_a_written_off_file_does_not_go_with_a_dataset_that_it_joined_later(rig):
+    rule = await written_off(rig)
+    await rig.create("scratch")
+    await rig.attach("scratch", "f")
+    await rig.db.run(lambda tx: erasures.erase(tx, did("scratch"), rig.author))
+    await outlast_windows(rig)
+    assert await sql(rig, "SELECT state::text FROM dids WHERE name = 'scratch'") == [("erased",)]
+    await comes_back(rig, rule, "A")
 
 
 @pytest.mark.parametrize("fault", ["ok", "unmounted"])

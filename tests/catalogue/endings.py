@@ -16,7 +16,7 @@ class Thing:
     parents: set[str] = field(default_factory=set)
     monotonic: bool = False
     lost: bool = False
-    written_off: bool = False
+    written_off: int = 0  # A moment.
     inherited: int = 0  # A moment.
     released: int = -WINDOW  # When it last left a dataset, or a rule of its own was removed.
     loosened: int = -WINDOW  # The same, or when it lost a dataset or a rule of its own in any other way.
@@ -82,7 +82,9 @@ class Model:
         return foreign or any(self.things[parent].monotonic for parent in parents)
 
     def held_up(self, name):
-        return bool(self.covering(name)) or self.kept_by_a_collection(name, self.orders[name].owner)
+        order = self.orders[name]
+        older = order.given < self.things[name].written_off
+        return older or bool(self.covering(name)) or self.kept_by_a_collection(name, order.owner)
 
     def has_right(self, order, name):
         def has_had(account, right, holders):
@@ -168,7 +170,8 @@ class Model:
         for rule in sorted(expired, key=lambda rule: -rule.order.given):
             self.order_unless_begun(rule.on, rule.order)
         for name, order in list(self.orders.items()):
-            kept = order.cause == WITH_DATASET and (self.things[name].parents or self.covering(name))
+            thing = self.things[name]
+            kept = order.cause == WITH_DATASET and (thing.parents or thing.written_off or self.covering(name))
             if kept or order.withdrawn or not self.has_right(order, name):
                 self.take_back(name)
             if (order := self.orders.get(name)) and not order.begun and order.begins <= self.now:
@@ -189,6 +192,7 @@ class Model:
         for name, thing in self.things.items():
             if thing.kind == "file":
                 orphaned = thing.parents and thing.parents <= collections and not self.covering(name)
+                orphaned = orphaned and not thing.written_off
                 rights = [self.has_right(self.orders[parent], name) for parent in thing.parents] if orphaned else []
                 late = self.now - max(thing.released, thing.loosened) < WINDOW or not all(rights)
                 if name in gone:
@@ -213,7 +217,7 @@ class Model:
         """It leaves its datasets and its own rules end. Nothing else does."""
         thing, own = self.things[name], [uuid for uuid, rule in self.rules.items() if rule.on == name]
         if thing.parents or own or not thing.written_off:
-            thing.parents, thing.written_off, thing.loosened = set(), True, self.now
+            thing.parents, thing.written_off, thing.loosened = set(), next(MOMENTS), self.now
             thing.released = self.now
             if name in self.orders:
                 self.orders[name].clear_since = None

@@ -198,6 +198,12 @@ MUTATIONS = {
         ":",
         "audit/test_write_offs.py::test_an_upload_brings_it_back_and_no_copy_goes_before_its_rules_have_had_their_say",
     ),
+    "write-off-frees-erasure": Mutation(
+        "decisions/ending.py",
+        "order.serial < subject.written_off or ",
+        "",
+        "audit/test_write_offs.py::test_a_write_off_lets_no_earlier_order_erase_the_file",
+    ),
     "written-off-file-returns": skipping(
         "catalogue/copies/files.py",
         "before.lost and not file.lost",

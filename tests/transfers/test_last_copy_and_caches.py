@@ -5,6 +5,7 @@ import pytest
 from kestrel.catalogue.admin import drain_reports, draining
 from kestrel.catalogue.copies import space
 from kestrel.catalogue.db.migrate import MIGRATIONS
+from kestrel.catalogue.erasure import held
 from kestrel.catalogue.lifecycle import reports
 from kestrel.daemons import evaluator, mover, reaper, verifier
 from kestrel.model.errors import ReplicaIsLocked
@@ -45,6 +46,21 @@ async def test_the_cache_gives_its_copy_up_and_the_other_stays(start, how):
         await rig.until("SELECT count(*) = 0 FROM tasks WHERE job = 'reap' AND store = $1", rig.store("B").id)
         await rig.change("A", can_delete=True)
         await rig.until_on_disk("set-0", "B")
+
+
+async def test_the_list_of_held_files_names_the_store_that_is_paid_for(start):
+    rig = await unwanted(start)
+    listed, _ = await rig.db.read(lambda tx: held.page(tx, held.Selection(1), 0))
+    assert [(file.store,) for file in listed.values()] == await sql(rig, HELD) == [("B",)]
+
+
+@pytest.mark.parametrize("marker", ["marker = NULL, can_write = false", "former_markers = ARRAY[marker]"])
+async def test_a_cache_gives_nothing_up_on_the_word_of_a_store_that_bears_no_witness(start, marker):
+    rig = await unwanted(start)
+    await sql(rig, f"UPDATE stores SET {marker} WHERE name = 'B'")
+    await rig.db.refresh_grid()
+    assert not await rig.db.run(lambda tx: space.make_room(tx, rig.store("A").id, [100]))
+    assert any(replica.cached for replica in (await rig.file("set-0")).available)
 
 
 @pytest.mark.parametrize(("destination", "ends_at"), [(None, "AC"), ("A", "A")])

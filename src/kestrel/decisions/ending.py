@@ -13,6 +13,8 @@ from uuid import UUID
 from kestrel.decisions.sparing import spare
 from kestrel.model.files import LIVE, DidKind, DidState, File, ReplicaState
 
+WRITTEN_OFF = "its bytes to turn up, since it has been written off. To erase what is left, ask again"
+
 
 class Cause(StrEnum):
     ERASE = "erase"
@@ -82,6 +84,7 @@ class Subject(NamedTuple):
     parents: tuple[Parent, ...] = ()
     file: File | None = None  # Needed to write it off or to give it up.
     withdrawn: frozenset[int] = frozenset()  # The serials of orders after which it was uploaded or attached again.
+    written_off: int | None = None  # In the sequence of orders and rights, while it is.
 
     def owners(self, as_of: float = math.inf) -> set[int]:
         """The accounts that own it now, by a right that they have had without a break since then."""
@@ -102,7 +105,8 @@ def judge(subject: Subject, order: Order) -> Verdict:
         return Verdict(void)
     rules = [str(rule) for rule in subject.rules if _rule_keeps(rule, order)]
     parents = [f"{one.name}, which holds it{why}" for one in subject.parents if (why := _parent_keeps(one, order))]
-    return Verdict(None, (*rules, *parents))
+    write_off = [WRITTEN_OFF] if _write_off_keeps(subject, order) else []
+    return Verdict(None, (*rules, *parents, *write_off))
 
 
 def judge_standing(subject: Subject, order: Order) -> Verdict:
@@ -221,6 +225,11 @@ def _rule_keeps(rule: Cover, order: Order) -> bool:
     if order.cause is Cause.WRITE_OFF:  # Its purpose is to let rules be satisfied without the file.
         return not order.giver.admin and not rule.draining and (rule.locked or rule.account != order.account)
     return not rule.draining
+
+
+def _write_off_keeps(subject: Subject, order: Order) -> bool:
+    """It took away the rules and datasets that kept the file. So only a later order on the file itself may end that."""
+    return subject.written_off is not None and (order.serial < subject.written_off or order.cause is Cause.WITH_DATASET)
 
 
 def _parent_keeps(parent: Parent, order: Order) -> str | None:

@@ -201,7 +201,7 @@ def store_unmarked(now: Measures) -> Iterator[Case]:
     for store in (store for store in now.grid.stores.values() if store.in_use):
         if store.awaits_marker and store.marked_by_site:
             yield Case(store.name, what_to_make(store), store=store.name)
-        elif store.former_markers:
+        elif store.marker and store.former_markers:
             yield Case(store.name, what_to_replace(store), store=store.name)
 
 

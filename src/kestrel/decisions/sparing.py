@@ -52,7 +52,7 @@ def staying(file: File) -> list[Replica]:
     """If no rule wants a copy at any store: those of which one will stay. The first is paid for meanwhile.
 
     They are outside the caches if any is, since a cache can never evict a last copy.
-    `counting.sql` and `check.sql` choose in the same way.
+    `counting.sql`, `held.sql` and `check.sql` choose in the same way.
     """
     if any(lock.store > 0 for lock in file.locks) or not (available := file.available):
         return []
@@ -197,7 +197,7 @@ def can_be_asked(file: File, witness: Replica, doomed: Replica, grid: Grid) -> b
     """A store that is closed to readers still takes uploads. Its copy vouches only for what those left beside it."""
     store = grid.stores[witness.store]
     left_beside = doomed.store == store.id and not doomed.verified_at and not file.was_adopted(doomed)
-    if store.awaits_marker or store.former_markers:  # With a former one, another cluster may delete the copy.
+    if not store.bears_witness:
         return False
     return store.readable(file.seen_at) or (left_beside and store.writable(file.seen_at))
 

@@ -155,6 +155,11 @@ class Store:
         return self.marker is None and self.next_marker is not None
 
     @property
+    def bears_witness(self) -> bool:
+        """While it has a former marker, another cluster may delete its copies."""
+        return not self.awaits_marker and not self.former_markers
+
+    @property
     def marked_by_site(self) -> bool:
         """Kestrel cannot make its marker. A cluster's server without its mount looks like one that is new."""
         return self.kind is StoreKind.XROOTD_CLUSTER or not self.can_write

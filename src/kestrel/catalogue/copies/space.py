@@ -149,7 +149,8 @@ async def _evict(tx: Tx, store: int, short: int, closed: set[int]) -> bool:
 
 def _unreadable(tx: Tx) -> set[int]:
     """The stores whose copies can bear no witness now."""
-    return {store.id for store in tx.grid.stores.values() if store.down or not store.readable(clock.now())}
+    now = clock.now()
+    return {one.id for one in tx.grid.stores.values() if one.down or not (one.readable(now) and one.bears_witness)}
 
 
 async def release_from_former_caches(tx: Tx, share: Share = WHOLE) -> bool:

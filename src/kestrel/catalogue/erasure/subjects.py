@@ -36,6 +36,7 @@ async def load(tx: Tx, ids: Collection[int]) -> dict[int, Subject]:
             tuple(sorted({rule for did in (id_, *above) for rule in covers[did]})),
             tuple(parents[parent] for parent in above if parent in parents),
             withdrawn=frozenset(withdrawn),
+            written_off=written_off,
         )
-        for id_, name, kind, owners, above, withdrawn in rows
+        for id_, name, kind, owners, above, withdrawn, written_off in rows
     }

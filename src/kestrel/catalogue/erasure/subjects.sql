@@ -5,7 +5,8 @@ SELECT d.id, d.scope || ':' || d.name, d.kind,
         SELECT (s.account, coalesce((SELECT serial FROM rights_given WHERE (account, kind) = (s.account, 'scope ' || s.name)), 0))
         FROM scopes s WHERE s.name = d.scope),
     ARRAY(SELECT dataset FROM contents WHERE file = d.id UNION ALL SELECT parent FROM links WHERE child = d.id) AS parents,
-    ARRAY(SELECT serial FROM withdrawn_orders WHERE did = d.id)
+    ARRAY(SELECT serial FROM withdrawn_orders WHERE did = d.id),
+    (SELECT serial FROM write_offs WHERE file = d.id)
 FROM names d WHERE d.id = ANY($1::bigint[]);
 
 -- name: parents

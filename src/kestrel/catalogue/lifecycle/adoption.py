@@ -14,7 +14,7 @@ from kestrel.catalogue.copies import files, paths
 from kestrel.catalogue.copies.paths import Claim, Standing
 from kestrel.catalogue.db.transaction import Retry, Tx
 from kestrel.catalogue.grid import settings
-from kestrel.catalogue.lifecycle import collections, uploads
+from kestrel.catalogue.lifecycle import collections, uploads, write_offs
 from kestrel.catalogue.lifecycle.uploads import Upload
 from kestrel.catalogue.names import dids, md5s
 from kestrel.catalogue.names.dids import Entries
@@ -85,6 +85,8 @@ async def register(
     async with files.hold(tx, (one.id for one in known.values())) as held:
         for file in created.values():
             held.add_new(file)
+        if homes := await write_offs.closed_homes(tx, held, datasets):
+            checked = [one._replace(upload=one.upload.outside(homes)) for one in checked]
         fit: dict[int, File] = {}
         for index, (upload, path) in enumerate(checked):
             try:

@@ -11,7 +11,7 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Retry, Tx
 from kestrel.catalogue.erasure import subjects
 from kestrel.catalogue.names import dids
-from kestrel.catalogue.names.dids import Author
+from kestrel.catalogue.names.dids import Author, Entries
 from kestrel.catalogue.policy import pending, rules, windows
 from kestrel.catalogue.queues import tasks
 from kestrel.catalogue.queues.aside import WHOLE, Share
@@ -68,6 +68,15 @@ def _take(tx: Tx, file: File, subject: Subject, author: Author) -> bool:
     file.written_off, file.datasets, file.locks = True, frozenset(), frozenset()
     tx.events.append(Event("file.written_off", file.id, actor=author.person))
     return True
+
+
+async def closed_homes(tx: Tx, held: files.Held, datasets: Entries) -> set[tuple[Did, Did]]:
+    """Written-off files, each with a closed dataset that it is to go back into. An upload may name that one."""
+    if not (ids := [file.id for file in held.values() if file.written_off]):
+        return set()
+    closed = {entry.id: entry.did for entry in datasets.values() if not entry.open}
+    former = await _former_datasets(tx, ids)
+    return {(held[id_].did, closed[home]) for id_, homes in former.items() for home in homes & closed.keys()}
 
 
 async def _former_datasets(tx: Tx, ids: Iterable[int]) -> dict[int, frozenset[int]]:

@@ -5,7 +5,7 @@ WHERE state <> 'abandoned' AND state = 'erased' AND kind = 'file';
 -- name: note
 INSERT INTO write_offs (file, bytes, adler32, datasets)
 SELECT * FROM unnest($1::bigint[], $2::bigint[], $3::bigint[], $4::bytea[])
-ON CONFLICT (file) DO UPDATE SET at = excluded.at, datasets = excluded.datasets;
+ON CONFLICT (file) DO UPDATE SET at = excluded.at, serial = excluded.serial, datasets = excluded.datasets;
 
 -- name: former_datasets
 SELECT file, datasets FROM write_offs WHERE file = ANY($1::bigint[]);

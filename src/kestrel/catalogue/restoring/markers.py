@@ -13,8 +13,11 @@ Known = Mapping[tuple[str, str], tuple[Any, ...]]  # By the store's name and URL
 _READ = "SELECT name, url, marker, next_marker, former_markers, marked_at, unmarked FROM stores"
 _TAKE_OVER = """UPDATE stores SET marker = $3, next_marker = $4, former_markers = $5, marked_at = $6, unmarked = $7
     WHERE name = $1 AND url = $2 AND ($3::text IS NOT NULL OR marker IS NULL)"""
-_RENEW = """UPDATE stores SET former_markers = array_remove(former_markers, marker) || marker, next_marker = DEFAULT
-    WHERE marker IS NOT NULL AND can_delete"""
+# The old cluster may since have been shown the marker that a store awaits. So that is renewed too, once it shows here.
+_RENEW = """UPDATE stores
+    SET former_markers = array_remove(former_markers, coalesce(marker, next_marker)) || coalesce(marker, next_marker),
+        next_marker = CASE WHEN marker IS NULL THEN next_marker ELSE new_marker() END
+    WHERE can_delete"""
 
 
 async def read(tx: Tx) -> Known:

@@ -177,7 +177,8 @@ CREATE TABLE write_offs (
     adler32  bigint NOT NULL,
     at       timestamptz NOT NULL DEFAULT catalogue_now(),
     wanted   boolean NOT NULL DEFAULT false,  -- It has a dataset or a lock again, and so counts as lost.
-    datasets bytea NOT NULL  -- Those that it goes back into, packed as in `file_states`.
+    datasets bytea NOT NULL,  -- Those that it goes back into, packed as in `file_states`.
+    serial   bigint NOT NULL DEFAULT nextval('orders_and_rights')  -- Older orders to erase the file wait.
 );
 CREATE INDEX write_offs_content ON write_offs (bytes, adler32);
 CREATE INDEX write_offs_wanted ON write_offs (file) WHERE wanted;
