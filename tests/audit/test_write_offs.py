@@ -2,7 +2,7 @@
 
 import asyncio
 import os
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from dataclasses import replace
 from datetime import timedelta
 
@@ -10,6 +10,7 @@ import pytest
 
 from kestrel.catalogue.admin import drain_reports, draining
 from kestrel.catalogue.audit import findings
+from kestrel.catalogue.copies import files
 from kestrel.catalogue.erasure import erasures
 from kestrel.catalogue.grid import markers
 from kestrel.catalogue.lifecycle import collections, lost_files, replicas, write_offs
@@ -313,6 +314,32 @@ async def test_a_drain_never_forgets_the_remains_at_a_store_that_cannot_tell(rig
     with suppress(StorageError):
         await is_forgotten(rig)
     assert (await rig.file("f")).replicas
+
+
+@pytest.mark.parametrize("dead", [False, True])
+@pytest.mark.parametrize("state", ["bad", "deleting"])
+async def test_a_sites_path_that_a_drain_forgot_can_be_registered_again_unless_it_was_to_be_deleted(
+    rig, audit, dead, state
+):
+    path = rig.sites["A"].plant("old/001.root", b"physics")
+    await audit.register("f", "A", "old/001.root", b"physics")
+    await declare_bad(rig, "A")
+    path.unlink()
+
+    async def leave(tx):
+        async with files.hold(tx, [(await rig.file("f")).id]) as held:
+            for file in held.values():
+                file.change(file.replicas[0], state=ReplicaState(state))
+
+    await rig.db.run(leave)
+    assert not await refusal(rig)
+    await drain(rig, "A", dead=dead)
+    assert await is_forgotten(rig)
+    await rig.db.run(lambda tx: draining.cancel(tx, "A"))
+    rig.sites["A"].plant("old/001.root", b"physics")
+    with pytest.raises(UnsupportedOperation, match="handed to deletion") if state == "deleting" else nullcontext():
+        await audit.register("f", "A", "old/001.root", b"physics")
+    assert (await rig.file("f")).lost == (state == "deleting")
 
 
 async def test_a_drain_does_not_wait_for_a_rescue_that_rests(rig):

@@ -19,6 +19,11 @@ DELETE FROM write_offs WHERE file = ANY($1::bigint[]);
 -- name: want_write_offs
 UPDATE write_offs w SET wanted = new.wanted FROM unnest($1::bigint[], $2::boolean[]) new (file, wanted) WHERE w.file = new.file;
 
+-- name: free_paths
+-- A drain has forgotten them, and none was handed to deletion. The site may yet put the bytes back.
+DELETE FROM claimed_paths c USING unnest($1::bigint[], $2::int[], $3::text[]) gone (file, store, path)
+WHERE (c.key, c.store, c.file) = (md5(gone.path)::uuid, gone.store, gone.file);
+
 -- name: note_returned
 INSERT INTO returned_files (file) SELECT unnest($1::bigint[]);
 

@@ -101,8 +101,9 @@ async def just_deleted(tx: Tx, store: int, paths: Iterable[str]) -> list[str]:
 
 
 async def claim(tx: Tx, store: int, claims: Collection[Claim]) -> dict[str, Standing]:
-    """Invariant: of all claims ever made on a path, one wins. Each path may be given once.
+    """Invariant: of all claims on a path, one wins, and for good if it leads to a deletion.
 
+    Each path may be given once.
     Whose a lost path is must be read in a later statement, since the insert may have waited for its winner.
     """
     won = {row[0] for row in await tx.for_all(SQL.claim, sorted((store, *claim) for claim in claims))}

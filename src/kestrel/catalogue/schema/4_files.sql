@@ -99,7 +99,8 @@ CREATE INDEX early_paths_due ON early_paths (due) WHERE due IS NOT NULL;
 CREATE INDEX early_paths_written ON early_paths (account) WHERE bytes > 0;
 
 -- Paths that Kestrel did not write. Registering one and cleaning it up both insert its row, so only one of them wins.
--- A row is never removed: once its replica has gone, the path was handed to deletion and cannot be registered.
+-- A row stays once its replica has gone, since the path was handed to deletion and cannot be registered. The exception
+-- is what a drain forgets of a written-off file.
 CREATE TABLE claimed_paths (
     key        uuid NOT NULL,  -- The MD5 of the path.
     file       bigint,
