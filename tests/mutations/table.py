@@ -754,9 +754,9 @@ MUTATIONS = {
         "audit/test_renewed_markers.py::test_the_backups_cluster_can_no_longer_delete",
     ),
     "no-witness-beside-former-marker": Mutation(
-        "decisions/sparing.py",
-        " or store.former_markers:",
-        ":",
+        "model/stores.py",
+        " and not self.former_markers",
+        "",
         "audit/test_renewed_markers.py::test_a_store_bears_no_witness_until_its_former_marker_has_been_gone_for_long",
     ),
     "marker-before-check": Mutation(
