@@ -2,6 +2,7 @@
 
 import json
 from collections.abc import AsyncIterator
+from datetime import datetime
 from functools import partial
 
 import asyncpg
@@ -75,7 +76,8 @@ async def lost(db: Database, replaced: Replaced) -> AsyncIterator[Lost]:
             yield Lost("store setup", *thing[1:], json.dumps(stated[thing], ensure_ascii=False))
     for kind, name, owner in sorted(restored.keys() - stated.keys()):
         yield Lost(kind.replace("change", "removal"), name, owner)
-    async for name, owner, rule, _ in _differing(db, replaced, SQL.older_rules, (0, 0), SQL.other_without_rule):
+    began = await db.read(_restored_at)
+    async for name, owner, rule, _ in _differing(db, replaced, SQL.older_rules, (0, 0), SQL.other_without_rule, began):
         yield Lost("rule removal", name, owner, rule)
     async for name, owner, *_ in _differing(replaced, db, SQL.closed, (0, 0), SQL.other_open):
         yield Lost("closing", name, owner)
@@ -92,6 +94,11 @@ async def lost(db: Database, replaced: Replaced) -> AsyncIterator[Lost]:
                 yield Lost(taken, name, owner, detail)
 
 
+async def _restored_at(tx: Tx) -> datetime | None:
+    """By the catalogue's clock, as rules are stamped. The setting is a time of day."""
+    return (date := tx.grid[RESTORED_AT]) and tx.grid.timeline.from_wall(date)
+
+
 async def _settings(tx: Tx) -> dict[str, str]:
     given = await tx.rows(SQL.settings, [DELETION_PAUSED.key, RESTORED_AT.key, RESUME_AFTER.key])
     return {key: setting.default for key, setting in SETTINGS.items()} | {row[0]: row[1] for row in given}
@@ -106,13 +113,20 @@ async def _quotas(tx: Tx) -> dict[tuple[str, str], str]:
 
 
 async def _differing(
-    one: Database | Replaced, other: Database | Replaced, page: str, after: tuple[object, ...], probe: str
+    one: Database | Replaced,
+    other: Database | Replaced,
+    page: str,
+    after: tuple[object, ...],
+    probe: str,
+    *more: object,
 ) -> AsyncIterator[asyncpg.Record]:
-    while rows := await one.read(partial(_page, statement=page, after=after)):
+    while rows := await one.read(partial(_page, statement=page, after=after, more=more)):
         for row in await other.read(partial(Tx.for_all, statement=probe, rows=[row[2:] for row in rows])):
             yield row
         after = rows[-1][:2]
 
 
-async def _page(tx: Tx, statement: str, after: tuple[object, ...]) -> list[tuple[object, ...]]:
-    return list(map(tuple, await tx.rows(statement, *after, PAGE)))
+async def _page(
+    tx: Tx, statement: str, after: tuple[object, ...], more: tuple[object, ...] = ()
+) -> list[tuple[object, ...]]:
+    return list(map(tuple, await tx.rows(statement, *after, PAGE, *more)))

@@ -36,7 +36,7 @@ WHERE d.state = 'registered' OR EXISTS (SELECT FROM replicas r WHERE r.file = d.
 -- Those of the backup that will not end by themselves at once.
 SELECT r.id, 0, r.uuid, d.scope || ':' || d.name, a.name FROM rules r JOIN dids d ON d.id = r.did JOIN accounts a ON a.id = r.account
 WHERE (r.id, 0) > ($1, $2) AND NOT r.ended AND (r.expires_at IS NULL OR r.locked OR r.expires_at > catalogue_now())
-    AND r.created_at < (SELECT value::timestamptz FROM settings WHERE key = 'deletion.restored_at')
+    AND r.created_at < $4
 ORDER BY r.id LIMIT $3;
 
 -- name: other_without_rule
