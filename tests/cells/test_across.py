@@ -2,9 +2,7 @@
 
 import asyncio
 import signal
-from contextlib import asynccontextmanager
 from datetime import UTC, datetime
-from urllib.parse import urlsplit
 
 import asyncpg
 import pytest
@@ -13,9 +11,9 @@ from kestrel.catalogue.db import database, migrate, verdicts
 from kestrel.catalogue.db.transaction import Gate
 from kestrel.catalogue.grid import store_removal
 from kestrel.daemons.steward import settle_crossings
-from kestrel.launcher.postgres import connected
 from kestrel.model.errors import InvalidObject, ServiceUnavailable
 from tests.catalogue.test_standby_away import admin, standby_away  # noqa: F401
+from tests.support.cells import away
 from tests.support.crossings import DECIDED, STEPS, after, frozen_crossing, left, settle, writing, written
 
 
@@ -108,18 +106,6 @@ async def test_a_repeat_finishes_what_its_first_try_left(cells, dbs):
     assert await written(dbs) == [1, 0, 0]
     await dbs[0].finish_crossings([7])
     assert await written(dbs) == [1, 1, 1] and await left(dbs) == (0, 0)
-
-
-@asynccontextmanager
-async def away(server, rig):
-    name = urlsplit(rig.config.database_url).path[1:]
-    async with connected(server.url()) as own:
-        await own.execute(f"ALTER DATABASE {name} ALLOW_CONNECTIONS false")
-        await own.execute("SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity WHERE datname = $1", name)
-        try:
-            yield
-        finally:
-            await own.execute(f"ALTER DATABASE {name} ALLOW_CONNECTIONS true")
 
 
 @pytest.fixture

@@ -113,8 +113,8 @@ MUTATIONS = {
     ),
     "order-keeps-its-age": Mutation(
         "catalogue/erasure/recording.sql",
-        "coalesce(serial, nextval('orders_and_rights'))",
-        "nextval('orders_and_rights')",
+        "coalesce(serial, next_serial())",
+        "next_serial()",
         "catalogue/test_standing_orders.py::test_delete_after_takes_no_file_that_was_inherited_since",
     ),
     "grace-from-arrival": Mutation(

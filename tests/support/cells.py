@@ -5,11 +5,11 @@ from dataclasses import replace
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from kestrel.model.cells import ID_BITS
+from kestrel.catalogue.cells import grid_changes, joining
+from kestrel.launcher.postgres import connected
+from kestrel.model.cells import Cell
 from tests.support.database import fresh_database, migrate_quickly
 from tests.support.rig import STORES, Rig, running_rig
-
-_COPIED = ("accounts", "scopes", "signing_keys", "settings", "stores", "limits", "cells")
 
 
 @asynccontextmanager
@@ -28,27 +28,33 @@ async def running_cells(server, folder, count=3, stores=STORES):
         yield rigs
 
 
+def cell_at(number, url, **roles):
+    parts = urlsplit(url)
+    return Cell(number, parts.netloc.rpartition("@")[2], parts.path[1:], **roles)
+
+
 async def join(dbs, urls):
-    for number, parts in enumerate(map(urlsplit, urls)):
-        row = number, parts.netloc.rpartition("@")[2], parts.path[1:]
-        await dbs[0].run(
-            lambda tx, row=row: tx.execute("INSERT INTO cells (id, servers, database) VALUES ($1, $2, $3)", *row)
-        )
-
-    async def export(tx):
-        return {table: await tx.value(f"SELECT coalesce(jsonb_agg(t), '[]') FROM {table} t") for table in _COPIED}
-
-    tables = await dbs[0].read(export)
-    for number, db in enumerate(dbs[1:], 1):
-
-        async def fill(tx, number=number):
-            await tx.execute("UPDATE this_cell SET id = $1", number)
-            for table, rows in tables.items():
-                copy = f"SELECT * FROM jsonb_populate_recordset(NULL::{table}, $1)"
-                await tx.execute(f"INSERT INTO {table} OVERRIDING SYSTEM VALUE {copy} ON CONFLICT DO NOTHING", rows)
-            for table in ("dids", "rules"):
-                await tx.execute("SELECT setval(pg_get_serial_sequence($1, 'id'), $2)", table, number << ID_BITS)
-
-        await db.run(fill)
+    for number, url in enumerate(urls[1:], 1):
+        await joining.join(dbs[0], cell_at(0, urls[0]), cell_at(number, url))
     for db in dbs:
         await db.refresh_grid()
+
+
+async def change_grid(rigs, work):
+    """`work` may be a statement."""
+    outcome = await grid_changes.make(rigs[0].db, (lambda tx: tx.execute(work)) if isinstance(work, str) else work)
+    for rig in rigs:
+        await rig.db.refresh_grid()
+    return outcome
+
+
+@asynccontextmanager
+async def away(server, rig):
+    name = urlsplit(rig.config.database_url).path[1:]
+    async with connected(server.url()) as own:
+        await own.execute(f"ALTER DATABASE {name} ALLOW_CONNECTIONS false")
+        await own.execute("SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity WHERE datname = $1", name)
+        try:
+            yield
+        finally:
+            await own.execute(f"ALTER DATABASE {name} ALLOW_CONNECTIONS true")

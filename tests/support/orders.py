@@ -3,6 +3,7 @@
 import zlib
 from datetime import timedelta
 
+from kestrel.catalogue.cells import grid_changes
 from kestrel.catalogue.erasure import erasures
 from kestrel.catalogue.lifecycle import collections, uploads
 from kestrel.catalogue.names import dids
@@ -19,7 +20,7 @@ async def second_account(rig):
     """Bob, with a scope of that name. The undo window is the default, three days."""
     await rig.set("upload.keep", "0s")
     author = Author(await new_account(rig, "bob", {"*": None}))
-    await rig.db.run(lambda tx: scopes.add(tx, "bob", "bob"))
+    await grid_changes.make(rig.db, lambda tx: scopes.add(tx, "bob", "bob"))
     return author
 
 

@@ -14,6 +14,7 @@ from msgspec import structs
 
 from kestrel.api.merging import without_refusals
 from kestrel.catalogue.audit import check
+from kestrel.catalogue.cells import grid_changes
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.grid import settings
 from kestrel.catalogue.lifecycle import collections, upload_steps, uploads, write_offs
@@ -110,10 +111,10 @@ class Rig:
         return self.db.grid.store_named(name)
 
     async def set_quota(self, expression, size):
-        await self.db.run(lambda tx: limits.set_limits(tx, {("ada", expression): size}))
+        await grid_changes.make(self.db, lambda tx: limits.set_limits(tx, {("ada", expression): size}))
 
     async def set(self, key, value):
-        await self.db.run(lambda tx: settings.change(tx, {key: value}))
+        await grid_changes.make(self.db, lambda tx: settings.change(tx, {key: value}))
         await self.db.refresh_grid()
 
     async def advance(self, by):

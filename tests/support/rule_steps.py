@@ -4,6 +4,7 @@ from dataclasses import replace
 from datetime import timedelta
 
 from kestrel.catalogue.admin import handover
+from kestrel.catalogue.cells import grid_changes
 from kestrel.catalogue.grid import stores
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.people import accounts, scopes
@@ -20,13 +21,15 @@ async def sql(rig, statement, *arguments):
 
 async def new_account(rig, name, quotas):
     await sql(rig, "INSERT INTO accounts (name) VALUES ($1)", name)
-    await rig.db.run(lambda tx: limits.set_limits(tx, {(name, where): size for where, size in quotas.items()}))
+    await grid_changes.make(
+        rig.db, lambda tx: limits.set_limits(tx, {(name, where): size for where, size in quotas.items()})
+    )
     return (await rig.db.read(lambda tx: accounts.named(tx, name))).id
 
 
 async def new_scope(rig, account):
     """Named as the account."""
-    await rig.db.run(lambda tx: scopes.assign(tx, {account: account}))
+    await grid_changes.make(rig.db, lambda tx: scopes.assign(tx, {account: account}))
 
 
 async def add_as(rig, account, *arguments, erases=False, by_upload=False, **options):
@@ -44,7 +47,7 @@ def revising(uuid, where=None, copies=None, account=None, **terms):
 
 
 async def change_store(rig, name, **fields):
-    await rig.db.run(lambda tx: stores.change(tx, name, **fields))
+    await grid_changes.make(rig.db, lambda tx: stores.change(tx, name, **fields))
     await rig.db.refresh_grid()
 
 

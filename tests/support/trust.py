@@ -1,5 +1,6 @@
 """Steps for tests in which a store of the rig misleads."""
 
+from kestrel.catalogue.cells import grid_changes
 from kestrel.catalogue.grid import stores
 from kestrel.catalogue.lifecycle import reports
 from kestrel.model.tasks import Task
@@ -14,7 +15,7 @@ class Doubts:
         await self.change(store, kind=kind)
 
     async def change(self, store, **fields):
-        await self.db.run(lambda tx: stores.change(tx, store, **fields))
+        await grid_changes.make(self.db, lambda tx: stores.change(tx, store, **fields))
         await self.db.refresh_grid()
 
     async def report(self, name, store):

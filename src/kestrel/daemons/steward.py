@@ -7,6 +7,7 @@ from functools import partial
 
 import asyncpg
 
+from kestrel.catalogue.cells import following
 from kestrel.catalogue.db import verdicts
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.verdicts import Branch, Verdict
@@ -16,10 +17,15 @@ from kestrel.runner.process import together
 log = logging.getLogger(__name__)
 
 EVERY = 1.0  # Seconds.
+FOLLOW_EVERY = 0.25  # No crossing can include a cell that is behind.
 
 
 async def main(context: Context) -> None:
-    await together(context.repeat(partial(settle_crossings, context.db, set()), every=EVERY))
+    await together(
+        context.repeat(partial(settle_crossings, context.db, set()), every=EVERY),
+        context.repeat(partial(following.keep_up, context.db), every=FOLLOW_EVERY),
+        context.repeat(partial(following.trim, context.db), every=3600),
+    )
 
 
 async def settle_crossings(db: Database, seen: set[Branch | Verdict]) -> None:

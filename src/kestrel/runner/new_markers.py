@@ -5,6 +5,7 @@ from collections import defaultdict
 from dataclasses import replace
 from functools import partial
 
+from kestrel.catalogue.cells import grid_changes
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import markers
@@ -52,12 +53,12 @@ class NewMarkers:
         if is_redirector(store):
             roll = await driver.call_roll(awaited)
             if roll.shown or tuple(roll.lacking) != store.unmarked:
-                await self._db.run(partial(_note_roll, store=store, roll=roll))
+                await grid_changes.note(self._db, partial(_note_roll, store=store, roll=roll))
             return
         if not store.marked_by_site:
             await driver.make_folder(store, store.next_marker or "")
         if await driver.has_marker(awaited):
-            await self._db.run(partial(markers.note_shown, store=store))
+            await grid_changes.note(self._db, partial(markers.note_shown, store=store))
 
     def _latest(self, store: Store) -> Store:
         return self._db.grid.stores.get(store.id, store)

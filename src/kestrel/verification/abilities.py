@@ -6,6 +6,7 @@ import random
 import time
 from functools import partial
 
+from kestrel.catalogue.cells import grid_changes
 from kestrel.catalogue.grid import stores
 from kestrel.decisions.store_habits import needs_trial
 from kestrel.model.stores import Store
@@ -48,7 +49,7 @@ class Trials:
             self._note(store, min(AGAIN_AFTER, FIRST_RETRY * 2 ** min(failures, 20)))
             return
         if found != store.abilities:
-            await self._context.db.run(partial(stores.note_abilities, tried=store, found=found))
+            await grid_changes.note(self._context.db, partial(stores.note_abilities, tried=store, found=found))
         self._failures.pop(store.id, None)
         self._note(store, AGAIN_AFTER)
 

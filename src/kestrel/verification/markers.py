@@ -8,6 +8,7 @@ from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 
+from kestrel.catalogue.cells import grid_changes
 from kestrel.catalogue.grid import markers, settings
 from kestrel.decisions.store_habits import is_redirector
 from kestrel.decisions.store_kinds import trust_in
@@ -61,7 +62,7 @@ class RollCall:
             else:
                 roll = await context.driver.call_roll(store)
                 if not set(roll.shown) <= set(store.marked_at) or tuple(roll.lacking) != store.unmarked:
-                    await context.db.run(partial(markers.note_servers, store=store, roll=roll))
+                    await grid_changes.note(context.db, partial(markers.note_servers, store=store, roll=roll))
         except StorageError as error:
             log.debug("%s does not show its marker: %s", store.name, error)
         self._called[store.id, store.url] = time.monotonic()
@@ -88,7 +89,7 @@ class Renewal:
         context, renewed = self._context, replace(store, marker=store.next_marker)
         await self._pass_on(renewed)
         if await context.driver.has_marker(renewed):
-            await context.db.run(partial(markers.note_shown, store=store))
+            await grid_changes.note(context.db, partial(markers.note_shown, store=store))
 
     async def _pass_on(self, store: Store) -> None:
         """The former marker shows that the mount is there, so even at a cluster this needs no word from the site."""
@@ -110,7 +111,7 @@ class Renewal:
             self._removed_at[key] = time.monotonic()
         landing = await context.db.read(settings.token_life) + trust_in(store).token_overrun
         if time.monotonic() - self._removed_at[key] > SEEN_FOR + landing.total_seconds():
-            await context.db.run(partial(markers.forget_former, store=store))
+            await grid_changes.note(context.db, partial(markers.forget_former, store=store))
 
 
 async def require_own_bytes(context: Context, file: File, doomed: Replica, alike: Iterable[File]) -> None:

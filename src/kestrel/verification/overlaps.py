@@ -9,6 +9,7 @@ from functools import partial
 from itertools import combinations
 from urllib.parse import urlsplit
 
+from kestrel.catalogue.cells import grid_changes
 from kestrel.catalogue.grid import markers, stores
 from kestrel.model.stores import Store
 from kestrel.runner.context import Context
@@ -72,7 +73,7 @@ class Survey:
         if not known <= self._surveyed or time.monotonic() > self._next:
             self._shown, self._next = {}, 0.0
             if twins := await self._find_twins(in_use):
-                await self._context.db.run(partial(stores.switch_off_twins, twins=twins))
+                await grid_changes.note(self._context.db, partial(stores.switch_off_twins, twins=twins))
             known = {entry for entry in known if all(entry[0] != twin.id for twin, _ in twins)}
             self._next = time.monotonic() + EVERY
         elif time.monotonic() > self._next_retry and await self._find_twins(in_use):
@@ -89,7 +90,7 @@ class Survey:
         self._shown |= answers
         changes = [(one, _news(one, answers.get(one.id, ()), owners), await self._gone(one)) for one in in_use]
         if changes := [change for change in changes if any(change[1:])]:
-            await self._context.db.run(partial(markers.note_others, changes=changes))
+            await grid_changes.note(self._context.db, partial(markers.note_others, changes=changes))
         self._next_retry = time.monotonic() + RETRY
         return list(_twins(in_use, self._shown)) if answers else []
 

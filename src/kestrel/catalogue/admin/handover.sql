@@ -25,7 +25,7 @@ UPDATE subscriptions s SET account = $2, updated_at = catalogue_now(),
 WHERE account = $1 RETURNING name;
 
 -- name: collections
-WITH given AS (UPDATE dids SET owner = $2, inherited = (SELECT nextval('orders_and_rights'))
+WITH given AS (UPDATE dids SET owner = $2, inherited = (SELECT next_serial())
     WHERE kind <> 'file' AND owner = $1 AND owner > 0 RETURNING 1),
 gained AS (
     INSERT INTO rights_given (account, kind) SELECT $2, 'collections' WHERE EXISTS (TABLE given)

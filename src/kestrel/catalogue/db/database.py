@@ -91,12 +91,16 @@ class Database:
             return self
         if number not in self._cells:
             self._cells.setdefault(self.grid.cell, self)
-            cell = self.grid.cells[number]
-            self._cells[number] = other = Database(cell.url(self._url), self.name, self._size)
-            other.pool.system, other.pool.on_estranged = cell.system, self.pool.on_estranged
-            other.send, other._cells, other._own = self.send, self._cells, False
+            self._cells[number] = other = self.beside(self.grid.cells[number])
+            other.pool.on_estranged, other.send, other._cells = self.pool.on_estranged, self.send, self._cells
             other.grid = Grid(cell=number, cells=self.grid.cells.values())  # Until it has read its own.
         return self._cells[number]
+
+    def beside(self, cell: Cell) -> "Database":
+        """A way of its own into that database, which need not be a cell yet. The process does not go by its clock."""
+        other = Database(cell.url(self._url), self.name, self._size)
+        other.pool.system, other._own = cell.system, False
+        return other
 
     @asynccontextmanager
     async def reach(self, cell: int) -> AsyncIterator[asyncpg.Connection]:

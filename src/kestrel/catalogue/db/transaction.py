@@ -83,6 +83,10 @@ class Tx:
             raise RuntimeError(f"This work is in cell {self.grid.cell}, and cannot reach cell {cell}.")
         return await self.crossing.at(cell)
 
+    async def everywhere(self) -> list["Tx"]:
+        """This transaction in each cell, in their order."""
+        return [await self.at(cell) for cell in self.grid.cells] or [self]
+
     @asynccontextmanager
     async def impatient(self) -> AsyncIterator[None]:
         """Surrounds the taking of an exclusive lock that crossings share.

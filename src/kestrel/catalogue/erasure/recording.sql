@@ -1,7 +1,7 @@
 -- name: record
 -- It takes the place only of a lifetime that is not over, and remembers that.
 INSERT INTO erasures AS e (did, account, giver, person, cause, serial, held_at, window_from, stage, due)
-SELECT did, account, giver, person, cause, coalesce(serial, nextval('orders_and_rights')), held_at, window_from,
+SELECT did, account, giver, person, cause, coalesce(serial, next_serial()), held_at, window_from,
     CASE WHEN due IS NULL THEN 'scheduled' ELSE 'window' END::erasure_stage, coalesce(due, catalogue_now())
 FROM unnest($1::bigint[], $2::int[], $3::int[], $4::text[], $5::text[], $6::bigint[], $7::int[], $8::timestamptz[],
     $9::timestamptz[]) new (did, account, giver, person, cause, serial, held_at, window_from, due)

@@ -33,15 +33,20 @@ async def change(tx: Tx, values: Mapping[str, str]) -> None:
             "The last restore has not finished sparing what was saved since its backup. "
             "If it is no longer running, finish it on a catalogue machine: kestrel recover"
         )
-    life = values.get(DELETE_TOKEN_LIFE.key)
-    if life and DELETE_TOKEN_LIFE.parse(life) < (former := tx.grid[DELETE_TOKEN_LIFE]):
-        landing = timedelta(seconds=2 * DEADLINE) + former + longest_overrun(tx.grid.stores.values())
-        await tx.execute(NOTE_TOKEN_LIFE, former, landing)
+    await note_token_life(tx, values)
     await tx.for_all(
         "INSERT INTO settings SELECT * FROM unnest($1::text[], $2::text[]) "
         "ON CONFLICT (key) DO UPDATE SET value = excluded.value",
         values.items(),
     )
+
+
+async def note_token_life(tx: Tx, values: Mapping[str, str]) -> None:
+    """If these new values lower it."""
+    life = values.get(DELETE_TOKEN_LIFE.key)
+    if life and DELETE_TOKEN_LIFE.parse(life) < (former := tx.grid[DELETE_TOKEN_LIFE]):
+        landing = timedelta(seconds=2 * DEADLINE) + former + longest_overrun(tx.grid.stores.values())
+        await tx.execute(NOTE_TOKEN_LIFE, former, landing)
 
 
 async def token_life(tx: Tx) -> timedelta:

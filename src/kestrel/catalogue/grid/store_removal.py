@@ -33,29 +33,41 @@ async def remove(
 
     The store is closed to new data first, as for a drain, and cancelling that opens it again should this be cut short.
     It is judged again only after every transaction that saw it open has ended.
-    `write` runs each step as a long transaction.
+    `write` runs each step as a long transaction, and returns once every cell has it.
     """
     await write(lambda tx: _close(tx, name))
+    for each in list(map(db.cell, db.grid.cells)) or [db]:
+        await _outlast_writers(each, name)
+    await write(lambda tx: _remove(tx, name, this_try))
+
+
+async def _outlast_writers(db: Database, name: str) -> None:
     closed_at = await db.read(Tx.wall)
     give_up = time.monotonic() + DEADLINE
     while await db.read(lambda tx: tx.value(SQL.older_transactions, closed_at)):
         if time.monotonic() > give_up:
             raise UnsupportedOperation(f"{name} is closed, but a long transaction may still use it. Try again later.")
         await asyncio.sleep(0.1)
-    await write(lambda tx: _remove(tx, name, this_try))
 
 
 async def _close(tx: Tx, name: str) -> None:
-    await _refuse_if_used(tx, tx.grid.store_named(name))
+    store = tx.grid.store_named(name)
+    for each in await tx.everywhere():
+        await _refuse_if_used(each, store)
     await stores.change(tx, name, draining=True)
 
 
 async def _remove(tx: Tx, name: str, this_try: tries.Try | None) -> None:
     store = tx.grid.store_named(name)
-    await tx.lock(Gate.STORE, [store.id])
-    await _refuse_if_used(tx, store)
+    everywhere = await tx.everywhere()
+    for each in everywhere:
+        async with each.impatient():
+            await each.lock(Gate.STORE, [store.id])
+        await _refuse_if_used(each, store)
     if not (await stores.hold(tx)).get(name, store).draining:
         raise UnsupportedOperation(f"{name} was opened for writing again meanwhile.")
+    for each in everywhere:
+        await each.execute(SQL.clear, store.id)
     await tx.execute(SQL.remove, store.id, name)
     tx.events.append(Event("store.removed", detail=f"{name} at {store.url}"))
     if this_try:

@@ -29,9 +29,8 @@ UNION ALL SELECT source, 'erasure', NULL, (SELECT scope || ':' || name FROM dids
     WHERE ended @? '$[*].terms.source_expression ? (@ != null)') named
 GROUP BY source;
 
--- name: remove
-WITH kept AS (INSERT INTO former_stores SELECT id, name, tape, attributes, heirs, heirs_at FROM stores WHERE id = $1),
-queued AS (DELETE FROM tasks WHERE store = $1),
+-- name: clear
+WITH queued AS (DELETE FROM tasks WHERE store = $1),
 blamed AS (UPDATE tasks SET blamed = NULL WHERE blamed = $1 AND store <> $1),
 leased AS (DELETE FROM leases WHERE store = $1),
 lent AS (DELETE FROM loans WHERE store = $1),
@@ -45,7 +44,10 @@ dark AS (DELETE FROM dark_files WHERE store = $1),
 probed AS (DELETE FROM probes WHERE store = $1),
 lost AS (DELETE FROM losses WHERE store = $1),
 stored AS (DELETE FROM counters WHERE kind = 'stored' AND subject = $1),
-present AS (DELETE FROM counters WHERE kind = 'present' AND part = $1 AND part > 0),
-charged AS (DELETE FROM counters WHERE kind IN ('usage', 'held', 'fresh', 'spare') AND part = $1),
+present AS (DELETE FROM counters WHERE kind = 'present' AND part = $1 AND part > 0)
+DELETE FROM counters WHERE kind IN ('usage', 'held', 'fresh', 'spare') AND part = $1;
+
+-- name: remove
+WITH kept AS (INSERT INTO former_stores SELECT id, name, tape, attributes, heirs, heirs_at FROM stores WHERE id = $1),
 limited AS (DELETE FROM limits WHERE expression = $2)
 DELETE FROM stores WHERE id = $1;

@@ -214,7 +214,9 @@ def _refuse_overlaps(stores: Iterable[Store]) -> None:
 
 
 async def _refuse_change_of_medium(tx: Tx, old: Store, new: Store) -> None:
-    if old.tape != new.tape and (replicas := (await contents(tx, [old.id]))[old.id][0]):
+    if old.tape == new.tape:
+        return
+    if replicas := sum([(await contents(each, [old.id]))[old.id][0] for each in await tx.everywhere()]):
         raise UnsupportedOperation(
             f"{old.name} holds {replicas:,} replicas, so it cannot change between disk and tape."
         )

@@ -58,14 +58,14 @@ async def set_limits(
         (index or tx.grid.index).checked(expression)
     known = await accounts.require(tx, {name for name, _ in wanted})
     names = {account.id: name for name, account in known.items()}
-    await _await_charges(tx, names, [known[name].id for (name, _), size in wanted.items() if size is not None])
+    await await_charges(tx, names, [known[name].id for (name, _), size in wanted.items() if size is not None])
     rows = [(known[name].id, expression, size) for (name, expression), size in wanted.items()]
     for account, expression, size in await tx.for_all(SQL.set, rows):
         shown = "unlimited" if size is None else format_size(size)
         tx.events.append(Event("quota.set", detail=f"{names[account]} on {expression}: {shown}"))
 
 
-async def _await_charges(tx: Tx, changed: Iterable[int], tightened: list[int]) -> None:
+async def await_charges(tx: Tx, changed: Iterable[int], tightened: list[int]) -> None:
     """A charge that was judged by the old limits commits first, or is judged again."""
     if await tx.value(SQL.has_unlimited, tightened):  # Such a charge keeps the grid, and does not lock its account.
         await tx.execute(SQL.raise_grid_version)
@@ -78,7 +78,7 @@ async def remove(tx: Tx, name: str, expression: str) -> None:
 
 
 async def remove_of(tx: Tx, account: Account, expression: str) -> None:
-    await _await_charges(tx, [account.id], [account.id])
+    await await_charges(tx, [account.id], [account.id])
     if not await tx.value(SQL.remove, account.id, expression):
         raise NotFound(f"Account {account.name} has no limit on {expression!r}.")
     tx.events.append(Event("quota.removed", detail=f"{account.name} on {expression}"))

@@ -27,7 +27,7 @@ INSERT INTO rules (uuid, did, account, clauses, grouping, weight, source_express
                    comment, stores, subscription, expires_at, erases, by_upload, order_giver, order_person, order_serial)
 SELECT uuid, did, account, clauses::jsonb, grouping, weight, source_expression, activity, priority, locked, purge,
     comment, stores::int[], subscription, catalogue_now() + lifetime, erases, by_upload, giver, person,
-    CASE WHEN erases THEN nextval('orders_and_rights') END
+    CASE WHEN erases THEN next_serial() END
 FROM unnest($1::uuid[], $2::bigint[], $3::int[], $4::text[], $5::text[], $6::text[], $7::text[], $8::text[],
             $9::smallint[], $10::boolean[], $11::boolean[], $12::text[], $13::text[], $14::bigint[], $15::interval[],
             $16::boolean[], $17::boolean[], $19::int[], $20::text[])
@@ -72,7 +72,7 @@ UPDATE rules SET expires_at = catalogue_now() + $2::interval, updated_at = catal
     wall_ahead = CASE WHEN clause_ends IS NOT NULL THEN wall_ahead END,
     erases = $2 IS NOT NULL AND coalesce($3 AND account IN (SELECT owners(did)), erases),
     order_giver = CASE WHEN $3 THEN $4 ELSE order_giver END, order_person = CASE WHEN $3 THEN $5 ELSE order_person END,
-    order_serial = CASE WHEN $3 THEN nextval('orders_and_rights') ELSE order_serial END
+    order_serial = CASE WHEN $3 THEN next_serial() ELSE order_serial END
 WHERE id = $1 RETURNING expires_at;
 
 -- name: set_clause_ends

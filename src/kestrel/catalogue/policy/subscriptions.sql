@@ -29,6 +29,7 @@ UPDATE subscriptions SET filter = $2::text::jsonb, rules = $3::text::jsonb, comm
     active_until = CASE WHEN active AND NOT $6 THEN catalogue_clock() ELSE active_until END,
     filter_version = filter_version + (filter <> $2::text::jsonb)::int,
     next_did = coalesce($8, next_did), first_did = coalesce($8, first_did),
+    walks = walks + ($8 IS NOT NULL)::int, retroactive = retroactive OR ($8 = 0) IS TRUE,
     readings = $9::text::jsonb
 WHERE id = $1;
 

@@ -90,11 +90,17 @@ CREATE TABLE revoked_people (
 -- expirer looked, as during a pause of deletion, would leave the order in force. One sequence puts both in order.
 CREATE SEQUENCE orders_and_rights;
 
+-- Orders and rights compare in all cells: the high half is the grid's revision, which stays 0 while there is one cell.
+CREATE FUNCTION next_serial() RETURNS bigint LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN (SELECT (revision << 32) + nextval('orders_and_rights') - serial_base FROM this_cell);
+END $$;
+
 -- When an account last became active, an administrator, a scope's owner, or an heir to files. One that was so from the start has no row.
 CREATE TABLE rights_given (
     account integer NOT NULL,
     kind    text NOT NULL,
-    serial  bigint NOT NULL DEFAULT nextval('orders_and_rights'),
+    serial  bigint NOT NULL DEFAULT next_serial(),
     at      timestamptz,  -- What an account gains may have held up any of its erasures unseen.
     PRIMARY KEY (account, kind)
 );
@@ -204,7 +210,7 @@ END $$;
 
 CREATE FUNCTION after_loss_of_rights() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM revoke_lapsed_tokens();
+    PERFORM revoke_lapsed_tokens() FROM this_cell WHERE id = 0;
     RETURN NULL;
 END $$;
 
@@ -223,8 +229,10 @@ EXECUTE FUNCTION note_lost_right('id');
 -- Its arguments are the account's column, the kind, and any column that completes the kind.
 CREATE FUNCTION note_given_right() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
-    INSERT INTO rights_given (account, kind)
-    VALUES ((to_jsonb(NEW) ->> TG_ARGV[0])::integer, concat_ws(' ', TG_ARGV[1], to_jsonb(NEW) ->> TG_ARGV[2]))
+    INSERT INTO rights_given (account, kind, serial)
+    -- Each cell notes it as it follows. So it comes first in its revision, and is the same in all.
+    SELECT (to_jsonb(NEW) ->> TG_ARGV[0])::integer, concat_ws(' ', TG_ARGV[1], to_jsonb(NEW) ->> TG_ARGV[2]),
+        coalesce(nullif(revision << 32, 0), next_serial()) FROM this_cell
     ON CONFLICT (account, kind) DO UPDATE SET serial = excluded.serial;
     RETURN NULL;
 END $$;

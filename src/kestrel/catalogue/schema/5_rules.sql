@@ -154,6 +154,9 @@ CREATE TABLE subscriptions (
     -- The ids in `unmatched` that came while it was inactive or had expired, as noted when it was next changed.
     passed_over    int8multirange NOT NULL DEFAULT '{}'::int8multirange,
     readings       jsonb NOT NULL DEFAULT '[]',
+    -- How often `next_did` was set back, and whether ever to the very beginning. Other cells set theirs by these.
+    walks          integer NOT NULL DEFAULT 0,
+    retroactive    boolean NOT NULL DEFAULT false,
     UNIQUE (account, name)
 );
 CREATE INDEX subscriptions_catching_up ON subscriptions (next_did) WHERE next_did IS NOT NULL;
@@ -284,7 +287,7 @@ CREATE TRIGGER dropped AFTER DELETE ON rules FOR EACH ROW EXECUTE FUNCTION relis
 
 CREATE FUNCTION number_gain() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
-    NEW.gained := nextval('orders_and_rights');
+    NEW.gained := next_serial();
     RETURN NEW;
 END $$;
 

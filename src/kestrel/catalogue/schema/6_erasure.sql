@@ -14,7 +14,7 @@ CREATE TABLE erasures (
     giver       integer NOT NULL,  -- The account that ordered it: the owner, or an administrator.
     window_from timestamptz,  -- When its undo window last began.
     held_at     integer,  -- The store at which it was chosen as a held copy.
-    serial      bigint NOT NULL DEFAULT nextval('orders_and_rights'),
+    serial      bigint NOT NULL DEFAULT next_serial(),
     displaced   jsonb  -- The row of a lifetime whose place it took. That comes back if this lapses.
 );
 CREATE INDEX erasures_due ON erasures (stage, due);

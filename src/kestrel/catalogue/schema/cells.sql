@@ -12,7 +12,11 @@ CREATE TABLE cells (
 CREATE TRIGGER changed BEFORE INSERT OR UPDATE OR DELETE ON cells EXECUTE FUNCTION raise_grid_version();
 
 -- Which of them this is, and the last revision of cell 0's grid that it has.
-CREATE TABLE this_cell (id integer NOT NULL, revision bigint NOT NULL);
+CREATE TABLE this_cell (
+    id          integer NOT NULL,
+    revision    bigint NOT NULL,
+    serial_base bigint NOT NULL DEFAULT 0  -- Where `orders_and_rights` stood when that revision came.
+);
 CREATE TRIGGER changed BEFORE UPDATE ON this_cell EXECUTE FUNCTION raise_grid_version();
 
 -- The crossings that this cell has led and committed, until each of their other cells is known to have committed too.

@@ -1,0 +1,150 @@
+"""Makes a cell's grid like cell 0's, by repeating each changed row in its order.
+
+None is skipped, even if a later one undoes it. So the cell's own triggers see a right that was lost and given back.
+"""
+
+import json
+from collections.abc import Iterable, Iterator
+from datetime import timedelta
+from functools import partial
+from itertools import groupby
+from operator import attrgetter
+from typing import Any, NamedTuple
+
+from kestrel.catalogue.admin import draining
+from kestrel.catalogue.cells.sides import COPIED
+from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Retry, Tx
+from kestrel.catalogue.grid import settings
+from kestrel.catalogue.policy import limits, subscriptions
+from kestrel.model.errors import Conflict
+
+SQL = statements_beside(__file__)
+
+ROWS_AT_ONCE = 500  # Unless one revision has more.
+KEPT_FOR = timedelta(days=7)  # Even if every cell has them, for one that is joining.
+_REPORT_SOURCE = ("url", "kind", "tape", "space_report")
+
+
+class Change(NamedTuple):
+    revision: int
+    table: str
+    text: str  # Its row of `grid_changes`, as JSON. The cell gets this, so that no number is rounded on the way.
+    was: dict[str, Any]  # Empty for a new row.
+    becomes: dict[str, Any]  # Empty for one that is deleted.
+
+    @classmethod
+    def of(cls, revision: int, table: str, text: str) -> "Change":
+        row = json.loads(text)
+        return cls(revision, table, text, row.get("was") or {}, row["becomes"] or {})
+
+    @property
+    def row(self) -> dict[str, Any]:
+        return self.becomes or self.was
+
+    def alters(self, *columns: str) -> bool:
+        return bool(self.was and self.becomes) and any(self.was[one] != self.becomes[one] for one in columns)
+
+
+async def revision(tx: Tx) -> int:
+    return int(await tx.value(SQL.revision))
+
+
+async def changes(tx: Tx, start: int) -> list[Change]:
+    """In cell 0: some whole revisions, from that one on."""
+    return [Change.of(*row) for row in await tx.rows(SQL.changes, start, ROWS_AT_ONCE)]
+
+
+async def keep_up(db: Database) -> None:
+    """The steward's step."""
+    if not db.grid.cell:
+        return
+    ours, latest = await db.peek(revision), await db.cell(0).peek(revision)
+    if ours != latest:
+        await catch_up(db, db.cell(0), await db.cell(0).read(revision))
+    if ours > latest and ours > await db.cell(0).read(revision):
+        raise Conflict(f"Cell {db.grid.cell} has a later grid than cell 0, which must have been restored.")
+
+
+async def catch_up(db: Database, first: Database, wanted: int) -> None:
+    """Returns once the cell has that revision for good. It holds nothing while it reads cell 0."""
+    while (ours := await db.read(revision)) < wanted:
+        page = await first.read(partial(changes, start=ours + 1))
+        if page and page[0].revision == ours + 1:
+            await db.run(partial(_unless_overtaken, page=page))
+        elif await db.read(revision) == ours:
+            raise Conflict(f"Cell 0 no longer has the changes to the grid that cell {db.grid.cell} lacks.")
+
+
+async def _unless_overtaken(tx: Tx, page: list[Change]) -> None:
+    if tx.grid.revision + 1 == page[0].revision:
+        await apply(tx, page)
+
+
+async def apply(tx: Tx, page: list[Change]) -> None:
+    """The whole revisions that come next after the transaction's grid."""
+    async with tx.impatient():
+        await tx.execute(SQL.begin)
+        if not await revision(tx) == tx.grid.revision == page[0].revision - 1:
+            raise Retry("the grid has changed meanwhile")
+        for number, together in groupby(page, attrgetter("revision")):
+            await tx.execute(SQL.enter, number)
+            for run in _runs(together):
+                await _before(tx, run)
+                await write(tx, run)
+                await _after(tx, run)
+        await tx.execute(SQL.end)
+
+
+def _runs(ordered: Iterable[Change]) -> Iterator[list[Change]]:
+    """Neighbours that one statement can make: of one kind, and each to another row."""
+    for (table, _, _), alike in groupby(ordered, lambda one: (one.table, bool(one.was), bool(one.becomes))):
+        run: dict[tuple[object, ...], Change] = {}
+        for change in alike:
+            if (key := tuple(change.row[column] for column in COPIED[table].key)) in run:
+                yield list(run.values())
+                run = {}
+            run[key] = change
+        yield list(run.values())
+
+
+async def write(tx: Tx, run: list[Change]) -> None:
+    table = COPIED[run[0].table]
+    statement = table.insert if not run[0].was else table.update if run[0].becomes else table.delete
+    await tx.execute(statement, f"[{','.join(change.text for change in run)}]")
+
+
+async def _before(tx: Tx, run: list[Change]) -> None:
+    """With `_after`: what the functions that changed these rows in cell 0 did to that cell's own."""
+    match run[0].table:
+        case "limits":
+            tightened = [one.row["account"] for one in run if not one.becomes or one.becomes["bytes"] is not None]
+            await limits.await_charges(tx, [one.row["account"] for one in run], tightened)
+        case "settings":
+            await settings.note_token_life(tx, {one.row["key"]: one.row["value"] for one in run if one.becomes})
+        case "subscriptions":
+            for one in run:
+                await tx.execute(subscriptions.SQL.pass_over, one.row["id"])
+
+
+async def _after(tx: Tx, run: list[Change]) -> None:
+    match run[0].table:
+        case "stores" if moved := [one.row["id"] for one in run if one.alters(*_REPORT_SOURCE)]:
+            await tx.execute(SQL.forget_reports, moved)
+        case "drains" if run[0].becomes:
+            for one in run:
+                if one.was:
+                    await tx.execute(SQL.begin_pass, one.row["store"])
+                await tx.execute(draining.SQL.hasten_rescues, one.row["store"])
+        case "subscriptions":
+            for one in run:
+                if one.alters("walks"):
+                    await tx.execute(SQL.begin_walk, one.row["id"])
+
+
+async def trim(db: Database) -> None:
+    """In cell 0: forgets the old changes that every cell has."""
+    if db.grid.cells and not db.grid.cell:
+        least = min([await db.cell(cell).read(revision) for cell in db.grid.cells])
+        await db.run(lambda tx: tx.execute(SQL.trim, least, KEPT_FOR))
