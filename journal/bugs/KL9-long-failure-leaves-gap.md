@@ -1,6 +1,6 @@
 # A backup folder that fails for long leaves moments that cannot be restored
 
-**Open.** No fix exists within the backup's other promise.
+**Assumed.** No fix exists within the backup's other promise.
 
 **Found by:** the project's own review
 

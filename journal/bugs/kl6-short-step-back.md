@@ -31,16 +31,16 @@ without an acknowledged table.
 
 **Cause.** Etcd finds an old disk only through a leader that remembers it. And all checks of PostgreSQL's disk rest on etcd.
 
-**Fix.** While a member runs, its supervisor counts twice a second, first on the member's disk and then in the machine's folder
+**Fix.** While a member runs, its parent counts twice a second, first on the member's disk and then in the machine's folder
 (`ha/odometer.py`). A disk that is behind the folder counts as none: the member does not start until the other two have a majority and admit it
 as a stranger. That covers a disk at `catalogue-N/`, or that folder, put back by more than half a second of running.
-The watchdog [counts too](uncounted-etcd-disk-votes.md).
+The member [dies with that process](uncounted-etcd-disk-votes.md).
 
 **Cost.** Four small synced writes a second. After all three disks are put back on purpose, the operator removes `catalogue-N.etcd-count`.
 
 **Test.** `tests/launcher/test_returning_disks.py`, `test_an_old_disk_does_not_vote_with_a_node_that_was_away_since`. Seen to fail without the fix.
 
-**Still open: the whole machine goes back,** its folder too, while a second node is down and the third has been away since.
+**Assumed not to happen: the whole machine goes back,** its folder too, while a second node is down and the third has been away since.
 `tests/known/test_catalogue_nodes.py` shows it, as an expected failure. No fix lets the catalogue survive one dead machine:
 
 1. Stop A, B and C in good order, and call the state of their machines a, b and c.

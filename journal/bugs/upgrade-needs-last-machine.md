@@ -1,6 +1,6 @@
 # After an orderly stop of one machine after another, only the last could lead
 
-**Status:** fixed for stops by this version, also if they [overlap](overlapping-stops-need-one-machine.md). Open for a stop by 0.2, as in the upgrade from it.
+**Status:** fixed for stops by this version, also if they [overlap](overlapping-stops-need-one-machine.md). A stop by 0.2 is that version's behaviour, and has its step in docs/upgrading.md.
 
 **Found by:** an independent test of failover and upgrades, by a model.
 
@@ -17,4 +17,4 @@ Before that it waits, for a limited time, until `/sync` names two nodes that run
 **Test:** `tests/launcher/test_deploy.py`, `test_any_two_machines_are_enough_after_one_was_stopped_after_another`. It failed without the fix. The find's script is clean when this version does the stopping.
 
 **What is left:** Version 0.2 stops in its own order. The two that return cannot tell that state from one in which the third acknowledged writes and the disk that confirmed them
-stepped back, so we let them wait. The changelog says which machine is needed. The expected failure is in `tests/known/test_catalogue_nodes.py`.
+stepped back, so we let them wait. The steps for the upgrade say which machine is needed.

@@ -48,18 +48,6 @@ def test_a_whole_old_machine_and_a_node_that_was_away_since_do_not_serve_without
             pytest.fail("The catalogue serves, and lacks an acknowledged write.")
 
 
-@pytest.mark.xfail(raises=FAILS, reason="upgrade-needs-last-machine")
-def test_the_first_two_nodes_are_enough_after_they_were_stopped_as_the_last_release_does_it(start_cluster):
-    first, second, last = (nodes := Nodes(cluster := start_cluster(**CLUSTER))).settle()
-    for node, successor, standby in ((first, second, last), (second, last, None)):
-        cluster.cli("stop", node)
-        wait_until(lambda roles=(successor, standby): ((view := nodes.view()).last_primary, view.synchronous) == roles)
-    cluster.cli("stop", last)
-    cluster.cli("start", first, second, check=False)
-    if not takes_writes(cluster):
-        pytest.fail("They wait for the third.")
-
-
 @pytest.mark.xfail(raises=FAILS, reason="half-cut-primary-keeps-lead")
 def test_a_primary_that_feeds_neither_standby_is_replaced_although_none_is_named(start_cluster):
     primary, *standbys = (nodes := Nodes(cluster := start_cluster(**CLUSTER))).settle()

@@ -36,8 +36,10 @@ def test_the_bug_does_not_show(script):
 
 
 def known_issues():
-    """The slugs in the first column of its tables."""
-    return set(re.findall(r"^\| `(.*?)` \|", (ROOT / "docs/known-issues.md").read_text(), re.MULTILINE))
+    """The slugs in the first column of its tables, and the limits that have a proof."""
+    bugs = re.findall(r"^\| `(.*?)` \|", (ROOT / "docs/known-issues.md").read_text(), re.MULTILINE)
+    limits = re.findall(r"^\| \[`(.*?)`\]\(\.\./journal/bugs/", (ROOT / "docs/promises.md").read_text(), re.MULTILINE)
+    return {*bugs, *limits}
 
 
 def expected_failures():
