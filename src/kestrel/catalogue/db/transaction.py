@@ -40,6 +40,9 @@ class Gate(IntEnum):
     EVICTION = 21
     LOANS = 22
     STORE = 23
+    PARTS = 24  # A collection's list of parts. The guard shares it, or else PLACING, and a spreading takes both alone.
+    PLACING = 25
+    FOLLOWING = 26  # Taken alone while a collection is sent, at its home and in each part.
     SCRATCH_LOANS = 53
     STORE_FILES = 62
     CHECK = 63
@@ -157,6 +160,12 @@ class Tx:
         """Locks until the transaction ends. Ids that agree in their low 31 bits merely take turns."""
         if keys := _keys(ids):
             await self.execute(SQL.lock_shared if shared else SQL.lock, gate, keys)
+
+    async def lock_alone(self, gate: Gate, ids: Iterable[int]) -> None:
+        """For a gate that crossings share."""
+        if keys := _keys(ids):
+            async with self.impatient():
+                await self.lock(gate, keys)
 
     async def try_lock(self, gate: Gate, id_: int) -> bool:
         return bool(await self.value(SQL.try_lock, gate, id_))

@@ -9,6 +9,7 @@ import msgspec
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.names import parts
 from kestrel.catalogue.policy import former_locks, rules, twins
 from kestrel.model.erasure import EndedRule
 from kestrel.model.errors import KestrelError
@@ -26,7 +27,11 @@ Placements = dict[int, tuple[int, ...]]
 async def end(tx: Tx, taken: Collection[asyncpg.Record]) -> dict[int, list[EndedRule]]:
     """Ends these rules, and returns by DID what an undo needs of them."""
     if ids := [row["id"] for row in taken]:
-        await tx.execute(SQL.keep_placements, ids, MOST_PLACEMENTS)
+        await tx.execute(SQL.keep_placements, ids, MOST_PLACEMENTS, tx.grid.cell)
+        for part in await parts.of_each(tx, {row["did"] for row in taken if row["stores"] is None}):
+            if part is not tx:
+                theirs = await part.rows(SQL.placements, ids, MOST_PLACEMENTS, part.grid.cell)
+                await tx.for_all(SQL.add_placements, map(tuple, theirs))
         await rules.end(tx, ids, "rule.erased")
     return await remember(tx, taken)
 

@@ -1,6 +1,14 @@
 -- name: keep_placements
 INSERT INTO ended_placements SELECT r.did, r.uuid, p.dataset, p.stores FROM rules r JOIN placements p ON p.rule = r.id
-WHERE r.id = ANY($1::bigint[]) AND p.rule = ANY($1) AND r.grouping = 'DATASET' LIMIT $2;
+WHERE r.id = ANY($1::bigint[]) AND p.rule = ANY($1) AND r.grouping = 'DATASET' AND p.dataset >> 48 = $3::int LIMIT $2;
+
+-- name: placements
+SELECT r.did, r.uuid, p.dataset, p.stores::text FROM rules r JOIN placements p ON p.rule = r.id
+WHERE r.id = ANY($1::bigint[]) AND p.rule = ANY($1) AND r.grouping = 'DATASET' AND p.dataset >> 48 = $3::int LIMIT $2;
+
+-- name: add_placements
+INSERT INTO ended_placements SELECT did, rule, dataset, stores::int[]
+FROM unnest($1::bigint[], $2::uuid[], $3::bigint[], $4::text[]) new (did, rule, dataset, stores);
 
 -- name: take_placements
 DELETE FROM ended_placements WHERE did = ANY($1::bigint[]) RETURNING rule, dataset, stores;

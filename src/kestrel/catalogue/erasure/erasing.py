@@ -3,12 +3,14 @@
 Lock order: the erasure's row, rules or collections, files.
 """
 
+from collections.abc import Collection
 from datetime import datetime, timedelta
 
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Retry, Tx
 from kestrel.catalogue.erasure import delete_after, erasures, orders, recording, subjects
+from kestrel.catalogue.names import parts
 from kestrel.catalogue.policy import pending, rules, windows
 from kestrel.catalogue.queues.aside import WHOLE, Share
 from kestrel.decisions import ending
@@ -38,6 +40,7 @@ async def review_orders(tx: Tx, share: Share = WHOLE) -> bool:
     ids = await tx.column(SQL.orders_of, review["account"], review["after_did"], BATCH)
     if len(ids) == BATCH:
         await tx.execute(SQL.go_on_reviewing, review["account"], ids[-1])
+    ids = [id_ for id_ in ids if parts.is_home(tx, id_)]
     taken = await tx.column(SQL.take, ids)
     await delete_after.review(tx, ids)
     await erasures.lapse(tx, await orders.cases(tx, taken))
@@ -53,7 +56,9 @@ async def review_withdrawn(tx: Tx, share: Share = WHOLE) -> bool:
 
 
 async def begin_due(tx: Tx, share: Share = WHOLE) -> bool:
-    due = await orders.cases(tx, [row[0] for row in await share.take(tx, SQL.take_due, "scheduled", BATCH)])
+    due = await orders.cases(
+        tx, [row[0] for row in await share.take(tx, SQL.take_due, "scheduled", BATCH, tx.grid.cell)]
+    )
     if await erasures.lapse(tx, due):
         return True
     if due:
@@ -62,7 +67,7 @@ async def begin_due(tx: Tx, share: Share = WHOLE) -> bool:
 
 
 async def look_at_waiting(tx: Tx, share: Share = WHOLE) -> bool:
-    due = await orders.cases(tx, [row[0] for row in await share.take(tx, SQL.take_due, "waiting", BATCH)])
+    due = await orders.cases(tx, [row[0] for row in await share.take(tx, SQL.take_due, "waiting", BATCH, tx.grid.cell)])
     if await erasures.lapse(tx, due):
         return True
     await erasures.reconsider(tx, due)
@@ -79,12 +84,13 @@ async def make_final(tx: Tx, share: Share = WHOLE) -> bool:
     Whoever adds a rule or a link shares the gate of the collection, and whoever attaches a file or states a rule on
     it holds the file. With every gate above taken and the files held, the rules that we then read are all there are.
     """
-    due = await share.take(tx, SQL.take_due, "window", BATCH)
+    due = await share.take(tx, SQL.take_due, "window", BATCH, tx.grid.cell)
     if not (ids := [row["did"] for row in due]):
         return False
     gates = set(await tx.column(SQL.gates, ids))
-    await tx.lock(Gate.COLLECTION, gates)
+    await tx.lock_alone(Gate.COLLECTION, gates)
     collections = {row["did"]: row["kind"] for row in due if row["kind"] in (DidKind.DATASET, DidKind.CONTAINER)}
+    await _hear_parts(tx, collections)
     async with files.hold(tx, set(ids) - collections.keys()) as held:
         if not gates.issuperset(await tx.column(SQL.gates, ids)):
             raise Retry("it joined another collection meanwhile")
@@ -101,13 +107,26 @@ async def make_final(tx: Tx, share: Share = WHOLE) -> bool:
             elif row["did"] in clear and row["did"] in collections:
                 tx.events.append(Event(f"{row['kind']}.erased", row["did"], actor=row["person"]))
     await tx.execute(SQL.finish, list(clear - collections.keys()))
-    if erased := list(clear & collections.keys()):
+    await erase_collections(tx, list(clear & collections.keys()))
+    return len(due) == BATCH
+
+
+async def _hear_parts(tx: Tx, collections: Collection[int]) -> None:
+    """What has started a window anew in a part does so here, as long ago. Nothing then joins any until the commit."""
+    for part, ids in (await parts.of_each(tx, collections)).items():
+        if part is not tx:
+            await part.lock_alone(Gate.COLLECTION, ids)
+            await tx.for_all(SQL.note_restarts, map(tuple, await part.rows(SQL.restart_ages, ids)))
+
+
+async def erase_collections(tx: Tx, erased: list[int]) -> None:
+    """Each cell then empties its own part."""
+    if erased:
         # Rules that have ended may not have released what is beneath, and can no longer reach it.
         orphans = await tx.rows(SQL.erase_collections, erased)
         await pending.add_walks(tx, (pending.Walk(child, releasing=True) for child, _ in orphans))
         # From now on these hold up no erasure of what is in them.
         windows.note_release(tx, erased + [child for child, was_monotonic in orphans if was_monotonic])
-    return len(due) == BATCH
 
 
 async def empty_datasets(tx: Tx, share: Share = WHOLE) -> bool:
@@ -115,7 +134,7 @@ async def empty_datasets(tx: Tx, share: Share = WHOLE) -> bool:
 
     A file that something else kept until less than a window ago gets an erasure of its own, for the rest of that time.
     """
-    if not (due := await share.take(tx, SQL.take_due, "final", 1)):
+    if not (due := await share.take(tx, SQL.take_due, "final", 1, None)):
         return False
     dataset, person, _ = due[0]
     if not (ids := await tx.column(SQL.next_files, dataset, FILES_AT_ONCE)):

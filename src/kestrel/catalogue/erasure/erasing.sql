@@ -1,11 +1,18 @@
 -- name: take_due
+-- With $3, only of what was born in that cell.
 SELECT did, person, (SELECT kind FROM dids WHERE id = did) FROM erasures
-WHERE stage = $1 AND due <= catalogue_now() AND in_share(ARRAY[did], $3, $4)
+WHERE stage = $1 AND due <= catalogue_now() AND did >> 48 = $3::int IS NOT FALSE AND in_share(ARRAY[did], $4, $5)
 ORDER BY due LIMIT $2 FOR UPDATE SKIP LOCKED;
 
 -- name: gates
 SELECT DISTINCT c.id FROM above($1::bigint[] || ARRAY(SELECT DISTINCT dataset FROM contents WHERE file = ANY($1))) up
 JOIN collections c ON c.id = up.ancestor;
+
+-- name: restart_ages
+SELECT did, catalogue_clock() - at FROM erasures, window_restart(did, account) at WHERE did = ANY($1::bigint[]) AND at IS NOT NULL;
+
+-- name: note_restarts
+INSERT INTO window_restarts SELECT did, catalogue_clock() - age FROM unnest($1::bigint[], $2::interval[]) told (did, age);
 
 -- name: extend_windows
 UPDATE erasures e SET due = later.due, window_from = greatest(e.window_from, later.restart)

@@ -15,7 +15,7 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Retry, Tx
 from kestrel.catalogue.erasure import ended_rules, orders, subjects
 from kestrel.catalogue.erasure.orders import Case
-from kestrel.catalogue.names import dids
+from kestrel.catalogue.names import dids, parts
 from kestrel.catalogue.names.dids import Author, Entry
 from kestrel.catalogue.policy import rules
 from kestrel.decisions import ending
@@ -66,7 +66,7 @@ def _owner(entry: Entry, author: Author) -> int:
 
 async def erase(tx: Tx, did: Did, author: Author, request: UUID | None = None) -> Erasure:
     """A repeat of a `request` changes nothing, so one that arrives late cannot override an undo."""
-    entry = (await dids.find(tx, [did]))[did]
+    entry = (await dids.find_part(tx, [did]))[did]
     entry.check_author(author)
     if request is None or await tx.value(SQL.note_request, request):
         await _schedule(tx, entry, author, Cause.ERASE, timedelta(0))
@@ -74,7 +74,8 @@ async def erase(tx: Tx, did: Did, author: Author, request: UUID | None = None) -
             await begin(tx, await orders.cases(tx, [entry.id]))
     if not (found := await describe(tx, await tx.rows(SQL.of_dids, [entry.id], tx.grid[ERASURE_WINDOW]))):
         raise UnsupportedOperation(f"This request was made before, and {did} is not being erased now. Use a new id.")
-    found[0].files, found[0].bytes = (await tx.rows(SQL.size, entry.id))[0]
+    sizes = [(await part.rows(SQL.size, entry.id))[0] for part in await parts.of(tx, entry.id)]
+    found[0].files, found[0].bytes = map(sum, zip(*sizes, strict=True))
     return found[0]
 
 
@@ -88,7 +89,7 @@ async def set_lifetime(tx: Tx, entry: Entry, lifetime: timedelta | None, author:
 
 async def _schedule(tx: Tx, entry: Entry, author: Author, cause: Cause, delay: timedelta) -> None:
     due = await tx.value(SQL.schedule, entry.id, _owner(entry, author), author.account, author.person, cause, delay)
-    if due is None or entry.did not in await dids.find(tx, [entry.did]):
+    if due is None or entry.did not in await dids.find_part(tx, [entry.did]):
         raise Retry("it was erased meanwhile")
     tx.events.append(
         Event(
@@ -149,7 +150,7 @@ async def foresee(tx: Tx, entry: Entry, account: int, own_rule: UUID) -> Foresig
 
 
 async def undo(tx: Tx, did: Did, author: Author) -> Undone:
-    found = await dids.find(tx, [did])
+    found = await dids.find_part(tx, [did])
     if did not in found and await tx.value(SQL.was_erased, *did):
         raise UnsupportedOperation(f"The erasure of {did} is final, and cannot be undone.")
     undone = await _undo(tx, found[did], author)
@@ -172,7 +173,7 @@ async def _undo(tx: Tx, entry: Entry, author: Author) -> Undone:
     entry.check_author(author)
     cancelled = await tx.rows(SQL.cancel, [entry.id])
     undone = Undone(bool(cancelled), *await ended_rules.restate(tx, cancelled, author.person))
-    if entry.did not in await dids.find(tx, [entry.did]):
+    if entry.did not in await dids.find_part(tx, [entry.did]):
         raise Retry("it was erased meanwhile")
     if undone.cancelled:
         tx.events.append(Event("erasure.undone", entry.id, actor=author.person))
@@ -189,7 +190,7 @@ async def take_back(tx: Tx, ids: Collection[int], person: str | None) -> None:
 
 async def call_off_for_leaver(tx: Tx, account: int, most: int) -> int:
     """Calls off some of the erasures in the account's name, and returns how many. An heir inherits no order."""
-    ids = await tx.column(SQL.take_of_account, account, most)
+    ids = await tx.column(SQL.take_of_account, account, most, tx.grid.cell)
     tx.events += [Event("erasure.lapsed", id_, detail="its owner was retired") for id_ in ids]
     await take_back(tx, ids, None)
     return len(ids)

@@ -75,4 +75,5 @@ SELECT coalesce(sum(files), 0)::bigint, coalesce(sum(bytes), 0)::bigint FROM (
     UNION ALL SELECT 1, bytes FROM dids WHERE id = $1 AND kind = 'file') parts;
 
 -- name: take_of_account
-SELECT did FROM erasures WHERE account = $1 AND stage <> 'final' ORDER BY account, did LIMIT $2 FOR UPDATE;
+SELECT did FROM erasures WHERE account = $1 AND stage <> 'final' AND did >> 48 = $3::int
+ORDER BY account, did LIMIT $2 FOR UPDATE;

@@ -7,8 +7,9 @@ from typing import NamedTuple
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
-from kestrel.catalogue.names import dids
+from kestrel.catalogue.names import dids, parts
 from kestrel.catalogue.names.dids import Author, Entries, Entry
+from kestrel.catalogue.parts import spreading
 from kestrel.catalogue.policy import keepers, pending, windows
 from kestrel.model.errors import (
     DataIdentifierAlreadyExists,
@@ -64,7 +65,7 @@ async def create_each(tx: Tx, wanted: Sequence[NewCollection]) -> list[int | Kes
         outcomes[index := first[Did(*name)]] = id_
         tx.events.append(Event(f"{wanted[index].kind}.created", id_, actor=wanted[index].author.person))
     taken = {index: one.did for index, one in enumerate(wanted) if index not in outcomes}
-    live = await dids.find(tx, taken.values()) if taken else ()
+    live = await dids.find_part(tx, taken.values()) if taken else ()
     for index, did in taken.items():
         erased = "" if did in live else " It was erased, and a name is never used again."
         outcomes[index] = DataIdentifierAlreadyExists(f"The name {did} is taken.{erased}")
@@ -85,7 +86,7 @@ async def set_status(tx: Tx, did: Did, author: Author, *, open: bool | None = No
         raise UnsupportedOperation(f"{did} is a file, so it is neither open nor closed.")
     if open and not entry.open and not author.admin:
         raise UnsupportedOperation(f"{did} is closed, and only an administrator may open it again.")
-    if open is False and entry.open and (unfinished := await tx.column(SQL.unfinished, entry.id)):
+    if open is False and entry.open and (unfinished := await _unfinished(tx, entry.id)):
         # Such a file leaves its datasets if it never arrives, and a closed dataset would seem whole without it.
         raise UnsupportedOperation(
             f"{did} cannot be closed while {len(unfinished):,} of its files have not arrived, such as {unfinished[0]}. "
@@ -96,10 +97,20 @@ async def set_status(tx: Tx, did: Did, author: Author, *, open: bool | None = No
         tx.events.append(Event(f"{entry.kind}.{'opened' if open else 'closed'}", entry.id, actor=author.person))
 
 
+async def _unfinished(tx: Tx, id_: int) -> list[str]:
+    """In all its parts. No upload then starts in any until the transaction ends."""
+    found = []
+    for part in await parts.of(tx, id_):
+        if part is not tx:
+            await part.lock_alone(Gate.COLLECTION, [id_])
+        found += await part.column(SQL.unfinished, id_)
+    return found
+
+
 async def attach(tx: Tx, requests: list[Attachment]) -> list[KestrelError | None]:
     """Each request is carried out whole or not at all."""
     for request in requests:
-        _check_count(request.children)
+        check_count(request.children)
     parents = await dids.find_steady(tx, (request.parent for request in requests))
     named = (child for request in requests for child in request.children)
     into_containers = sum(one.parent in parents and parents[one.parent].kind is DidKind.CONTAINER for one in requests)
@@ -107,7 +118,7 @@ async def attach(tx: Tx, requests: list[Attachment]) -> list[KestrelError | None
         raise RequestTooLarge(f"One call may attach to {MOST_APART:,} containers. Nothing was changed.")
     if into_containers:
         await tx.lock(Gate.LINKS, [0])  # Two links made at once could close a cycle that neither sees.
-    children = await (dids.find_steady if into_containers else dids.find)(tx, named)
+    children = await (dids.find_steady if into_containers else dids.find_part)(tx, named)
     outcomes: list[KestrelError | None] = []
     added: dict[int, list[int]] = defaultdict(list)
     borrowed = [_of_others(request, parents, children) for request in requests]
@@ -147,9 +158,9 @@ def _own(members: list[Entry], author: Author) -> set[int]:
 
 
 async def detach(tx: Tx, did: Did, names: Sequence[Did], author: Author) -> None:
-    _check_count(names)
+    check_count(names)
     parent = (await dids.find_steady(tx, [did]))[did]
-    members = _members_for(parent, names, await dids.find(tx, names), author)
+    members = _members_for(parent, names, await dids.find_part(tx, names), author)
     if parent.monotonic:
         raise UnsupportedOperation(f"{did} is monotonic, so nothing can be removed from it.")
     ids = [member.id for member in members]
@@ -187,15 +198,19 @@ def check_open(parent: Entry) -> None:
         raise UnsupportedOperation(f"{parent.did} is closed, so nothing can be added to it.")
 
 
-def _check_count(children: Sequence[Did]) -> None:
+def check_count(children: Sequence[Did]) -> None:
     if len(children) > MOST_CHILDREN:
         raise RequestTooLarge(f"One call may name {MOST_CHILDREN:,} members, and this names {len(children):,}.")
 
 
-def _members_for(parent: Entry, names: Sequence[Did], found: Entries, author: Author) -> list[Entry]:
+def check_parent(parent: Entry, author: Author) -> None:
     parent.check_author(author)
     if parent.kind is DidKind.FILE:
         raise UnsupportedOperation(f"{parent.did} is a file, so it has no members.")
+
+
+def _members_for(parent: Entry, names: Sequence[Did], found: Entries, author: Author) -> list[Entry]:
+    check_parent(parent, author)
     members = [found[name] for name in dict.fromkeys(names)]
     for member in members:
         if (member.kind is DidKind.FILE) != (parent.kind is DidKind.DATASET):
@@ -221,6 +236,7 @@ def _add_files(held: files.Held, dataset: Entry, members: list[Entry], request: 
 
 
 async def _link(tx: Tx, container: Entry, members: list[Entry], request: Attachment) -> None:
+    await spreading.above(tx, container.id, [member.id for member in members])
     ancestors = set(await tx.column(SQL.ancestors, container.id))
     linked = set(await tx.column(SQL.linked, container.id, [member.id for member in members]))
     for member in members:

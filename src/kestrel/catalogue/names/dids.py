@@ -1,6 +1,7 @@
 """Finds files and collections by name, and says who may change them."""
 
 from collections.abc import Iterable, Mapping
+from contextlib import nullcontext
 from typing import NamedTuple
 
 import asyncpg
@@ -8,7 +9,8 @@ import asyncpg
 from kestrel.catalogue.db.questions import Question
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
-from kestrel.model.errors import AccessDenied, DataIdentifierNotFound, ScopeNotFound
+from kestrel.catalogue.names import parts
+from kestrel.model.errors import AccessDenied, DataIdentifierNotFound, ScopeNotFound, UnsupportedOperation
 from kestrel.model.files import DidKind
 from kestrel.model.names import Did
 
@@ -43,6 +45,17 @@ class Entries(dict[Did, Entry]):
 
 
 async def find(tx: Tx, names: Iterable[Did]) -> Entries:
+    """It refuses a collection that has parts in several cells, since its caller would take this one for the whole."""
+    found = await find_part(tx, names)
+    if tx.grid.cells:
+        collections = {entry.id: did for did, entry in found.items() if entry.kind is not DidKind.FILE}
+        if spread := await parts.spread_among(tx, collections):
+            raise UnsupportedOperation(f"{collections[min(spread)]} is in several cells, and this call reads only one.")
+    return found
+
+
+async def find_part(tx: Tx, names: Iterable[Did]) -> Entries:
+    """For a caller that needs only the entry, which each part has from its home, or that goes to all the parts."""
     return _entries(await tx.for_all(SQL.find, set(names)))
 
 
@@ -62,7 +75,8 @@ async def find_steady(tx: Tx, names: Iterable[Did], *, exclusive: bool = False) 
     if not (wanted := set(names)):
         return Entries()
     scopes, own_names = zip(*wanted, strict=True)
-    return _entries(await tx.rows(SQL.steady, scopes, own_names, Gate.COLLECTION, exclusive))
+    async with tx.impatient() if exclusive else nullcontext():
+        return _entries(await tx.rows(SQL.steady, scopes, own_names, Gate.COLLECTION, exclusive))
 
 
 def scope_owners(tx: Tx, scopes: Iterable[str]) -> Question[dict[str, int]]:

@@ -7,8 +7,10 @@ rule is placed again. A note is only a preference: the check is made anew with e
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
 from datetime import datetime
+from functools import partial
 
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.names import parts
 from kestrel.catalogue.policy import moves
 from kestrel.catalogue.policy.former_locks import FormerLocks
 from kestrel.decisions import company, moving
@@ -147,17 +149,17 @@ class Apartness:
                 self._due.add(id_)
 
     async def record(self, tx: Tx) -> None:
+        """A rule's moves and notes are written at its home."""
         if not (self._left or self._due or self._noted):
             return
         now = await tx.now()
+        changed = {id_ for id_ in self._left if self._moves(self.rules[id_], now) != self.rules[id_].moves} | self._due
+        for home, ids in (await parts.by_home(tx, changed.union(row[0] for row in self._noted), int)).items():
+            anew = partial(self._moves, now=now if home is tx else await home.now())
+            await moves.change(home, changed.intersection(ids), anew)
+            await moves.note_clashes(home, (row for row in self._noted if parts.is_home(home, row[0])))
 
-        def anew(rule: Rule) -> Moves:
-            left, used = self._left.get(rule.id, ()), self._used.get(rule.id, ())
-            record = moving.drained(rule.moves, rule.terms, tx.grid, left, used, now)
-            return moving.due(record) if rule.id in self._due else record
-
-        concerned = (self.rules[id_] for id_ in {*self._left, *self._due})
-        await moves.change(
-            tx, {rule.id for rule in concerned if rule.id in self._due or anew(rule) != rule.moves}, anew
-        )
-        await moves.note_clashes(tx, self._noted)
+    def _moves(self, rule: Rule, now: datetime) -> Moves:
+        left, used = self._left.get(rule.id, ()), self._used.get(rule.id, ())
+        record = moving.drained(rule.moves, rule.terms, self._grid, left, used, now)
+        return moving.due(record) if rule.id in self._due else record

@@ -9,6 +9,7 @@ from datetime import timedelta
 from kestrel.catalogue.copies import space
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.names import parts
 from kestrel.catalogue.policy import buffers, planning, quotas, room, rules
 from kestrel.decisions import leaving, plans
 from kestrel.model.rules import Grouping, Rule
@@ -96,4 +97,6 @@ async def must_divide(tx: Tx, rule: Rule) -> bool:
         return False
     if leaving.outgrows_capacities(placer, unit) or not all(map(unit.complete_at, dead)):
         return True
-    return bool(await tx.value(SQL.has_waited, rule.id, list(rule.avoid), PATIENCE))
+    return any(
+        [await one.value(SQL.has_waited, rule.id, list(rule.avoid), PATIENCE) for one in await parts.of(tx, rule.did)]
+    )

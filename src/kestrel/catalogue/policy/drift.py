@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.names import parts
 from kestrel.catalogue.policy.rule_rows import moves_of
 from kestrel.decisions.placement import weight_of
 from kestrel.model.expressions import StoreIndex
@@ -66,7 +67,7 @@ async def next_pages(tx: Tx) -> list[Page]:
         concerned = [
             rule
             for rule, ended, clauses, weight, stores, moves in rows
-            if not ended and drift.concerns(clauses, weight, stores, moves_of(moves))
+            if not ended and parts.is_home(tx, rule) and drift.concerns(clauses, weight, stores, moves_of(moves))
         ]
         pages.append(Page(id_, change[0], concerned, rows[-1]["id"] + 1 if len(rows) == PAGE else None))
     return pages

@@ -10,7 +10,7 @@ from kestrel.catalogue.copies import files
 from kestrel.catalogue.copies.skipping import Skipper
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.policy import apartness, parts, pending, planning, quotas, rules
+from kestrel.catalogue.policy import apartness, pending, piecemeal, placements, planning, quotas, rules
 from kestrel.catalogue.policy.apartness import Apartness
 from kestrel.catalogue.policy.arrivals import Arrivals, Choices, covering
 from kestrel.catalogue.policy.former_locks import FormerLocks
@@ -295,8 +295,8 @@ class _Coverage:
         relied_on.update(self._apart.relied_on if self._apart else ())
         await rules.confirm_unchanged(tx, [self._rules[id_] for id_ in relied_on])
         await tx.for_all(SQL.note_shortfalls, sorted(self._shortfalls.items()))
-        await parts.unplace(tx, self._arrivals.unplaced)
-        await rules.put_placements(tx, placed)
+        await piecemeal.unplace(tx, self._arrivals.unplaced)
+        await placements.put(tx, placed)
         if self._apart:
             await self._apart.record(tx)
         await quotas.draw(tx, purse.drawn)

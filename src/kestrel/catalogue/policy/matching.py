@@ -114,7 +114,7 @@ async def match_existing(tx: Tx, share: Share = WHOLE) -> bool:
     if share.alone:
         page = ids = [share.alone[0]]
     else:
-        page = await tx.column(SQL.collections_from, row["next_did"], MATCHED_AT_ONCE)
+        page = await tx.column(SQL.collections_from, row["next_did"], MATCHED_AT_ONCE, tx.grid.cell)
         ids = [did for did, _ in await share.take_from(tx, [(did, row["id"]) for did in page])]
     matcher, matched, seen = _matcher_of(subscription.filter), list[int](), 0
     async for (did, _), states in _candidates(tx, [(id_, None) for id_ in ids], matcher):

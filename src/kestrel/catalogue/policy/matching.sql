@@ -55,7 +55,7 @@ ORDER BY next_did LIMIT 1 FOR NO KEY UPDATE SKIP LOCKED;
 SELECT * FROM subscriptions WHERE id = $1;
 
 -- name: collections_from
-SELECT id FROM collections WHERE id >= $1 ORDER BY id LIMIT $2;
+SELECT id FROM collections WHERE id >= $1 AND id >> 48 = $3::int ORDER BY id LIMIT $2;
 
 -- name: advance
 UPDATE subscriptions SET next_did = $2 WHERE id = $1;

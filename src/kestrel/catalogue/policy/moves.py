@@ -10,6 +10,7 @@ import msgspec
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
+from kestrel.catalogue.names import parts
 from kestrel.catalogue.policy import rule_rows
 from kestrel.decisions import company
 from kestrel.decisions.company import Seat
@@ -51,12 +52,14 @@ async def lacks_stores(tx: Tx, rule: Rule) -> bool:
         return False
     if rule.stores is not None:
         return len(rule.stores) < rule.terms.copies
-    return bool(await tx.value(SQL.lacks_stores, rule.id, rule.terms.copies))
+    return any(
+        [await part.value(SQL.lacks_stores, rule.id, rule.terms.copies) for part in await parts.of(tx, rule.did)]
+    )
 
 
 async def due(tx: Tx, step: str) -> list[tuple[int, int]]:
     """Some rules that are to be placed again, each with a store that it is leaving, but for those set aside."""
-    return [(rule, store) for rule, store in await tx.rows(SQL.due, step, DUE_AT_ONCE)]
+    return [(rule, store) for rule, store in await tx.rows(SQL.due, step, DUE_AT_ONCE, tx.grid.cell)]
 
 
 async def take_turn(tx: Tx) -> None:
@@ -73,8 +76,17 @@ async def others(
     """
     if len(copies_of) > MOST_UNITS:
         return None
+    seats: dict[int, list[Seat]] = defaultdict(list)
+    for home, own in (await parts.by_home(tx, copies_of, int)).items():
+        if (found := await _others(home, rule, own)) is None:
+            return None
+        seats |= found
+    return seats
+
+
+async def _others(tx: Tx, rule: int, copies_of: list[int]) -> dict[int, list[Seat]] | None:
     for has_turn in False, True:
-        rows = await tx.rows(SQL.chosen, list(copies_of), rule, MOST_PAIRS + 1) if copies_of else []
+        rows = await tx.rows(SQL.chosen, copies_of, rule, MOST_PAIRS + 1)
         if (
             len(rows) > MOST_PAIRS
             or max(Counter(row["did"] for row in rows if row["did"] not in empty).values(), default=0) > MOST_RULES

@@ -10,7 +10,7 @@ SELECT EXISTS (SELECT FROM placements WHERE rule = $1 AND cardinality(stores) < 
 
 -- name: due
 SELECT id, (SELECT coalesce(min(source), 0) FROM moves WHERE rule = r.id AND state = 'due') FROM rules r
-WHERE moves @> '[{"state": "due"}]' AND NOT ended
+WHERE moves @> '[{"state": "due"}]' AND NOT ended AND id >> 48 = $3::int
     AND (SELECT true FROM set_aside WHERE step = $1 AND item > ARRAY[r.id] AND item < ARRAY[r.id + 1] LIMIT 1) IS NULL
 ORDER BY id LIMIT $2;
 

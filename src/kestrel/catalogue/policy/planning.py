@@ -2,16 +2,18 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Generator, Mapping, Sequence
 from dataclasses import replace
 from functools import partial
+from operator import itemgetter
 from typing import Any, NamedTuple
 
 from kestrel.catalogue.db.questions import Question
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.names import parts
 from kestrel.catalogue.policy.counting import Holdings, rows_in_time
-from kestrel.decisions import company, planner
+from kestrel.decisions import company, planner, plans
 from kestrel.decisions.budget import Budget
 from kestrel.decisions.placement import Placer, Stores, Unit
 from kestrel.decisions.planner import Lacking, Need, Snapshot, Task
@@ -45,7 +47,29 @@ Counter = Callable[[Tx, Subject], Awaitable[list[Group] | None]]
 
 def units_beneath(tx: Tx, dids: Collection[int]) -> Question[dict[int, list[Unit]]]:
     """For each DID, the datasets beneath it, or the file that it is."""
-    return Question(tx, _units, SQL.units, list(dids))
+    return (_OfAllParts if tx.grid.cells else Question)(tx, _units, SQL.units, list(dids))
+
+
+class _OfAllParts(Question[dict[int, list[Unit]]]):
+    def __init__(self, tx: Tx, answer: Any, statement: str, dids: list[int]) -> None:
+        super().__init__(tx, answer, statement)  # It is never asked together with others.
+        self._dids = dids
+
+    def __await__(self) -> Generator[Any, None, dict[int, list[Unit]]]:
+        return self._summed().__await__()
+
+    async def _summed(self) -> dict[int, list[Unit]]:
+        pieces: dict[tuple[int, int], list[Unit]] = defaultdict(list)
+        counted = None  # Quota is reserved in this cell, and no other's snapshot means anything here.
+        for part, ids in (await parts.of_each(self.tx, self._dids)).items():
+            for top, units in _units(await part.rows(self.statement, ids)).items():
+                counted = counted or (units[0].counted if part is self.tx else None)
+                for unit in units:
+                    pieces[top, unit.id].append(unit)
+        found: dict[int, list[Unit]] = defaultdict(list)
+        for (top, _), own in pieces.items():
+            found[top].append(replace(plans.merged(own), counted=counted))
+        return found
 
 
 def _units(rows: Sequence[Any]) -> dict[int, list[Unit]]:
@@ -59,6 +83,11 @@ def _units(rows: Sequence[Any]) -> dict[int, list[Unit]]:
 
 async def chosen_by_the_same(tx: Tx, asked: Collection[tuple[int, str]]) -> dict[tuple[int, str], Stores]:
     """For each dataset and stored clauses: where a rule that asks the same has it."""
+    homes = await parts.by_home(tx, asked, itemgetter(0))
+    return {key: stores for there, own in homes.items() for key, stores in (await _of_the_same(there, own)).items()}
+
+
+async def _of_the_same(tx: Tx, asked: Collection[tuple[int, str]]) -> dict[tuple[int, str], Stores]:
     found = await tx.for_all(SQL.of_the_same, asked)
     by_dataset = [(rule, dataset) for dataset, _, rule, stores in found if stores is None]
     placed = {(rule, dataset): stores for rule, dataset, stores in await tx.for_all(SQL.placed, by_dataset)}
@@ -67,7 +96,18 @@ async def chosen_by_the_same(tx: Tx, asked: Collection[tuple[int, str]]) -> dict
 
 async def widths(tx: Tx, dids: Collection[int], most: int) -> dict[int, int]:
     """How many collections are beneath each. It stops counting once there are more than `most`."""
-    return {row[0]: row[1] for row in await tx.rows(SQL.widths, list(dids), most)} if dids else {}
+    found = dict.fromkeys(dids, -1)
+    for part, ids in (await parts.of_each(tx, found)).items():
+        for did, born_there in await part.rows(SQL.widths, ids, most, part.grid.cell):
+            found[did] += born_there
+    return found
+
+
+async def wider_here(tx: Tx, dids: Collection[int], most: int) -> set[int]:
+    """By what this cell has of each."""
+    return (
+        {did for did, count in await tx.rows(SQL.widths, list(dids), most, None) if count > most + 1} if dids else set()
+    )
 
 
 async def wider_than(tx: Tx, dids: Collection[int], most: int) -> set[int]:
@@ -101,6 +141,15 @@ async def keep_grid(tx: Tx) -> None:
 
 async def count(tx: Tx, subject: Subject, *, any_account: bool = False, at_leisure: bool = False) -> list[Group] | None:
     """None if it takes too long. As for the evaluator, every lock of the rule's account pays, leaving or not."""
+    found: list[Group] = []
+    for part in await parts.of(tx, subject.did):
+        if (groups := await _count(part, subject, any_account, at_leisure)) is None:
+            return None
+        found = groups + found if part is tx else found + [group._replace(counted=None) for group in groups]
+    return found
+
+
+async def _count(tx: Tx, subject: Subject, any_account: bool, at_leisure: bool) -> list[Group] | None:
     did, grouping, units, rule = subject
     payer = (rule.id, None if any_account else rule.account) if rule else (None, None)
     alone = grouping is Grouping.NONE

@@ -16,7 +16,9 @@ SELECT id, id, 1, bytes,
 FROM dids f WHERE id = ANY($1::bigint[]) AND kind = 'file';
 
 -- name: widths
-SELECT top, (SELECT count(*) - 1 FROM (SELECT FROM beneath(top) LIMIT $2::bigint + 2) first) FROM unnest($1::bigint[]) top;
+-- Each counts itself. With $3, only those that were born in that cell count.
+SELECT top, (SELECT count(*) FROM (SELECT FROM beneath(top) WHERE did >> 48 = $3::int IS NOT FALSE LIMIT $2::bigint + 2) first)
+FROM unnest($1::bigint[]) top;
 
 -- name: stored
 -- All but `Occupancy.UNPAID`.

@@ -1,13 +1,15 @@
 """A rule's state, worked out whenever it is asked for, and announced when it changes."""
 
 import json
+from collections import defaultdict
 from collections.abc import Collection, Mapping
 
 import asyncpg
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Retry, Tx
-from kestrel.catalogue.policy import drift, moves, parts, rule_rows
+from kestrel.catalogue.names import parts
+from kestrel.catalogue.policy import drift, moves, piecemeal, rule_rows
 from kestrel.catalogue.policy.buffers import NOT_ARCHIVED
 from kestrel.catalogue.policy.drift import Drift
 from kestrel.catalogue.queues.aside import WHOLE, Share
@@ -27,6 +29,8 @@ ANNOUNCER = 1  # Among the singletons.
 ANNOUNCED_AT_ONCE = 1000  # Rules, and the rest of the last row.
 FEW_PENDING = 2000  # Rows.
 UNPLACED = "Some copies could not be placed within the quota."
+NOT_THERE = Progress(RuleState.REPLICATING, 0, 0, 0, 0, 0, True, None)  # Of a part that lacks the rule.
+SUMMED = "ok", "replicating", "stuck", "bytes", "bytes_ok"
 
 
 async def of(tx: Tx, rules: Collection[int]) -> dict[int, Progress]:
@@ -34,7 +38,38 @@ async def of(tx: Tx, rules: Collection[int]) -> dict[int, Progress]:
 
     A rule that has ended in that snapshot is left out: once its locks are released it would seem OK.
     """
-    return {row["id"]: progress for row, progress in await _read(tx, rules) if not row["ended"]}
+    homes = await parts.by_home(tx, rules, int)
+    return {
+        row["id"]: progress
+        for home, ids in homes.items()
+        for row, progress in await _whole(home, ids)
+        if not row["ended"]
+    }
+
+
+async def _whole(tx: Tx, rules: Collection[int]) -> list[tuple[asyncpg.Record, Progress]]:
+    """Each rule's row here. For those that were born here, the progress is that of all their parts."""
+    if not tx.grid.cells:
+        return await _read(tx, rules)
+    on = dict(map(tuple, await tx.rows(SQL.dids, [id_ for id_ in rules if parts.is_home(tx, id_)])))
+    others: dict[int, list[Progress]] = defaultdict(list)
+    for part, dids in (await parts.at_rest(tx, set(on.values()))).items():
+        if part is not tx:
+            has = set(dids)
+            ids = [id_ for id_, did in on.items() if did in has]
+            found = {row["id"]: progress for row, progress in await _read(part, ids) if not row["ended"]}
+            for id_ in ids:
+                others[id_].append(found.get(id_, NOT_THERE))
+    return [(row, _sum(progress, *others[row["id"]])) for row, progress in await _read(tx, rules)]
+
+
+def _sum(*all_: Progress) -> Progress:
+    states = {one.state for one in all_}
+    state = next(state for state in (RuleState.STUCK, RuleState.REPLICATING, RuleState.OK) if state in states)
+    ok, replicating, stuck, size, size_ok = (sum(getattr(one, name) for one in all_) for name in SUMMED)
+    errors = [one.error for one in sorted(all_, key=lambda one: not one.stuck) if one.error]
+    pending = any(one.pending for one in all_)
+    return Progress(state, ok, replicating, stuck, size, size_ok, pending, errors[0] if errors else None)
 
 
 async def _read(tx: Tx, rules: Collection[int]) -> list[tuple[asyncpg.Record, Progress]]:
@@ -103,14 +138,16 @@ async def announce(tx: Tx, limit: int, share: Share = WHOLE) -> bool:
 
 async def _announce(tx: Tx, ids: list[int]) -> None:
     changed, finished, walked, arrived = [], [], [], {}
-    for row, progress in await _read(tx, ids):
+    for row, progress in await _whole(tx, ids):
         if row["ended"]:
             if not row["walking"] and not any(files for _, files, _ in row["locks"]):
                 finished.append(row["id"])
             continue
         if row["grouping"] == Grouping.NONE and not row["walking"]:
             walked.append((row["id"],))
-        if row["moves"] and not progress.pending:
+        if not (at_home := parts.is_home(tx, row["id"])):
+            (await parts.home(tx, row["id"])).stirred.add(row["id"])  # Only there is the whole known.
+        elif row["moves"] and not progress.pending:
             record, met = rule_rows.moves_of(row["moves"]), progress.state is RuleState.OK
             if moving.ended(record, reasons := set(Reason) if met else {Reason.REVIEW}) != record:
                 arrived[row["id"]] = (row["updated_at"], record), reasons
@@ -118,7 +155,7 @@ async def _announce(tx: Tx, ids: list[int]) -> None:
         short = short or bool(row["walking"] and row["shortfall"])  # The reason may come before the locks.
         if progress.state != row["announced"] or short != bool(row["shortfall"]):
             changed.append((row["id"], progress.state, short, UNPLACED, row["shortfall"]))
-        if progress.state != row["announced"] and progress.state is not RuleState.REPLICATING:
+        if at_home and progress.state != row["announced"] and progress.state is not RuleState.REPLICATING:
             tx.events.append(Event(f"rule.{progress.state.lower()}", row["did"], row["uuid"], detail=progress.error))
     await tx.for_all(SQL.announce, sorted(changed))
     await _end_moves(tx, arrived)
@@ -136,7 +173,7 @@ async def _end_moves(tx: Tx, arrived: Mapping[int, tuple[object, set[Reason]]]) 
         if (rule.updated_at, rule.moves) != seen:
             continue
         if rule.has_move(Reason.REVIEW, MoveState.MOVING):
-            await parts.drop_outdated(tx, rule)
+            await piecemeal.drop_outdated(tx, rule)
         if Reason.DRAIN in reasons and await moves.lacks_stores(tx, rule):  # For what has no files yet.
             reasons = reasons - {Reason.DRAIN}
         if (record := moving.ended(rule.moves, reasons)) != rule.moves:

@@ -32,6 +32,9 @@ FROM rules r,
              WHERE rule = r.id AND (store = ANY($3) OR failing_since IS NOT NULL)) buffered
 WHERE r.id = ANY($1::bigint[]);
 
+-- name: dids
+SELECT id, did FROM rules WHERE id = ANY($1::bigint[]) AND ended IS NOT TRUE;
+
 -- name: oldest_stirred
 SELECT id, rules FROM stirred ORDER BY id LIMIT $1;
 

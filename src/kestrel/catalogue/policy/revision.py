@@ -15,7 +15,19 @@ import asyncpg
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Retry, Tx
-from kestrel.catalogue.policy import crowding, moves, parts, pending, planning, progress, quotas, room, rules
+from kestrel.catalogue.names import parts
+from kestrel.catalogue.policy import (
+    crowding,
+    moves,
+    pending,
+    piecemeal,
+    placements,
+    planning,
+    progress,
+    quotas,
+    room,
+    rules,
+)
 from kestrel.catalogue.policy.counting import Holdings
 from kestrel.catalogue.queues.aside import WHOLE, Share
 from kestrel.decisions import moving, planner, plans
@@ -113,7 +125,7 @@ async def _set_terms(tx: Tx, rule: Rule, new: Rule, actor: str | None) -> None:
 
 async def end_clauses(tx: Tx, share: Share = WHOLE) -> bool:
     """Takes from one rule the clauses whose lifetimes are over. Their copies go once the other clauses are met."""
-    if not (due := await share.take(tx, SQL.take_with_clause_due)):
+    if not (due := await share.take(tx, SQL.take_with_clause_due, tx.grid.cell)):
         return False
     rule = rules.from_row(row := due[0])
     pairs = zip(rule.terms.clauses, row["clause_ends"], strict=True)
@@ -132,8 +144,11 @@ async def replace(tx: Tx, id_: int, avoid: Collection[int] = (), counter: planni
     another. What must move and cannot leaves the rule stuck with the reason, and its old copies stay.
     What has outgrown each of its stores goes on file by file.
     """
-    if not (rule := await take(tx, id_)):
+    if not (rule := await take(tx := await parts.home(tx, id_), id_)):
         return False
+    for part in await parts.of(tx, rule.did):
+        if part is not tx and not rule.shortfall:
+            rule = changed(rule, shortfall=await part.value(SQL.shortfall, id_))
     keeps_avoiding = not avoid and rule.due
     record = rule.moves if keeps_avoiding else moving.avoiding(rule.moves, avoid, clock.now())
     new = changed(rule, moves=moving.resumed(record, rule.terms, tx.grid))
@@ -187,7 +202,7 @@ async def _place_again(
     divisible = following and kind is DidKind.CONTAINER and was is grouping
     if divisible and await planning.wider_than(tx, [old.did], planning.MOST_REPLACED):
         return await _place_in_parts(tx, old, new, grouping, clashes)
-    placed: dict[int, Stores] = {row[0]: tuple(row[1]) for row in await tx.rows(SQL.placements, old.id)}
+    placed = await placements.of_taken(tx, old)
     units = (await planning.units_beneath(tx, [old.did]))[old.did]
     if was is not Grouping.NONE:
         had = (placed.get(unit.id) if old.stores is None else old.stores for unit in units)
@@ -223,7 +238,9 @@ async def _place_again(
     elif stays and grouping is Grouping.NONE and any(budget.room(id_) < math.inf for id_ in snapshot.placer().stores):
         snapshot = changed(snapshot, groups=await planning.count(tx, subject, any_account=True))
     if following and snapshot.files > planner.MOST_COUNTED_UNASKED:
-        snapshot = changed(snapshot, locks=await tx.value(SQL.locks_of, old.id))
+        snapshot = changed(
+            snapshot, locks=sum([await one.value(SQL.locks_of, old.id) for one in await parts.of(tx, old.did)])
+        )
     drained = old.has_move(Reason.DRAIN, MoveState.DUE, MoveState.MOVING) or any(
         store in tx.grid.closed for unit in units for store in unit.current
     )
@@ -254,10 +271,9 @@ async def _write(tx: Tx, old: Rule, new: Rule, plan: Plan, placed: dict[int, Sto
     kept = {
         dataset for dataset, stores in plan.placements.items() if dataset in placed and {*stores} == {*placed[dataset]}
     }
-    await tx.execute(SQL.unplace, old.id, list(placed.keys() - kept))
-    await rules.put_placements(
-        tx, ((old.id, id_, stores) for id_, stores in plan.placements.items() if id_ not in kept)
-    )
+    await placements.drop(tx, old, placed.keys() - kept)
+    rows = ((old.id, id_, stores) for id_, stores in plan.placements.items() if id_ not in kept)
+    await placements.put(tx, rows, runs=[old.id] if new.terms.grouping is Grouping.NONE else [])
     await quotas.reserve(tx, old.id, new.account, plan)
     record = moving.without(plan.moves, Reason.REVIEW)
     if not (moved or old.shortfall or not following or old.due):
@@ -282,7 +298,7 @@ async def _place_in_parts(
         record: Moves = (*moving.without(new.moves, Reason.REVIEW), Move(Reason.REVIEW))
         await _walk(tx, changed(new, moves=record), None, old.shortfall)
         return Plan(budget)
-    unit, others = await parts.as_one(tx, new), await moves.others(tx, old.id, [old.did])
+    unit, others = await piecemeal.as_one(tx, new), await moves.others(tx, old.id, [old.did])
     free, evictable = await room.for_rule(tx, new)
     if old.due:  # Its totals then count most files twice, and a store that only seems full must not cost a copy.
         free = {}
@@ -341,8 +357,8 @@ def _placing(rule: Rule) -> object:
     return rule.terms.clauses, rule.terms.grouping, rule.terms.weight, heirs
 
 
-def _as_sets(stores: Stores | None, placements: dict[int, Stores]) -> object:
-    return set(stores or ()), {dataset: set(chosen) for dataset, chosen in placements.items()}
+def _as_sets(stores: Stores | None, placed: dict[int, Stores]) -> object:
+    return set(stores or ()), {dataset: set(chosen) for dataset, chosen in placed.items()}
 
 
 def _difference(old: Rule, new: Rule) -> str:

@@ -13,7 +13,7 @@ WHERE id = $1;
 SELECT *, least(catalogue_now(), wall_now() - wall_ahead) AS now FROM rules
 WHERE earliest(clause_ends) <= catalogue_now() AND coalesce(earliest(clause_ends) + wall_ahead <= wall_now(), true)
     AND clause_ends IS NOT NULL AND NOT locked AND NOT ended
-    AND in_share(ARRAY[id], $1, $2)
+    AND id >> 48 = $1::int AND in_share(ARRAY[id], $2, $3)
 ORDER BY earliest(clause_ends) LIMIT 1 FOR NO KEY UPDATE SKIP LOCKED;
 
 -- name: keep_clause_ends
@@ -22,14 +22,11 @@ UPDATE rules SET clause_ends = CASE WHEN earliest($2) IS NOT NULL THEN $2::times
 -- name: set_stores
 UPDATE rules SET stores = $2, moves = $3::text::jsonb, shortfall = $4, updated_at = catalogue_now() WHERE id = $1;
 
+-- name: shortfall
+SELECT shortfall FROM rules WHERE id = $1;
+
 -- name: locks_of
 SELECT coalesce(sum(files), 0)::bigint FROM counters WHERE kind = 'rule' AND subject = $1;
 
 -- name: kind
 SELECT kind FROM dids WHERE id = $1;
-
--- name: placements
-SELECT dataset, stores FROM placements WHERE rule = $1;
-
--- name: unplace
-DELETE FROM placements WHERE rule = $1 AND dataset = ANY($2::bigint[]);

@@ -1,7 +1,7 @@
 """Stating, changing and ending rules. Each takes one short transaction; the evaluator makes the locks."""
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import replace
 from datetime import datetime, timedelta
 from itertools import accumulate
@@ -16,7 +16,7 @@ from kestrel.catalogue.db.statements import array_text, statements_beside
 from kestrel.catalogue.db.transaction import Retry, Tx
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author, Entry
-from kestrel.catalogue.policy import moves, pending, planning, quotas, room, rule_ids
+from kestrel.catalogue.policy import moves, pending, placements, planning, quotas, room, rule_ids
 from kestrel.catalogue.policy.counting import Holdings
 from kestrel.catalogue.policy.rule_rows import from_row as from_row
 from kestrel.catalogue.queues.aside import WHOLE, Share
@@ -312,8 +312,10 @@ async def _store(tx: Tx, accepted: Sequence[tuple[RuleRequest, Entry, Plan]]) ->
     await tx.for_all(
         SQL.note_shortfall, ((ids[one.uuid], plan.shortfall) for one, _, plan in accepted if plan.shortfall)
     )
-    await put_placements(
-        tx, ((ids[request.uuid], *placed) for request, _, plan in accepted for placed in plan.placements.items())
+    await placements.put(
+        tx,
+        ((ids[request.uuid], *placed) for request, _, plan in accepted for placed in plan.placements.items()),
+        runs={ids[request.uuid] for request, _, _ in accepted if request.terms.grouping is Grouping.NONE},
     )
     for request, _, plan in accepted:
         await quotas.reserve(tx, ids[request.uuid], request.account, plan)
@@ -322,13 +324,6 @@ async def _store(tx: Tx, accepted: Sequence[tuple[RuleRequest, Entry, Plan]]) ->
         detail = f"{request.terms.wish} for {plan.budget.account}"
         tx.events.append(Event("rule.added", target.id, request.uuid, detail=detail, actor=request.actor))
     await planning.keep_grid(tx)
-
-
-async def put_placements(tx: Tx, rows: Iterable[tuple[int, int, tuple[int, ...]]]) -> None:
-    """Each row is a rule, a dataset and its stores. Raises Retry if another transaction placed one first."""
-    wanted = sorted((rule, dataset, array_text(stores)) for rule, dataset, stores in rows)
-    if len(await tx.for_all(SQL.place, wanted)) < len(wanted):
-        raise Retry("a dataset was placed meanwhile")
 
 
 async def confirm_unchanged(tx: Tx, seen: Collection[Rule]) -> None:
@@ -403,7 +398,7 @@ async def remove(tx: Tx, uuid: UUID, author: Author, *, purge: bool | None = Non
 
 async def expire(tx: Tx, limit: int, share: Share = WHOLE) -> list[int]:
     """Ends the rules whose time has come, and returns them. The caller must see to those that say "delete after"."""
-    due = [id_ for (id_,) in await share.take(tx, SQL.due, limit)]
+    due = [id_ for (id_,) in await share.take(tx, SQL.due, limit, tx.grid.cell)]
     await end(tx, due, "rule.expired")
     return due
 
@@ -413,14 +408,14 @@ async def end_on(tx: Tx, did_ids: Collection[int], event: str) -> None:
         await end(tx, await tx.column(SQL.on_dids, list(did_ids)), event)
 
 
-async def end(tx: Tx, ids: Collection[int], event: str, actor: str | None = None) -> None:
+async def end(tx: Tx, ids: Collection[int], event: str | None, actor: str | None = None) -> None:
     """From the commit on, the rules are not shown and make no new locks. The evaluator releases their old ones."""
     if not ids:
         return
     ended = await tx.rows(SQL.end, list(ids))
     await quotas.cancel_reservations(tx, ids)
     await pending.add_walks(tx, (pending.Walk(row["did"], row["id"], releasing=True) for row in ended))
-    tx.events += [Event(event, row["did"], row["uuid"], actor=actor) for row in ended]
+    tx.events += [Event(event, row["did"], row["uuid"], actor=actor) for row in ended if event]
 
 
 async def history(tx: Tx, did: int) -> list[tuple[UUID, str, str, datetime, datetime]]:

@@ -45,11 +45,6 @@ UPDATE rules r SET moves = new.moves::jsonb, worded_at = new.worded_at
 FROM unnest($1::bigint[], $2::text[], $3::timestamptz[]) new (id, moves, worded_at)
 WHERE r.id = new.id AND r.id = ANY($1);
 
--- name: place
-INSERT INTO placements (rule, dataset, stores)
-SELECT rule, dataset, stores::int[] FROM unnest($1::bigint[], $2::bigint[], $3::text[]) new (rule, dataset, stores)
-ON CONFLICT DO NOTHING RETURNING rule;
-
 -- name: unchanged
 SELECT FROM rules JOIN unnest($1::bigint[], $2::timestamptz[]) seen (id, updated_at) USING (id, updated_at)
 ORDER BY id FOR NO KEY UPDATE OF rules;
@@ -85,7 +80,7 @@ UPDATE rules r SET wall_ahead = new.ahead FROM unnest($1::bigint[], $2::interval
 
 -- name: due
 SELECT id FROM rules WHERE expires_at <= catalogue_now() AND coalesce(expires_at + wall_ahead <= wall_now(), true)
-    AND NOT locked AND NOT ended AND in_share(ARRAY[id], $2, $3)
+    AND NOT locked AND NOT ended AND id >> 48 = $2::int AND in_share(ARRAY[id], $3, $4)
 ORDER BY expires_at LIMIT $1 FOR NO KEY UPDATE SKIP LOCKED;
 
 -- name: on_dids

@@ -4,9 +4,11 @@ No quota is reserved for it. The evaluator pays for each lock as it makes it, an
 """
 
 from collections.abc import Collection
+from operator import itemgetter
 
 from kestrel.catalogue.db.statements import array_text, statements_beside
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.names import parts
 from kestrel.catalogue.policy import pending, planning
 from kestrel.decisions.placement import Stores, Unit
 from kestrel.model.counts import LockStatus
@@ -25,7 +27,8 @@ async def as_one(tx: Tx, rule: Rule) -> Unit:
 
 async def _one_copy(tx: Tx, rule: Rule, missing: int) -> tuple[int, int]:
     """Its files and bytes, at most. The totals have the leaving locks too, but none is among the `missing` copies'."""
-    [(files, size, short_files, short_size, walking)] = await tx.rows(SQL.totals, rule.id, LockStatus.UNPLACED)
+    totals = [(await one.rows(SQL.totals, rule.id, LockStatus.UNPLACED))[0] for one in await parts.of(tx, rule.did)]
+    files, size, short_files, short_size, walking = map(sum, zip(*totals, strict=True))
     bound = files // rule.terms.copies, size // rule.terms.copies
     if missing > 0 and short_files and not walking:
         return min(bound, (short_files // missing, short_size // missing))
@@ -34,10 +37,13 @@ async def _one_copy(tx: Tx, rule: Rule, missing: int) -> tuple[int, int]:
 
 async def unplace(tx: Tx, rows: Collection[tuple[int, int, Stores]]) -> None:
     """Each is a rule, a dataset and its old stores. The dataset is walked, since some of its files may have passed."""
-    await tx.for_all(SQL.unplace, sorted((rule, dataset, array_text(stores)) for rule, dataset, stores in rows))
-    await pending.add_walks(tx, (pending.Walk(dataset, rule) for rule, dataset, _ in rows))
+    for home, own in (await parts.by_home(tx, rows, itemgetter(1))).items():
+        await home.for_all(SQL.unplace, sorted((rule, dataset, array_text(stores)) for rule, dataset, stores in own))
+        await pending.add_walks(home, (pending.Walk(dataset, rule) for rule, dataset, _ in own))
 
 
 async def drop_outdated(tx: Tx, rule: Rule) -> None:
     """The placements of empty and detached datasets, which no walk meets, and would keep their stores from removal."""
-    await tx.execute(SQL.drop_unmet, rule.id, list(planning.placer_for(rule, tx.grid).stores), rule.terms.copies)
+    stores = list(planning.placer_for(rule, tx.grid).stores)
+    for part in await parts.of(tx, rule.did):
+        await part.execute(SQL.drop_unmet, rule.id, stores, rule.terms.copies, part.grid.cell)

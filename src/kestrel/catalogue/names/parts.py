@@ -1,0 +1,74 @@
+"""Where collections have parts. See docs/cells.md.
+
+The list is read at the home, behind its gate, and never kept: a spreading that is only prepared there may have given
+another cell files already. With one cell, nothing here sends a statement.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterable
+from typing import TypeVar
+
+from kestrel.catalogue.db.transaction import Gate, Tx
+from kestrel.model.cells import home_of
+
+T = TypeVar("T")
+
+LISTED = "SELECT collection, cell FROM parts WHERE collection = ANY($1::bigint[])"
+
+
+def is_home(tx: Tx, id_: int) -> bool:
+    return not tx.grid.cells or home_of(id_) == tx.grid.cell
+
+
+async def home(tx: Tx, id_: int) -> Tx:
+    return tx if is_home(tx, id_) else await tx.at(home_of(id_))
+
+
+async def by_home(tx: Tx, items: Iterable[T], id_of: Callable[[T], int]) -> dict[Tx, list[T]]:
+    found: dict[int, list[T]] = defaultdict(list)
+    for item in items:
+        found[home_of(id_of(item)) if tx.grid.cells else tx.grid.cell].append(item)
+    return {await tx.at(cell): found[cell] for cell in sorted(found)}
+
+
+async def listed(tx: Tx, ids: Iterable[int]) -> dict[int, list[int]]:
+    """For those of these DIDs that are spread, the cells besides their homes. None gains one until the commit."""
+    found: dict[int, list[int]] = defaultdict(list)
+    for there, own in (await by_home(tx, ids, int)).items() if tx.grid.cells else ():
+        await there.lock(Gate.PARTS, own, shared=True)
+        for id_, cell in await there.rows(LISTED, own):
+            found[id_].append(cell)
+    return dict(found)
+
+
+async def spread_among(tx: Tx, ids: Collection[int]) -> set[int]:
+    """It needs no other cell."""
+    own = {id_ for id_ in ids if is_home(tx, id_)}
+    return {*ids} - own | (await listed(tx, own)).keys()
+
+
+async def of_each(tx: Tx, ids: Collection[int]) -> dict[Tx, list[int]]:
+    """The transaction in each cell that has any of these DIDs, as home or part, with those that it has."""
+    if not tx.grid.cells:
+        return {tx: list(ids)} if ids else {}
+    others, found = await listed(tx, ids), defaultdict(list)
+    for id_ in ids:
+        for cell in home_of(id_), *others.get(id_, ()):
+            found[cell].append(id_)
+    return {await tx.at(cell): found[cell] for cell in sorted(found)}
+
+
+async def of(tx: Tx, id_: int) -> list[Tx]:
+    """Its home among them."""
+    return list(await of_each(tx, [id_]))
+
+
+async def at_rest(tx: Tx, ids: Collection[int]) -> dict[Tx, list[int]]:
+    """Like `of_each`, and until the commit each part has all that its home has committed, and gets no more."""
+    found = await of_each(tx, ids)
+    if len(found) > 1:
+        for there, own in (await by_home(tx, ids, int)).items():
+            await there.lock(Gate.FOLLOWING, own, shared=True)
+        for there, own in found.items():
+            await there.lock(Gate.FOLLOWING, own, shared=True)
+    return found

@@ -1,0 +1,114 @@
+"""Makes parts like their homes, and queues in each what follows from the difference.
+
+Lock order: `Gate.FOLLOWING` at the home and then in the part, the part's collections, its rules' rows.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection
+
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Gate, Tx
+from kestrel.catalogue.erasure import erasing
+from kestrel.catalogue.names import parts
+from kestrel.catalogue.parts import rows
+from kestrel.catalogue.parts.rows import Difference
+from kestrel.catalogue.policy import former_locks, pending, rules, windows
+from kestrel.catalogue.policy.pending import Walk
+
+SQL = statements_beside(__file__)
+
+DECISIVE = "account", "clauses", "grouping", "weight", "stores"  # For a rule's locks.
+
+
+async def send(tx: Tx) -> None:
+    """Has the parts follow whatever this transaction has changed, in any cell. It is `Database.send`."""
+    assert tx.crossing
+    changed = {home: ids for home in tx.crossing.members if (ids := await home.column(SQL.take_unsent))}
+    await follow(tx, set[int]().union(*changed.values()))
+
+
+async def follow(tx: Tx, ids: Collection[int]) -> None:
+    """For collections of any homes. It also makes their new parts, and mends those that are behind."""
+    assert tx.crossing
+    tx.crossing.subjects.update(ids)
+    homes, pairs = await parts.by_home(tx, ids, int), []
+    for home, own in homes.items():
+        await home.lock(Gate.FOLLOWING, own)  # Or a part would get a reading that lacks another's change.
+        by_cell = defaultdict(list)
+        for id_, cell in await home.rows(parts.LISTED, own):
+            by_cell[cell].append(id_)
+        pairs += [(home, await tx.at(cell), by_cell[cell]) for cell in sorted(by_cell)]
+    written = {part for _, part, _ in pairs}
+    for part in written:
+        await part.execute(SQL.set_following, "on")
+    for pair in pairs:
+        await _follow_own(*pair)
+    for pair in pairs:  # These rows name containers and their rules, which may only just have come from other homes.
+        await _follow_upward(*pair)
+    for part in written:
+        await part.execute(SQL.set_following, "off")
+    for home, own in homes.items():
+        await home.execute(SQL.forget_erased, own)
+
+
+async def _follow_own(home: Tx, part: Tx, ids: list[int]) -> None:
+    await part.lock(Gate.FOLLOWING, ids)
+    tables = rows.DIDS, rows.COLLECTIONS, rows.ERASURES, rows.RULES, rows.CLASHES
+    names, status, erasures, stated, clashes = await rows.differences(home, part, tables, ids)
+    # Nothing joins or leaves a part that is closed, or whose window has opened, by rows that it has yet to commit.
+    shut = {row["id"] for row in (*names.differing(["state"]), *status.differing())}
+    shut.update(row["did"] for row in erasures.differing(["stage"]) if row["stage"] == "window")
+    await part.lock_alone(Gate.COLLECTION, shut)
+    await part.lock(Gate.COLLECTION, ids, shared=True)
+    for table in names, status, erasures, clashes:
+        await rows.put(part, table.table, table.differing())
+    await rows.drop(part, rows.ERASURES, erasures.gone)
+    live = {row["id"] for row in stated.home.values()}
+    await rows.drop(part, rows.CLASHES, (row for row in clashes.gone if row["rule"] in live))
+    await _end_rules(home, part, [row["id"] for row in stated.gone])
+    await _put_rules(home, part, stated)
+    await erasing.erase_collections(part, [row["id"] for row in names.differing(["state"]) if row["state"] == "erased"])
+
+
+async def _end_rules(home: Tx, part: Tx, ids: list[int]) -> None:
+    if ids:
+        endings = await home.rows(SQL.endings, ids)
+        await part.for_all(SQL.set_purge, ((id_, purge) for id_, purge, _ in endings))
+        await rules.end(part, ids, None)
+        await former_locks.keep(part, [id_ for id_, _, by_erasure in endings if by_erasure])
+
+
+async def _put_rules(home: Tx, part: Tx, stated: Difference) -> None:
+    if not stated.home:
+        return
+    unsettled = {row["id"] for row in stated.differing(DECISIVE)}
+    asked = await home.rows(SQL.walked, [id_ for (id_,) in stated.home], list(unsettled))
+    walked = {id_: stated.home[id_,] for id_, _ in asked}
+    changed = {row["id"]: row for row in stated.differing()} | walked
+    await part.for_all(SQL.free_ids, ((row["uuid"],) for row in stated.new))
+    given_away = [row for row in stated.differing(["account"]) if (row["id"],) in stated.part]
+    await rows.put(part, rows.RULES, given_away)  # A trigger numbers the gain, which is then set to the home's.
+    await rows.put(part, rows.RULES, list(changed.values()))
+    await part.for_all(SQL.set_shortfall, map(tuple, asked))
+    await pending.add_walks(part, (Walk(row["did"], id_) for id_, row in walked.items()))
+
+
+async def _follow_upward(home: Tx, part: Tx, ids: list[int]) -> None:
+    [links] = await rows.differences(home, part, [rows.LINKS], ids)
+    if new := links.new:
+        # A container that is erased here may still have links where that has yet to commit.
+        await part.lock(Gate.COLLECTION, (row["parent"] for row in new), shared=True)
+        erased = set(await part.column(SQL.erased, [row["parent"] for row in new]))
+        new = [row for row in new if row["parent"] not in erased]
+        await part.lock(Gate.FOLLOWING, await part.column(SQL.above, [row["parent"] for row in new]))  # Not OK yet.
+        await rows.put(part, rows.LINKS, new)
+        await pending.add_walks(part, map(Walk, {row["child"] for row in new}))
+    if gone := links.gone:
+        await rows.drop(part, rows.LINKS, gone)
+        await pending.add_walks(part, (Walk(child, releasing=True) for child in {row["child"] for row in gone}))
+        windows.note_release(part, {row["child"] for row in gone})
+        part.stirred.update(await part.column(SQL.rules_above, [row["parent"] for row in gone]))
+    [placements] = await rows.differences(home, part, [rows.PLACEMENTS], ids)
+    await rows.drop(part, rows.PLACEMENTS, placements.gone)
+    await rows.put(part, rows.PLACEMENTS, placed := placements.differing(["stores"]))
+    await pending.add_walks(part, (Walk(row["dataset"], row["rule"]) for row in placed))

@@ -1,0 +1,62 @@
+"""Gives collections parts in other cells.
+
+Invariant: a cell that has a collection has every container above it, with all their live rules and erasures.
+So all that can lock, keep or erase a file is in the file's own cell.
+"""
+
+from collections.abc import Collection
+
+from kestrel.catalogue.db.transaction import Gate, Retry, Tx
+from kestrel.catalogue.names import parts
+from kestrel.catalogue.parts import following
+from kestrel.model.errors import DataIdentifierNotFound
+
+PLACING_GATES = 256  # As in the guard.
+LACKING = """SELECT id FROM unnest($1::bigint[]) id
+    WHERE NOT EXISTS (SELECT FROM parts WHERE (collection, cell) = (id, $2) OFFSET 0)"""
+ADD = """WITH live AS (SELECT id FROM names WHERE id = ANY($1::bigint[]) AND kind::text <> 'file'),
+    added AS (INSERT INTO parts SELECT id, $2 FROM live ON CONFLICT DO NOTHING)
+    SELECT id, ARRAY(SELECT parent FROM links WHERE child = id) FROM live"""
+
+
+async def spread(tx: Tx, ids: Collection[int], cell: int) -> None:
+    """Afterwards this transaction finds these collections in that cell, as all others do once it has committed."""
+    if not tx.grid.cells:
+        return
+    target, added, level = await tx.at(cell), set[int](), set(ids)
+    while level := {id_ for id_ in level - added if not parts.is_home(target, id_)}:
+        above = set[int]()
+        for home, own in (await parts.by_home(tx, level, int)).items():
+            lacking = await home.column(LACKING, own, cell)
+            await target.lock(Gate.FOLLOWING, await _uncommitted(target, {*own} - {*lacking}), shared=True)
+            parents = await _list(home, lacking, cell)
+            if gone := {*lacking} - parents.keys():
+                if gone.isdisjoint(ids):
+                    raise Retry("a container above it is being erased")
+                raise DataIdentifierNotFound("The dataset or container has been erased.")
+            added.update(parents)
+            above.update(*parents.values())
+        level = above
+    await following.follow(tx, added)
+
+
+async def _uncommitted(target: Tx, ids: set[int]) -> set[int]:
+    """The parts that their homes list, and whose spreading is still prepared."""
+    return ids - {*await target.column("SELECT id FROM dids WHERE id = ANY($1::bigint[])", list(ids))} if ids else ids
+
+
+async def _list(home: Tx, ids: list[int], cell: int) -> dict[int, list[int]]:
+    """Returns the parents of each that lives. Whoever has changed one has committed, and whoever will sees the part."""
+    await home.lock_alone(Gate.PARTS, ids)
+    await home.lock_alone(Gate.PLACING, (id_ % PLACING_GATES for id_ in ids))
+    return {id_: parents for id_, parents in await home.rows(ADD, ids, cell)} if ids else {}
+
+
+async def above(tx: Tx, container: int, children: Collection[int]) -> None:
+    """Before links are made: the container goes wherever they are, and no other link is made in those cells.
+
+    Links that would close a cycle together all need the same cells, so the last one sees the others.
+    """
+    for there in await parts.of_each(tx, children) if tx.grid.cells else ():
+        await spread(tx, [container], there.grid.cell)
+        await there.lock(Gate.LINKS, [0])

@@ -1,0 +1,168 @@
+"""The rig's verbs over all the cells of a catalogue, be it one or several. It remembers where each name was born."""
+
+from dataclasses import replace
+from datetime import timedelta
+from functools import partial
+
+from kestrel.catalogue.erasure import erasing, erasures
+from kestrel.catalogue.lifecycle import collections, spread_collections
+from kestrel.catalogue.names import dids
+from kestrel.catalogue.parts import comparison, spreading
+from kestrel.catalogue.policy import progress, revision, rules
+from kestrel.daemons import evaluator
+from kestrel.model.cells import home_of
+from kestrel.model.files import DidKind
+from kestrel.model.rules import Clause
+from tests.support.rig import Rig, did, only
+
+TIMED = (
+    *(erasing.expire_rules, revision.end_clauses, erasing.review_orders, erasing.review_withdrawn),
+    *(erasing.begin_due, erasing.look_at_waiting, erasing.make_final, erasing.empty_datasets),
+)
+
+
+class World:
+    """Cells are counted modulo their number, so that one history runs on any."""
+
+    author = Rig.author
+
+    def __init__(self, rigs):
+        self.rigs, self.db = rigs, rigs[0].db
+        self.ids = {}  # By name.
+        self.on = {}  # The name of each rule's DID.
+
+    def rig(self, cell):
+        return self.rigs[cell % len(self.rigs)]
+
+    def home(self, name):
+        return self.rig(home_of(self.ids[name]))
+
+    async def change(self, name, work):
+        return await spread_collections.change(self.db, self.ids[name], work)
+
+    async def create(self, name, kind=DidKind.DATASET, cell=0):
+        self.ids[name] = await self.rig(cell).create(name, kind)
+        return self.ids[name]
+
+    async def container(self, name, cell=0):
+        return await self.create(name, DidKind.CONTAINER, cell)
+
+    def spreading(self, name, cell):
+        return partial(spreading.spread, ids=[self.ids[name]], cell=cell % len(self.rigs))
+
+    async def spread(self, name, cell):
+        await self.change(name, self.spreading(name, cell))
+
+    async def start_upload(self, name, store, data=b"physics", dataset=None, cell=0):
+        """Returns the file and its replica, for the `arrive` of the cell's rig."""
+        if dataset:
+            await self.spread(dataset, cell)
+        file, replica = await self.rig(cell).start_upload(name, store, data, dataset)
+        self.ids[name] = file.id
+        return file, replica
+
+    async def upload(self, name, store, data=b"physics", dataset=None, cell=0):
+        return await self.rig(cell).arrive(*await self.start_upload(name, store, data, dataset, cell), data)
+
+    def _cells(self, names):
+        return {did(name): home_of(self.ids[name]) for name in names if name in self.ids}
+
+    def attaching(self, parent, *children):
+        request = collections.Attachment(did(parent), [did(child) for child in children], self.author)
+        return partial(spread_collections.attach, request=request, cells=self._cells(children))
+
+    async def attach(self, parent, *children):
+        """Files to a dataset, or collections to a container."""
+        await self.change(parent, self.attaching(parent, *children))
+
+    async def detach(self, parent, *children):
+        names, cells = [did(child) for child in children], self._cells(children)
+        await self.change(parent, lambda tx: spread_collections.detach(tx, did(parent), names, self.author, cells))
+
+    async def close(self, name, open=False, **status):
+        await self.change(name, lambda tx: collections.set_status(tx, did(name), self.author, open=open, **status))
+
+    def request(self, *arguments, **options):
+        return self.rigs[0].request(*arguments, **options)
+
+    async def state(self, request):
+        self.on[request.uuid] = request.did.name
+        return only(await self.change(request.did.name, lambda tx: rules.add(tx, [request]))).uuid
+
+    async def add_rule(self, *arguments, **options):
+        return await self.state(self.request(*arguments, **options))
+
+    async def remove_rule(self, uuid, **options):
+        await self.change(self.on[uuid], lambda tx: rules.remove(tx, uuid, self.author, **options))
+
+    async def revise(self, uuid, expression=None, copies=1, **terms):
+        if expression:
+            terms["clauses"] = (Clause(copies, expression),)
+
+        async def work(tx):
+            rule = await rules.take(tx, uuid, self.author)
+            await revision.revise(tx, rule, replace(rule.terms, **terms))
+
+        await self.change(self.on[uuid], work)
+
+    async def set_lifetime(self, uuid, seconds, erases=None):
+        """With `erases`, it is a "delete after"."""
+        lifetime = None if seconds is None else timedelta(seconds=seconds)
+        await self.change(self.on[uuid], lambda tx: rules.set_lifetime(tx, uuid, lifetime, self.author, erases=erases))
+
+    async def erase(self, name):
+        return await self.change(name, lambda tx: erasures.erase(tx, did(name), self.author))
+
+    async def undo(self, name):
+        return await self.change(name, lambda tx: erasures.undo(tx, did(name), self.author))
+
+    async def progress(self, uuid):
+        async def read(tx):
+            rule = (await rules.get(tx, [uuid]))[uuid]
+            return (await progress.of(tx, [rule.id]))[rule.id]
+
+        return await self.home(self.on[uuid]).db.run(read)
+
+    async def file(self, name):
+        return await self.home(name).file(name)
+
+    async def exists(self, name):
+        return did(name) in await self.home(name).db.read(lambda tx: dids.find_part(tx, [did(name)]))
+
+    async def locked_at(self, name):
+        locks = (await self.file(name)).locks
+        return {self.db.grid.stores[lock.store].name for lock in locks if lock.store > 0 and not lock.leaving}
+
+    async def sql(self, statement, *arguments):
+        """Its first column, from each cell."""
+        return [await rig.db.run(lambda tx: tx.column(statement, *arguments)) for rig in self.rigs]
+
+    async def evaluate(self):
+        """Until no cell has anything pending, stirred or drifted. One cell's work may give another some."""
+        busy = "SELECT 1 FROM pending UNION SELECT 1 FROM stirred UNION SELECT 1 FROM drifts"
+        for _ in range(50):
+            moved = False
+            for rig in self.rigs:
+                moved |= await evaluator.follow_stores(rig.db)
+                await rig.evaluate()
+            if not (moved or any(await self.sql(busy))):
+                return
+        raise AssertionError("the cells keep giving each other work")
+
+    async def advance(self, by):
+        for rig in self.rigs:
+            await rig.advance(by)
+
+    async def expire(self):
+        """Each timed step, in each cell, for all that is due."""
+        for step in TIMED:
+            for rig in self.rigs:
+                while await rig.db.run(step):
+                    pass
+
+    async def differences(self):
+        """Between any part and its home."""
+        return [found for rig in self.rigs for found in await comparison.compare(rig.db)]
+
+    async def breaches(self):
+        return await self.differences() + [found for rig in self.rigs for found in await rig.breaches()]
