@@ -11,6 +11,7 @@ from kestrel.catalogue.policy import rules
 from kestrel.model.errors import DataIdentifierNotFound, UnsupportedOperation
 from kestrel.model.rules import Grouping
 from kestrel.model.settings import ERASURE_WINDOW
+from tests.support.cells import running_cells
 from tests.support.rig import did
 from tests.support.world import World
 
@@ -56,14 +57,15 @@ async def test_every_column_of_the_shared_tables_is_copied_or_local_and_the_guar
             assert arguments.decode().split("\0")[1:-1] == table.local.split()
 
 
-async def test_one_cell_has_no_guards(rig):
-    world = World([rig])
-    await world.create("d", cell=1)
-    await world.upload("f", "A", dataset="d", cell=2)
-    rule = await world.add_rule("d", "A")
-    await world.evaluate()
-    assert (await world.progress(rule)).state == "OK"
-    assert await world.sql("SELECT 1 FROM pg_trigger WHERE tgname = 'guard'") == [[]]
+async def test_one_cell_has_no_guards(postgres_server, tmp_path):
+    async with running_cells(postgres_server, tmp_path, 1) as rigs:
+        world = World(rigs)
+        await world.create("d", cell=1)
+        await world.upload("f", "A", dataset="d", cell=2)
+        rule = await world.add_rule("d", "A")
+        await world.evaluate()
+        assert (await world.progress(rule)).state == "OK"
+        assert await world.sql("SELECT 1 FROM pg_trigger WHERE tgname = 'guard'") == [[]]
 
 
 @pytest.mark.parametrize("grouping", Grouping)

@@ -10,16 +10,17 @@ from kestrel.catalogue.parts import rows
 from kestrel.model.cells import home_of
 
 PAGE = 200
-# A home has its list, and any cell its own links, so a part that is missing and one that is unlisted are both met.
+# This cell's parts of others' collections, and its own collections that have parts.
 NEXT = """(SELECT id FROM collections WHERE id > $1 AND id >> 48 <> $3 ORDER BY id LIMIT $2)
-    UNION (SELECT DISTINCT collection FROM parts WHERE collection > $1 ORDER BY collection LIMIT $2) ORDER BY 1 LIMIT $2"""
+    UNION (SELECT DISTINCT collection FROM parts WHERE collection > $1 ORDER BY collection LIMIT $2)
+    ORDER BY 1 LIMIT $2"""
 LIVE = "SELECT id FROM names WHERE id = ANY($1::bigint[])"
 ORPHANS = """SELECT child, parent FROM links
     WHERE child = ANY($1::bigint[]) AND NOT EXISTS (SELECT FROM names WHERE id = parent OFFSET 0)"""
 
 
 async def compare(db: Database) -> list[str]:
-    """What is wrong with the spread collections that this cell has. Moments may differ, since the clocks drift apart."""
+    """What is wrong with the spread collections that this cell has. Moments may differ, as the clocks do."""
     found, after = [], 0
     while ids := await db.read(partial(_next, after=after)):
         found += await db.run(partial(_compare, ids=ids))

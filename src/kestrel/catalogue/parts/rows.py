@@ -64,7 +64,8 @@ PLACEMENTS = Table(
     "placements",
     key="rule dataset",
     of="""(rule, dataset) IN (
-        SELECT r.id, up.did FROM above($1) up, LATERAL (SELECT id FROM rules WHERE did = up.ancestor AND NOT ended OFFSET 0) r)""",
+        SELECT r.id, up.did FROM above($1) up,
+            LATERAL (SELECT id FROM rules WHERE did = up.ancestor AND NOT ended OFFSET 0) r)""",
     copied="stores",
     moments="chosen_at",
 )

@@ -49,7 +49,7 @@ async def _list(home: Tx, ids: list[int], cell: int) -> dict[int, list[int]]:
     """Returns the parents of each that lives. Whoever has changed one has committed, and whoever will sees the part."""
     await home.lock_alone(Gate.PARTS, ids)
     await home.lock_alone(Gate.PLACING, (id_ % PLACING_GATES for id_ in ids))
-    return {id_: parents for id_, parents in await home.rows(ADD, ids, cell)} if ids else {}
+    return dict(map(tuple, await home.rows(ADD, ids, cell))) if ids else {}
 
 
 async def above(tx: Tx, container: int, children: Collection[int]) -> None:

@@ -78,13 +78,13 @@ async def others(
         return None
     seats: dict[int, list[Seat]] = defaultdict(list)
     for home, own in (await parts.by_home(tx, copies_of, int)).items():
-        if (found := await _others(home, rule, own)) is None:
+        if (found := await _others(home, rule, own, empty)) is None:
             return None
         seats |= found
     return seats
 
 
-async def _others(tx: Tx, rule: int, copies_of: list[int]) -> dict[int, list[Seat]] | None:
+async def _others(tx: Tx, rule: int, copies_of: list[int], empty: Collection[int]) -> dict[int, list[Seat]] | None:
     for has_turn in False, True:
         rows = await tx.rows(SQL.chosen, copies_of, rule, MOST_PAIRS + 1)
         if (

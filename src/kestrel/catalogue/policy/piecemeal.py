@@ -9,7 +9,7 @@ from operator import itemgetter
 from kestrel.catalogue.db.statements import array_text, statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import parts
-from kestrel.catalogue.policy import pending, planning
+from kestrel.catalogue.policy import pending, placements, planning
 from kestrel.decisions.placement import Stores, Unit
 from kestrel.model.counts import LockStatus
 from kestrel.model.rules import Rule
@@ -47,3 +47,4 @@ async def drop_outdated(tx: Tx, rule: Rule) -> None:
     stores = list(planning.placer_for(rule, tx.grid).stores)
     for part in await parts.of(tx, rule.did):
         await part.execute(SQL.drop_unmet, rule.id, stores, rule.terms.copies, part.grid.cell)
+        await placements.drop_strays(part, rule)

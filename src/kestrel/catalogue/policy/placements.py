@@ -31,12 +31,19 @@ async def of_taken(tx: Tx, rule: Rule) -> dict[int, Stores]:
     for part in cells:
         if part is not tx:
             await part.execute(SQL.take_rule, rule.id)
+        await drop_strays(part, rule)
     return {
         dataset: tuple(stores)
         for part in cells
         for dataset, stores in await part.rows(SQL.of_rule, rule.id)
         if len(cells) == 1 or parts.is_home(part, dataset)
     }
+
+
+async def drop_strays(part: Tx, rule: Rule) -> None:
+    """A dataset that has left the container keeps its placement. Its parts no longer follow that, so theirs go."""
+    if part.grid.cells and rule.terms.grouping is Grouping.DATASET:
+        await part.execute(SQL.drop_strays, rule.id, rule.did, part.grid.cell)
 
 
 async def drop(tx: Tx, rule: Rule, datasets: Collection[int]) -> None:

@@ -11,3 +11,7 @@ SELECT dataset, stores FROM placements WHERE rule = $1;
 
 -- name: drop
 DELETE FROM placements WHERE rule = $1 AND dataset = ANY($2::bigint[]);
+
+-- name: drop_strays
+DELETE FROM placements WHERE rule = $1 AND dataset >> 48 <> $3::int
+    AND NOT EXISTS (SELECT FROM above(ARRAY[dataset]) WHERE ancestor = $2 OFFSET 0);
