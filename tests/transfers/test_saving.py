@@ -75,6 +75,17 @@ async def settle(rig):
     await rig.db.run(lambda tx: tx.execute("UPDATE tasks SET due = catalogue_now() WHERE job IN ('archive', 'reap')"))
 
 
+async def settle_until_one_is_left(rig):
+    """A task that is in the reaper's hands while the time passes is put off by what was left before."""
+    await settle(rig)
+
+    async def one_is_left():
+        await rig.db.run(lambda tx: tx.execute("UPDATE tasks SET due = catalogue_now() WHERE error LIKE '%settling%'"))
+        return await rig.value("SELECT count(*) = 1 FROM replicas")
+
+    await eventually(one_is_left)
+
+
 @pytest.fixture
 def calls(monkeypatch):
     """The method and URL of each request to a store."""
@@ -122,8 +133,7 @@ async def test_a_guard_copy_saves_an_upload_costs_its_owner_nothing_and_goes_onc
         await rig.until("SELECT count(*) FROM tasks WHERE job = 'reap' AND error LIKE '%still settling%'")
         paid = "SELECT sum(bytes) FROM counters WHERE kind = 'charged'"
         assert await rig.value(paid) == len(LARGE) and rig.files_at(guard)
-        await settle(rig)
-        await rig.until("SELECT count(*) = 1 FROM replicas")
+        await settle_until_one_is_left(rig)
     assert set(rig.on_disk("f")) == {"A"} and not rig.events("A", "copy")
     assert await kinds(rig) == ["replica.written", "replica.uploaded", "replica.copied", "replica.deleted"]
 
@@ -295,8 +305,7 @@ async def test_whoever_dies_after_any_step_leaves_an_upload_that_is_finished(gri
     await rig.advance(timedelta(seconds=30))
     async with rig.running():
         assert "A" in await eventually(lambda: holders(rig))
-        await settle(rig)
-        await rig.until("SELECT count(*) = 1 FROM replicas")
+        await settle_until_one_is_left(rig)
     assert [path.read_bytes() for path in rig.files_at("A")] == [SMALL] and not rig.files_at("B") + rig.files_at("C")
     at_a = "SELECT array_agg(kind ORDER BY at) FROM events WHERE store = 1 AND kind LIKE 'replica.%'"
     assert await rig.value(at_a) == ["replica.written", "replica.uploaded"]
