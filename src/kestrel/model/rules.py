@@ -5,10 +5,11 @@ from dataclasses import dataclass, field, fields, replace
 from datetime import UTC, datetime, timedelta
 from enum import StrEnum
 from itertools import repeat
-from uuid import UUID, uuid4
+from uuid import UUID
 
 from msgspec import Struct
 
+from kestrel.model.directory import draw_id
 from kestrel.model.names import Did
 from kestrel.model.stores import Store
 from kestrel.model.timeline import Timeline
@@ -169,7 +170,7 @@ class RuleRequest:
     account: int
     terms: Terms
     lifetime: timedelta | None = None
-    uuid: UUID = field(default_factory=uuid4)  # A request repeated with the same one makes no second rule.
+    uuid: UUID = field(default_factory=draw_id)  # A request repeated with the same one makes no second rule.
     subscription: int | None = None
     actor: str | None = None
     erases: bool = False  # Its expiry erases the DID, if the account owns that.

@@ -58,6 +58,12 @@ def _expression(text: str) -> str:
     return text
 
 
+def _births(text: str) -> str:
+    if text not in ("together", "random"):
+        raise InvalidObject(f"{text!r} is neither together nor random.")
+    return text
+
+
 TOKEN_ISSUER = _define("tokens.issuer", "", str, "The API's public URL, where stores fetch the keys of our tokens.")
 
 API_TOKEN_LIFE = _define("api.token_life", "12h", read_duration, "How long a sign-in lasts.")
@@ -135,6 +141,10 @@ ARCHIVE_DEADLINE = _define(
 )
 REPORTED_BYTES = _define(
     "verify.reported_bytes_per_day", "1TB", parse_size, "The most bytes of large files read on one account's reports."
+)
+
+BIRTHS = _define(
+    "cells.births", "together", _births, "For tests of several cells, `random` gives each new name a random cell."
 )
 
 HISTORY_KEEP = _define("history.keep", "90d", read_duration, "How long events stay in the feed and the history.")

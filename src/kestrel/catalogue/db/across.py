@@ -12,6 +12,7 @@ from uuid import uuid4
 import asyncpg
 
 from kestrel.catalogue.db import verdicts
+from kestrel.catalogue.db.directory import Directory
 from kestrel.catalogue.db.fences import require_replicated
 from kestrel.catalogue.db.transaction import Retry, Tx
 from kestrel.catalogue.db.verdicts import Branch, Verdict
@@ -23,17 +24,9 @@ _DECIDING = "SET LOCAL idle_in_transaction_session_timeout = '3s'"
 _WAKE = "SELECT set_config('synchronous_commit', 'off', true), pg_notify(queue, '') FROM unnest($1::text[]) queue"
 
 
-class Away(Retry):
-    """A cell that the work needs does not answer."""
-
-    def __init__(self, cell: int) -> None:
-        super().__init__(f"cell {cell} is not answering")
-        self.cell = cell
-
-
 class Crossing:
-    def __init__(self, leader: Tx, begin: Callable[[int], Awaitable[Tx]]) -> None:
-        self.leader, self._begin = leader, begin
+    def __init__(self, leader: Tx, begin: Callable[[int], Awaitable[Tx]], directory: Directory) -> None:
+        self.leader, self._begin, self.directory = leader, begin, directory
         self.others: dict[int, Tx] = {}
         self.subjects: set[int] = set()  # The collections that it changes: see `Database.finish_crossings`.
         self._id = uuid4()

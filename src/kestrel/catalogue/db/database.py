@@ -17,10 +17,11 @@ from weakref import WeakSet
 import asyncpg
 
 from kestrel.catalogue.db import timekeeping, verdicts
-from kestrel.catalogue.db.across import CROSSING, Away, Crossing
+from kestrel.catalogue.db.across import CROSSING, Crossing
 from kestrel.catalogue.db.connections import Pool, for_everyone
+from kestrel.catalogue.db.directory import Directory
 from kestrel.catalogue.db.fences import FENCE, require_replicated
-from kestrel.catalogue.db.transaction import Retry, Tx
+from kestrel.catalogue.db.transaction import Away, Retry, Tx
 from kestrel.catalogue.db.verdicts import Verdict
 from kestrel.model.cells import Cell
 from kestrel.model.errors import KestrelError, ServiceUnavailable
@@ -82,6 +83,7 @@ class Database:
         self._time_kept = -math.inf
         # Brings the other cells up to what a transaction has changed. It is run before a commit that may need it.
         self.send: Work[None] = _nothing
+        self.directory = Directory(self.reach, self.know_of)
         self._url, self._size, self._own = url, size, True
         self._cells: dict[int, Database] = {}  # All the cells of one process share this.
 
@@ -95,6 +97,13 @@ class Database:
             other.pool.on_estranged, other.send, other._cells = self.pool.on_estranged, self.send, self._cells
             other.grid = Grid(cell=number, cells=self.grid.cells.values())  # Until it has read its own.
         return self._cells[number]
+
+    async def know_of(self, cells: Iterable[int]) -> None:
+        """For cells that may have joined since this process last read the grid."""
+        if unknown := set(cells) - {self.grid.cell, *self.grid.cells}:
+            await self.refresh_grid()
+            if unknown := unknown - {self.grid.cell, *self.grid.cells}:
+                raise ServiceUnavailable(f"Cell {min(unknown)} is still joining. It is safe to try again.")
 
     def beside(self, cell: Cell) -> "Database":
         """A way of its own into that database, which need not be a cell yet. The process does not go by its clock."""
@@ -128,6 +137,17 @@ class Database:
     async def read(self, work: Work[T]) -> T:
         """Runs statements that change nothing, each on its own snapshot, and then the fence."""
         return await self._persist(lambda: self._read(work))
+
+    async def insist(self, ask: Callable[[], Awaitable[T]]) -> T:
+        """Repeats what finds a cell `Away`, for as long as `run` would."""
+
+        async def attempt() -> T | Exception:
+            try:
+                return await ask()
+            except Away as away:
+                return away
+
+        return await self._persist(attempt)
 
     async def peek(self, work: Work[T]) -> T:
         """Runs statements with no transaction and no fence, so each write commits by itself.
@@ -233,7 +253,7 @@ class Database:
                 tx = Tx(connection, self.grid, actor)
                 async with AsyncExitStack() if tx.grid.cells else nullcontext() as others:
                     if others is not None:
-                        crossing = Crossing(tx, partial(self._join, others, actor, long))
+                        crossing = Crossing(tx, partial(self._join, others, actor, long), self.directory)
                     try:
                         outcome = await work(tx)
                         if crossing and (sending or crossing.others):

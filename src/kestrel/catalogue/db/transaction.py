@@ -5,7 +5,7 @@ from collections.abc import AsyncIterator, Iterable
 from contextlib import asynccontextmanager
 from datetime import datetime
 from enum import IntEnum
-from typing import Any, Protocol, TypeVar
+from typing import TYPE_CHECKING, Any, Protocol, TypeVar
 
 import asyncpg
 import msgspec
@@ -13,11 +13,15 @@ import msgspec
 from kestrel.catalogue.db import event_batches
 from kestrel.catalogue.db.statements import array_text, as_one, statements_beside
 from kestrel.model.counts import PAID_FOR, CounterKey
+from kestrel.model.directory import Name
 from kestrel.model.events import Event
 from kestrel.model.files import File
 from kestrel.model.grid import Grid
 from kestrel.model.timeline import WallTime
 from kestrel.net.pacing import paced
+
+if TYPE_CHECKING:
+    from kestrel.catalogue.db.directory import Directory
 
 SQL = statements_beside(__file__)
 T = TypeVar("T")
@@ -27,6 +31,14 @@ STIRRED_A_ROW = 1000  # Rules. The announcer takes whole rows.
 
 class Retry(Exception):
     """What the transaction read has changed under it. It is rolled back and run again."""
+
+
+class Away(Retry):
+    """A cell that the work needs does not answer."""
+
+    def __init__(self, cell: int) -> None:
+        super().__init__(f"cell {cell} is not answering")
+        self.cell = cell
 
 
 class Gate(IntEnum):
@@ -56,6 +68,7 @@ class Across(Protocol):
     """What work sees of an `across.Crossing`."""
 
     subjects: set[int]
+    directory: "Directory"
 
     @property
     def members(self) -> list["Tx"]: ...
@@ -76,6 +89,7 @@ class Tx:
         self.charges: list[dict[str, Any]] = []  # The limits that must hold at the commit: see `quotas.confirm`.
         self.added: dict[int, int] = defaultdict(int)  # By account, bytes charged or reserved. Refunds do not count.
         self.crossing: Across | None = None  # Set for the transactions of a catalogue that has several cells.
+        self.claimed: dict[Name, int] = {}  # What the directory has answered for this work: see `claims`.
         self._deferred: dict[str, list[tuple[object, ...]]] = {}
 
     async def at(self, cell: int) -> "Tx":

@@ -15,7 +15,7 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.lifecycle import signed_uploads, uploads
 from kestrel.catalogue.lifecycle.uploads import Early, Opening, Upload
-from kestrel.catalogue.names import dids
+from kestrel.catalogue.names import claims, dids
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy import quotas
 from kestrel.decisions.transitions import client_incarnation
@@ -73,6 +73,7 @@ async def reserve(tx: Tx, did: Did, store: Store, author: Author) -> str:
         raise budget.refusal(store, written + 1)
     await tx.execute(SQL.forget_expired)
     incarnation = client_incarnation()
+    await claims.require(tx, [did])
     return replica_path(*did, await tx.value(SQL.reserve, *did, store.id, incarnation, KEPT), incarnation)
 
 

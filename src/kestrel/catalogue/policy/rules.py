@@ -16,7 +16,7 @@ from kestrel.catalogue.db.statements import array_text, statements_beside
 from kestrel.catalogue.db.transaction import Retry, Tx
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author, Entry
-from kestrel.catalogue.policy import moves, pending, placements, planning, quotas, room, rule_ids
+from kestrel.catalogue.policy import moves, pending, placements, planning, quotas, room, rule_homes, rule_ids
 from kestrel.catalogue.policy.counting import Holdings
 from kestrel.catalogue.policy.rule_rows import from_row as from_row
 from kestrel.catalogue.queues.aside import WHOLE, Share
@@ -110,7 +110,9 @@ async def add(
     If it has grown too wide to plan, the evaluator places its datasets as it does those that join later.
     With `reworded`, the expressions are some that Kestrel has accepted before, perhaps in its own wording.
     """
+    requests = rule_homes.with_marks(tx, requests)
     targets = await dids.find_steady(tx, (request.did for request in requests))
+    taken = await rule_homes.stated_elsewhere(tx, (r.uuid for r in requests if r.did in targets), claiming=not dry_run)
     async with files.hold(tx, (entry.id for entry in targets.values() if entry.kind is DidKind.FILE)) as held:
         gone = {file.did for file in held.values() if file.state not in LIVE}
     keys = [
@@ -140,6 +142,7 @@ async def add(
     moved = {row[0] for row in await earlier if row[3] and not anyhow} - stated.keys()
     astray = {one.uuid: one for one in (await get(tx, moved) if moved else {}).values() if moving.astray(one, tx.grid)}
     replaced: list[Rule] = []  # Twins that are not where their words say, and so are no duplicates.
+    stated |= taken
     units, budgets, space = await beneath, await allowed, await room.read(tx, [one.id for one in targets.values()])
     few = {id_: some for id_, some in units.items() if id_ not in held and len(some) <= planning.MANY_UNITS}
     choosing = (key for key, request in zip(keys, requests, strict=True) if request.terms.grouping is not Grouping.NONE)
@@ -299,6 +302,7 @@ async def _store(tx: Tx, accepted: Sequence[tuple[RuleRequest, Entry, Plan]]) ->
         )
         for request, target, plan in accepted
     ]
+    await rule_homes.require(tx, {request.uuid: target.id for request, target, _ in accepted})
     ids = {row["uuid"]: row["id"] for row in await tx.for_all(SQL.add, rows)}
     if len(ids) < len(rows):
         raise Retry("the same rule was stated meanwhile")

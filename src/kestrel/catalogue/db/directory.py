@@ -1,0 +1,89 @@
+"""Asks the directory which cell has each name, and claims those that have none. `names.homes` is the usual way in."""
+
+import asyncio
+from collections import OrderedDict, defaultdict
+from collections.abc import Awaitable, Callable, Iterable, Mapping
+from typing import Any, TypeVar
+
+from kestrel.catalogue.db.connections import for_everyone
+from kestrel.catalogue.db.fences import FENCE
+from kestrel.catalogue.db.transaction import Away
+from kestrel.catalogue.db.verdicts import Reach
+from kestrel.model.directory import Name, key_of
+from kestrel.model.errors import ServiceUnavailable
+from kestrel.model.names import Did
+
+N = TypeVar("N", bound=Name)
+
+A_STATEMENT = 5000  # Names.
+MOST_HINTS = 100_000
+DEADLINE = 2.0  # Seconds. Less than a transaction that waits for the answer may be idle.
+
+
+class Answer(dict[N, int]):
+    """The cells of names, as the directory has just given them. Only this counts as a claim."""
+
+
+def in_statements(names: Iterable[N]) -> list[list[N]]:
+    listed = list(names)
+    return [listed[start : start + A_STATEMENT] for start in range(0, len(listed), A_STATEMENT)]
+
+
+class Directory:
+    """Each statement commits by itself, with the fence, whatever becomes of the transaction that asked."""
+
+    def __init__(self, reach: Reach, know_of: Callable[[Iterable[int]], Awaitable[None]]) -> None:
+        self._reach, self._know_of = reach, know_of
+        self._cells: list[int] = []
+        self._hints: OrderedDict[Name, int] = OrderedDict()  # By name: an old one may share its key with another's.
+
+    def hints(self, names: Iterable[N]) -> dict[N, int]:
+        """Where to look first. Nothing is made, or said to be missing, on a hint."""
+        return {name: self._hints[name] for name in names if name in self._hints}
+
+    def forget(self, names: Iterable[Name]) -> None:
+        for name in names:
+            self._hints.pop(name, None)
+
+    async def ask(self, wishes: Mapping[N, int | None]) -> dict[N, int]:
+        """The cell of each name that has one, after claiming it for the cell that is wished, if any. Raises Away."""
+        found: Answer[N] = Answer()
+        storable = (name for name in wishes if str(name).isprintable())
+        for some in in_statements(storable):
+            cells = self._cells or await self._fix_cells(any(wish is not None for wish in wishes.values()))
+            shares: dict[int, list[tuple[N, int, int | None]]] = defaultdict(list)
+            for name in some:
+                key = key_of(name)
+                shares[cells[(key >> 32) % len(cells)]].append((name, key, wishes[name]))
+            for answer in await asyncio.gather(*map(self._ask_one, shares, shares.values()), return_exceptions=True):
+                if isinstance(answer, BaseException):
+                    raise answer
+                found.update(answer)
+        self.forget(wishes)
+        self._hints.update(found.items())
+        while len(self._hints) > MOST_HINTS:
+            self._hints.popitem(last=False)
+        return found
+
+    async def _ask_one(self, cell: int, share: list[tuple[N, int, int | None]]) -> dict[N, int]:
+        names, keys, wishes = zip(*share, strict=True)
+        scopes, own = zip(*(name if isinstance(name, Did) else (None, str(name)) for name in names), strict=True)
+        homes = await self._fenced(cell, "ask_directory($1, $2, $3, $4)", keys, scopes, own, wishes)
+        return {name: home for name, home in zip(names, homes, strict=True) if home is not None}
+
+    async def _fix_cells(self, claiming: bool) -> list[int]:
+        """Not from the grid, which may be older than the first claim. Until that, only cell 0 has names."""
+        if fixed := await self._fenced(0, "fix_directory_cells($1)", claiming):
+            with for_everyone(queue=False):  # The one who asks may hold the last connection.
+                await self._know_of(fixed)
+            self._cells = fixed
+        elif claiming:
+            raise ServiceUnavailable("This cell has not finished joining the catalogue. It is safe to try again.")
+        return fixed or [0]
+
+    async def _fenced(self, cell: int, call: str, *arguments: object) -> Any:
+        try:
+            async with asyncio.timeout(DEADLINE), self._reach(cell) as connection:
+                return await connection.fetchval(f"SELECT {call}, ({FENCE})", *arguments)
+        except (ConnectionError, TimeoutError) as error:
+            raise Away(cell) from error

@@ -1,0 +1,46 @@
+"""A cell makes only the names that it has won. Its tables refuse any that has not passed through here."""
+
+from collections.abc import Iterable, Mapping
+
+from kestrel.catalogue.db.directory import A_STATEMENT, Answer, N, in_statements
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.model.directory import Name
+from kestrel.model.errors import ServiceUnavailable
+from kestrel.model.names import Did
+
+
+class Elsewhere(ServiceUnavailable):
+    """The work was begun in the wrong cell. A repeat finds the right one."""
+
+
+def present(tx: Tx, claimed: Mapping[Did, int]) -> None:
+    """Saves `require` asking again for what `homes.claim` has just answered."""
+    if isinstance(claimed, Answer):  # Not so from before there were cells.
+        tx.claimed.update(claimed.items())
+
+
+async def require(tx: Tx, names: Iterable[Did]) -> None:
+    """Lets the next statement make these names. Those that nobody has claimed become this cell's."""
+    if not tx.grid.cells or not (homes := await ask(tx, names)):
+        return
+    for name, cell in homes.items():
+        if cell != tx.grid.cell:
+            raise Elsewhere(f"The name {name} belongs to cell {cell}. It is safe to try again.", cell=cell)
+    await permit(tx, homes)
+
+
+async def ask(tx: Tx, names: Iterable[N], *, claiming: bool = True) -> dict[N, int]:
+    """A claim stands even if the transaction is rolled back."""
+    if not tx.crossing:
+        raise RuntimeError("Only `Database.run` can make names in a catalogue of several cells.")
+    wanted = list(names)
+    for some in in_statements(name for name in wanted if name not in tx.claimed):
+        found = await tx.crossing.directory.ask(dict.fromkeys(some, tx.grid.cell if claiming else None))
+        tx.claimed.update(found.items())
+        if len(some) == A_STATEMENT:
+            await tx.execute("SELECT")  # Or it would be ended as idle.
+    return {name: tx.claimed[name] for name in wanted if name in tx.claimed}
+
+
+async def permit(tx: Tx, won: Iterable[Name]) -> None:
+    await tx.execute("SELECT set_config('kestrel.won', $1::text[]::text, true) IS NULL", list(map(str, won)))

@@ -1,0 +1,112 @@
+"""Takes a batch of names to their cells. With one cell nothing is asked, and the work runs once, as it is."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
+from functools import partial
+from random import Random
+from typing import TypeVar
+
+from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db.directory import N
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.names import claims
+from kestrel.catalogue.names.claims import Elsewhere
+from kestrel.decisions import births
+from kestrel.decisions.births import Birth
+from kestrel.model.errors import KestrelError, ServiceUnavailable
+from kestrel.model.names import Did
+from kestrel.model.settings import BIRTHS
+
+T = TypeVar("T")
+Item = TypeVar("Item")
+Look = Callable[[Tx, list[N]], Awaitable[Mapping[N, T]]]  # Gives what it finds of these names in one cell.
+
+
+def by_cell(homes: Mapping[T, int]) -> dict[int, list[T]]:
+    groups: dict[int, list[T]] = defaultdict(list)
+    for name, cell in homes.items():
+        groups[cell].append(name)
+    return groups
+
+
+async def locate(db: Database, names: Iterable[N]) -> dict[N, int]:
+    """The only cell that can have each name. One that is left out does not exist."""
+    return await _ask(db, dict.fromkeys(names))
+
+
+async def claim(db: Database, wanted: Sequence[Birth], load: Mapping[int, float] | None = None) -> dict[Did, int]:
+    """The cell of each name, for good. `load` is as in `births.needed`."""
+    if not db.grid.cells:
+        return {birth.did: 0 for birth in wanted}
+    if db.grid[BIRTHS] == "random":
+        return await _ask(db, births.scatter(wanted, db.grid.cells.values(), Random()))
+    beside = {birth.beside for birth in wanted if birth.beside}
+    homes = db.directory.hints(beside)
+    homes |= await locate(db, beside - homes.keys())
+    return await _ask(db, births.choose(wanted, homes, db.grid.cells.values(), load or {}))
+
+
+async def _ask(db: Database, wishes: Mapping[N, int | None]) -> dict[N, int]:
+    if not db.grid.cells:
+        return dict.fromkeys(wishes, 0)
+    homes = await db.insist(partial(db.directory.ask, wishes))
+    await db.know_of(homes.values())
+    return homes
+
+
+async def read(db: Database, names: Collection[N], look: Look[N, T]) -> dict[N, T]:
+    """What `look` finds, each name in its own cell. What is left out is certainly not there."""
+    if not db.grid.cells:
+        found = await db.read(lambda tx: look(tx, list(names)))
+        if not db.grid.cells:  # The read has brought the grid up to date.
+            return dict(found)
+    hinted = {name: cell for name, cell in db.directory.hints(names).items() if cell in db.grid.cells}
+    try:
+        found = await read_at(db, hinted, look)
+    except ServiceUnavailable:
+        db.directory.forget(hinted)
+        raise
+    return found | await read_at(db, await locate(db, (name for name in names if name not in found)), look)
+
+
+async def read_at(db: Database, homes: Mapping[N, int], look: Look[N, T]) -> dict[N, T]:
+    async def in_one(cell: int, names: list[N]) -> Mapping[N, T]:
+        return await db.cell(cell).read(lambda tx: look(tx, names))
+
+    groups = by_cell(homes)
+    answers = await asyncio.gather(*map(in_one, groups, groups.values()))
+    return {name: value for answer in answers for name, value in answer.items()}
+
+
+async def make(
+    db: Database,
+    items: Sequence[Item],
+    birth_of: Callable[[Item], Birth],
+    work: Callable[[Tx, list[Item]], Awaitable[Sequence[T | KestrelError]]],
+) -> list[T | KestrelError]:
+    """Claims the items' names, and runs the work on each cell's items there, in a transaction for each cell.
+
+    If a cell refuses its whole transaction or is away, that is the outcome of its own items only.
+    """
+    wanted, alone = list(map(birth_of, items)), not db.grid.cells
+    homes = await claim(db, wanted)
+    outcomes: dict[int, T | KestrelError] = {}
+
+    async def in_one(cell: int, indexes: list[int]) -> None:
+        async def claimed(tx: Tx) -> Sequence[T | KestrelError]:
+            if alone and tx.grid.cells:
+                raise Elsewhere("The catalogue has gained a cell. It is safe to try again.")
+            claims.present(tx, homes)
+            return await work(tx, [items[index] for index in indexes])
+
+        try:
+            outcomes.update(zip(indexes, await db.cell(cell).run(claimed), strict=True))
+        except KestrelError as failure:
+            outcomes.update(dict.fromkeys(indexes, failure))
+
+    groups = by_cell({index: homes[birth.did] for index, birth in enumerate(wanted)})
+    await asyncio.gather(*map(in_one, groups, groups.values()))
+    if alone and isinstance(outcomes.get(0), Elsewhere):
+        return await make(db, items, birth_of, work)
+    return [outcomes[index] for index in range(len(items))]

@@ -1,0 +1,118 @@
+-- Which cell may have a name. All of this is unused while there is one cell.
+
+-- The first claim wins, and never changes. Names with the same key share a cell.
+CREATE TABLE directory (key bigint PRIMARY KEY, cell integer NOT NULL);
+
+-- In cell 0, from the first claim on: the cells among which the keys are shared out.
+CREATE TABLE directory_cells (ids integer[] NOT NULL);
+CREATE UNIQUE INDEX directory_cells_once ON directory_cells ((true));
+
+-- Cell 0's own rows stand for its claims. So a name whose row goes is noted here, and stays cell 0's.
+CREATE TABLE vacant_names (name text PRIMARY KEY);
+
+-- A rule's id comes as a name with no scope.
+CREATE FUNCTION is_of_cell_0(of_scope text, own_name text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    IF of_scope IS NULL THEN
+        RETURN EXISTS (
+            SELECT FROM stated_rules WHERE uuid = own_name::uuid AND coalesce(did, 0) >> 48 = 0
+            UNION ALL SELECT FROM rules WHERE uuid = own_name::uuid AND did >> 48 = 0
+            UNION ALL SELECT FROM vacant_names WHERE name = own_name);
+    END IF;
+    RETURN EXISTS (
+        SELECT FROM dids WHERE (scope, name) = (of_scope, own_name) AND state <> 'abandoned' AND id >> 48 = 0
+        UNION ALL SELECT FROM early_paths WHERE (scope, name) = (of_scope, own_name) AND file >> 48 = 0
+        UNION ALL SELECT FROM vacant_names WHERE name = of_scope || ':' || own_name);
+END $$;
+
+-- Each name's cell, or NULL. One that has none is first claimed for the cell that is wished, if any.
+CREATE FUNCTION ask_directory(keys bigint[], scopes text[], names text[], wishes integer[]) RETURNS integer[]
+LANGUAGE plpgsql AS $$
+DECLARE
+    olds boolean[] := ARRAY(
+        SELECT is_of_cell_0(scope, name) FROM unnest(scopes, names) WITH ORDINALITY asked (scope, name, n) ORDER BY n);
+BEGIN
+    IF array_remove(wishes, NULL) <> '{}' THEN  -- In one order, so that two batches cannot deadlock.
+        INSERT INTO directory SELECT key, wish FROM unnest(keys, wishes, olds) asked (key, wish, is_old)
+        WHERE wish IS NOT NULL AND NOT is_old ORDER BY key ON CONFLICT DO NOTHING;
+    END IF;
+    RETURN ARRAY(
+        SELECT CASE WHEN is_old THEN 0 ELSE (SELECT cell FROM directory d WHERE d.key = asked.key) END
+        FROM unnest(keys, olds) WITH ORDINALITY asked (key, is_old, n) ORDER BY n);
+END $$;
+
+CREATE FUNCTION named_directory_cells() RETURNS integer[] LANGUAGE sql STABLE AS $$
+    SELECT coalesce(array_agg(id ORDER BY id), '{0}') FROM cells WHERE directory
+$$;
+
+-- NULL if nothing has been claimed and nothing is to be, or while cell 0 knows of no other cell.
+CREATE FUNCTION fix_directory_cells(claiming boolean) RETURNS integer[] LANGUAGE plpgsql AS $$
+BEGIN
+    IF claiming AND NOT EXISTS (SELECT FROM directory_cells) THEN
+        LOCK TABLE cells IN SHARE MODE;
+        INSERT INTO directory_cells SELECT named_directory_cells() WHERE EXISTS (SELECT FROM cells) ON CONFLICT DO NOTHING;
+    END IF;
+    RETURN (SELECT ids FROM directory_cells);
+END $$;
+
+-- `claims.require` lists in `kestrel.won` what the next statement may make. A transaction that began before there
+-- were cells has listed nothing, and starts again. Copies of another cell's collections and rules are not births.
+CREATE FUNCTION refuse_unwon() RETURNS trigger LANGUAGE plpgsql AS $$
+DECLARE
+    here integer := (SELECT id FROM this_cell);
+    made text[];
+    unwon text;
+BEGIN
+    IF TG_TABLE_NAME = 'dids' THEN
+        made := ARRAY(SELECT scope || ':' || name FROM born WHERE kind = 'file' OR id >> 48 = here);
+    ELSIF TG_TABLE_NAME = 'early_paths' THEN
+        made := ARRAY(SELECT scope || ':' || name FROM born);
+    ELSE
+        made := ARRAY(SELECT uuid::text FROM born WHERE coalesce(did >> 48, here) = here);
+    END IF;
+    SELECT unnest(made) EXCEPT SELECT unnest(nullif(current_setting('kestrel.won', true), '')::text[]) INTO unwon;
+    IF unwon IS NOT NULL THEN
+        RAISE serialization_failure USING MESSAGE = format('cell %s has not won the name %s', here, unwon);
+    END IF;
+    RETURN NULL;
+END $$;
+
+CREATE FUNCTION note_vacant_name() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+    IF TG_TABLE_NAME = 'stated_rules' THEN
+        INSERT INTO vacant_names VALUES (OLD.uuid::text) ON CONFLICT DO NOTHING;
+    ELSE
+        INSERT INTO vacant_names VALUES (OLD.scope || ':' || OLD.name) ON CONFLICT DO NOTHING;
+    END IF;
+    RETURN NULL;
+END $$;
+
+-- The triggers are made when the first cells are listed, so one cell pays nothing for them. Making them waits for
+-- every transaction that has written a name, and so each name is either there before the first claim, or checked.
+CREATE FUNCTION guard_names() RETURNS trigger LANGUAGE plpgsql SET lock_timeout = '2s' AS $$
+DECLARE
+    fixed integer[];
+BEGIN
+    IF EXISTS (SELECT FROM cells) AND NOT EXISTS (SELECT FROM pg_trigger WHERE (tgrelid, tgname) = ('dids'::regclass, 'won')) THEN
+        CREATE TRIGGER won AFTER INSERT ON early_paths REFERENCING NEW TABLE AS born EXECUTE FUNCTION refuse_unwon();
+        CREATE TRIGGER won AFTER INSERT ON dids REFERENCING NEW TABLE AS born EXECUTE FUNCTION refuse_unwon();
+        CREATE TRIGGER won AFTER INSERT ON stated_rules REFERENCING NEW TABLE AS born EXECUTE FUNCTION refuse_unwon();
+        CREATE TRIGGER vacated AFTER DELETE ON early_paths FOR EACH ROW
+            WHEN (OLD.file >> 48 = 0) EXECUTE FUNCTION note_vacant_name();
+        CREATE TRIGGER vacated AFTER DELETE ON dids FOR EACH ROW
+            WHEN (OLD.id >> 48 = 0 AND OLD.state <> 'abandoned') EXECUTE FUNCTION note_vacant_name();
+        CREATE TRIGGER given_up AFTER UPDATE OF state ON dids FOR EACH ROW
+            WHEN (OLD.id >> 48 = 0 AND OLD.state <> 'abandoned' AND NEW.state = 'abandoned') EXECUTE FUNCTION note_vacant_name();
+        CREATE TRIGGER vacated AFTER DELETE ON stated_rules FOR EACH ROW
+            WHEN (coalesce(OLD.did, 0) >> 48 = 0) EXECUTE FUNCTION note_vacant_name();
+    END IF;
+    fixed := coalesce((SELECT ids FROM directory_cells),
+        CASE WHEN EXISTS (SELECT FROM dids UNION ALL SELECT FROM early_paths UNION ALL SELECT FROM stated_rules
+                          UNION ALL SELECT FROM vacant_names) THEN '{0}'::integer[] END);
+    IF (SELECT id FROM this_cell) = 0 AND fixed <> named_directory_cells() THEN
+        RAISE check_violation USING MESSAGE = 'The cells of the directory can be named only while the catalogue is empty.';
+    END IF;
+    RETURN NULL;
+END $$;
+
+CREATE TRIGGER guard_names AFTER INSERT OR UPDATE OR DELETE ON cells EXECUTE FUNCTION guard_names();
