@@ -66,7 +66,7 @@ async def value(rig, statement):
 
 async def found(rig, *names):
     """The cell in which each is found."""
-    entries = await homes.read(rig.db, list(map(did, names)), dids.find)
+    entries = await homes.read(rig.db, list(map(did, names)), dids.find_part)
     return {name.name: home_of(entry.id) for name, entry in entries.items()}
 
 
@@ -257,15 +257,30 @@ async def test_a_deposed_directory_or_cell_cannot_say_that_there_is_no_such_name
             assert "borrow" not in vars(cells[0].db.cell(cell).pool)
 
 
-async def test_an_abandoned_name_is_born_again_in_its_own_cell_whatever_its_dataset(cells):
+async def test_an_abandoned_name_is_born_again_in_its_own_cell_whatever_its_dataset(cells, world):
     await cells[1].start_upload("x", "A", b"1")
     await abandon(cells[1])
-    await cells[2].create("set")
+    await world.create("set", cell=2)
     assert await found(cells[0], "x") == {}
     with pytest.raises(claims.Elsewhere):
         await cells[2].start_upload("x", "A", b"22", dataset="set")
-    assert await homes.claim(cells[2].db, [Birth(X, did("set"))]) == {X: 1}
-    assert home_of(only(await upload(cells[2], "x")).file.id) == 1
+    file = await world.upload("x", "A", dataset="set", cell=None)
+    rule = await world.add_rule("set", "A")
+    await world.evaluate()
+    assert home_of(file.id) == 1 and (await world.progress(rule)).ok == 1
+
+
+async def test_a_part_in_cell_0_is_not_taken_for_an_old_name(cells, world):
+    await world.create("set", cell=2)
+    await world.upload("x", "A", dataset="set", cell=0)
+    rule = await world.state(replace(world.request("set", "A"), uuid=uuid4()))
+    assert await homes.locate(cells[1].db, [did("set"), rule]) == {did("set"): 2, rule: 2}
+    assert home_of((await world.upload("y", "A", dataset="set", cell=None)).id) == 2
+    await world.erase("set")
+    await world.undo("set")
+    assert await rule_homes.locate(cells[1].db, [rule]) == {rule: 2}
+    await world.evaluate()
+    assert (await world.progress(rule)).ok == 2
 
 
 async def test_a_claim_whose_process_dies_leaves_the_name_usable(cells):

@@ -1,16 +1,18 @@
-"""The rig's verbs over all the cells of a catalogue, be it one or several. It remembers where each name was born."""
+"""The rig's verbs over all the cells of a catalogue, be it one or several. They find names by the directory."""
 
 from dataclasses import replace
 from datetime import timedelta
 from functools import partial
 
 from kestrel.catalogue.erasure import erasing, erasures
-from kestrel.catalogue.lifecycle import collections, spread_collections
-from kestrel.catalogue.names import dids
+from kestrel.catalogue.lifecycle import collections, spread_collections, uploads
+from kestrel.catalogue.names import dids, homes
 from kestrel.catalogue.parts import comparison, spreading
-from kestrel.catalogue.policy import progress, revision, rules
+from kestrel.catalogue.policy import progress, revision, rule_homes, rules
 from kestrel.daemons import evaluator
+from kestrel.decisions.births import Birth
 from kestrel.model.cells import home_of
+from kestrel.model.errors import DataIdentifierNotFound, RuleNotFound
 from kestrel.model.files import DidKind
 from kestrel.model.rules import Clause
 from tests.support.rig import Rig, did, only
@@ -22,14 +24,13 @@ TIMED = (
 
 
 class World:
-    """Cells are counted modulo their number, so that one history runs on any."""
+    """Cells are counted modulo their number, so that one history runs on any. With None, `births` chooses."""
 
     author = Rig.author
 
     def __init__(self, rigs):
         self.rigs, self.db = rigs, rigs[0].db
-        self.ids = {}  # By name.
-        self.on = {}  # The name of each rule's DID.
+        self.ids = {}  # By name, for tests that look into one cell.
 
     def rig(self, cell):
         return self.rigs[cell % len(self.rigs)]
@@ -37,11 +38,33 @@ class World:
     def home(self, name):
         return self.rig(home_of(self.ids[name]))
 
+    async def id_of(self, name):
+        async def taken(tx, names):
+            return await uploads.known_names(tx, names)
+
+        for known in (await homes.read(self.db, [did(name)], taken)).values():
+            return known.id
+        raise DataIdentifierNotFound(f"There is no {name}.")
+
+    async def subject_of(self, uuid):
+        for id_ in (await rule_homes.subjects(self.db, [uuid])).values():
+            return id_
+        raise RuleNotFound(f"There is no rule {uuid.hex}.")
+
+    async def claim(self, name, cell, beside=None):
+        """The name's cell, which is another than the one wished if it was claimed before."""
+        if cell is None or len(self.rigs) == 1:
+            return (await homes.claim(self.db, [Birth(did(name), beside and did(beside))]))[did(name)]
+        return (await self.db.insist(partial(self.db.directory.ask, {did(name): cell % len(self.rigs)})))[did(name)]
+
     async def change(self, name, work):
-        return await spread_collections.change(self.db, self.ids[name], work)
+        return await spread_collections.change(self.db, await self.id_of(name), work)
+
+    async def change_rule(self, uuid, work):
+        return await spread_collections.change(self.db, await self.subject_of(uuid), work)
 
     async def create(self, name, kind=DidKind.DATASET, cell=0):
-        self.ids[name] = await self.rig(cell).create(name, kind)
+        self.ids[name] = await self.rig(await self.claim(name, cell)).create(name, kind)
         return self.ids[name]
 
     async def container(self, name, cell=0):
@@ -55,6 +78,7 @@ class World:
 
     async def start_upload(self, name, store, data=b"physics", dataset=None, cell=0):
         """Returns the file and its replica, for the `arrive` of the cell's rig."""
+        cell = await self.claim(name, cell, dataset)
         if dataset:
             await self.spread(dataset, cell)
         file, replica = await self.rig(cell).start_upload(name, store, data, dataset)
@@ -62,21 +86,23 @@ class World:
         return file, replica
 
     async def upload(self, name, store, data=b"physics", dataset=None, cell=0):
-        return await self.rig(cell).arrive(*await self.start_upload(name, store, data, dataset, cell), data)
-
-    def _cells(self, names):
-        return {did(name): home_of(self.ids[name]) for name in names if name in self.ids}
+        file, replica = await self.start_upload(name, store, data, dataset, cell)
+        return await self.rig(home_of(file.id)).arrive(file, replica, data)
 
     def attaching(self, parent, *children):
         request = collections.Attachment(did(parent), [did(child) for child in children], self.author)
-        return partial(spread_collections.attach, request=request, cells=self._cells(children))
+
+        async def work(tx):
+            await spread_collections.attach(tx, request, await homes.locate(self.db, request.children))
+
+        return work
 
     async def attach(self, parent, *children):
         """Files to a dataset, or collections to a container."""
         await self.change(parent, self.attaching(parent, *children))
 
     async def detach(self, parent, *children):
-        names, cells = [did(child) for child in children], self._cells(children)
+        cells = await homes.locate(self.db, names := [did(child) for child in children])
         await self.change(parent, lambda tx: spread_collections.detach(tx, did(parent), names, self.author, cells))
 
     async def close(self, name, open=False, **status):
@@ -86,14 +112,13 @@ class World:
         return self.rigs[0].request(*arguments, **options)
 
     async def state(self, request):
-        self.on[request.uuid] = request.did.name
         return only(await self.change(request.did.name, lambda tx: rules.add(tx, [request]))).uuid
 
     async def add_rule(self, *arguments, **options):
         return await self.state(self.request(*arguments, **options))
 
     async def remove_rule(self, uuid, **options):
-        await self.change(self.on[uuid], lambda tx: rules.remove(tx, uuid, self.author, **options))
+        await self.change_rule(uuid, lambda tx: rules.remove(tx, uuid, self.author, **options))
 
     async def revise(self, uuid, expression=None, copies=1, **terms):
         if expression:
@@ -103,12 +128,12 @@ class World:
             rule = await rules.take(tx, uuid, self.author)
             await revision.revise(tx, rule, replace(rule.terms, **terms))
 
-        await self.change(self.on[uuid], work)
+        await self.change_rule(uuid, work)
 
     async def set_lifetime(self, uuid, seconds, erases=None):
         """With `erases`, it is a "delete after"."""
         lifetime = None if seconds is None else timedelta(seconds=seconds)
-        await self.change(self.on[uuid], lambda tx: rules.set_lifetime(tx, uuid, lifetime, self.author, erases=erases))
+        await self.change_rule(uuid, lambda tx: rules.set_lifetime(tx, uuid, lifetime, self.author, erases=erases))
 
     async def erase(self, name):
         return await self.change(name, lambda tx: erasures.erase(tx, did(name), self.author))
@@ -121,13 +146,13 @@ class World:
             rule = (await rules.get(tx, [uuid]))[uuid]
             return (await progress.of(tx, [rule.id]))[rule.id]
 
-        return await self.home(self.on[uuid]).db.run(read)
+        return await self.rig(home_of(await self.subject_of(uuid))).db.run(read)
 
     async def file(self, name):
-        return await self.home(name).file(name)
+        return await self.rig(home_of(await self.id_of(name))).file(name)
 
     async def exists(self, name):
-        return did(name) in await self.home(name).db.read(lambda tx: dids.find_part(tx, [did(name)]))
+        return did(name) in await homes.read(self.db, [did(name)], dids.find_part)
 
     async def locked_at(self, name):
         locks = (await self.file(name)).locks

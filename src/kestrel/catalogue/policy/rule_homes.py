@@ -23,14 +23,19 @@ SQL = statements_beside(__file__)
 
 async def locate(db: Database, ids: Collection[UUID]) -> dict[UUID, int]:
     """The home of each rule that was ever stated under one of these ids."""
+    return {id_: home_of(did) for id_, did in (await subjects(db, ids)).items()}
+
+
+async def subjects(db: Database, ids: Collection[UUID]) -> dict[UUID, int]:
+    """The id of each one's DID. It is 0 for an ended rule of which the first release noted none."""
     found = await homes.read_at(db, _makers(db.grid, ids), _stated)
     found |= await homes.read(db, rest := [id_ for id_ in ids if id_ not in found], _stated)
     if any(mark_of(id_) is not None and id_ not in found for id_ in rest):  # Its maker may have joined lately.
         await db.refresh_grid()
         found |= await homes.read_at(db, _makers(db.grid, set(rest) - found.keys()), _stated)
-    cells = {id_: home_of(stated.did or 0) for id_, stated in found.items()}
-    await db.know_of(cells.values())
-    return cells
+    dids = {id_: stated.did or 0 for id_, stated in found.items()}
+    await db.know_of(map(home_of, dids.values()))
+    return dids
 
 
 def _makers(grid: Grid, ids: Iterable[UUID]) -> dict[UUID, int]:

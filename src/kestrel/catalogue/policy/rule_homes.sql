@@ -1,6 +1,7 @@
 -- name: stated
--- The first release noted no ids in `stated_rules`.
-SELECT asked, did, digest FROM unnest($1::uuid[]) asked, LATERAL (
+-- Of a rule from the first release, `stated_rules` may know nothing, or only its id.
+SELECT asked, coalesce(did, (SELECT did FROM rules WHERE uuid = asked)), digest
+FROM unnest($1::uuid[]) asked, LATERAL (
     SELECT did, digest FROM stated_rules WHERE uuid = asked
     UNION ALL SELECT did, NULL FROM rules WHERE uuid = asked LIMIT 1) found;
 
