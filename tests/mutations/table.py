@@ -30,6 +30,8 @@ CONNECTIONS, DATABASE = "catalogue/db/connections.py", "catalogue/db/database.py
 STANDBY = "catalogue/test_standby_away.py::test_an_answer_waits_for_the_standby_even_if_the_wait_is_cancelled"
 CANCELLED = "catalogue/test_standby_away.py::test_a_cancelled_write_is_not_acknowledged_however_the_server_is_set"
 ENDING, KEEPS = "decisions/ending.py", "unit/test_ending.py::test_what_keeps_a_file"
+GRID_CHANGES, FOLLOWER = "catalogue/migrations/0610_grid_changes.sql", "catalogue/cells/following.py"
+OF_FOLLOWING, OF_JOINING = "cells/test_following.py::test_", "cells/test_joining.py::test_"
 RIGHT = "unit/test_ending.py::test_no_order_outlives_the_right_to_give_it"
 OF_RESTORE = "launcher/test_after_restore.py::test_"
 DISK_CHECK = "launcher/ha/disk_check.py"
@@ -504,6 +506,75 @@ MUTATIONS = {
         f"{OF_ACROSS}a_migration_settles_what_is_prepared",
     ),
     # Setting work aside.
+    "grid-copied-elsewhere": Mutation(
+        GRID_CHANGES,
+        "ELSIF (SELECT id FROM this_cell) <> 0",
+        "ELSIF false",
+        f"{OF_FOLLOWING}only_cell_0_writes_what_is_copied",
+    ),
+    "right-first-in-revision": Mutation(
+        GRID_CHANGES,
+        "coalesce(nullif(revision << 32, 0), next_serial())",
+        "next_serial()",
+        f"{OF_FOLLOWING}an_order_and_a_right_compare_alike_however_many_serials_each_cell_has_drawn",
+    ),
+    "revision-after-old-serials": Mutation(
+        GRID_CHANGES,
+        "nextval('orders_and_rights') >> 32",
+        "0",
+        f"{OF_JOINING}a_catalogue_with_data_gains_a_cell_and_its_serials_still_compare",
+    ),
+    "serials-levelled": Mutation(
+        "catalogue/db/across.py",
+        "if serial < highest:",
+        "if False:",
+        f"{OF_FOLLOWING}what_a_cell_numbers_after_a_crossing_is_later_than_the_order_that_it_brought",
+    ),
+    "moments-by-own-clock": Mutation(
+        "catalogue/cells/sides.py",
+        "extract(epoch FROM catalogue_now()) - extract(epoch FROM c.at)",
+        "0",
+        f"{OF_FOLLOWING}a_copied_moment_is_as_far_off_by_each_cells_clock",
+    ),
+    "followers-take-turns": Mutation(
+        FOLLOWER,
+        "not await revision(tx) == tx.grid.revision == page[0].revision - 1",
+        "False",
+        f"{OF_FOLLOWING}a_follower_with_an_old_page_changes_nothing",
+    ),
+    "follower-is-impatient": Mutation(
+        FOLLOWER,
+        "async with tx.impatient():",
+        "if True:",
+        f"{OF_FOLLOWING}no_queue_forms_behind_a_prepared_share_of_the_drift_lock",
+    ),
+    "grid-change-is-impatient": Mutation(
+        "catalogue/cells/grid_changes.py",
+        "async with tx.impatient():",
+        "if True:",
+        f"{OF_FOLLOWING}no_queue_forms_behind_a_prepared_share_of_the_drift_lock",
+    ),
+    "followed-limit-waits": Mutation(
+        FOLLOWER,
+        'case "limits":',
+        'case "":',
+        f"{OF_FOLLOWING}a_new_limit_waits_for_a_charge_that_was_judged_without_it",
+    ),
+    "removal-outlasts-all-cells": Mutation(
+        "catalogue/grid/store_removal.py",
+        "list(map(db.cell, db.grid.cells)) or [db]",
+        "[db]",
+        f"{OF_FOLLOWING}a_store_stays_if_an_upload_that_saw_it_open_commits_late",
+    ),
+    "removal-holds-all-cells": Mutation(
+        "catalogue/grid/store_removal.py",
+        "await each.lock(Gate.STORE",
+        "await tx.lock(Gate.STORE",
+        f"{OF_FOLLOWING}a_store_stays_if_a_cell_registers_there_as_it_is_removed",
+    ),
+    "no-audit-alone": Mutation(
+        "daemons/auditor/chores.py", "if db.grid.cells:", "if False:", f"{OF_FOLLOWING}no_cell_audits_a_store_alone"
+    ),
     "aside-in-an-outage": Mutation(
         "catalogue/queues/steps.py",
         "await db.commits_promptly() and lookout.outages == outages",

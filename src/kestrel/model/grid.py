@@ -2,6 +2,7 @@
 
 from bisect import bisect_left
 from collections.abc import Iterable, Mapping, Sequence
+from copy import copy
 from datetime import datetime
 from functools import lru_cache, partial
 from typing import Any, NamedTuple, TypeVar, cast
@@ -36,11 +37,13 @@ class Grid:
         cell: int = 0,
         cells: Iterable[Cell] = (),
         revision: int = 0,
+        same_since: int | None = None,
     ) -> None:
         self.cell = cell  # The one that this was read from.
         self.cells = {each.id: each for each in cells}  # Empty while there is only one.
         self.revision = revision  # Of what all cells share. `version` also changes with what is a cell's own.
         self.version = version
+        self.same_since = same_since  # The version since which only the revision has changed.
         self.timeline = timeline
         self.keys = keys  # Oldest first.
         self.stores = {store.id: store for store in stores}
@@ -57,6 +60,11 @@ class Grid:
         self._values: dict[str, Any] = {key: setting.parse(self.settings[key]) for key, setting in SETTINGS.items()}
         self._named = {store.name: store for store in self.stores.values()}
         self._hint = lru_cache(16)(partial(suggestion, known=self._named))
+
+    def revised(self, version: int, revision: int) -> "Grid":
+        grid = copy(self)
+        grid.version, grid.revision = version, revision
+        return grid
 
     def __getitem__(self, setting: Setting[T]) -> T:
         return cast(T, self._values[setting.key])

@@ -52,6 +52,8 @@ async def _leaver(tx: Tx, name: str) -> Account:
 
 
 async def parties(tx: Tx, leaver: str, heir: str) -> Parties:
+    if tx.grid.cells:
+        raise UnsupportedOperation("An account cannot be handed over yet in a catalogue of several cells.")
     known = {leaver: await _leaver(tx, leaver), heir: await accounts.named(tx, heir)}
     if leaver in (heir, ROOT):
         raise UnsupportedOperation(f"{leaver} cannot be handed over{' to itself' * (leaver == heir)}.")

@@ -63,7 +63,7 @@ async def forget_registered(tx: Tx, store: int, paths: list[str]) -> None:
 
 async def note_refusal(tx: Tx, store: int) -> None:
     """A file that could not be registered is dark. Its path may be what was wrong, so this covers the whole store."""
-    await tx.execute(SQL.note_refusal, store)
+    await (await tx.at(0)).execute(SQL.note_refusal, store)
 
 
 async def unsure_before(tx: Tx, store: int) -> datetime | None:

@@ -10,7 +10,7 @@ from typing import TypeVar
 from kestrel.catalogue.cells import following
 from kestrel.catalogue.db import database
 from kestrel.catalogue.db.database import Database, Work
-from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.db.transaction import Retry, Tx
 from kestrel.model.errors import ServiceUnavailable
 
 T = TypeVar("T")
@@ -77,6 +77,8 @@ async def _whole(tx: Tx, work: Work[T]) -> T:
     async with tx.impatient():
         outcome = await work(tx)
     if revision := await tx.value(_CROSSING):
+        if revision != tx.grid.revision + 1:
+            raise Retry("a cell may have been added meanwhile")
         page = await following.changes(tx, revision)
         for each in await tx.everywhere():
             if each is not tx:

@@ -122,6 +122,7 @@ async def _fill(tx: Tx, first: Cell, new: Cell, export: Export) -> None:
     await tx.execute(SQL.become, new.id)
     await tx.execute(following.SQL.enter, export.revision)
     await tx.execute(SQL.set_ranges, new.id << ID_BITS)
+    await tx.execute(SQL.leave_grid_ids)
     await tx.execute("DELETE FROM settings")
     await tx.execute("DELETE FROM signing_keys")
     for rows in filter(None, export.tables):

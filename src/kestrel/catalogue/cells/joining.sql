@@ -19,6 +19,10 @@ UPDATE this_cell SET id = $1;
 -- name: set_ranges
 SELECT setval(pg_get_serial_sequence(name, 'id'), $1) FROM unnest('{dids, rules}'::text[]) name;
 
+-- name: leave_grid_ids
+-- A write that is not for this cell must meet its guard, and not pass for a duplicate.
+SELECT setval(pg_get_serial_sequence(name, 'id'), 1 << 30) FROM unnest('{accounts, stores, subscriptions}'::text[]) name;
+
 -- name: rights
 SELECT account, kind, serial FROM rights_given;
 

@@ -21,6 +21,8 @@ from kestrel.catalogue.db.verdicts import Branch, Verdict
 CROSSING = "SET LOCAL lock_timeout = '1s'; SET LOCAL idle_in_transaction_session_timeout = '20s'"
 # Branches stay prepared for as long as a frozen process keeps the leader's transaction open.
 _DECIDING = "SET LOCAL idle_in_transaction_session_timeout = '3s'"
+# One by one, since setting the sequence could take it back behind a serial that is being drawn.
+_SKIP_SERIALS = "SELECT count(nextval('orders_and_rights')) FROM (SELECT generate_series(1, $1::bigint)) each"
 _WAKE = "SELECT set_config('synchronous_commit', 'off', true), pg_notify(queue, '') FROM unnest($1::text[]) queue"
 
 
@@ -57,9 +59,21 @@ class Crossing:
         """From here on the leader's commit decides."""
         for tx in self.others.values():
             await tx.flush()
+        if self.subjects:
+            await self._level_serials()
         await self.leader.execute(verdicts.WRITE, self._id, list(self.others), list(self.subjects))
         await self.leader.connection.execute(_DECIDING)
         await _all(map(self._prepare, self.others))
+
+    async def _level_serials(self) -> None:
+        """An order that it has copied to a cell must be older than whatever that cell numbers from now on."""
+        serials = {tx: await tx.value("SELECT next_serial()") for tx in self.members}
+        highest = max(serials.values())
+        if any(serial >> 32 != highest >> 32 for serial in serials.values()):
+            raise Retry("the grid has changed meanwhile")
+        for tx, serial in serials.items():
+            if serial < highest:
+                await tx.execute(_SKIP_SERIALS, highest - serial)
 
     async def _prepare(self, cell: int) -> None:
         tx = self.others[cell]

@@ -352,7 +352,7 @@ class Database:
                 # The version is read first, so a change or a migration made meanwhile only causes another load.
                 version = await connection.fetchval("SELECT version FROM grid_version")
                 await self.pool.recognise(connection)
-                self.grid = await _read_grid(connection, version, own=self._own)
+                self.grid = await _read_grid(connection, version, self.grid, own=self._own)
 
 
 async def _nothing(tx: Tx) -> None:
@@ -364,8 +364,12 @@ async def _limit_again(connection: asyncpg.Connection, failure: object, *_: obje
         await connection.execute("RESET transaction_timeout")
 
 
-async def _read_grid(connection: asyncpg.Connection, version: int, *, own: bool) -> Grid:
-    [(cell, revision)] = await connection.fetch("SELECT id, revision FROM this_cell")
+async def _read_grid(connection: asyncpg.Connection, version: int, last: Grid, *, own: bool) -> Grid:
+    [(cell, revision, since)] = await connection.fetch(
+        "SELECT id, revision, CASE same_until WHEN $1 THEN same_from ELSE $1 END FROM this_cell", version
+    )
+    if last.cells and since == last.same_since:
+        return last.revised(version, revision)
     cells = await connection.fetch("SELECT * FROM cells ORDER BY id")
     stores = await connection.fetch("SELECT * FROM stores ORDER BY id")
     former = await connection.fetch("SELECT *, '' AS url, true AS draining FROM former_stores ORDER BY id")
@@ -383,5 +387,6 @@ async def _read_grid(connection: asyncpg.Connection, version: int, *, own: bool)
         cell=cell,
         cells=[Cell(**dict(row.items())) for row in cells],
         revision=revision,
+        same_since=since,
         former=[Store(**dict(row.items())) for row in former],
     )

@@ -15,9 +15,12 @@ CREATE TRIGGER changed BEFORE INSERT OR UPDATE OR DELETE ON cells EXECUTE FUNCTI
 CREATE TABLE this_cell (
     id          integer NOT NULL,
     revision    bigint NOT NULL,
-    serial_base bigint NOT NULL DEFAULT 0  -- Where `orders_and_rights` stood when that revision came.
+    serial_base bigint NOT NULL DEFAULT 0,  -- Where `orders_and_rights` stood when that revision came.
+    -- Between these versions of the grid only the revision has changed, so no process need read the stores again.
+    same_from   bigint NOT NULL DEFAULT 0,
+    same_until  bigint NOT NULL DEFAULT 0
 );
-CREATE TRIGGER changed BEFORE UPDATE ON this_cell EXECUTE FUNCTION raise_grid_version();
+CREATE TRIGGER changed BEFORE UPDATE OF id, revision ON this_cell EXECUTE FUNCTION raise_grid_version();
 
 -- The crossings that this cell has led and committed, until each of their other cells is known to have committed too.
 CREATE TABLE verdicts (

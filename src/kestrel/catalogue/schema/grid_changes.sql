@@ -12,7 +12,9 @@ CREATE TABLE grid_changes (
 );
 
 CREATE FUNCTION enter_revision(bigint) RETURNS void LANGUAGE sql AS $$
-    UPDATE this_cell SET revision = $1, serial_base = nextval('orders_and_rights')
+    UPDATE this_cell SET same_from = version FROM grid_version WHERE version <> same_until;
+    UPDATE this_cell SET revision = $1, serial_base = nextval('orders_and_rights');
+    UPDATE this_cell SET same_until = version FROM grid_version;
 $$;
 
 -- Its arguments are the table's local columns. A transaction makes one revision, and holds `this_cell` until it ends.

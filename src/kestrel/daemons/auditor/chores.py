@@ -12,7 +12,7 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.queues import aside, steps, workers
 from kestrel.catalogue.queues.aside import Share
 from kestrel.catalogue.queues.steps import Step
-from kestrel.model.errors import KestrelError, ServiceUnavailable
+from kestrel.model.errors import KestrelError, ServiceUnavailable, UnsupportedOperation
 from kestrel.model.stores import Store
 from kestrel.runner.context import Context
 from kestrel.runner.process import together
@@ -48,6 +48,8 @@ class Chore:
                 running.cancel()
 
     async def _start(self, tx: Tx) -> None:
+        if tx.grid.cell:  # Dumps and dark files are cell 0's.
+            return
         worker = self._context.worker
         await chores.keep_only(tx, self._name, list(self._running), worker)
         if due := await self._due(tx):
@@ -78,6 +80,8 @@ class Chore:
                 return False
             if not (store := db.grid.stores.get(share.item[0])):
                 return False
+            if db.grid.cells:  # It would take the other cells' files for dark ones.
+                raise UnsupportedOperation("Stores cannot be audited yet in a catalogue of several cells.")
             try:
                 await self._work(self._context, store)
             except ServiceUnavailable:
