@@ -355,9 +355,26 @@ MUTATIONS = {
     ),
     "upload-saved-at-a-second-site": Mutation(
         "decisions/saving.py",
-        "one.site != other.site",
-        "one.id != other.id",
+        "one.site == other.site",
+        "one.id == other.id",
         "transfers/test_saving.py::test_a_copy_at_the_same_site_saves_nothing",
+    ),
+    "only-a-copy-and-its-source-are-saved": Mutation(
+        "decisions/saving.py",
+        "one.incarnation in (source.incarnation, copy.incarnation)",
+        "True",
+        "transfers/test_second_sites.py::test_a_copy_that_a_cut_has_destroyed_is_no_second_site_for_a_repeat_elsewhere",
+    ),
+    "adopted-guard-is-made-again": skipping(
+        "catalogue/lifecycle/transfers.py",
+        "file.settling and not file.available",
+        "transfers/test_second_sites.py::test_a_guard_copy_that_a_dead_mover_left_saves_nothing_until_it_is_made_again",
+    ),
+    "witness-is-read-after-settling": Mutation(
+        "decisions/sparing.py",
+        "LATELY, settled)",
+        "LATELY)",
+        "transfers/test_second_sites.py::test_a_reading_from_before_a_witness_had_settled_lets_no_guard_copy_go",
     ),
     "verified-path-is-the-final-one": Mutation(
         "decisions/attempts.py",

@@ -184,7 +184,8 @@ async def test_a_copy_at_the_same_site_saves_nothing(grid):
         await rig.until("SELECT count(*) = 2 FROM replicas WHERE state IN ('archiving', 'available')")
         assert not await holders(rig) and await kinds(rig) == ["replica.written"]
         await rig.set("upload.guard_stores", "*")
-        assert await eventually(lambda: holders(rig)) == {"A", "B", "C"}
+        assert "C" in await eventually(lambda: holders(rig))
+        await rig.until("SELECT count(*) = 3 FROM replicas WHERE state = 'available'")  # The third is read first.
     assert sorted(await kinds(rig)) == ["replica.copied", "replica.copied", "replica.uploaded", "replica.written"]
 
 

@@ -2,7 +2,9 @@
 
 from collections.abc import Iterator, Mapping
 from datetime import timedelta
-from itertools import combinations
+from functools import lru_cache
+from ipaddress import ip_address
+from urllib.parse import urlsplit
 
 from kestrel.decisions import attempts, uploading
 from kestrel.model.attempts import Stage
@@ -18,27 +20,44 @@ LEFT_FREE = 0.05  # Of a store's capacity, which guard copies leave to rules.
 RUN = 8  # Bits. Files that were registered together mostly get the same store, and so share their tasks.
 
 
-def follow(file: File, grid: Grid) -> list[Event]:
-    """Lists each settling replica that needs to settle no longer. Returns the events.
+def after_copy(file: File, source: Replica, copy: Replica, grid: Grid) -> list[Event]:
+    """Lists a copy that has just been made and verified, and its source, if that saves them. Returns the events.
 
-    Invariant: a file is first listed only if it is verified at two sites, synced, or settled.
+    Invariant: a file is first listed only if one copy shows it at two sites at once, or it is synced, or settled.
+    An earlier check counts for nothing, since a power cut may have followed it.
     """
     events = []
-    if settling := file.settling:
-        verified = [grid.stores[one.store] for one in file.replicas if one.state is ReplicaState.ARCHIVING]
-        if file.available or any(_apart(*pair) for pair in combinations(verified, 2)):
-            for replica in settling:
-                attempt = uploading.take(file, replica, attempts.Saved(), grid)
-                if replica.incarnation in (one.incarnation for one in file.available):
-                    events.append(Event(arrival(attempt.copied), file.id, store=replica.store))
-    for replica in file.replicas:
-        if replica.attempt and replica.attempt.stage is Stage.LOST and (file.available or settling):
-            file.change(replica, attempt=None)  # See `uploading.never_seen`.
+    if file.available or apart(grid.stores[source.store], grid.stores[copy.store]):
+        for replica in (one for one in file.settling if one.incarnation in (source.incarnation, copy.incarnation)):
+            attempt = uploading.take(file, replica, attempts.Saved(), grid)
+            if replica.incarnation in (one.incarnation for one in file.available):
+                events.append(Event(arrival(attempt.copied), file.id, store=replica.store))
     return events
 
 
-def _apart(one: Store, other: Store) -> bool:
-    return one.site != other.site and not one.overlaps(other)
+def forget_losses(file: File) -> None:
+    """Once a store has shown its bytes. See `uploading.never_seen`."""
+    for replica in file.replicas:
+        if replica.stage is Stage.LOST and (file.available or file.settling):
+            file.change(replica, attempt=None)
+
+
+def apart(one: Store, other: Store) -> bool:
+    """Whether no power cut should reach both. Unless both name their site, they must also be in different domains."""
+    if one.site == other.site or one.overlaps(other):
+        return False
+    stated = "site" in one.attributes and "site" in other.attributes
+    return stated or not (domain := _domain(one.url)) or domain != _domain(other.url)
+
+
+@lru_cache(maxsize=10_000)
+def _domain(url: str) -> str | None:
+    """None on loopback, where a trial's stores play sites."""
+    host = urlsplit(url).hostname or ""
+    try:
+        return None if ip_address(host).is_loopback else host
+    except ValueError:
+        return None if host == "localhost" else host.partition(".")[2] if host.count(".") > 1 else host
 
 
 def arrival(copied: bool) -> str:
@@ -47,7 +66,7 @@ def arrival(copied: bool) -> str:
 
 def in_reach(file: File, replica: Replica, grid: Grid) -> bool:
     """Whether a copy at another site may save it before it has settled."""
-    wanted = (grid.stores[id_] for id_ in _wanted_at(file))
+    wanted = (grid.stores[id_] for id_ in _wanted_at(file, grid))
     return any(_can_save(file, replica, store, grid) for store in wanted) or any(_fit(file, replica, grid))
 
 
@@ -55,9 +74,9 @@ def lacks_guard(file: File, replica: Replica, grid: Grid) -> bool:
     """No copy that would save it is under way or about to begin, and a store might take one."""
     guards = uploading.record_of(replica).guards
     in_time = file.seen_at - (replica.read_at or file.seen_at) < TO_BEGIN * 3 ** len(guards)
-    for id_ in _wanted_at(file):
+    for id_ in _wanted_at(file, grid):
         hopeful = file.at(id_, ReplicaState.COPYING) or (in_time and not file.at(id_, ReplicaState.LEFTOVER))
-        if hopeful and _can_save(file, replica, grid.stores[id_], grid):
+        if hopeful and not file.verified(id_) and _can_save(file, replica, grid.stores[id_], grid):
             return False
     return len(guards) < MOST_GUARDS and any(_untried(file, replica, grid))
 
@@ -75,15 +94,15 @@ def choose_guard(file: File, replica: Replica, grid: Grid, free: Mapping[int, in
     )
 
 
-def _wanted_at(file: File) -> set[int]:
-    guards = {id_ for one in file.settling for id_ in uploading.record_of(one).guards}
+def _wanted_at(file: File, grid: Grid) -> set[int]:
+    guards = {id_ for one in file.settling for id_ in uploading.record_of(one).guards if id_ in grid.stores}
     return guards | {lock.store for lock in file.locks if lock.store > 0 and not lock.leaving}
 
 
 def _can_save(file: File, replica: Replica, store: Store, grid: Grid) -> bool:
     home, now = grid.stores[replica.store], file.seen_at
     sound = store.writable(now) and not (store.sick or store.awaits_marker or store.is_full(now))
-    return sound and _apart(store, home) and home.readable(now)
+    return sound and apart(store, home) and home.readable(now)
 
 
 def _fit(file: File, replica: Replica, grid: Grid) -> Iterator[Store]:
@@ -96,5 +115,5 @@ def _fit(file: File, replica: Replica, grid: Grid) -> Iterator[Store]:
 
 
 def _untried(file: File, replica: Replica, grid: Grid) -> Iterator[Store]:
-    wanted = _wanted_at(file)
-    return (store for store in _fit(file, replica, grid) if store.id not in wanted)
+    wanted = _wanted_at(file, grid)
+    return (store for store in _fit(file, replica, grid) if store.id not in wanted and not file.verified(store.id))

@@ -170,10 +170,14 @@ def was_good(file: File, replica: Replica) -> bool:
 
 
 def read_lately(file: File, witness: Replica, doomed: Replica, queued_at: datetime, grid: Grid) -> bool:
-    """Whether the witness's last reading will do. A copy that was ever good goes only on one of the last minutes."""
+    """Whether the witness's last reading will do. A copy that was ever good goes only on one of the last minutes.
+
+    That must also be from after the witness had settled: a power cut can leave its size and its cached checksum.
+    """
     since = file.seen_at - grid[WITNESS_FRESHNESS]
     if was_good(file, doomed):
-        since = max(since, queued_at, file.seen_at - LATELY)
+        settled = witness.verified_at + grid.stores[witness.store].settling if witness.verified_at else since
+        since = max(since, queued_at, file.seen_at - LATELY, settled)
     # A tape copy is listed on its checksum, and that is no reading.
     if witness.read_at is None or (grid.stores[witness.store].tape and witness.read_at == witness.verified_at):
         return False

@@ -101,17 +101,20 @@ async def _tape_folders(tx: Tx, held: files.Held, steps: list[Request | Result])
 def _end(tx: Tx, file: File | None, result: Result) -> bool:
     if not (file and (replica := file.still(result.replica))):
         return False
-    if result.ending in (Ending.VERIFIED, Ending.ADOPTED):
+    if result.ending is Ending.ADOPTED and file.settling and not file.available:  # Only a new copy can save it.
+        _give_up(tx, file, replica)
+    elif result.ending in (Ending.VERIFIED, Ending.ADOPTED):
         admitted = transitions.admit_when_saved(file, replica, tx.grid.stores[replica.store], copied=True)
         if result.ending is Ending.ADOPTED and admitted.state is ReplicaState.AVAILABLE:
             file.change(admitted, read_at=None)  # So it is read before it bears witness.
         copied = Event("replica.copied", file.id, None, replica.store, result.detail)
-        if admitted.attempt:  # It is announced when it is listed, which is now if its source is at another site.
-            tx.events += [copied if one.store == copied.store else one for one in saving.follow(file, tx.grid)]
-        else:
+        if not admitted.attempt:  # One that settles is announced when it is listed.
             tx.events.append(copied)
-        # At a tape store, only the buffer was read.
         source = result.source and file.still(result.source)
+        if source and source.attempt and admitted.state is not ReplicaState.LEFTOVER:
+            listed = saving.after_copy(file, source, admitted, tx.grid)
+            tx.events += [copied if one.store == copied.store else one for one in listed]
+        # At a tape store, only the buffer was read.
         if source and source.state is ReplicaState.AVAILABLE and not tx.grid.stores[source.store].tape:
             file.change(source, read_at=file.seen_at)
     elif result.ending is Ending.FAILED:

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from datetime import timedelta
+from operator import attrgetter
 from typing import NamedTuple
 
 from kestrel.catalogue.audit import losses
@@ -86,7 +87,8 @@ async def guard(tx: Tx, ids: list[int]) -> list[None]:
         awaited = await pending.could_lock(tx, {file.id: file.datasets for file in held.values()})
         free = await space.free_at(tx, list(tx.grid.stores))
         for file in held.values():
-            for replica in file.settling[:1]:
+            # The latest, since an earlier one may be all that a power cut has left.
+            for replica in sorted(file.settling, key=attrgetter("read_at"))[-1:]:
                 young = replica.read_at and file.seen_at - replica.read_at < FOR_RULES
                 if (young and file.id in awaited) or not saving.lacks_guard(file, replica, tx.grid):
                     continue
