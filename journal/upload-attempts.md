@@ -25,11 +25,12 @@ replicas follow, under its hold. [docs/architecture.md](../docs/architecture.md#
 ## Saved
 An upload is listed, and confirmed, when its store has synced it, a second site has verified it, or it has settled and been read.
 
-- A settling replica is a source for the mover, at the urgency of a repair. The copy arrives as settling too, and `saving.follow`, which every hold runs, lists all of them once two sites are among them. So a copy at the same site saves nothing, and needs no special case.
-- **A guard copy** is asked for when no rule's copy at another site is under way or has had less than 2 s to begin. If it does not begin either, another store is asked, after 6 s, 18 s and so on.
+- A settling replica is a source for the mover, at the urgency of a repair. The copy arrives as settling too, and `saving.after_copy` lists it and its source if they are at two sites. Any other that settles is then read and listed.
+  At first any two verified copies counted, [also one that a cut had since destroyed](bugs/destroyed-copy-counts-as-second-site.md).
+- **A guard copy** is asked for when no rule's copy at another site is under way or has had less than 2 s to begin. If it does not begin either, or falls far below 1 MB/s, another store is asked, after 6 s, 18 s and so on.
 - **It needs no lock.** It is an unlocked replica, which the reaper deletes only on the word of a settled witness. That witness's check is also the look for a power cut. A lock would have needed a rule, an account to charge, and an expiry.
 - **Nobody pays for it.** Charging the owner would refuse the fast path to an account whose quota is full or is only at one store, as a job's often is. It is bounded all the same:
-  by what the owner may upload, for one settling time. It leaves 5% of a store's capacity to rules, and each account's guard copies take their own turns at the mover.
+  by what the owner may upload, for one settling time or until the file's rules are met. It leaves 5% of a store's capacity to rules, and each account's guard copies take their own turns at the mover.
 - **Which stores:** disks at another site that are healthy, open for reading, writing and deleting, and no caches, which would evict for it. The same continent comes first.
   A collaboration whose data may not lie everywhere names them in `upload.guard_stores`.
 - Rucio's client names its dataset only after the claim, so its files get a guard copy even if the dataset has a rule for a second one. If that rule wants the same store, it takes the copy over.

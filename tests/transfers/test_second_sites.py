@@ -114,3 +114,13 @@ def test_stores_in_one_domain_are_one_site_unless_both_name_theirs(one, other, s
         for id_, url, site in zip((1, 2), (one, other), sites, strict=True)
     ]
     assert saving.apart(*stores) == saving.apart(*stores[::-1]) == apart
+
+
+async def test_a_guard_copy_that_has_begun_and_does_not_end_is_passed_over(grid):
+    rig = await grid()
+    file = await claimed(rig)
+    await rig.db.run(lambda tx: upload_steps.guard(tx, [file.id]))
+    [first] = (await rig.file("f")).settling[0].attempt.guards
+    rig.fault(busy := rig.db.grid.stores[first].name, "busy")
+    async with rig.running(verifier, mover):
+        assert await eventually(lambda: holders(rig), 30) == {"A", "B", "C"} - {busy}

@@ -6,7 +6,7 @@ from functools import lru_cache
 from ipaddress import ip_address
 from urllib.parse import urlsplit
 
-from kestrel.decisions import attempts, uploading
+from kestrel.decisions import attempts, transitions, uploading
 from kestrel.model.attempts import Stage
 from kestrel.model.events import Event
 from kestrel.model.files import File, Replica, ReplicaState
@@ -71,11 +71,14 @@ def in_reach(file: File, replica: Replica, grid: Grid) -> bool:
 
 
 def lacks_guard(file: File, replica: Replica, grid: Grid) -> bool:
-    """No copy that would save it is under way or about to begin, and a store might take one."""
+    """No copy that would save it is about to begin or under way in good time, and a store might take one."""
     guards = uploading.record_of(replica).guards
-    in_time = file.seen_at - (replica.read_at or file.seen_at) < TO_BEGIN * 3 ** len(guards)
+    waited = (file.seen_at - (replica.read_at or file.seen_at)) / 3 ** len(guards)
     for id_ in _wanted_at(file, grid):
-        hopeful = file.at(id_, ReplicaState.COPYING) or (in_time and not file.at(id_, ReplicaState.LEFTOVER))
+        if file.at(id_, ReplicaState.COPYING):
+            hopeful = waited < TO_BEGIN + transitions.time_to_write(file)
+        else:
+            hopeful = waited < TO_BEGIN and not file.at(id_, ReplicaState.LEFTOVER)
         if hopeful and not file.verified(id_) and _can_save(file, replica, grid.stores[id_], grid):
             return False
     return len(guards) < MOST_GUARDS and any(_untried(file, replica, grid))
