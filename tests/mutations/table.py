@@ -873,8 +873,8 @@ MUTATIONS = {
     ),
     "reading-of-minutes": Mutation(
         "decisions/sparing.py",
-        "queued_at, file.seen_at - LATELY)",
-        "queued_at)",
+        "queued_at, file.seen_at - LATELY,",
+        "queued_at,",
         "audit/test_lone_witness.py::test_a_good_copy_does_not_go_on_a_reading_of_an_hour_ago",
     ),
     "access-after-turn": Mutation(
