@@ -179,6 +179,7 @@ async def test_a_good_copy_does_not_go_on_a_reading_of_an_hour_ago(rig, doubts, 
         await eventually(lambda: audit.sql("SELECT FROM replicas HAVING count(*) = 2"))  # The scratch copy has gone.
     elif state == "bad":
         await rig.db.run(lambda tx: replicas.declare_bad(tx, [(file.id, rig.store("A").id)], "a slip", None))
+    await audit.sql("UPDATE replicas SET verified_at = verified_at - interval '2h'")  # So it had settled by then.
     await audit.sql("UPDATE replicas SET read_at = catalogue_now() - interval '1h'")
     rot(rig.on_disk("f")["B"])
     task = replace(doubts.task("reap", "A", file), since=file.seen_at - timedelta(hours=2))
