@@ -24,6 +24,8 @@ A lock that fails stays unplaced, so the old copy stays. The planner asks the sa
 | | Note it as a preference, and check again with every lock | Chosen. A stale or lost note costs at most a walk |
 | Heirs' heirs | Always | `--to type=disk` would lead to tape, once any disk had been drained to tape |
 | | While too few stay, and those of heirs that the rule has used | Chosen |
+| An heir that the rule excludes | Like any other, as 0.3's rewording did | The rule's words stay, so it would [say OK against them](bugs/rule-goes-to-excluded-heir.md) |
+| | Not its heir | Chosen |
 | Which rules have a store's heirs | All whose words match it | A rule for `continent=asia`, stated long after, [left Asia and said OK](bugs/later-rule-gets-old-heirs.md) |
 | | Those worded before the heirs were named. A subscription's rules have its age | Chosen |
 

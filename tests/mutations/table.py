@@ -92,6 +92,18 @@ MUTATIONS = {
         "catalogue/test_later_data_stays_apart.py"
         "::test_an_empty_datasets_rule_that_chose_the_destination_keeps_it_to_itself",
     ),
+    "later-rule-gets-no-old-heirs": Mutation(
+        "model/grid.py",
+        "self.heirs.keys() - later - earlier",
+        "self.heirs.keys() - later",
+        "catalogue/test_heirs_in_time.py::test_a_later_rule_gets_no_second_copy_outside_its_words",
+    ),
+    "excluded-store-is-no-heir": Mutation(
+        "model/grid.py",
+        " - self.index.excluded(clause.expression)",
+        "",
+        "catalogue/test_excluded_heirs.py::test_a_rule_goes_to_no_heir_that_it_excludes",
+    ),
     "locked-rule-gets-no-heirs": Mutation(
         "decisions/placement.py",
         "if grid.heirs and clause.expression in self._heirless:",

@@ -6,7 +6,7 @@ from datetime import datetime
 from msgspec.structs import replace
 
 from kestrel.model.grid import Grid
-from kestrel.model.rules import Move, Moves, MoveState, Reason, Rule, Terms, granted
+from kestrel.model.rules import Clause, Move, Moves, MoveState, Reason, Rule, Terms, granted
 
 
 def drained(moves: Moves, terms: Terms, grid: Grid, left: Iterable[int], used: Collection[int], now: datetime) -> Moves:
@@ -52,9 +52,22 @@ def resumed(moves: Moves, terms: Terms, grid: Grid) -> Moves:
     return tuple(map(anew, moves))
 
 
-def reworded(moves: Moves, old: Terms, new: Terms) -> Moves:
-    """For new terms. The drains that moved a rule are nothing to one with other words."""
-    kept = {clause.words for clause in old.clauses} & {clause.words for clause in new.clauses}
+def narrowed(old: Terms, new: Terms) -> dict[Clause, Clause]:
+    """The new clauses that only take some stores out of an old one, each with that."""
+    return {
+        after: before
+        for before, after in zip(old.clauses, new.clauses, strict=False)
+        if after.expression.startswith(f"{before.expression}\\(") and after.expression.endswith(")")
+    }
+
+
+def reworded(moves: Moves, old: Terms, new: Terms, grid: Grid) -> Moves:
+    """For new terms. The drains that moved a rule are nothing to one with other words, unless those are narrower."""
+    for after, before in (narrower := narrowed(old, new)).items():
+        if to := tuple(sorted(granted(moves, before) - grid.index.excluded(after.expression))):
+            moves = tuple(replace(move, to=move.to | {after.words: to}) if move.to else move for move in moves)
+        moves = homeward(moves, {before.words} - {clause.words for clause in new.clauses})
+    kept = narrower or {clause.words for clause in old.clauses} & {clause.words for clause in new.clauses}
     return tuple(move for move in moves if move.reason is not Reason.FULL and (kept or move.reason is not Reason.DRAIN))
 
 

@@ -105,6 +105,12 @@ class StoreIndex:
         """For an expression that was accepted earlier, whose stores may since have changed or gone."""
         return self._found(expression, False)
 
+    def excluded(self, expression: str) -> StoreIds:
+        """The stores that an accepted expression takes out with \\, and does not match."""
+        evaluation = _Evaluation(self, expression, strict=False)
+        found = evaluation.result()
+        return evaluation.taken_out - found
+
     def _hint(self, expression: str) -> str:
         for term in self.idle_terms(expression):
             key, _, value = term.partition("=")
@@ -116,6 +122,7 @@ class _Evaluation:
     def __init__(self, index: StoreIndex, text: str, *, strict: bool) -> None:
         self._index, self._text, self._strict = index, text, strict
         self._tokens: list[str] = _TOKEN.findall(text)[::-1]
+        self.taken_out = StoreIds()
 
     def result(self) -> StoreIds:
         found = self._sequence(0)
@@ -126,7 +133,10 @@ class _Evaluation:
     def _sequence(self, depth: int) -> StoreIds:
         found = self._term(depth)
         while self._tokens and self._tokens[-1] in _OPERATORS:
-            found = _OPERATORS[self._tokens.pop()](found, self._term(depth))
+            sign, before = self._tokens.pop(), self.taken_out
+            found = _OPERATORS[sign](found, term := self._term(depth))
+            if sign == "\\":
+                self.taken_out = before | term
         return found
 
     def _term(self, depth: int) -> StoreIds:

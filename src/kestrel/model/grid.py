@@ -81,6 +81,7 @@ class Grid:
         """The stores that a clause names. If too few of them stay, or `anyway`, also the heirs of the others.
 
         Heirs' heirs follow while there are still too few, and so do those of the heirs that it has `used`.
+        None is one that it excludes.
         Heirs that were named before it was `worded_at` are nothing to it: its owner could not count on their store.
         """
         if not self.heirs:
@@ -110,7 +111,7 @@ class Grid:
         found = self.named_by(clause.expression)
         while anyway or too_few(found):
             heirs = (self.named_by(str(self.heirs[id_].heirs)) for id_ in leaving & (found | used))
-            if (more := found.union(*heirs)) == found:
+            if (more := found.union(*heirs) - self.index.excluded(clause.expression)) == found:
                 break
             found, anyway = more, False
         return found if as_of else found & self.index.everything

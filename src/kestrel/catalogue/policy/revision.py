@@ -88,7 +88,10 @@ async def revise(
     if new == rule:
         return None
     _check_unlocked(rule, new)
-    rules.check_terms(new.terms, tx.grid, rule.terms)
+    narrower = moving.narrowed(rule.terms, new.terms)
+    for after, before in narrower.items():  # The old words may name stores that have gone.
+        tx.grid.index.spelled("*|" + after.expression[len(before.expression) + 1 :])
+    rules.check_terms(new.terms, tx.grid, changed(rule.terms, clauses=(*rule.terms.clauses, *narrower)))
     if twin := await rules.twin_of(tx, new):
         raise DuplicateRule(f"The account already has such a rule there: {twin.hex}.", rule=twin.hex)
     await _set_terms(tx, rule, new, actor)
@@ -97,7 +100,7 @@ async def revise(
             await moves.put(tx, {rule.id: moving.due(rule.moves)})
         return None
     await moves.forget_clashes(tx, [rule.id])
-    new = changed(new, moves=moving.reworded(new.moves, rule.terms, new.terms))
+    new = changed(new, moves=moving.reworded(new.moves, rule.terms, new.terms, tx.grid))
     return await _place_again(tx, rule, new, Task.REVISE, inherited=inherited)
 
 
@@ -109,7 +112,7 @@ def _check_unlocked(rule: Rule, new: Rule) -> None:
 
 
 async def _set_terms(tx: Tx, rule: Rule, new: Rule, actor: str | None) -> None:
-    old_words = {clause.words for clause in rule.terms.clauses}
+    old_words = {clause.words for clause in (*rule.terms.clauses, *moving.narrowed(rule.terms, new.terms))}
     kept = [clause for clause in new.terms.clauses if clause.words in old_words]
     # A clause that stays must not lose its heirs to another's new words.
     worded = len(kept) < len(new.terms.clauses) and not any(
@@ -256,7 +259,8 @@ async def _place_again(
 
 def _heirless(old: Rule, new: Rule) -> set[str]:
     """Whoever names a store that is being drained is told so."""
-    return {*new.terms.expressions} - {*old.terms.expressions} | {*new.heirless}
+    narrower = {clause.expression for clause in moving.narrowed(old.terms, new.terms)}
+    return {*new.terms.expressions} - {*old.terms.expressions} - narrower | {*new.heirless}
 
 
 def _may_move(tx: Tx, rule: Rule, unit: Unit, clashes: Mapping[int, Collection[int]]) -> bool:
