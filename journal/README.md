@@ -28,6 +28,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [The seam between a hub and shards](hub-and-shards.md)
 - [One transaction in several cells](crossings.md)
 - [The cells follow the grid](following-the-grid.md)
+- [Which cell has a name](directory.md)
 - [Fewer and cheaper transactions](cheap-transactions.md)
 - [Pauses that follow the whole cluster's load](pressure.md)
 - [Two ceilings at K = 160 that were not the cores](ceilings.md)

@@ -11,13 +11,21 @@ import pytest
 
 from kestrel.catalogue.db import database, directory
 from kestrel.catalogue.db.directory import Directory
-from kestrel.catalogue.lifecycle import collections, early_paths, uploads
+from kestrel.catalogue.lifecycle import collections, early_paths, spread_uploads, uploads
 from kestrel.catalogue.names import claims, dids, homes
 from kestrel.catalogue.policy import rule_homes, rules
 from kestrel.decisions.births import Birth
 from kestrel.model.cells import home_of
 from kestrel.model.directory import mark_of, marked
-from kestrel.model.errors import DataIdentifierAlreadyExists, InvalidObject, KestrelError, ServiceUnavailable
+from kestrel.model.errors import (
+    AccessDenied,
+    DataIdentifierAlreadyExists,
+    DataIdentifierNotFound,
+    InvalidObject,
+    KestrelError,
+    ServiceUnavailable,
+    UnsupportedOperation,
+)
 from kestrel.model.files import DidKind
 from tests.support.cells import change_grid, join, running_cells
 from tests.support.deposed import deposed_primary
@@ -73,7 +81,7 @@ async def found(rig, *names):
 async def upload(rig, *names, dataset=None):
     """As a route would, from any cell's process."""
     items = [uploads.Upload(did(name), 1, 1, "A", rig.author, dataset and did(dataset)) for name in names]
-    return await homes.make(rig.db, items, lambda one: Birth(one.did, one.dataset), uploads.start)
+    return await spread_uploads.start(rig.db, items)
 
 
 async def reserve(rig, name):
@@ -270,6 +278,21 @@ async def test_an_abandoned_name_is_born_again_in_its_own_cell_whatever_its_data
     assert home_of(file.id) == 1 and (await world.progress(rule)).ok == 1
 
 
+async def test_a_dataset_gets_a_part_where_its_file_is_born_and_only_for_a_sound_upload(cells, world):
+    await world.create("set")
+    await world.container("box")
+    await change_grid(cells, "INSERT INTO accounts (name) VALUES ('bo')")
+    await change_grid(cells, "INSERT INTO scopes VALUES ('b', 2)")
+    sound = uploads.Upload(X, 1, 1, "A", world.author, did("set"))
+    wrong = [replace(sound, dataset=did(name)) for name in ("none", "box")]
+    wrong.append(replace(sound, did=X._replace(scope="b"), author=dids.Author(2)))
+    refusals = await spread_uploads.start(cells[2].db, wrong)
+    assert list(map(type, refusals)) == [DataIdentifierNotFound, UnsupportedOperation, AccessDenied]
+    assert await world.sql("SELECT cell FROM parts") == [[], [], []]
+    file = only(await spread_uploads.start(cells[2].db, [sound])).file
+    assert (home_of(file.id), file.datasets) == (1, {world.ids["set"]})
+
+
 async def test_a_part_in_cell_0_is_not_taken_for_an_old_name(cells, world):
     await world.create("set", cell=2)
     await world.upload("x", "A", dataset="set", cell=0)
@@ -365,19 +388,16 @@ async def test_a_clients_rule_id_is_found_and_used_once_whatever_it_looks_like(c
 
 
 async def test_two_cells_state_rules_under_one_id_at_once(cells):
-    id_, both, require = uuid4(), asyncio.Barrier(2), rule_homes.require
+    id_, require = uuid4(), rule_homes.require
     await cells[1].create("one")
     await cells[2].create("two")
-    waited = set()
+    await cells[0].db.directory.ask({id_: 1})
 
-    async def together(tx, ids):
-        if tx.grid.cell not in waited:
-            waited.add(tx.grid.cell)
-            await both.wait()
+    async def overtaken(tx, ids):
+        if tx.grid.cell == 2:  # It has seen that the id is free.
+            await state(cells[1], "one", id_)
         await require(tx, ids)
 
-    with patch.object(rule_homes, "require", together):
-        outcomes = await asyncio.gather(
-            state(cells[1], "one", id_), state(cells[2], "two", id_), return_exceptions=True
-        )
-    assert {type(outcome) for outcome in outcomes} == {rules.Accepted, InvalidObject}
+    with patch.object(rule_homes, "require", overtaken), pytest.raises(InvalidObject, match="other data"):
+        await state(cells[2], "two", id_)
+    assert await rule_homes.locate(cells[0].db, [id_]) == {id_: 1}

@@ -25,6 +25,7 @@ def skipping(file: str, condition: str, caught_by: str) -> Mutation:
 
 DOOMING = "decisions/dooming.py"
 OF_DOOMING = "unit/test_dooming.py::test_"
+NAMES_GUARD, OF_DIRECTORY = "catalogue/migrations/0620_directory.sql", "cells/test_directory.py::test_"
 ACROSS, OF_ACROSS = "catalogue/db/across.py", "cells/test_across.py::test_"
 CONNECTIONS, DATABASE = "catalogue/db/connections.py", "catalogue/db/database.py"
 STANDBY = "catalogue/test_standby_away.py::test_an_answer_waits_for_the_standby_even_if_the_wait_is_cancelled"
@@ -496,6 +497,41 @@ MUTATIONS = {
     "fence-of-commits": Mutation(DATABASE, "EXECUTE fence; COMMIT{reset}", "COMMIT{reset}", STANDBY),
     "fence-of-reads": Mutation(
         DATABASE, '(connection, "EXECUTE fence", tx.grid)', '(connection, "", tx.grid)', STANDBY
+    ),
+    # The directory.
+    "name-of-another-cell": skipping(
+        "catalogue/names/claims.py",
+        "cell != tx.grid.cell",
+        f"{OF_DIRECTORY}two_cells_claim_one_name_as_file_and_as_dataset",
+    ),
+    "name-from-before-the-join": skipping(
+        NAMES_GUARD,
+        "unwon IS NOT NULL",
+        f"{OF_DIRECTORY}a_transaction_from_before_the_join_cannot_make_a_name_that_another_cell_has_won",
+    ),
+    "vacant-name": Mutation(
+        NAMES_GUARD,
+        "name = of_scope || ':' || own_name",
+        "false",
+        f"{OF_DIRECTORY}an_old_name_whose_row_goes_while_cell_0_relies_on_it_stays_cell_0s",
+    ),
+    "fence-of-the-directory": Mutation(
+        "catalogue/db/directory.py",
+        ", ({FENCE})",
+        "",
+        f"{OF_DIRECTORY}a_deposed_directory_or_cell_cannot_say_that_there_is_no_such_name",
+    ),
+    "missing-on-a-hint": Mutation(
+        "catalogue/names/homes.py",
+        "if name not in found",
+        "if name not in hinted",
+        f"{OF_DIRECTORY}a_cached_claim_that_was_lost_neither_hides_a_name_nor_makes_one",
+    ),
+    "rule-id-in-two-cells": Mutation(
+        "catalogue/policy/rule_homes.py",
+        'raise Retry("a rule\'s id was taken meanwhile")',
+        "pass",
+        f"{OF_DIRECTORY}two_cells_state_rules_under_one_id_at_once",
     ),
     # Crossing cells.
     "verdict-before-prepare": Mutation(

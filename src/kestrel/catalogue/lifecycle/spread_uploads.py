@@ -1,0 +1,48 @@
+"""Opens uploads, each in its file's cell. With one cell it does what `uploads.start` does."""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from functools import partial
+
+from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.lifecycle import spread_collections, uploads
+from kestrel.catalogue.lifecycle.uploads import Opening, Upload
+from kestrel.catalogue.names import dids, homes
+from kestrel.catalogue.names.dids import Entries
+from kestrel.catalogue.parts import spreading
+from kestrel.decisions.births import Birth
+from kestrel.model.errors import DataIdentifierNotFound, KestrelError
+
+
+async def start(db: Database, wanted: Sequence[Upload]) -> list[Opening | KestrelError]:
+    """A dataset that a file's cell lacks is looked for at its home, and gets a part if the upload may use it."""
+    outcomes = await homes.make(db, wanted, _birth, uploads.start)
+    missed = {n: wanted[n] for n, outcome in enumerate(outcomes) if isinstance(outcome, DataIdentifierNotFound)}
+    if not (db.grid.cells and missed):
+        return outcomes
+    datasets = Entries(await homes.read(db, {one.dataset for one in missed.values() if one.dataset}, dids.find_part))
+    cells = await homes.claim(db, list(map(_birth, missed.values())))
+    parts: dict[tuple[int, int], list[int]] = defaultdict(list)
+    for index, one in missed.items():
+        try:
+            if one.dataset:
+                uploads.check_dataset(one, dataset := datasets[one.dataset])
+                parts[dataset.id, cells[one.did]].append(index)
+        except KestrelError as refusal:
+            outcomes[index] = refusal
+    again: list[int] = []
+    for (id_, cell), indexes in parts.items():
+        try:
+            await spread_collections.change(db, id_, partial(spreading.spread, ids=[id_], cell=cell))
+            again += indexes
+        except KestrelError as failure:
+            for index in indexes:
+                outcomes[index] = failure
+    second = await homes.make(db, [wanted[index] for index in again], _birth, uploads.start)
+    for index, outcome in zip(again, second, strict=True):
+        outcomes[index] = outcome
+    return outcomes
+
+
+def _birth(upload: Upload) -> Birth:
+    return Birth(upload.did, upload.dataset)
