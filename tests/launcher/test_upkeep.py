@@ -95,3 +95,12 @@ def test_the_port_stays_open_while_the_only_api_process_restarts(tmp_path):
             time.sleep(0.05)
         restart.result()
         assert not refused
+
+
+def test_an_etcd_member_that_hangs_can_be_restarted(start_cluster):
+    cluster = start_cluster(ha=True)
+    name = f"{cluster.primary()}-etcd"
+    [before] = cluster.processes(name)
+    with cluster.paused(name):
+        cluster.cli("restart", name, timeout=90)
+    assert cluster.processes(name)[0]["pid"] != before["pid"]

@@ -49,18 +49,18 @@ async def roll(directory: Directory, entries: Sequence[Entry], report: Callable[
     for name in (entry.name for entry in entries if not (directory.holds / entry.name).exists()):
         entry = Roster.load(directory).entries[name]
         report(name)
-        await _wait_for_catalogue(plan, directory, entry)
+        await _wait_for_catalogue(plan, directory, entry, but_own=entry.role == "etcd")  # It may be the one that hangs.
         async with relieved(plan, directory, entry):
             await asyncio.to_thread(entry.stop)
             await wait_until_serving(plan, directory, [name])
         await _wait_for_catalogue(plan, directory, entry)
 
 
-async def _wait_for_catalogue(plan: Plan, directory: Directory, entry: Entry) -> None:
+async def _wait_for_catalogue(plan: Plan, directory: Directory, entry: Entry, *, but_own: bool = False) -> None:
     for group in plan.groups(directory):
         named = group.directory.program
         for node in group.nodes.values():
             if entry.name in (named(node.name, "etcd"), named(node.name, "patroni")):
-                await wait_until_redundant(node, NODE_NAMES)
+                await wait_until_redundant(node, [other.name for other in node.others] if but_own else NODE_NAMES)
         if entry.name == named("catalogue"):
             await wait_until_founded(group.url)
