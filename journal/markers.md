@@ -17,7 +17,7 @@ The gate is in the driver, on the way of every check, copy and deletion. The cho
 | Who records the marker? | Whichever process needs it first | Left to the verifier, an upload just after `store add` would fail. Unrecorded, it could be made again on a bare mount point |
 | What of clusters that earlier versions marked? | They need a new marker from the site. Its name follows from the old, so it can be made beforehand | Renewed by Kestrel, a server that is bare at that moment would be marked again. With only a warning, it would stay trusted |
 | A marker that shows one way | Both stores stay in use, as one place for a rule's copies | A copy, a nested store and a door with an old listing look the same. Counting as one is safe for all three |
-| When are markers renewed? | When no catalogue on the server went on from the backup | Otherwise the live catalogue's markers are kept, or a second restore would bring back one that was removed |
+| When are markers renewed? | When no catalogue on the server went on from the backup, and deletion is resumed | Otherwise the live catalogue's markers are kept, or a second restore would bring back one that was removed |
 | Who renews them? | Kestrel, beside the former one | That shows the mount, so even a cluster's site has nothing to do |
 | What waits for the renewal? | That store's copies bear no witness | Refusing to resume deletion would let one dead store stop it everywhere |
 
@@ -27,7 +27,23 @@ So each process looks at a store's marker before it deletes there, at most once 
 Two scripts of older bugs, [dark-name-with-escape-deletes-replica](bugs/dark-name-with-escape-deletes-replica.md) and [redirect-garbles-accented-path](bugs/redirect-garbles-accented-path.md),
 wait for Kestrel to mark a cluster. Copies that make the folder which `store test` names are clean.
 
+## Claiming the stores
+Replacing markers left two holes. The old cluster [still deleted](bugs/old-cluster-deletes-at-later-store.md) where the new one could remove none.
+And the replacing began with the restore, so a rehearsal that reached the real stores stopped production's writes.
+
+| Question | Answer | Why not otherwise |
+|---|---|---|
+| When is the claim made? | When deletion is resumed | Nothing tells a trial from a real restore before that, and it is a step that every real one already takes. The price: an old cluster that is left running deletes until then |
+| How does it reach a store that the backup lacks? | It does not. The old cluster asks all its stores for a notice (`runner/successors.py`) | A missing marker alone may be a lost mount, which must not stop deletion everywhere |
+| Whom does a notice name? | The marker | A cluster's id would need a migration, which the old cluster and the restore would each run with another result |
+| Who asks? | Each process, before it deletes | A daemon that polls would race the reaper when the old machine boots |
+| What of a silent store? | It is waited for 2 s, and its later answer counts | Else one dead store stops all deletion. Stores that count as down are asked too, since a removed marker can be the cause |
+| What of a witness that cannot be claimed? | A spare copy also waits for its own store's claim | Otherwise each cluster could take one of two copies, on the strength of the other |
+
+It costs a process that is deleting one PROPFIND for each store every 5 s, off the path of its deletions. The first after a rest waits for the slowest store.
+
 ## What cannot be caught
+- **An old cluster that hears from no claimed store.** To it they are in an outage. It can then delete only where its marker is left, and with no witness at those.
 - **A marker that is made on a bare mount point,** by a site or when a single server is added. Every answer of such a server is one that a mounted, empty server gives, so no client can tell them apart.
   When the mount returns the marker is gone, and the store is no longer trusted.
 - **A store within another, beyond the search.** WebDAV shows nothing above a root, so only a walk of the outer store can find the inner one, and a tree of links has no end. Registration and deletion still see it by the markers.

@@ -1,7 +1,8 @@
 """A restore into a new cluster renews the markers, so that the backup's cluster deletes nothing more."""
 
+import asyncio
 import time
-from contextlib import suppress
+from contextlib import asynccontextmanager
 from datetime import timedelta
 from functools import partial
 from unittest.mock import AsyncMock
@@ -11,6 +12,8 @@ import pytest
 from kestrel.catalogue.db.migrate import MIGRATIONS
 from kestrel.catalogue.restoring import markers as restored
 from kestrel.model.markers import SEEN_FOR, what_to_replace
+from kestrel.model.settings import DELETION_PAUSED
+from kestrel.runner.successors import PATIENCE
 from kestrel.standin.faults import set_fault
 from kestrel.storage.errors import StorageError
 from kestrel.verification import markers
@@ -30,7 +33,7 @@ async def steps(rig, renewal):
 
 
 def markers_at(rig, store):
-    return {path.name for path in rig.sites[store].root.glob(".kestrel-*")}
+    return {path.name for path in rig.sites[store].root.glob(".kestrel-*") if not path.name.endswith("-replaced")}
 
 
 async def test_the_backups_cluster_can_no_longer_delete(rig):
@@ -58,15 +61,66 @@ async def test_nor_at_a_store_that_got_its_marker_only_after_the_backup(rig, mad
     assert kept.exists() and markers_at(rig, "A") == {rig.store("A").marker}
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="old-cluster-deletes-at-later-store")
-async def test_nor_at_a_store_that_was_opened_for_deletion_after_the_backup(rig):
-    as_it_knows_it, kept = rig.store("A"), rig.sites["A"].plant("new/f", b"physics")
-    await change_store(rig, "A", can_delete=False)
+@asynccontextmanager
+async def replaced(rig):
+    """The catalogue plays the successor's inside, with what the backup lacks changed there, and the old one's after."""
+    await sql(rig, "CREATE TABLE as_it_was AS SELECT * FROM stores")
+    yield
     await renew(rig)
     await steps(rig, markers.Renewal(rig.context))
-    with suppress(StorageError):
-        await rig.context.driver.delete(as_it_knows_it, "new/f", time.time() + 60)
-    assert kept.exists()
+    columns = "marker, next_marker, former_markers, can_read, can_write, can_delete"
+    await sql(rig, f"UPDATE stores s SET ({columns}) = (SELECT {columns} FROM as_it_was WHERE id = s.id)")
+    await rig.db.refresh_grid()
+
+
+async def refuses_to_delete(rig, store):
+    kept = rig.sites[store].plant("new/f", b"physics")
+    with pytest.raises(StorageError, match="has claimed the stores"):
+        await rig.context.driver.delete(rig.store(store), "new/f", time.time() + 60)
+    await rig.db.refresh_grid()
+    assert kept.exists() and rig.db.grid[DELETION_PAUSED]
+
+
+async def test_nor_at_a_store_that_was_opened_for_deletion_after_the_backup(rig):
+    async with replaced(rig):
+        await sql(rig, "UPDATE stores SET can_delete = false, can_write = (name = 'A')")
+    assert rig.store("A").marker in markers_at(rig, "A")
+    await refuses_to_delete(rig, "A")
+
+
+async def test_nor_at_a_store_that_the_backup_lacks(rig):
+    async with replaced(rig):
+        await change_store(rig, "A", can_read=False, can_write=False, can_delete=False)
+    assert markers_at(rig, "A") == {rig.store("A").marker}
+    await refuses_to_delete(rig, "A")
+    await rig.set("deletion.paused", "false")
+    with pytest.raises(StorageError, match="has claimed the stores"):
+        await rig.context.driver.delete(rig.store("A"), "new/f", time.time() + 60)
+
+
+async def test_a_silent_store_does_not_stop_deletion_at_the_others(rig):
+    gone = rig.sites["A"].plant("new/f", b"physics")
+    set_fault(rig.sites["B"].state, "hang")
+    await asyncio.wait_for(rig.context.driver.delete(rig.store("A"), "new/f", time.time() + 60), PATIENCE + 3)
+    assert not gone.exists()
+
+
+async def test_a_restore_claims_nothing_until_it_may_delete(rig):
+    before = markers_at(rig, "A")
+    await rig.set("deletion.paused", "true")
+    await renew(rig)
+    await steps(rig, markers.Renewal(rig.context))
+    assert markers_at(rig, "A") == before and not rig.store("A").bears_witness
+
+
+async def test_no_copy_goes_where_the_backups_cluster_may_take_it_for_a_witness(rig):
+    await rig.set("upload.keep", "0s")
+    for store in "AB":
+        await rig.upload("f", store)
+    await change_store(rig, "A", can_write=False, can_delete=False)
+    await renew(rig)
+    await reap(rig, "B")
+    assert len(rig.on_disk("f")) == 2
 
 
 async def test_a_store_bears_no_witness_until_its_former_marker_has_been_gone_for_long(rig, monkeypatch):
@@ -74,6 +128,7 @@ async def test_a_store_bears_no_witness_until_its_former_marker_has_been_gone_fo
     for store in "AB":
         await rig.upload("f", store)
     await renew(rig)
+    await sql(rig, "UPDATE stores SET former_markers = '{}' WHERE name = 'B'")
     await steps(rig, renewal := markers.Renewal(rig.context))
     await reap(rig, "B")
     assert len(rig.on_disk("f")) == 2

@@ -4,13 +4,16 @@ import asyncio
 import secrets
 import shutil
 from dataclasses import replace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 
 from kestrel.launcher import unprivileged
 from kestrel.launcher.certificates import Authority
+from kestrel.model.markers import notice_for
 from kestrel.model.names import replica_path
+from kestrel.model.stores import StoreKind
+from kestrel.runner.successors import Successors
 from kestrel.storage.errors import OffMarker, StorageError
 from tests.support.cluster import wait_until
 from tests.support.xrootd import make_marker, running_xrootd_cluster, wait_for_marker
@@ -205,3 +208,15 @@ def test_a_data_server_that_is_first_seen_without_its_mount_takes_no_files(clust
         make_marker(sound.site, row["next_marker"])
         wait_until(lambda: cluster.client.rule(rule.id).state == "OK", 300)
         assert not any(bare.site.root.iterdir()) and not asked_for()
+
+
+async def test_a_successors_notice_is_found_though_the_redirector_was_asked_before(driver, sites):
+    roll = await marked_by_site(driver, sites)
+    store = replace(sites[0].store, marker=roll.marker, marked_at=roll.shown, kind=StoreKind.XROOTD_CLUSTER)
+    db = Mock(grid=Mock(stores={store.id: store}))
+    with patch("kestrel.runner.successors.grid_changes.note", AsyncMock()):
+        await Successors(db, driver).require_none()
+        assert not await driver.has_folder(store, notice_for(roll.marker))
+        await driver.pass_marker_on(store, roll.marker, notice_for(roll.marker))
+        with pytest.raises(StorageError, match="has claimed the stores"):
+            await Successors(db, driver).require_none()

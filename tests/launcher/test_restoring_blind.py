@@ -66,6 +66,8 @@ def test_what_no_catalogue_can_confirm_does_not_come_back(start_cluster, tmp_pat
     (tmp_path / "after").write_text("The stores take the new key.")
     cluster.cli("upload", tmp_path / "after", "--to", "B", "--dataset", "demo:after-set")
     cluster.cli("recover")
+    assert (cluster.store_root("A") / former).is_dir()
+    cluster.wait_until(lambda: cluster.cli("deletion", "resume", check=False).returncode == 0)
     cluster.wait_until(lambda: not (cluster.store_root("A") / former).exists())
     [renewed] = markers(cluster)
     assert (cluster.store_root("A") / renewed).is_dir()

@@ -889,6 +889,24 @@ MUTATIONS = {
         "pass",
         "audit/test_renewed_markers.py::test_the_backups_cluster_can_no_longer_delete",
     ),
+    "notice-before-deletion": Mutation(
+        "storage/webdav/driver.py",
+        "await self._may_delete()",
+        "pass",
+        "audit/test_renewed_markers.py::test_nor_at_a_store_that_the_backup_lacks",
+    ),
+    "trial-claims-nothing": Mutation(
+        "verification/markers.py",
+        "if self._context.db.grid[DELETION_PAUSED]:",
+        "if False:",
+        "audit/test_renewed_markers.py::test_a_restore_claims_nothing_until_it_may_delete",
+    ),
+    "no-deletion-beside-former-marker": Mutation(
+        "decisions/sparing.py",
+        "if grid.stores[doomed.store].former_markers:",
+        "if False:",
+        "audit/test_renewed_markers.py::test_no_copy_goes_where_the_backups_cluster_may_take_it_for_a_witness",
+    ),
     "no-witness-beside-former-marker": Mutation(
         "model/stores.py",
         " and not self.former_markers",

@@ -201,7 +201,7 @@ def store_unmarked(now: Measures) -> Iterator[Case]:
     for store in (store for store in now.grid.stores.values() if store.in_use):
         if store.awaits_marker and store.marked_by_site:
             yield Case(store.name, what_to_make(store), store=store.name)
-        elif store.marker and store.former_markers:
+        elif store.marker and store.former_markers and not now.grid[DELETION_PAUSED]:
             yield Case(store.name, what_to_replace(store), store=store.name)
 
 
@@ -288,7 +288,9 @@ def work_failing(now: Measures) -> Iterator[Case]:
 @_kind("warning", "All deletion is paused", "kestrel deletion status", "data-is-being-deleted-by-mistake")
 def deletion_paused(now: Measures) -> Iterator[Case]:
     if now.grid[DELETION_PAUSED]:
-        yield Case("Deletion", "Stores fill up until it is resumed.")
+        unclaimed = any(store.marker in store.former_markers for store in now.grid.stores.values())
+        claim = " That also takes the stores from the cluster that the backup came from." if unclaimed else ""
+        yield Case("Deletion", f"Stores fill up until it is resumed.{claim}")
 
 
 @_kind("warning", "{n} file{s} that a drain cannot move", "kestrel store drain STORE --status", "a-store-is-closing")

@@ -203,6 +203,8 @@ def can_be_asked(file: File, witness: Replica, doomed: Replica, grid: Grid) -> b
     left_beside = doomed.store == store.id and not doomed.verified_at and not file.was_adopted(doomed)
     if not store.bears_witness:
         return False
+    if grid.stores[doomed.store].former_markers:  # The backup's cluster may be taking this witness on its strength.
+        return False
     return store.readable(file.seen_at) or (left_beside and store.writable(file.seen_at))
 
 

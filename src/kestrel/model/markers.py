@@ -16,6 +16,18 @@ class Roll(NamedTuple):
     lacking: list[str]
 
 
+def notice_for(marker: str) -> str:
+    """The folder that tells the cluster with this marker that a restored one has taken its place."""
+    return f"{marker}-replaced"
+
+
+def who_replaced(store: Store) -> str:
+    return (
+        f"A cluster that was restored from a backup of this one has claimed the stores, so this one deletes nothing. "
+        f"It left the folder {store.url}{notice_for(store.marker or '')}"
+    )
+
+
 def what_to_make(store: Store) -> str:
     """For the site of a store that has no marker yet."""
     said = f"{store.name} has no marker yet, so it takes no copy or registration, and bears no witness."

@@ -43,9 +43,10 @@ def drivers(
     *,
     busy: float = PATIENCE,
     new_markers: Callable[[Driver, Store], Awaitable[Store]] | None = None,
+    may_delete: Callable[[], Awaitable[None]] | None = None,
 ) -> Driver:
     """One driver for all stores, with connections of its own."""
-    return cast(Driver, _Drivers(WebDav(signer, ca_file, busy=busy, new_markers=new_markers)))
+    return cast(Driver, _Drivers(WebDav(signer, ca_file, busy=busy, new_markers=new_markers, may_delete=may_delete)))
 
 
 def tapes(driver: Driver) -> Tape:

@@ -13,7 +13,8 @@ from kestrel.catalogue.grid import markers, settings
 from kestrel.decisions.store_habits import is_redirector
 from kestrel.decisions.store_kinds import trust_in
 from kestrel.model.files import DISCARDED, File, Replica
-from kestrel.model.markers import SEEN_FOR
+from kestrel.model.markers import SEEN_FOR, notice_for
+from kestrel.model.settings import DELETION_PAUSED
 from kestrel.model.stores import Store
 from kestrel.model.tasks import Later
 from kestrel.runner.context import Context
@@ -69,13 +70,18 @@ class RollCall:
 
 
 class Renewal:
-    """After a restore, replaces the markers on which the backup's cluster relies. Each step can be repeated."""
+    """After a restore, replaces the markers on which the backup's cluster relies. Each step can be repeated.
+
+    It waits until the operator lets this cluster delete, so a restore that is only tried out claims no store.
+    """
 
     def __init__(self, context: Context) -> None:
         self._context = context
         self._removed_at: dict[tuple[int, str, tuple[str, ...]], float] = {}
 
     async def step(self) -> None:
+        if self._context.db.grid[DELETION_PAUSED]:
+            return
         known = self._context.db.grid.stores.values()
         await asyncio.gather(*(self._renew(one) for one in known if one.former_markers and one.marker and one.in_use))
 
@@ -103,8 +109,12 @@ class Renewal:
         if key not in self._removed_at:
             await self._pass_on(store)
             await context.driver.require_mount(store)
-            for former in store.former_markers:
-                await context.driver.remove_marker(store, former)
+            try:
+                for former in store.former_markers if store.can_write else ():
+                    await context.driver.pass_marker_on(store, store.marker or "", notice_for(former))
+            finally:
+                for former in store.former_markers if store.can_delete else ():
+                    await context.driver.remove_marker(store, former)
             if store.lost_markers:  # The mount that is away may have one.
                 return
             await context.driver.require_mount(store)

@@ -1,6 +1,7 @@
 """A marker tells of a site as it is now, so a restore takes the newest word on it.
 
-If the backup's cluster may still be running elsewhere, the markers are renewed. It then deletes nothing there.
+If the backup's cluster may still be running elsewhere, the markers are renewed once deletion is resumed here.
+It then deletes nothing more.
 """
 
 from collections.abc import Mapping
@@ -17,7 +18,7 @@ _TAKE_OVER = """UPDATE stores SET marker = $3, next_marker = $4, former_markers 
 _RENEW = """UPDATE stores
     SET former_markers = array_remove(former_markers, coalesce(marker, next_marker)) || coalesce(marker, next_marker),
         next_marker = CASE WHEN marker IS NULL THEN next_marker ELSE new_marker() END
-    WHERE can_delete"""
+    WHERE can_delete OR can_write"""
 
 
 async def read(tx: Tx) -> Known:

@@ -25,7 +25,10 @@ def pause(reason: str | None) -> None:
 
 @deletion.command()
 def resume() -> None:
-    """Let deletion go on. See first what is due, with `kestrel deletion status`."""
+    """Let deletion go on. See first what is due, with `kestrel deletion status`.
+
+    After a restore into a new cluster, this takes the stores from the old one.
+    """
     due = connect().get("/v1/deletion")
     connect().post("/v1/deletion/resume")
     output.show(due | {"paused": False}, _describe)

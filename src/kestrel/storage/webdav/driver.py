@@ -45,6 +45,7 @@ class WebDav:
     A short request fails after `timeout` seconds, and a copy or download after `stall` seconds without progress.
     One that a store refuses as too many is repeated for `busy` seconds.
     `new_markers` is asked about a store that awaits its marker. It gives the store with one, or raises.
+    `may_delete` raises if this cluster must delete nowhere.
     """
 
     def __init__(
@@ -56,12 +57,13 @@ class WebDav:
         stall: float = 30,
         busy: float = PATIENCE,
         new_markers: Callable[[Driver, Store], Awaitable[Store]] | None = None,
+        may_delete: Callable[[], Awaitable[None]] | None = None,
     ) -> None:
         self.session = Session(signer, ca_file, timeout, Busy(busy))
         self._stall = stall
         self._redirectors = Redirectors(self.session)
         self.server_markers = ServerMarkers(self.session, self._redirectors)
-        self._new_markers = new_markers
+        self._new_markers, self._may_delete = new_markers, may_delete
         self.mounts = Mounts(self.session, self.require_mount)
         self._tape = TapeApi(self.session)
         self._upload_folders = UploadFolders(self)
@@ -200,6 +202,8 @@ class WebDav:
             raise StorageError(
                 f"{path!r} names no file under the root of {store.name}.", store=None, kind=Failure.OTHER
             )
+        if self._may_delete:
+            await self._may_delete()
         await self.mounts.require_lately(store := await self._marked(store))
         if await self._delete(store, path, expires):
             return True

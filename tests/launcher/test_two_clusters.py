@@ -1,0 +1,67 @@
+"""A cluster, and one that was restored from its backup, both running over the same stores."""
+
+import shutil
+
+import pytest
+
+from tests.launcher.test_after_restore import GRID, SETTINGS, on_disk, upload
+
+pytestmark = pytest.mark.slow
+
+
+def folders(cluster):
+    return {path for store in cluster.stores for path in cluster.store_root(store).glob(".kestrel-????????????????*")}
+
+
+def erase(cluster, dataset):
+    cluster.cli("erase", dataset, "--yes")
+
+
+def test_a_trial_leaves_the_stores_to_the_old_cluster_and_a_successor_takes_them_all(start_cluster, tmp_path):
+    settings = SETTINGS | {"erasure.window": "1s", "upload.guard_stores": "A|B"}
+    old, new = (start_cluster(settings, grid=GRID) for _ in range(2))
+    old.cli("store", "set", "B", "--no-delete")
+    for name, store in (("early", "A"), ("closed", "B")):
+        upload(old.client, tmp_path, f"demo:{name}-set", name, to=store)
+    old.cli("backup", tmp_path / "backup")
+    old.cli("store", "set", "B", "--delete")
+    (tmp_path / "grid.toml").write_text(f"[stores.LATER]{GRID}")
+    old.stop()
+    old.start("--grid", tmp_path / "grid.toml")
+    upload(old.client, tmp_path, "demo:later-set", "later", to="LATER")
+    new.stop()
+    for store in new.stores:
+        shutil.rmtree(root := new.directory.store_root(store))
+        root.symlink_to(old.store_root(store))
+    new.start()
+    before = folders(old)
+
+    new.cli("restore", tmp_path / "backup", "--yes")
+    new.cli("recover")
+    new.wait_until(lambda: not new.json("deletion", "status")["resume_after"])
+    assert "takes the stores" in new.cli("status", check=False).stdout
+    upload(old.client, tmp_path, "demo:during-set", "during")
+    erase(old, "demo:during-set")
+    old.wait_until(lambda: not on_disk(old, "during"))
+    assert folders(old) == before
+
+    new.cli("deletion", "resume")
+    new.wait_until(lambda: not new.sql("SELECT FROM stores WHERE former_markers <> '{}'"))
+    for name in ("closed", "later"):
+        erase(old, f"demo:{name}-set")
+    old.wait_until(lambda: old.json("deletion", "status")["paused"] or not on_disk(old, "later"))
+    assert (on_disk(old, "closed"), on_disk(old, "later")) == (["B"], ["LATER"])
+    assert "has claimed the stores" in old.cli("events", "--kind", "deletion.paused").stdout
+    erase(new, "demo:early-set")
+    new.wait_until(lambda: not on_disk(new, "early"))
+    assert not new.json("deletion", "status")["paused"]
+    new.check()
+
+    new.stop()  # As if it had been a trial, and resumed by mistake.
+    for store in new.stores:
+        old.cli("audit", "accept", store, "--yes")
+    for notice in (path for path in folders(old) if path.name.endswith("-replaced")):
+        notice.rmdir()
+    old.cli("deletion", "resume")
+    old.wait_until(lambda: not on_disk(old, "later"))
+    upload(old.client, tmp_path, "demo:again-set", "again")
