@@ -1,0 +1,199 @@
+"""Random histories give the same answers on three cells, with random births, as on one. Also if crossings are cut."""
+
+import asyncio
+import os
+import random
+from collections import Counter, defaultdict
+from contextlib import suppress
+from dataclasses import replace
+from datetime import timedelta
+from uuid import UUID
+
+import pytest
+
+from kestrel.model.errors import KestrelError
+from kestrel.model.rules import Grouping
+from tests.support import crossings
+from tests.support.cells import change_grid, running_cells
+from tests.support.world import World
+
+SEEDS = range(*map(int, os.environ.get("KESTREL_SEEDS", "0 4").split()))
+STORES, DATASETS, CONTAINERS = "ABCD", [f"d{n}" for n in range(5)], [f"k{n}" for n in range(3)]
+ODDS = {
+    "upload": 7, "attach": 3, "link": 4, "detach": 2, "rule": 5, "remove": 1, "lifetime": 1.5, "revise": 2,
+    "close": 0.4, "erase": 1.2, "undo": 1, "zone": 0.6, "time": 1.5,
+}  # fmt: skip
+FILES = """SELECT jsonb_build_array(name,
+    ARRAY(SELECT d.name FROM contents JOIN dids d ON d.id = dataset WHERE file = f.id ORDER BY 1),
+    ARRAY(SELECT jsonb_build_array(r.uuid, l.store) FROM locks l LEFT JOIN rules r ON r.id = l.rule
+          WHERE file = f.id AND NOT leaving))
+    FROM dids f WHERE kind = 'file'"""
+OWN = "(SELECT id FROM this_cell) = d.id >> 48"
+NAMES = f"""SELECT jsonb_build_array(name, state, c.open, e.stage, e.cause,
+    ARRAY(SELECT p.name FROM links JOIN dids p ON p.id = parent WHERE child = d.id ORDER BY 1))
+    FROM dids d LEFT JOIN collections c USING (id) LEFT JOIN erasures e ON e.did = d.id WHERE {OWN}"""
+RULES = f"""SELECT jsonb_build_array(uuid, d.name, grouping, clauses -> 0 -> 'expression', clauses -> 0 -> 'copies',
+    erases, expires_at IS NULL) FROM rules r JOIN dids d ON d.id = r.did WHERE NOT ended AND {OWN}"""
+
+
+class History:
+    """Draws steps, each a name and a function of a world. It remembers what may exist, and not what was refused."""
+
+    def __init__(self, seed):
+        self.luck = random.Random(seed)
+        self.files, self.rules, self.members, self.erased = [], [], [], []
+
+    def __iter__(self):
+        for name in DATASETS + CONTAINERS:
+            make, cell = World.create if name in DATASETS else World.container, self.luck.randrange(3)
+            yield f"create {name} {cell}", lambda world, make=make, name=name, cell=cell: make(world, name, cell=cell)
+        while True:
+            [kind] = self.luck.choices(list(ODDS), list(ODDS.values()))
+            with suppress(IndexError):  # There is nothing to choose from yet.
+                act, *arguments = getattr(self, kind)(self.luck.choice)
+                yield " ".join(map(str, (kind, *arguments))), lambda world, a=act, b=arguments: a(world, *b)
+
+    def upload(self, pick):
+        self.files.append(name := f"f{len(self.files)}")
+        self.members.append((dataset := pick(DATASETS), name))
+        return World.upload, name, pick(STORES), b"physics", dataset, pick(range(3))
+
+    def attach(self, pick):
+        self.members.append(pair := (pick(DATASETS), pick(self.files)))
+        return World.attach, *pair
+
+    def link(self, pick):
+        self.members.append(pair := (pick(CONTAINERS), pick(DATASETS + CONTAINERS)))
+        return World.attach, *pair
+
+    def detach(self, pick):
+        return World.detach, *pick(self.members)
+
+    def _clause(self, pick):
+        return pick([(pick(STORES), 1), ("A|B|C", pick((1, 2))), ("zone=x", 1)])
+
+    def rule(self, pick):
+        def state(world, uuid, name, expression, copies, grouping):
+            return world.state(replace(world.request(name, expression, copies, grouping=grouping), uuid=uuid))
+
+        self.rules.append(uuid := UUID(int=self.luck.getrandbits(128), version=4))
+        return state, uuid, pick(DATASETS + CONTAINERS + self.files[-1:]), *self._clause(pick), pick(list(Grouping))
+
+    def remove(self, pick):
+        return World.remove_rule, pick(self.rules)
+
+    def lifetime(self, pick):
+        return World.set_lifetime, pick(self.rules), pick([0, 86400, 86400, None]), pick([None, True])
+
+    def revise(self, pick):
+        return World.revise, pick(self.rules), *self._clause(pick)
+
+    def close(self, pick):
+        return World.close, pick(DATASETS + CONTAINERS)
+
+    def erase(self, pick):
+        self.erased.append(name := pick(DATASETS + CONTAINERS + self.files[-2:]))
+        return World.erase, name
+
+    def undo(self, pick):
+        return World.undo, pick(self.erased[-3:])
+
+    def zone(self, pick):
+        return set_zone, self.luck.sample(STORES, 2)
+
+    def time(self, pick):
+        return (let_time_pass,)
+
+
+async def set_zone(world, stores):
+    zone = """UPDATE stores SET attributes = CASE WHEN name = ANY($1) THEN '{"zone": "x"}' ELSE '{}' END::jsonb"""
+    await change_grid(world.rigs, lambda tx: tx.execute(zone, list(stores)))
+
+
+async def let_time_pass(world):
+    """Two thirds of an undo window. What one step begins in one cell, another cell's next takes up."""
+    await world.advance(timedelta(days=2))
+    for _ in range(3):
+        await world.expire()
+        await world.evaluate()
+        await world.advance(timedelta(minutes=11))
+
+
+async def answer(act, world):
+    try:
+        await act(world)
+    except KestrelError as refusal:
+        return type(refusal).__name__
+    return "done"
+
+
+async def seen(world):
+    """All that does not depend on luck. Where a rule has a choice of stores, that is their number."""
+    await world.evaluate()
+    rules = {uuid: rest for rows in await world.sql(RULES) for uuid, *rest in rows}
+    view = {name: rest for rows in await world.sql(NAMES) for name, *rest in rows}
+    together = defaultdict(set)
+    for name, datasets, locks in (row for rows in await world.sql(FILES) for row in rows):
+        view[name, "datasets"] = datasets
+        for uuid in {uuid for uuid, _ in locks}:
+            stores = frozenset(store for rule, store in locks if rule == uuid)
+            _, grouping, expression, copies, *_ = rules[uuid]
+            matching = world.db.grid.index.matching(expression)
+            assert stores <= set(matching), f"{name} is locked outside {expression}"
+            several = grouping == "DATASET" and len(datasets) > 1
+            assert len(stores) >= copies if several else len(stores) == copies, f"{name} under {uuid}"
+            view[name, uuid] = True
+            if grouping != "NONE" and not several:
+                together[uuid, grouping == "ALL" or tuple(datasets) or name].add(stores)
+    assert not [unit for unit, choices in together.items() if len(choices) > 1], "these are split between stores"
+    for uuid, terms in rules.items():
+        progress = await world.progress(UUID(uuid))
+        view[uuid] = terms, (progress.state, progress.ok, progress.replicating) if len(terms[2]) == 1 else None
+    return view
+
+
+async def cut(act, world, step):
+    """Ends the work after that step of its first crossing that gets so far. Returns its answer if none did."""
+
+    async def die():
+        running.cancel()
+        await asyncio.sleep(60)
+
+    with crossings.after(step, die):
+        await asyncio.wait([running := asyncio.create_task(answer(act, world))])
+    if not running.cancelled():
+        return running.result()
+    await crossings.settle([rig.db for rig in world.rigs])
+    assert not await world.differences(), f"after a cut when {step}"
+    return None
+
+
+@pytest.mark.parametrize("cutting", [False, True], ids=["whole", "cut"])
+@pytest.mark.parametrize("seed", SEEDS)
+async def test_three_cells_answer_as_one(postgres_server, tmp_path, seed, cutting):
+    stores, luck, done = dict.fromkeys(STORES, {}), random.Random(seed), Counter()  # noqa: RUF024
+    for name in "13":
+        (tmp_path / name).mkdir()
+    async with (
+        running_cells(postgres_server, tmp_path / "1", 1, stores) as alone,
+        running_cells(postgres_server, tmp_path / "3", 3, stores) as several,
+    ):
+        one, three = World(alone), World(several)
+        for world in (one, three):
+            await set_zone(world, "CD")
+        for _, (what, act) in zip(range(80), History(seed + 1000 * cutting), strict=False):
+            expected = await answer(act, one)
+            print(what, "->", expected)
+            if not cutting or what.startswith(("time", "zone")):
+                assert await answer(act, three) == expected, what
+            elif got := await cut(act, three, step := luck.choice(list(crossings.STEPS))):
+                assert got == expected, what
+            else:
+                done["cut"] += 1
+                again = await answer(act, three)
+                assert again == expected or step in crossings.DECIDED, what
+            assert await seen(three) == await seen(one), what
+            done[expected] += 1
+        assert not await three.breaches() and not await one.breaches()
+        assert done["done"] > 25 and (done["cut"] or not cutting)
+        assert any(await three.sql("SELECT 1 FROM parts"))
