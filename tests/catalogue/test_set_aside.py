@@ -49,6 +49,7 @@ WITHOUT_ITEMS = {
     "tape.end_needless": "each recall is ended by itself",
     "markers.mark_new_stores": "stores, side by side",
     "markers.step": "stores, side by side",
+    "abilities.step": "stores, side by side",
     "overlaps.step": "stores",
     "space.step": "stores, side by side",
 }
