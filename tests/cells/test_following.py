@@ -23,6 +23,7 @@ from kestrel.catalogue.queues import health
 from kestrel.daemons import auditor, evaluator, steward
 from kestrel.daemons.auditor.chores import Chore
 from kestrel.model.errors import Conflict, InsufficientAccountLimit, ServiceUnavailable, UnsupportedOperation
+from kestrel.model.settings import ERASURE_WINDOW
 from kestrel.model.stores import FreeSpace
 from kestrel.model.subscriptions import Template
 from kestrel.verification.markers import mark_new_stores
@@ -32,6 +33,7 @@ from tests.support.orders import erase, under_way
 from tests.support.rig import did, eventually
 from tests.support.rule_steps import change_store, expire, locked_at, new_account, pass_time, retire, sql
 from tests.support.rule_steps import settle as evaluate_all
+from tests.support.world import World
 
 
 @pytest.fixture(autouse=True)
@@ -304,7 +306,12 @@ async def test_an_order_that_commits_after_its_scope_has_changed_hands_lapses(ce
     assert await under_way(cells[1]) == []
 
 
-async def test_an_order_and_a_right_compare_alike_however_many_serials_each_cell_has_drawn(cells):
+async def test_an_order_and_a_right_compare_alike_however_many_serials_each_cell_has_drawn(cells, monkeypatch):
+    async def amid_other_orders(tx, run, write=following.write):
+        await tx.execute("SELECT next_serial() FROM generate_series(1, 100 * $1::int)", tx.grid.cell)
+        await write(tx, run)
+
+    monkeypatch.setattr(following, "write", amid_other_orders)
     await sql(cells[2], "SELECT setval('orders_and_rights', 5000000)")
     earlier = await value(cells[2], "SELECT next_serial()")
     for status in ("suspended", "active"):
@@ -312,6 +319,30 @@ async def test_an_order_and_a_right_compare_alike_however_many_serials_each_cell
     later = await value(cells[1], "SELECT next_serial()")
     [right] = {await value(rig, "SELECT serial FROM rights_given") for rig in cells}
     assert earlier < right < later
+
+
+@pytest.mark.parametrize("lost_since", [False, True])
+@pytest.mark.parametrize("busy", [1, 2])
+async def test_an_order_stands_or_lapses_in_home_and_part_alike(cells, busy, lost_since):
+    async def suspend_for_a_while():
+        for status in ("suspended", "active"):
+            await change_grid(cells, setting_status(status))
+
+    world = World(cells)
+    await world.create("d", cell=1)
+    await world.upload("f", "A", dataset="d", cell=2)
+    await sql(cells[busy], "SELECT setval('orders_and_rights', 5000)")
+    await suspend_for_a_while()
+    await world.erase("d")
+    _, home, part = await world.sql("SELECT serial FROM erasures")
+    assert home == part != []
+    if lost_since:
+        await suspend_for_a_while()
+    for _ in range(3):
+        await world.evaluate()
+        await world.advance(2 * world.db.grid[ERASURE_WINDOW])
+        await world.expire()
+    assert [await world.exists(name) for name in "df"] == [lost_since] * 2
 
 
 async def test_what_a_cell_numbers_after_a_crossing_is_later_than_the_order_that_it_brought(cells):
