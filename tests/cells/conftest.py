@@ -1,6 +1,8 @@
 import pytest
 
+from tests.cells.spread import FILES
 from tests.support.cells import running_cells
+from tests.support.rule_steps import sql
 from tests.support.world import World
 
 
@@ -14,5 +16,19 @@ async def cells(postgres_server, tmp_path):
 @pytest.fixture
 async def world(cells):
     """The same three, as one. Their parts must be like their homes in the end."""
+    for cell, rig in enumerate(cells):  # Ids that agree in their low bits share gates, which would hide races.
+        await sql(rig, "SELECT setval('dids_id_seq', nextval('dids_id_seq') + $1)", 50 * cell)
     yield (world := World(cells))
     assert not await world.breaches()
+
+
+@pytest.fixture
+async def spread(world):
+    """The dataset `d` of cell 1, in the container `c` of cell 2, with a file at A in each cell."""
+    await world.create("d", cell=1)
+    await world.container("c", cell=2)
+    await world.attach("c", "d")
+    for cell, name in enumerate(FILES):
+        await world.upload(name, "A", dataset="d", cell=cell)
+    await world.evaluate()
+    return world

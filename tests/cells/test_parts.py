@@ -11,37 +11,10 @@ from kestrel.catalogue.policy import rules
 from kestrel.model.errors import DataIdentifierNotFound, UnsupportedOperation
 from kestrel.model.rules import Grouping
 from kestrel.model.settings import ERASURE_WINDOW
+from tests.cells.spread import FILES, events, locks, pass_window
 from tests.support.cells import running_cells
 from tests.support.rig import did
 from tests.support.world import World
-
-FILES = "f0", "f1", "f2"
-
-
-@pytest.fixture
-async def spread(world):
-    """The dataset `d` of cell 1, in the container `c` of cell 2, with a file at A in each cell."""
-    await world.create("d", cell=1)
-    await world.container("c", cell=2)
-    await world.attach("c", "d")
-    for cell, name in enumerate(FILES):
-        await world.upload(name, "A", dataset="d", cell=cell)
-    await world.evaluate()
-    return world
-
-
-async def locks(world):
-    await world.evaluate()
-    return [await world.locked_at(name) for name in FILES]
-
-
-async def pass_window(world):
-    await world.advance(world.db.grid[ERASURE_WINDOW] + timedelta(minutes=1))
-    await world.expire()
-
-
-async def events(world, kind):
-    return [len(found) for found in await world.sql("SELECT id FROM events WHERE kind = $1", kind)]
 
 
 async def test_every_column_of_the_shared_tables_is_copied_or_local_and_the_guard_agrees(world):

@@ -54,5 +54,6 @@ async def _differences(home: Tx, part: Tx, ids: set[int]) -> list[str]:
         for row in *one.differing(within=timedelta.max), *one.gone:
             key = tuple(row[name] for name in one.table.key.split())
             ours, theirs = one.home.get(key), one.part.get(key)
-            found.append(f"Cell {home.grid.cell} has {ours} in {one.table.name}, and cell {part.grid.cell} {theirs}.")
+            if theirs or one.table is not rows.PLACEMENTS:  # A part asks for a placement when it needs one.
+                found.append(f"{one.table.name}: cell {home.grid.cell} has {ours}, cell {part.grid.cell} {theirs}.")
     return found

@@ -6,7 +6,7 @@ from dataclasses import replace
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.policy import planning, room, rules
+from kestrel.catalogue.policy import placements, planning, room, rules
 from kestrel.catalogue.policy.apartness import Apartness
 from kestrel.catalogue.policy.former_locks import FormerLocks
 from kestrel.decisions import company, moving, planner
@@ -73,7 +73,10 @@ class Arrivals:
 
     async def place(self, tx: Tx, held: Collection[File], budgets: Mapping[int, Budget]) -> None:
         wanted: dict[int, list[int]] = defaultdict(list)  # Datasets, by rule.
-        for dataset in set[int]().union(*{file.datasets for file in held}):
+        met = set[int]().union(*{file.datasets for file in held})
+        if tx.grid.cells:
+            await self._ask_homes(tx, met)
+        for dataset in met:
             for id_, stores in self._above[dataset].items():
                 rule = self._rules[id_]
                 if rule.terms.grouping is Grouping.DATASET and (
@@ -101,6 +104,16 @@ class Arrivals:
                 self.shortfalls[rule.id] = made.shortfall
             for dataset, stores in made.placements.items():
                 self._enter(rule, dataset, stores)
+
+    async def _ask_homes(self, tx: Tx, datasets: Collection[int]) -> None:
+        lacking = (
+            (id_, dataset)
+            for dataset in datasets
+            for id_, stores in self._above[dataset].items()
+            if stores is None and self._rules[id_].terms.grouping is Grouping.DATASET
+        )
+        for (id_, dataset), stores in (await placements.ask_homes(tx, lacking)).items():
+            self._above[dataset][id_] = stores
 
     def _placer(self, grid: Grid, rule: Rule) -> Placer:
         """It knows nothing of room, which is read only if it matters. Full stores may have some again by now."""

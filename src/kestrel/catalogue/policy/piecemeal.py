@@ -4,12 +4,11 @@ No quota is reserved for it. The evaluator pays for each lock as it makes it, an
 """
 
 from collections.abc import Collection
-from operator import itemgetter
 
 from kestrel.catalogue.db.statements import array_text, statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import parts
-from kestrel.catalogue.policy import pending, placements, planning
+from kestrel.catalogue.policy import pending, planning
 from kestrel.decisions.placement import Stores, Unit
 from kestrel.model.counts import LockStatus
 from kestrel.model.rules import Rule
@@ -37,14 +36,15 @@ async def _one_copy(tx: Tx, rule: Rule, missing: int) -> tuple[int, int]:
 
 async def unplace(tx: Tx, rows: Collection[tuple[int, int, Stores]]) -> None:
     """Each is a rule, a dataset and its old stores. The dataset is walked, since some of its files may have passed."""
-    for home, own in (await parts.by_home(tx, rows, itemgetter(1))).items():
-        await home.for_all(SQL.unplace, sorted((rule, dataset, array_text(stores)) for rule, dataset, stores in own))
-        await pending.add_walks(home, (pending.Walk(dataset, rule) for rule, dataset, _ in own))
+    for part, ids in (await parts.of_each(tx, {dataset for _, dataset, _ in rows})).items():
+        has = set(ids)
+        own = sorted((rule, dataset, array_text(stores)) for rule, dataset, stores in rows if dataset in has)
+        await part.for_all(SQL.unplace, own)
+        await pending.add_walks(part, (pending.Walk(dataset, rule) for rule, dataset, _ in own))
 
 
 async def drop_outdated(tx: Tx, rule: Rule) -> None:
     """The placements of empty and detached datasets, which no walk meets, and would keep their stores from removal."""
     stores = list(planning.placer_for(rule, tx.grid).stores)
     for part in await parts.of(tx, rule.did):
-        await part.execute(SQL.drop_unmet, rule.id, stores, rule.terms.copies, part.grid.cell)
-        await placements.drop_strays(part, rule)
+        await part.execute(SQL.drop_unmet, rule.id, stores, rule.terms.copies)

@@ -10,4 +10,4 @@ DELETE FROM placements p USING unnest($1::bigint[], $2::bigint[], $3::text[]) ol
 WHERE (p.rule, p.dataset, p.stores) = (old.rule, old.dataset, old.stores::int[]);
 
 -- name: drop_unmet
-DELETE FROM placements WHERE rule = $1 AND dataset >> 48 = $4::int AND NOT (stores <@ $2::int[] AND cardinality(stores) <= $3);
+DELETE FROM placements WHERE rule = $1 AND NOT (stores <@ $2::int[] AND cardinality(stores) <= $3);

@@ -4,6 +4,7 @@ A rule that places each file alone has runs of files in their place. Those stay 
 """
 
 from collections.abc import Collection, Iterable
+from operator import itemgetter
 
 from kestrel.catalogue.db.statements import array_text, statements_beside
 from kestrel.catalogue.db.transaction import Retry, Tx
@@ -31,7 +32,6 @@ async def of_taken(tx: Tx, rule: Rule) -> dict[int, Stores]:
     for part in cells:
         if part is not tx:
             await part.execute(SQL.take_rule, rule.id)
-        await drop_strays(part, rule)
     return {
         dataset: tuple(stores)
         for part in cells
@@ -40,13 +40,20 @@ async def of_taken(tx: Tx, rule: Rule) -> dict[int, Stores]:
     }
 
 
-async def drop_strays(part: Tx, rule: Rule) -> None:
-    """A dataset that has left the container keeps its placement. Its parts no longer follow that, so theirs go."""
-    if part.grid.cells and rule.terms.grouping is Grouping.DATASET:
-        await part.execute(SQL.drop_strays, rule.id, rule.did, part.grid.cell)
+async def ask_homes(tx: Tx, pairs: Iterable[tuple[int, int]]) -> dict[tuple[int, int], Stores]:
+    """By rule and dataset, those that this cell lacks and their homes have. The homes then send them.
+
+    A dataset keeps its placement when it leaves a container, but its parts follow only those of the rules above it.
+    """
+    foreign = (pair for pair in pairs if not parts.is_home(tx, pair[1]))
+    return {
+        (rule, dataset): tuple(stores)
+        for home, own in (await parts.by_home(tx, foreign, itemgetter(1))).items()
+        for rule, dataset, stores in await home.for_all(SQL.send, own)
+    }
 
 
 async def drop(tx: Tx, rule: Rule, datasets: Collection[int]) -> None:
-    runs = rule.terms.grouping is Grouping.NONE
-    for there, own in (await parts.by_home(tx, datasets, lambda id_: rule.id if runs else id_)).items():
-        await there.execute(SQL.drop, rule.id, own)
+    """In every cell, since some may have left the rule's container."""
+    for part in await parts.of(tx, rule.did) if datasets else ():
+        await part.execute(SQL.drop, rule.id, list(datasets))

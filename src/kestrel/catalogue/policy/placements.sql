@@ -12,6 +12,9 @@ SELECT dataset, stores FROM placements WHERE rule = $1;
 -- name: drop
 DELETE FROM placements WHERE rule = $1 AND dataset = ANY($2::bigint[]);
 
--- name: drop_strays
-DELETE FROM placements WHERE rule = $1 AND dataset >> 48 <> $3::int
-    AND NOT EXISTS (SELECT FROM above(ARRAY[dataset]) WHERE ancestor = $2 OFFSET 0);
+-- name: send
+WITH found AS MATERIALIZED (
+    SELECT rule, dataset, stores FROM unnest($1::bigint[], $2::bigint[]) asked (rule, dataset),
+        LATERAL (SELECT stores FROM placements p WHERE (p.rule, p.dataset) = (asked.rule, asked.dataset) OFFSET 0) p),
+marked AS (INSERT INTO unsent SELECT DISTINCT dataset FROM found)
+TABLE found;

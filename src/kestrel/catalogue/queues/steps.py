@@ -111,6 +111,8 @@ async def watched(db: Database, limit: float | None = None) -> AsyncIterator[Non
         async with asyncio.timeout(limit) as deadline:
             yield
     except (TimeoutError, ServiceUnavailable) as error:
+        if _needs_another_cell(error):
+            raise
         if not deadline.expired() and (isinstance(error, TimeoutError) or time.monotonic() - began < SHORTEST_LIMIT):
             raise
         if await db.commits_promptly() and lookout.outages == outages:
@@ -121,6 +123,11 @@ async def watched(db: Database, limit: float | None = None) -> AsyncIterator[Non
     finally:
         timer.cancel()
         lookout.end(try_)
+
+
+def _needs_another_cell(error: Exception) -> bool:
+    """One that is away. The items that do not need it must go on."""
+    return isinstance(error, ServiceUnavailable) and "cell" in error.details
 
 
 def reason_for(error: Exception) -> str:
@@ -151,7 +158,7 @@ async def attempt(db: Database, step: Step, share: Share | None = None) -> objec
             await db.run(share.finish)
         return more
     except Exception as error:
-        if isinstance(error, ServiceUnavailable) or not taken:
+        if (isinstance(error, ServiceUnavailable) and not _needs_another_cell(error)) or not taken:
             raise
         level = logging.WARNING if isinstance(error, KestrelError) else logging.ERROR
         reason, trace = reason_for(error), level == logging.ERROR

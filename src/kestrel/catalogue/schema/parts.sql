@@ -51,8 +51,7 @@ BEGIN
         RETURN NULL;
     END IF;
     IF subject >> 48 <> (SELECT id FROM this_cell) THEN
-        IF TG_TABLE_NAME = 'placements' AND TG_OP = 'DELETE' AND NOT EXISTS (  -- It has left that rule's container.
-            SELECT FROM above(ARRAY[subject]) WHERE ancestor = (SELECT did FROM rules WHERE id = of_rule)) THEN
+        IF TG_TABLE_NAME = 'placements' AND TG_OP = 'DELETE' THEN  -- A part that lacks one asks the home.
             RETURN NULL;
         END IF;
         RAISE 'collection % has only a part here, and its % change only in cell %', subject, TG_TABLE_NAME, subject >> 48;
