@@ -29,6 +29,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [One transaction in several cells](crossings.md)
 - [The cells follow the grid](following-the-grid.md)
 - [Which cell has a name](directory.md)
+- [The home decides, and parts follow](parts.md)
 - [Fewer and cheaper transactions](cheap-transactions.md)
 - [Pauses that follow the whole cluster's load](pressure.md)
 - [Two ceilings at K = 160 that were not the cores](ceilings.md)

@@ -1,5 +1,6 @@
 """Collections that have files in several cells."""
 
+from dataclasses import replace
 from datetime import timedelta
 
 import asyncpg
@@ -7,13 +8,14 @@ import pytest
 
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.parts import following, rows
-from kestrel.catalogue.policy import rules
+from kestrel.catalogue.policy import planning, rules
 from kestrel.model.errors import DataIdentifierNotFound, UnsupportedOperation
-from kestrel.model.rules import Grouping
+from kestrel.model.rules import Clause, Grouping
 from kestrel.model.settings import ERASURE_WINDOW
 from tests.cells.spread import FILES, events, locks, pass_window
 from tests.support.cells import running_cells
 from tests.support.rig import did
+from tests.support.rule_steps import new_account, revising
 from tests.support.world import World
 
 
@@ -222,3 +224,37 @@ async def test_a_file_that_was_released_late_in_a_part_gets_a_window_of_its_own(
     assert [await spread.exists(name) for name in FILES] == [False, False, True]
     await pass_window(spread)
     assert not await spread.exists("f2")
+
+
+async def test_a_rule_that_is_given_away_is_paid_for_by_its_new_account_in_every_part(spread):
+    bob, rule = await new_account(spread.rig(0), "bob", {"*": None}), await spread.add_rule("c", "A")
+    await spread.evaluate()
+    await spread.change("c", revising(rule, account=bob))
+    await spread.evaluate()
+    assert await spread.sql("SELECT account FROM locks") == [[bob]] * 3
+
+
+async def test_only_the_home_ends_a_clause(spread):
+    request = spread.request("d", "A")
+    terms = replace(request.terms, clauses=(Clause(1, "A"), Clause(1, "B")))
+    await spread.state(replace(request, terms=terms, clause_lifetimes=(None, timedelta(hours=1))))
+    await spread.rig(0).advance(timedelta(hours=2))
+    await spread.expire()
+    assert await locks(spread) == [{"A", "B"}] * 3
+    await spread.rig(1).advance(timedelta(hours=2))
+    await spread.expire()
+    assert await locks(spread) == [{"A"}] * 3
+
+
+async def test_a_part_has_the_moments_of_its_home_by_its_own_clock(spread):
+    await spread.rig(0).advance(timedelta(days=100))
+    await spread.add_rule("d", "A", lifetime=3600)
+    left = await spread.sql("SELECT round(extract(epoch FROM expires_at - catalogue_now()) / 600) FROM rules")
+    assert left == [[6]] * 3
+
+
+async def test_the_width_of_a_container_counts_each_collection_once(spread):
+    await spread.create("other")
+    await spread.attach("c", "other")
+    top = spread.ids["c"]
+    assert await spread.db.run(lambda tx: planning.widths(tx, [top], 10)) == {top: 2}

@@ -122,14 +122,11 @@ async def test_a_placing_does_not_slip_past_a_spreading(world):
 
 async def test_two_changes_at_once_both_reach_every_part(spread):
     one, other = (spread.request("d", store) for store in "BC")
-    adding = []
 
-    async def add_another():
-        adding.append(await held_up(spread.state(other)))
+    async def add(tx):  # So a part commits it before the home does.
+        await rules.add(await tx.at(1), [one])
 
-    with after("all prepared", add_another):
-        await spread.state(one)
-    await adding[0]
+    await (await half_committed(spread.db.run(add), lambda: held_up(spread.state(other))))
     assert await locks(spread) == [{"B", "C"}] * 3
 
 

@@ -151,7 +151,6 @@ async def test_a_drain_moves_every_part_to_an_heir_and_keeps_two_rules_apart(spr
 async def test_a_rule_that_is_stuck_in_a_part_alone_is_announced_and_placed_again_by_its_home(spread):
     bob = await new_account(spread.rig(0), "bob", {"*": 100})
     rule = await add_as(spread.rig(1), bob, "d", "A")
-    spread.on[rule] = "d"
     await spread.evaluate()
     await spread.upload("large", "A", b"x" * 200, dataset="d", cell=2)
     await spread.evaluate()

@@ -27,6 +27,8 @@ DOOMING = "decisions/dooming.py"
 OF_DOOMING = "unit/test_dooming.py::test_"
 NAMES_GUARD, OF_DIRECTORY = "catalogue/migrations/0620_directory.sql", "cells/test_directory.py::test_"
 ACROSS, OF_ACROSS = "catalogue/db/across.py", "cells/test_across.py::test_"
+OF_PARTS, OF_RACES = "cells/test_parts.py::test_", "cells/test_parts_races.py::test_"
+OF_PLACING = "cells/test_placing_parts.py::test_"
 CONNECTIONS, DATABASE = "catalogue/db/connections.py", "catalogue/db/database.py"
 STANDBY = "catalogue/test_standby_away.py::test_an_answer_waits_for_the_standby_even_if_the_wait_is_cancelled"
 CANCELLED = "catalogue/test_standby_away.py::test_a_cancelled_write_is_not_acknowledged_however_the_server_is_set"
@@ -563,6 +565,93 @@ MUTATIONS = {
         "'200ms'",
         "'15s'",
         f"{OF_ACROSS}nobody_queues_behind_one_that_waits_for_a_prepared_share",
+    ),
+    "guard-takes-gate": Mutation(
+        "catalogue/migrations/0630_parts.sql",
+        "PERFORM pg_advisory_xact_lock_shared(24, (subject & 2147483647)::int);",
+        "",
+        OF_RACES + "no_change_slips_past_a_spreading",
+    ),
+    "guard-of-placing": Mutation(
+        "catalogue/migrations/0630_parts.sql",
+        "PERFORM pg_advisory_xact_lock_shared(25, (subject & 255)::int);",
+        "",
+        OF_RACES + "a_placing_does_not_slip_past_a_spreading",
+    ),
+    "parts-behind-gate": Mutation(
+        "catalogue/names/parts.py",
+        "await there.lock(Gate.PARTS, own, shared=True)",
+        "pass",
+        OF_RACES + "a_spreading_that_is_only_prepared_at_the_home_hides_no_part",
+    ),
+    "parts-at-rest": Mutation(
+        "catalogue/names/parts.py", "len(found) > 1", "False", OF_RACES + "a_rule_is_not_ok_between_two_parts_commits"
+    ),
+    "sendings-take-turns": Mutation(
+        "catalogue/parts/following.py",
+        "await home.lock(Gate.FOLLOWING, own)",
+        "pass",
+        OF_RACES + "two_changes_at_once_both_reach_every_part",
+    ),
+    "part-shut-until-commit": Mutation(
+        "catalogue/parts/following.py",
+        "await part.lock_alone(Gate.COLLECTION, shut)",
+        "pass",
+        OF_RACES + "no_file_joins_unnoted_a_part_that_has_yet_to_commit_the_windows_opening",
+    ),
+    "part-objects-to-erasure": Mutation(
+        "catalogue/erasure/erasing.py",
+        "await _hear_parts(tx, collections)",
+        "pass",
+        OF_PARTS + "a_file_that_joins_a_part_late_gets_a_whole_window",
+    ),
+    "final-step-gates-parts": Mutation(
+        "catalogue/erasure/erasing.py",
+        "await part.lock_alone(Gate.COLLECTION, ids)",
+        "pass",
+        OF_RACES + "a_file_that_is_joining_a_part_holds_back_the_final_step",
+    ),
+    "close-gates-parts": Mutation(
+        "catalogue/lifecycle/collections.py",
+        "await part.lock_alone(Gate.COLLECTION, [id_])",
+        "pass",
+        OF_RACES + "a_close_meets_an_upload_that_is_starting_in_another_part",
+    ),
+    "links-in-all-parts": Mutation(
+        "catalogue/parts/spreading.py",
+        "await there.lock(Gate.LINKS, [0])",
+        "pass",
+        OF_RACES + "links_in_three_cells_close_no_cycle",
+    ),
+    "close-is-impatient": Mutation(
+        "catalogue/names/dids.py",
+        "tx.impatient() if exclusive else nullcontext()",
+        "nullcontext()",
+        OF_RACES + "a_close_that_waits_for_a_prepared_rule_keeps_no_upload_waiting",
+    ),
+    "repeat-finishes-crossings": Mutation(
+        "catalogue/lifecycle/spread_collections.py",
+        "not isinstance(refusal, ServiceUnavailable)",
+        "False",
+        OF_RACES + "a_repeat_is_not_answered_before_every_part_has_the_first_try",
+    ),
+    "rule-taken-in-parts": Mutation(
+        "catalogue/policy/placements.py",
+        "await part.execute(SQL.take_rule, rule.id)",
+        "pass",
+        OF_PLACING + "a_revision_meets_a_placing_under_the_old_terms_in_another_cell",
+    ),
+    "part-asks-for-placement": Mutation(
+        "catalogue/policy/arrivals.py",
+        "await self._ask_homes(tx, met)",
+        "pass",
+        OF_PLACING + "a_dataset_that_spread_while_out_of_a_container_comes_back_whole",
+    ),
+    "former-locks-in-parts": Mutation(
+        "catalogue/parts/following.py",
+        "in endings if by_erasure]",
+        "in endings if False]",
+        OF_PARTS + "an_undo_brings_back_the_locks_of_every_part",
     ),
     "migration-settles-first": Mutation(
         "catalogue/db/migrate.py",
