@@ -21,5 +21,5 @@ A file never leaves its cell, but real datasets borrow files from anywhere. So a
 ## What we got wrong
 - A part was to have all of its dataset's placements. But those have no index by dataset, so it gets those of the rules above it. A dataset that spread while its container was detached
   then came back without one, and its evaluator chose again, met the home's row, and retried for ever. Now a part asks the home for what it lacks, and a placement is deleted in every cell.
-- A revision read the placements of other cells without taking the rule there. An evaluator could then add one under the old terms, unseen.
+- Two first tests passed without their checks. A revision that misses a placing collides with it anyway, unless the dataset is linked after the plan. And an undone rule chose the same stores anew, until the others had copies.
 - Gates go by an id's low 31 bits, so the first collections of all cells share one. A test of three links hung on that, and others could have passed for it. The tests' cells now begin at different ids.

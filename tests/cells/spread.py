@@ -1,5 +1,7 @@
 """Steps for the fixture `spread`."""
 
+import asyncio
+from contextlib import asynccontextmanager
 from datetime import timedelta
 
 from kestrel.model.settings import ERASURE_WINDOW
@@ -19,3 +21,23 @@ async def pass_window(world):
 
 async def events(world, kind):
     return [len(found) for found in await world.sql("SELECT id FROM events WHERE kind = $1", kind)]
+
+
+@asynccontextmanager
+async def uncommitted(db, work):
+    """The work is done, and commits when the block ends."""
+    done, go_on = asyncio.Event(), asyncio.Event()
+
+    async def held(tx):
+        await work(tx)
+        await tx.flush()
+        done.set()
+        await go_on.wait()
+
+    task = asyncio.create_task(db.run(held))
+    await asyncio.wait([task, asyncio.create_task(done.wait())], return_when=asyncio.FIRST_COMPLETED)
+    try:
+        yield
+    finally:
+        go_on.set()
+        await task

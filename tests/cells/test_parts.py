@@ -173,12 +173,13 @@ async def test_an_erased_container_leaves_its_datasets_and_ends_the_wait_of_thei
 async def test_an_undo_brings_back_the_locks_of_every_part(spread, name, grouping, released):
     rule = await spread.add_rule(name, "B|C", grouping=grouping)
     before = await locks(spread)
-    for _ in range(4):
-        await spread.erase(name)
-        if released:
-            assert await locks(spread) == [set()] * 3
-        assert (await spread.undo(name)).restored_rules == [rule.hex]
-        assert await locks(spread) == before
+    for cell, (file, stores) in enumerate(zip(FILES, before, strict=True)):  # A new choice would go to these.
+        await spread.rig(cell).upload(file, *{"B", "C"} - stores)
+    await spread.erase(name)
+    if released:
+        assert await locks(spread) == [set()] * 3
+    assert (await spread.undo(name)).restored_rules == [rule.hex]
+    assert await locks(spread) == before
 
 
 async def test_only_the_clock_of_the_home_ends_a_rule_and_its_delete_after_takes_every_part(spread):

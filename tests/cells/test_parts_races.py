@@ -1,7 +1,6 @@
 """The races of spread collections, each forced."""
 
 import asyncio
-from contextlib import asynccontextmanager
 from datetime import timedelta
 
 import pytest
@@ -13,32 +12,12 @@ from kestrel.catalogue.queues import steps
 from kestrel.daemons import expirer
 from kestrel.model.errors import DataIdentifierNotFound, RuleNotFound, ServiceUnavailable, UnsupportedOperation
 from kestrel.model.settings import ERASURE_WINDOW
-from tests.cells.spread import FILES, locks, pass_window
+from tests.cells.spread import FILES, locks, pass_window, uncommitted
 from tests.support.cells import away
 from tests.support.crossings import after, left
 from tests.support.rig import did, only
 
 CHANGES = "rule added", "rule removed", "rule extended", "rule expired", "linked", "closed", "erased", "erasure final"
-
-
-@asynccontextmanager
-async def uncommitted(db, work):
-    """The work is done, and commits when the block ends."""
-    done, go_on = asyncio.Event(), asyncio.Event()
-
-    async def held(tx):
-        await work(tx)
-        await tx.flush()
-        done.set()
-        await go_on.wait()
-
-    task = asyncio.create_task(db.run(held))
-    await asyncio.wait([task, asyncio.create_task(done.wait())], return_when=asyncio.FIRST_COMPLETED)
-    try:
-        yield
-    finally:
-        go_on.set()
-        await task
 
 
 async def held_up(step):

@@ -12,10 +12,10 @@ from kestrel.daemons import evaluator, mover, reaper, verifier
 from kestrel.decisions import transitions
 from kestrel.model.files import ReplicaState
 from kestrel.model.rules import Grouping
-from tests.cells.spread import FILES, events, locks
+from tests.cells.spread import FILES, events, locks, uncommitted
 from tests.support.cells import change_grid
 from tests.support.rig import eventually
-from tests.support.rule_steps import add_as, change_store, new_account
+from tests.support.rule_steps import add_as, change_store, new_account, revising
 
 
 async def copy(world, names=FILES):
@@ -70,24 +70,18 @@ async def test_a_part_places_a_dataset_by_the_totals_of_all(world):
     assert await world.locked_at("large") == {"B"}
 
 
-async def test_a_revision_meets_a_placing_under_the_old_terms_in_another_cell(world, monkeypatch):
+async def test_a_revision_meets_a_placing_under_the_old_terms_in_another_cell(world):
     await world.container("c")
+    await world.spread("c", 1)
     rule = await world.add_rule("c", "A")
     await world.create("d", cell=1)
-    await world.attach("c", "d")
-    await world.evaluate()
     await world.upload("f", "A", dataset="d", cell=1)
-    record, revising = evaluation._Coverage.record, []
-
-    async def then_revise(self, tx):
-        await record(self, tx)
-        if not revising:
-            revising.append(asyncio.create_task(world.revise(rule, "B")))
-            await asyncio.sleep(0.5)
-
-    monkeypatch.setattr(evaluation._Coverage, "record", then_revise)
-    await world.rig(1).db.run(partial(evaluation.evaluate, bulk=False))
-    await revising[0]
+    await world.evaluate()
+    async with uncommitted(world.db, revising(rule, "B")):
+        await world.rig(1).attach("c", "d")
+        placing = asyncio.create_task(world.rig(1).evaluate())
+        await asyncio.wait([placing], timeout=2)
+    await placing
     await world.evaluate()
     assert await world.locked_at("f") == {"B"}
 
