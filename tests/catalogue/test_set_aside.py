@@ -52,7 +52,6 @@ WITHOUT_ITEMS = {
     "abilities.step": "stores, side by side",
     "overlaps.step": "stores",
     "space.step": "stores, side by side",
-    "abilities.step": "stores, side by side",
 }
 # The loops that pass their items to `steps` themselves. Those that are named as a step are nothing else.
 THROUGH_STEPS = {
