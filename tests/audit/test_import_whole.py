@@ -1,6 +1,7 @@
 """What Rucio has either arrives or is reported, and an imported expression chooses no other store."""
 
 import json
+from datetime import timedelta
 
 import pytest
 
@@ -68,6 +69,21 @@ def test_a_lifetime_follows_rucio_unless_it_was_changed_here(rucio):
     assert rucio.run() == {}
     set_meta(rucio, lifetime=None)
     assert (list(rucio.run()), meta(rucio)["expired_at"]) == ([f"lifetime of {rucio.name}:run"], None)
+
+
+def test_an_outage_is_not_taken_for_a_change_of_a_lifetime(rucio):
+    rucio.fields["run"] = {"expired_at": date(10 * DAY)}
+    theirs = rucio.add_subscription({}, AT_B, lifetime=date(5 * DAY))
+    assert rucio.run() == {}
+    for _ in range(2):  # As over an outage, the dates to come move.
+        shown = meta(rucio)["expired_at"]
+        rucio.cluster.advance(timedelta(minutes=30))
+        rucio.cluster.wait_until(lambda shown=shown: meta(rucio)["expired_at"] != shown)
+    assert rucio.run() == {}
+    rucio.fields["run"], theirs["lifetime"] = {"expired_at": None}, date(400 * DAY)
+    assert rucio.run() == {}
+    assert meta(rucio)["expired_at"] is None
+    assert rucio.cluster.client.get(f"/subscriptions/{rucio.name}/aod")[0]["lifetime"][:16] == theirs["lifetime"][:16]
 
 
 def test_no_lifetime_is_given_to_a_file_that_is_anothers_here(rucio):

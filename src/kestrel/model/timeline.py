@@ -38,6 +38,10 @@ class Timeline:
             index -= 1
         return min([_shifted(date, -self._offsets[index]), *self._moments[index : index + 1]])
 
+    def moves(self) -> list[timedelta]:
+        """By how much the date of a moment to come may have changed since it was given."""
+        return [self._offsets[-1] - offset for offset in self._offsets[:-1]]
+
     def age(self, then: datetime, now: datetime) -> timedelta:
         """The most time that can have passed. For evidence that goes stale, where a wait needs the least."""
         crossed = range(bisect_left(self._moments, then), bisect_left(self._moments, now))

@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 from contextlib import suppress
 from email.utils import parsedate_to_datetime
+from functools import cache
 from typing import Any
 
 from kestrel.client.batches import batches
@@ -54,12 +55,12 @@ def _description(job: Job, did: str, record: dict[str, Any]) -> dict[str, Any]:
 
 
 def _follow_lifetimes(job: Job, theirs: Records, ours: Records) -> None:
-    followed, changes = {}, {}
+    followed, changes, moves = {}, {}, cache(job.moves)
     for did, record in theirs.items():
         thing, end = f"lifetime of {did}", record.get("expired_at") or ""
         if not (last := job.taken.get(thing, "")) and not end:
             continue
-        here = spelt_like(ours.get(did, {}).get("expired_at"), end, last)
+        here = spelt_like(ours.get(did, {}).get("expired_at"), moves(), end, last)
         if job.may_follow(thing, end, here):
             followed[thing] = end
             if here != end:

@@ -13,6 +13,10 @@ class Job:
         self.rucio, self.kestrel, self.ledger, self.dry_run = rucio, kestrel, ledger, dry_run
         self.taken = Taken(kestrel, dry_run=dry_run)
 
+    def moves(self) -> list[float]:
+        """For `spelt_like`. Ask after reading Kestrel's dates."""
+        return sorted(self.kestrel.get("/v1/import/moves"))
+
     def post(self, path: str, body: object = None) -> None:
         if not self.dry_run:
             self.kestrel.post(path, body)

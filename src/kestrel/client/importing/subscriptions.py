@@ -70,7 +70,7 @@ class SubscriptionImport:
         job.follow(thing, _version(options), here, take, recorded=True)
         if end and thing not in self._ledger.problems:
             thing = f"lifetime of {thing}"
-            here = spelt_like(ours["lifetime"], end, job.taken.get(thing, "")) if ours else end
+            here = spelt_like(ours["lifetime"], job.moves(), end, job.taken.get(thing, "")) if ours else end
             job.follow(thing, end, here, lambda: job.put(path, {"options": lifetime()}), recorded=True)
 
     def _template(self, subscription: dict[str, Any], rule: dict[str, Any]) -> dict[str, Any]:

@@ -67,6 +67,12 @@ async def note_imported_values(call: Call, body: Annotated[list[Taken], msgspec.
     await call.write(lambda tx: imported.note(tx, {one.thing: one.value for one in body}))
 
 
+@route("GET", "/v1/import/moves", Who.ADMIN)
+async def list_moves_of_dates(call: Call) -> list[float]:
+    """The seconds by which a date to come has moved since each outage or jump of the clock. No person changed it so."""
+    return [move.total_seconds() for move in (await call.current_grid()).timeline.moves()]
+
+
 @route("POST", "/v1/import/detached", Who.ADMIN)
 async def list_detached(call: Call, body: Members) -> list[str]:
     """Those of the members that were detached from the parent here, as far as the history goes back."""
