@@ -123,3 +123,15 @@ async def test_a_date_that_was_typed_needs_both_clocks(rig, words, fast):
     await expire(rig)
     await rig.db.run(revision.end_clauses)
     assert bool(await sql(rig, "SELECT FROM rules WHERE NOT ended AND clauses::text LIKE '%B%'")) == fast
+
+
+@pytest.mark.parametrize("words", ["one copy at B until {}", "one copy at B until {}, one at C forever"])
+async def test_a_subscription_gives_its_rule_until_both_clocks_have_reached_its_date(rig, words):
+    await subscribe(rig, rules=[Template(words.format(f"{datetime.now(UTC) + HOUR:%FT%TZ}"))])
+    await rig.advance(2 * HOUR)
+    await rig.create("raw1")
+    await ruled(rig)
+    await rig.advance(NEARLY)
+    await expire(rig)
+    await rig.db.run(revision.end_clauses)
+    assert await sql(rig, "SELECT FROM rules WHERE NOT ended AND clauses::text LIKE '%B%'")

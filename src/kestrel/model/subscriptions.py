@@ -65,14 +65,15 @@ class Template(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
         return Reading(digest, (clause,), (self.lifetime or None,))
 
     def meaning(self, reading: Reading, grid: Grid, now: datetime) -> tuple[Terms, Sentence]:
-        """The rule to make now. It lacks the clauses whose date has passed."""
+        """The rule to make now. It lacks the clauses whose date has passed by both clocks."""
         if not reading.clauses:
             raise InvalidObject(f"A place in {self.sentence!r} was unknown or unclear at the upgrade. Give it again.")
         if (source := self.source_replica_expression) and not grid.sources_for(source):
             raise InvalidRSEExpression(f"No store matches the source {source!r}, so its rules could never copy a file.")
         clauses, lengths = [], []
+        reached = now if reading.wall_ahead is None else min(now, grid.timeline.to_wall(now) - reading.wall_ahead)
         for clause, end in zip(reading.clauses, reading.ends, strict=True):
-            if isinstance(end, datetime) and end <= now:
+            if isinstance(end, datetime) and end <= reached:
                 continue
             if not grid.stores_for(replace(clause, copies=1)):
                 raise InvalidRSEExpression(f"No store matches {clause.expression!r}.")
@@ -82,7 +83,10 @@ class Template(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
                 inherits = not grid.named_by(clause.expression).isdisjoint(grid.heirs)
                 clause = replace(clause, copies=max(copies, int(inherits)))
             clauses.append(clause)
-            lengths.append(end - now if isinstance(end, datetime) else FOREVER if end is None else timedelta(0, end))
+            if isinstance(end, datetime):
+                lengths.append(max(end - now, timedelta(seconds=1)))
+            else:
+                lengths.append(FOREVER if end is None else timedelta(0, end))
         if not clauses:
             raise InvalidObject(f"The date in {self.sentence!r} has passed.")
         options = (self.grouping, self.weight, self.source_replica_expression, self.activity, self.priority)
