@@ -8,6 +8,7 @@ from tests.faults.history import file_of
 from tests.faults.record import Call, Damage
 from tests.faults.session import ONCE
 from tests.faults.terms import SUBSCRIBED
+from tests.faults.user import SCOPE
 
 BATCH = 200
 
@@ -34,12 +35,14 @@ async def take_census(user, lines, patience):
         )
         settled = settled and (not drains or await user.drained())
         settled = settled and not (intact and intact & await _written_off(user))
+        settled = settled and (not intact or intact <= await _with_copies(user, intact))
         quiet = quiet + 1 if settled and await _idle(user.session) else 0
         await asyncio.sleep(2)
 
     await each(lambda batch: user.progress(batch, final=True), batches)
     if intact:
         await _written_off(user, final=True)
+        await _with_copies(user, intact, final=True)
     if drains:
         await user.drained(final=True)
     await each(lambda name: user.list_files(name, final=True), collections)
@@ -58,6 +61,12 @@ async def take_census(user, lines, patience):
 async def _written_off(user, **about):
     call = await user.session.call("written off", "GET", "/v1/lost?written_off=true", **about)
     return {row["did"].partition(":")[2] for row in call.answer or []} if call.done else set()
+
+
+async def _with_copies(user, names, **about):
+    body = {"dids": [{"scope": SCOPE, "name": name} for name in sorted(names)]}
+    call = await user.session.call("sole copies", "POST", "/replicas/list", body, **about)
+    return {row["name"] for row in call.answer or [] if row["rses"]} if call.done else set()
 
 
 async def _finish_feed(user, reader, cursor, deadline):

@@ -71,13 +71,14 @@ def write_offs_destroy_nothing(h):
     for call in (call for call in h.calls["lost files"] if call.done):
         listings[call.about["file"]].append(call)
     final = [call for call in h.calls["written off"] if call.done and call.about.get("final")]
+    copied = {row["name"] for call in h.final("sole copies") if call.done for row in call.answer or [] if row["rses"]}
     for name, calls in tries.items():
         last = calls[-1]
         if last.about["intact"]:
             gone = (name, *last.about["facts"]) not in sound
             yield "P4 a write-off leaves good bytes", gone and f"{last}"
             back = final and f"{SCOPE}:{name}" not in {row["did"] for row in final[-1].answer or []}
-            yield "P4 a written-off file with good bytes comes back", not back and f"{last}"
+            yield "P4 a written-off file with good bytes comes back", not (back and name in copied) and f"{last}"
         elif _written_off(last):
             for call in (call for call in listings[name] if last.answered <= call.sent):
                 listed = f"{SCOPE}:{name}" in {row["did"] for row in call.answer or []}

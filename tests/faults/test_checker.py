@@ -36,6 +36,11 @@ def listing(moment, *stores):
     return call(moment, "look up", [row], dids=["f"])
 
 
+def listing_without_url(moment, store):
+    (made := listing(moment, "A")).answer[0]["rses"][store] = []
+    return made
+
+
 def dump(taken):
     return call(taken + 1, "dump", store="A", taken=taken, dark=[DARK])
 
@@ -337,6 +342,7 @@ def test_what_the_promises_allow_is_no_breach(extra):
     ("promise", "extra"),
     [
         ("P1", [listing(4, "B")]),
+        ("P1", [listing_without_url(4, "B")]),
         ("P1", [at_store(8, "delete", "A"), listing(9, "A")]),
         ("P2", [call(8, "progress", {}, rules=["r"])]),
         ("P2", [REMOVAL, ok(9, "r")]),

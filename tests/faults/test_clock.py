@@ -39,7 +39,8 @@ def start_with_clock(start_cluster, monkeypatch, tmp_path):
 def look_now(cluster, job):
     """A look that failed, as in the seconds after a leap, decided nothing."""
     cluster.wait_until(lambda: not cluster.sql("SELECT FROM tasks WHERE job = %s AND holder IS NOT NULL", [job]))
-    cluster.sql("UPDATE tasks SET due = catalogue_now() - interval '1 hour', attempts = 0 WHERE job = %s", [job])
+    due = "UPDATE tasks SET due = catalogue_now() - interval '1 hour', attempts = 0 WHERE job = %s RETURNING job"
+    assert cluster.sql(due, [job])
     undecided = "SELECT FROM tasks WHERE job = %s AND (due < catalogue_now() - interval '30 min' OR attempts > 0)"
     cluster.wait_until(lambda: not cluster.sql(undecided, [job]))
 
@@ -74,9 +75,8 @@ def test_no_lifetime_ends_while_the_only_machines_clock_has_leapt_ahead(start_wi
     before = cluster.sql(f"{ends} ORDER BY r.id")
 
     set_clock(7200)
-    cluster.client.add_rule(
-        "demo:brief", where="GENEVA_DISK", lifetime="2s"
-    )  # Its end shows that the expirer has looked.
+    # Its end shows that the expirer has looked.
+    cluster.client.add_rule("demo:brief", where="GENEVA_DISK", lifetime="2s")
     cluster.wait_until(lambda: not list(cluster.client.rules("demo:brief")))
     assert cluster.sql(f"{ends} ORDER BY r.id") == before
     assert cluster.sql("SELECT FROM erasures WHERE stage = 'scheduled'")
@@ -109,9 +109,9 @@ def test_a_leap_ahead_confirms_no_upload_that_is_settling(start_with_clock):
         set_clock(7200)
         look_now(cluster, "archive")
         assert cluster.sql("SELECT FROM replicas WHERE state = 'archiving'")
-    cluster.cli("store", "set", "GENEVA_DISK", "--settling", "1s")
-    set_clock(0)
-    cluster.wait_until(lambda: finish(cluster.client, ticket) == "available")
+        cluster.cli("store", "set", "GENEVA_DISK", "--settling", "1s")
+        set_clock(0)
+        cluster.wait_until(lambda: finish(cluster.client, ticket) == "available")
 
 
 def test_a_slow_clock_that_is_put_right_ends_no_rule_and_confirms_no_upload(start_with_clock):

@@ -74,7 +74,7 @@ def new_file(written):
     return [started, at_store(written, "put", "A", "run/0/g.2-a")]
 
 
-def written_off(*, intact, refused=False, kept=True, listed=False, back=False):
+def written_off(*, intact, refused=False, kept=True, listed=False, back=False, forgotten=False):
     about = {"file": "sole", "store": "A", "intact": intact, "facts": [SIZE, SUM]}
     tried = call(8, "write off", [{"error": {"ExceptionClass": "No"} if refused else None}], **about)
     on_disk = [OnDisk("A", "run/0/sole.3-a", SIZE, SUM, 0)] * (intact and kept)
@@ -83,6 +83,7 @@ def written_off(*, intact, refused=False, kept=True, listed=False, back=False):
         tried,
         *on_disk,
         call(49, "written off", still, final=True),
+        call(49, "sole copies", [{"name": "sole", "rses": {"A": []}}] * (not forgotten), final=True),
         call(9, "lost files", [{"did": "run:sole"}] * listed, file="sole"),
     ]
 
@@ -175,6 +176,7 @@ def test_what_the_promises_allow_is_no_breach(extra):
         ("P2", downtime(listing(25), store="B")),
         ("P4", written_off(intact=True)),
         ("P4", written_off(intact=True, back=True, kept=False)),
+        ("P4", written_off(intact=True, back=True, forgotten=True)),
         ("P4", written_off(intact=True, refused=True, kept=False)),
         ("P4", [*written_off(intact=True), Fault("bare", "store", "host", 7, 2, "A")]),
         ("P4", [*written_off(intact=True, kept=False), Fault("corrupt", "store", "host", 7, 2, "A")]),
