@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+from datetime import datetime, timedelta
 
 import psycopg
 import pytest
@@ -9,10 +10,15 @@ import pytest
 from kestrel.launcher.plan import Plan
 from kestrel.launcher.postgres import with_database
 from kestrel.launcher.restore import restore
+from tests.faults import clocks
 from tests.support.nodes import Nodes
 from tests.support.released import DATASETS, GRID, RELEASES, SETTINGS, ReleasedCluster
 
 LAST_MIGRATION = dict(zip(RELEASES, ("0007", "0067", "0410"), strict=True))
+MOMENTS = """SELECT attrelid::regclass::text, attname FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
+    WHERE atttypid = 'timestamptz'::regtype AND relkind = 'r' AND relnamespace = 'public'::regnamespace
+        AND relname !~ '^(clock|clock_gaps|migrations|restores|revoked_people|signing_keys|tokens)$'"""
+LIKE_THE_OUTAGE = [timedelta(days=45), timedelta(days=100)]
 
 
 @pytest.fixture(scope="module", params=RELEASES)
@@ -70,6 +76,30 @@ def test_its_backup_is_restored_into_a_new_cluster(released, start_cluster, tmp_
     cluster.cli("restore", released.dir.parent / "backup", "--yes", "--trust-backup")
     assert_whole(cluster, released.contents)
     assert_work_goes_on(cluster, released.contents, tmp_path)
+
+
+@pytest.mark.slow
+@pytest.mark.skipif(not shutil.which("cc"), reason="needs a C compiler")
+@pytest.mark.parametrize("commit", RELEASES)
+def test_its_backup_waits_no_longer_for_the_outages_since_the_upgrade(commit, monkeypatch, tmp_path):
+    for name, value in clocks.preloaded(tmp_path, "host").items():
+        monkeypatch.setenv(name, value)
+    with ReleasedCluster(tmp_path / "cluster", commit=commit) as cluster:
+        cluster.populate(backup=tmp_path / "backup")
+        cluster.upgrade()
+        cluster.stop()
+        clocks.file_clock(tmp_path / "host.clock")(50 * 86400)
+        cluster.start()
+        cluster.cli("restore", tmp_path / "backup", "--yes")
+        [erasure] = [one for one in cluster.json("erase", "--list") if one["did"] == "demo:erased"]
+        left = datetime.fromisoformat(erasure["due"]) - cluster.sql("SELECT now()")[0]["now"]
+        ahead = [
+            (table, column)
+            for table, column in map(dict.values, cluster.sql(MOMENTS))
+            if cluster.sql(f'SELECT FROM {table} WHERE "{column}" - catalogue_now() BETWEEN %s AND %s', LIKE_THE_OUTAGE)
+        ]
+        assert not ahead
+        assert timedelta(days=2.9) < left < timedelta(days=3.1)
 
 
 @pytest.mark.parametrize("commit", RELEASES)

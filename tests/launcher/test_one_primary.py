@@ -78,8 +78,9 @@ async def test_no_part_of_a_restore_turns_to_a_deposed_primary(cluster, plan, tm
         lookout._note(server, "1" if server == GONE else None)
 
     async def loaded(*arguments):
-        await load(*arguments)
+        migrated = await load(*arguments)
         monkeypatch.setattr(primary.Lookout, "_watch", hear_only_the_deposed)
+        return migrated
 
     await backup.back_up(cluster.database_url, tmp_path / "dump")
     monkeypatch.setattr(restore, "_load", loaded)

@@ -12,6 +12,7 @@ import urllib3
 
 from kestrel.launcher import restore
 from tests.launcher.test_after_restore import GRID, SETTINGS, names_in, restore_here, upload
+from tests.scenarios.test_payers import put, start
 
 pytestmark = pytest.mark.slow
 
@@ -111,6 +112,19 @@ def test_uploads_that_were_not_yet_safe_are_listed_and_recovered(start_cluster, 
     cluster.check()
 
 
+def test_an_open_upload_is_recovered_once_its_url_has_expired(start_cluster, tmp_path):
+    """The replaced catalogue's clock stands still."""
+    cluster = start_cluster(SETTINGS | {"upload.window": "40s"}, grid=GRID)
+    cluster.cli("backup", tmp_path / "backup")
+    with cluster.held("verifier"):
+        put(cluster, start(cluster.client, "demo:open", b"physics", "A"), b"physics")
+        cluster.cli("restore", tmp_path / "backup", "--yes")
+    assert "upload URL is still valid" in cluster.cli("recover", check=False).stderr
+    cluster.wait_until(lambda: not cluster.cli("recover", check=False).returncode, every=2)
+    cluster.client.download("demo:open", to=tmp_path / "back")
+    assert [path.read_bytes() for path in (tmp_path / "back").rglob("open")] == [b"physics"]
+
+
 def test_a_lock_and_the_issuer_are_kept_and_all_other_changes_are_listed(cluster, tmp_path):
     upload(cluster.client, tmp_path, "demo:set", "stays", "leaves")
     upload(cluster.client, tmp_path, "demo:other", "joins")
@@ -162,3 +176,15 @@ def test_the_time_that_had_passed_is_not_given_back_by_a_restore(cluster, tmp_pa
     cluster.cli("restore", tmp_path / "backup", "--yes")
     [rule] = cluster.json("rule", "list", "demo:set")
     assert timedelta(hours=5.5) < datetime.fromisoformat(rule["expires_at"]) - datetime.now(UTC) < timedelta(hours=6.5)
+
+
+def test_a_backup_that_is_further_than_the_live_catalogue_keeps_its_own_time(cluster, tmp_path):
+    cluster.cli("backup", tmp_path / "older")
+    cluster.advance(timedelta(hours=4))
+    cluster.client.create_dataset("demo:set")
+    cluster.cli("backup", tmp_path / "newer")
+    cluster.sql("ALTER TABLE clock_gaps RENAME wall TO damaged")  # So the first restore goes back in time.
+    cluster.cli("restore", tmp_path / "older", "--yes")
+    cluster.cli("restore", tmp_path / "newer", "--yes")
+    cluster.client.create_dataset("demo:later")
+    assert cluster.json("restore", tmp_path / "newer", "--yes")["lost"] == {"dataset": 1}

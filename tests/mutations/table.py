@@ -172,9 +172,15 @@ MUTATIONS = {
     ),
     "restore-keeps-time": Mutation(
         "launcher/restore.py",
-        "await database.run(past.hand_on_clock)",
+        "await database.run(past.hand_on_clock, long=True)",
         "pass",
         "launcher/test_restoring_again.py::test_the_time_that_had_passed_is_not_given_back_by_a_restore",
+    ),
+    "backup-keeps-later-time": Mutation(
+        "catalogue/restoring/stamps.py",
+        "if not (behind and had_clock):",
+        "if True:",
+        "launcher/test_restoring_again.py::test_a_backup_that_is_further_than_the_live_catalogue_keeps_its_own_time",
     ),
     "manifest-md5-checked": Mutation(
         "verification/adoption.py",

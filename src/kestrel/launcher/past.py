@@ -14,7 +14,7 @@ from kestrel.catalogue.grid import ledger
 from kestrel.catalogue.grid.ledger import MISSING, Earlier
 from kestrel.catalogue.migrations.frozen import keys as old_keys
 from kestrel.catalogue.people import revocations
-from kestrel.catalogue.restoring import doubts, downtimes, markers, replaced
+from kestrel.catalogue.restoring import doubts, downtimes, markers, replaced, stamps
 from kestrel.catalogue.restoring.replaced import Replaced, Unreadable, attempt
 from kestrel.catalogue.restoring.witnesses import line_of
 from kestrel.launcher.postgres import with_database
@@ -31,8 +31,11 @@ _HAND_ON_MARKS = f"INSERT INTO dump_marks (created_at) SELECT unnest($1::timesta
 
 
 class Past:
-    def __init__(self, retired: str, on_server: list[Earlier], trusted: bool, unseen: bool) -> None:
+    def __init__(
+        self, retired: str, on_server: list[Earlier], trusted: bool, unseen: bool, migrated: list[str]
+    ) -> None:
         """`retired` is to be the live catalogue's name. `unseen` if the backup goes further than that has been."""
+        self._migrated = migrated  # The migrations that the backup lacked.
         self._retired, self._on_server, self._trusted, self._unseen = retired, on_server, trusted, unseen
         self._earlier: dict[str, Earlier] = {}
         self._served: list[revocations.Access] = []  # As each catalogue left it, the oldest first.
@@ -109,7 +112,7 @@ class Past:
     async def hand_on_clock(self, tx: Tx) -> None:
         """In the backup that has been loaded, before anything is stamped. Time that has passed stays passed."""
         if not self._unseen and (reading := self._clocks.get(await line_of(tx))):
-            await timekeeping.take_over(tx.connection, reading)
+            await stamps.go_by(tx, reading, had_clock=stamps.FIRST_WITH_A_CLOCK not in self._migrated)
 
     async def hand_on(self, tx: Tx) -> list[str]:
         """In the backup that has been loaded. Returns what people have lost by it."""

@@ -83,8 +83,8 @@ async def swap_in(plan: Plan, directory: Directory, folder: Path, given: Circums
             for name in names:
                 await admin.execute("SELECT pg_advisory_lock(hashtext($1))", name)
                 await admin.execute(f"CREATE DATABASE {quoted(name)} OWNER {owner} {_ANY_TEXT}")
-            await _load(folder, staged_url := with_database(url, staged), plan)
-            past = Past(retired, await _kept_databases(admin, live), given.trusted, given.unseen)
+            migrated = await _load(folder, staged_url := with_database(url, staged), plan)
+            past = Past(retired, await _kept_databases(admin, live), given.trusted, given.unseen, migrated)
             unread = None
             if given.later:
                 entry = Earlier(f"{retired}_backup", now, covered=True)
@@ -161,10 +161,10 @@ async def _drop_abandoned(admin: asyncpg.Connection, live: str) -> None:
             await admin.execute(f"DROP DATABASE IF EXISTS {quoted(name)} WITH (FORCE)")
 
 
-async def _load(folder: Path, url: str, plan: Plan) -> None:
-    """The backup may come from another cluster."""
+async def _load(folder: Path, url: str, plan: Plan) -> list[str]:
+    """The backup may come from another cluster. Returns the migrations that it lacked."""
     await backup.load(folder, url)
-    await migrate(url)
+    migrated = await migrate(url)
     with closing(Database(url, "restore", size=1)) as database:
         async with database.snapshot() as tx:  # It has no time limit, and the history may take hours to renumber.
             await access.revoke_all(tx)  # Some may have been revoked since the backup.
@@ -172,6 +172,7 @@ async def _load(folder: Path, url: str, plan: Plan) -> None:
             await quotas.count_anew(tx)
             await tx.flush()
             await tx.execute("ANALYZE")
+    return migrated
 
 
 async def _take_over(
@@ -201,7 +202,7 @@ async def _take_over(
         return notes + await draining.doubt_deaths(tx) + await past.hand_on(tx)
 
     with closing(Database(staged_url, "restore", size=1)) as database:
-        await database.run(past.hand_on_clock)
+        await database.run(past.hand_on_clock, long=True)
     with closing(Database(staged_url, "restore", size=1)) as database:  # Its first write sets that clock going.
         await database.run(partial(_move_stand_ins, plan=plan))  # Their kinds tell for how long deletion must pause.
         return await database.run(work, long=True)
