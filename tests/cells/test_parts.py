@@ -8,12 +8,14 @@ import pytest
 
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.parts import following, rows
-from kestrel.catalogue.policy import planning, rules
+from kestrel.catalogue.policy import planning, rules, subscriptions
+from kestrel.daemons import evaluator
 from kestrel.model.errors import DataIdentifierNotFound, UnsupportedOperation
 from kestrel.model.rules import Clause, Grouping
 from kestrel.model.settings import ERASURE_WINDOW
+from kestrel.model.subscriptions import Template
 from tests.cells.spread import FILES, events, locks, pass_window
-from tests.support.cells import running_cells
+from tests.support.cells import change_grid, running_cells
 from tests.support.rig import did
 from tests.support.rule_steps import new_account, revising
 from tests.support.world import World
@@ -259,3 +261,13 @@ async def test_the_width_of_a_container_counts_each_collection_once(spread):
     await spread.attach("c", "other")
     top = spread.ids["c"]
     assert await spread.db.run(lambda tx: planning.widths(tx, [top], 10)) == {top: 2}
+
+
+async def test_only_the_home_matches_a_spread_dataset_with_a_subscription(spread):
+    wanted = {"filter": {"pattern": "d"}, "rules": [Template(copies=1, rse_expression="B")], "retroactive": True}
+    await change_grid(spread.rigs, lambda tx: subscriptions.add(tx, 1, "all", **wanted))
+    for rig in spread.rigs:
+        while await evaluator.apply_subscriptions(rig.db):
+            pass
+    assert await spread.sql("SELECT did FROM matches") == [[], [spread.ids["d"]], []]
+    assert await locks(spread) == [{"B"}] * 3
