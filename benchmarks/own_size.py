@@ -80,6 +80,7 @@ async def change_store(db):
         found += len(pages[0].rules)
         await db.run(partial(drift.pass_page, page=pages[0]))
     await db.run(lambda tx: stores.change(tx, "SMALL", draining=False))
+    await db.run(lambda tx: tx.execute("DELETE FROM drifts"))  # Those of its return.
     return found
 
 

@@ -16,7 +16,6 @@ from kestrel.client.importing.job import Job
 from kestrel.client.importing.source import named
 from kestrel.client.transport import route
 from kestrel.model.errors import InvalidObject, SubscriptionNotFound
-from kestrel.model.filters import Filter
 from kestrel.model.subscriptions import Template
 
 DAY = 86400
@@ -57,7 +56,6 @@ class SubscriptionImport:
         options = _options(
             theirs, [self._template(theirs, one) for one in _decoded(theirs["replication_rules"], RULES)]
         )
-        Filter(options["filter"])
         end = theirs["lifetime"] if _is_live(theirs) and theirs["lifetime"] else ""
 
         def lifetime() -> dict[str, float]:
