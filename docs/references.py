@@ -1,6 +1,7 @@
-"""Writes cli.md and settings.md from the code. Run it after changing a command or a setting: `make docs`."""
+"""Writes cli.md, settings.md and the index of the journal's bugs. Run it after changing any of those: `make docs`."""
 
 import inspect
+import re
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -9,6 +10,8 @@ import click
 from kestrel.__main__ import cli
 from kestrel.model.settings import SETTINGS
 
+DOCS = Path(__file__).parent
+BUGS = DOCS.parent / "journal/bugs/README.md"
 NOTICE = "<!-- Written by `make docs`. Edit the code, not this page. -->"
 
 
@@ -66,7 +69,21 @@ def settings_page() -> str:
     return "\n\n".join(["# Settings", NOTICE, general, table]) + "\n"
 
 
-PAGES = {Path(__file__).with_name("cli.md"): cli_page, Path(__file__).with_name("settings.md"): settings_page}
+def bugs_page() -> str:
+    """A bug is open or assumed if that page of the manual lists it."""
+    open_bugs = re.findall(r"^\| `(.*?)` \|", (DOCS / "known-issues.md").read_text(), re.MULTILINE)
+    assumed = re.findall(r"^\| \[`(.*?)`\]", (DOCS / "promises.md").read_text(), re.MULTILINE)
+    groups: dict[str, list[str]] = {"Open": [], "Assumed not to happen": [], "Closed": []}
+    for page in sorted(set(BUGS.parent.glob("*.md")) - {BUGS}, key=lambda page: page.stem.lower()):
+        status = "Open" if page.stem in open_bugs else "Assumed not to happen" if page.stem in assumed else "Closed"
+        title = page.read_text().partition("\n")[0].removeprefix("# ")
+        groups[status].append(f"- [{page.stem}]({page.name}): {title}")
+    return (
+        "\n\n".join(["# Bugs", NOTICE, *(f"## {name}\n\n" + "\n".join(rows) for name, rows in groups.items())]) + "\n"
+    )
+
+
+PAGES = {DOCS / "cli.md": cli_page, DOCS / "settings.md": settings_page, BUGS: bugs_page}
 
 if __name__ == "__main__":
     for path, page in PAGES.items():

@@ -3,7 +3,7 @@
 Each entry records a decision or an investigation: the problem, what was tried, with numbers, and what was chosen. Each starts
 with its present status. The rest is as of its time, and [docs/](../docs/architecture.md) describes the present. A folder of the same name holds an entry's prototypes and raw results.
 
-[bugs/](bugs) has a page for each bug: who found it, its cause, the fix, what that cost, and its test.
+[bugs/](bugs/README.md) has a page for each bug: who found it, its cause, the fix, what that cost, and its test.
 
 ## The catalogue
 
@@ -27,6 +27,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Work costs what it touches](work-by-store.md)
 - [The seam between a hub and shards](hub-and-shards.md)
 - [One transaction in several cells](crossings.md)
+- [The schema's text, and a catalogue's servers as a unit](groundwork.md)
 - [The cells follow the grid](following-the-grid.md)
 - [Which cell has a name](directory.md)
 - [The home decides, and parts follow](parts.md)
@@ -118,6 +119,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Following the bottleneck of the daily mix](the-mix.md)
 - [Version 0.1 beside the first working version](first-working.md)
 - [Timing version 0.2: K = 110 holds, on a quarter less CPU](timing-0.2.md)
+- [What the new uploads, the one clock and the cells' core cost](timing-0.4.md)
 - [The one row in which Rucio was faster](rucio-comparison.md)
 - [What timing every interface found](breadth.md)
 - [A thousand stores, and separate machines](thousand-stores.md)
