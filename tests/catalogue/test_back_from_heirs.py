@@ -10,7 +10,7 @@ from kestrel.catalogue.policy import revision, rules, subscriptions
 from kestrel.model.errors import DuplicateRule, UnsupportedOperation
 from kestrel.model.rules import Clause, Grouping
 from kestrel.model.subscriptions import Template
-from tests.catalogue.test_later_data_stays_apart import drain, give_clauses
+from tests.catalogue.test_later_data_stays_apart import copies_of_later_files, drain, give_clauses
 from tests.catalogue.test_subscriptions import ruled
 from tests.catalogue.test_undo_model import World
 from tests.support.rig import running_rig
@@ -101,3 +101,28 @@ async def test_it_does_not_stand_in_for_a_subscriptions_rule(rig):
     await ruled(rig)
     await world.copy()
     assert await locked_at(rig, "set.0") == "BD"
+
+
+@pytest.mark.parametrize("grouping", list(Grouping))
+@pytest.mark.parametrize("files", [0, 1])
+async def test_it_goes_back_to_share_its_own_store_when_it_must_leave_the_heir(rig, grouping, files):
+    world = await World(rig).fill(files)
+    rule = await rig.add_rule("set", "B", grouping=grouping)
+    await world.copy()
+    await drain(world, "B", "D")
+    await cancel(world)
+    for name in "BD":
+        await rig.add_rule("box.set", name)
+        await world.copy()
+    assert await copies_of_later_files(world, ["set"]) == {2}
+    assert (await rig.progress(rule)).state == "OK"
+
+
+@pytest.mark.xfail(reason="second-drain-joins-rules-for-one-store")
+async def test_a_second_drain_keeps_the_copy_that_a_new_rule_made_at_the_store(rig):
+    world, _ = await moved(rig)
+    await cancel(world)
+    await rig.add_rule("box.set", "B")
+    await world.copy()
+    await drain(world, "B", "D|E")
+    assert await locked_at(rig, "set.0") == "DE"

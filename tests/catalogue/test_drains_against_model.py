@@ -1,4 +1,4 @@
-"""Random histories of rules, drains, removals and undos. Copies are made and deleted in the catalogue alone.
+"""Random histories of rules, drains, cancels, removals and undos. Copies come and go in the catalogue alone.
 
 No drain may cost a copy unseen, of the files that were there or of those that come later, and none may change a rule's
 words. Where there are stores enough, every drain ends and every rule is met. DRAIN_SEEDS sets the number of histories.
@@ -32,12 +32,12 @@ LEFT JOIN placements p ON p.rule = r.id AND grouping = 'DATASET' AND dataset = (
 
 
 class History:
-    def __init__(self, rig, seed, *, roomy):
-        self.rig, self.chance, self.roomy = rig, random.Random(seed), roomy
+    def __init__(self, rig, seed, *, roomy, cancels):
+        self.rig, self.chance, self.roomy, self.cancels = rig, random.Random(seed), roomy, cancels
         self.open, self.drained, self.story = list(NAMED), [], []
-        self.words, self.tops = {}, {}  # By rule.
+        self.words, self.tops, self.copies = {}, {}, {}  # By rule.
         self.heirs_then = {}  # By rule: the stores that had been made heirs when it was stated.
-        self.heirs = set()
+        self.heirs, self.reopened, self.drained_twice = set(), set(), set()
         self.apart = set()  # Datasets, each with two rules that had chosen different stores for it before some drain.
 
     async def begin(self):
@@ -59,6 +59,7 @@ class History:
         with suppress(DuplicateRule):
             rule = await self.rig.add_rule(top, "|".join(stores), copies, grouping=grouping)
             self.words[rule], self.tops[rule], self.heirs_then[rule] = stores, top, set(self.heirs)
+            self.copies[rule] = copies
             self.story.append(f"{copies} of {'|'.join(stores)} on {top} by {grouping}")
 
     async def start_a_drain(self):
@@ -69,9 +70,20 @@ class History:
         to = [*self.chance.sample(self.open, self.chance.choice([1, 2, 2])), *SPARE * self.roomy]
         self.heirs.update(to)
         self.drained.append(name)
+        self.drained_twice |= self.reopened & {name}
         self.story.append(f"drain {name} to {'|'.join(to)}")
         await self.rig.db.run(partial(draining.start, name=name, destination="|".join(to), move_rules=True, dead=False))
         await self.rig.db.refresh_grid()
+
+    async def cancel_some(self, likelihood):
+        for name in [name for name in self.drained if self.cancels and self.chance.random() < likelihood]:
+            self.drained.remove(name)
+            self.open.append(name)
+            self.reopened.add(name)
+            self.story.append(f"cancel {name}")
+            await self.rig.db.run(partial(draining.cancel, name=name))
+            await self.rig.db.refresh_grid()
+            await self.rest()
 
     async def rest(self):
         for _ in range(4):
@@ -93,6 +105,10 @@ class History:
                     found[file.name][uuids[lock.rule]].add(self.rig.db.grid.stores[lock.store].name)
         return found
 
+    def excused(self, one, other):
+        """By the known issue second-drain-joins-rules-for-one-store."""
+        return bool(self.drained_twice.intersection(self.words[one], self.words[other]))
+
     async def note_separate_choices(self):
         for dataset in "set", "empty":
             chosen = dict(await sql(self.rig, CHOSEN, dataset))
@@ -108,6 +124,8 @@ class History:
     async def check_that_separate_choices_hold_for_later_files(self):
         locks = await self.locks()
         for dataset, one, other in self.apart:
+            if self.excused(one, other):
+                continue
             shared = locks[f"{dataset}.f"][one] & locks[f"{dataset}.f"][other]
             assert shared <= set(self.words[one]) & set(self.words[other]), (dataset, self.story)
 
@@ -115,7 +133,7 @@ class History:
         """Two rules come to share one only at a store that both their owners named."""
         for file, locks in (await self.locks()).items():
             for one, other in combinations(before.get(file, ()), 2):
-                if before[file][one].isdisjoint(before[file][other]):
+                if before[file][one].isdisjoint(before[file][other]) and not self.excused(one, other):
                     named = set(self.words[one]) & set(self.words[other])
                     assert locks[one] & locks[other] <= named, (file, self.story)
 
@@ -126,6 +144,12 @@ class History:
                 knew = any(self.heirs_then[rule].intersection(self.words[rule]) for rule in pair)
                 if not knew and set(self.words[pair[0]]).isdisjoint(self.words[pair[1]]):
                     assert locks[pair[0]].isdisjoint(locks[pair[1]]), (file, self.story)
+
+    async def check_that_rules_with_stores_enough_are_met(self):
+        for rule, copies in self.copies.items():
+            if len(set(self.words[rule]).intersection(self.open)) >= copies:
+                found = await self.rig.progress(rule)
+                assert found.state == "OK", (self.words[rule], self.tops[rule], found.error, self.story)
 
     async def unfinished(self):
         reports = [await self.rig.db.read(partial(drain_reports.report, name=name)) for name in self.drained]
@@ -147,7 +171,9 @@ class History:
             await self.rest()
             await undo(self.rig, erased)
         await self.rest()
+        await self.cancel_some(0.3)
         await self.check_that_separate_copies_stay_so(before)
+        await self.check_that_rules_with_stores_enough_are_met()
         for name in sorted(set(self.drained) - set(await self.unfinished())):
             if self.chance.random() < 0.5:
                 await store_removal.remove(self.rig.db, name, self.rig.db.run)
@@ -156,11 +182,12 @@ class History:
                 self.story.append(f"remove {name}")
 
 
+@pytest.mark.parametrize("cancels", [False, True], ids=["lasting", "cancels"])
 @pytest.mark.parametrize("roomy", [False, True], ids=["tight", "roomy"])
 @pytest.mark.parametrize("seed", range(int(os.environ.get("DRAIN_SEEDS", "8"))))
-async def test_no_drain_costs_a_copy_unseen(database_url, tmp_path, seed, roomy):
+async def test_no_drain_costs_a_copy_unseen(database_url, tmp_path, seed, roomy, cancels):
     async with running_rig(database_url, tmp_path, {name: {} for name in "A" + NAMED + SPARE * roomy}) as rig:
-        history = History(rig, seed, roomy=roomy)
+        history = History(rig, seed, roomy=roomy, cancels=cancels)
         await history.begin()
         for _ in range(2):
             await history.one_round()
@@ -168,6 +195,8 @@ async def test_no_drain_costs_a_copy_unseen(database_url, tmp_path, seed, roomy)
         for name in ("set", "empty", "later"):
             history.world.ids.append((await rig.upload(f"{name}.f", "A", DATA, name)).id)
         await history.rest()
+        await history.cancel_some(0.7)
+        await history.check_that_rules_with_stores_enough_are_met()
         await history.check_that_unlike_words_share_nothing()
         await history.check_that_separate_choices_hold_for_later_files()
         if roomy:
