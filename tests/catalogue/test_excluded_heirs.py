@@ -57,3 +57,14 @@ async def test_a_rule_at_an_heir_can_be_reduced(rig, grouping, removed, without,
     await copies_of_later_files(world, await join(rig, "later"))
     assert await locked_at(rig, "set.0") == left and await world.copies() == [{"A", left}] * 8
     assert (await rig.progress(uuid)).state == "OK"
+
+
+@pytest.mark.parametrize("grouping", list(Grouping))
+async def test_one_rules_exclusion_does_not_let_another_merge_its_copy(rig, grouping):
+    world = await World(rig).fill(1)
+    await rig.add_rule("box.set", r"B\D", grouping=grouping)
+    rule = await rig.add_rule("box.set", "B", grouping=grouping)
+    await rig.add_rule("box.set", "D", grouping=grouping)
+    await world.copy()
+    await drain(world, "B", "D")
+    assert (await rig.progress(rule)).state == "STUCK" and await locked_at(rig, "set.0") == "D"

@@ -88,6 +88,12 @@ MUTATIONS = {
         "pass",
         "catalogue/test_undo_model.py::test_a_drain_between_an_erasure_and_its_undo_leaves_as_many_tape_copies",
     ),
+    "exclusions-tell-clauses-apart": Mutation(
+        "decisions/company.py",
+        "grid.named_by(expression), grid.index.excluded(expression)",
+        "grid.named_by(expression), Ids()",
+        "catalogue/test_excluded_heirs.py::test_one_rules_exclusion_does_not_let_another_merge_its_copy",
+    ),
     "older-choice-is-separate": Mutation(
         "decisions/company.py",
         "made and move.since and made >= move.since",

@@ -75,8 +75,13 @@ def party(grid: Grid, terms: Terms, moves: Moves, worded_at: datetime | None, *,
 
 def _plainest(grid: Grid, clause: Clause) -> Clause:
     """The first that was met of those which mean the same."""
-    meaning = grid.named_by(clause.expression), clause.copies, clause.distinct_sites, clause.apart_by
+    meaning = _named_and_excluded(grid, clause.expression), clause.copies, clause.distinct_sites, clause.apart_by
     return _met(grid).setdefault(meaning, clause)
+
+
+@_per_grid
+def _named_and_excluded(grid: Grid, expression: str) -> tuple[Ids, Ids]:
+    return grid.named_by(expression), grid.index.excluded(expression)
 
 
 @_per_grid
