@@ -27,7 +27,9 @@ A lock that fails stays unplaced, so the old copy stays. The planner asks the sa
 | An heir that the rule excludes | Like any other, as 0.3's rewording did | The rule's words stay, so it would [say OK against them](bugs/rule-goes-to-excluded-heir.md) |
 | | Not its heir | Chosen |
 | Which rules have a store's heirs | All whose words match it | A rule for `continent=asia`, stated long after, [left Asia and said OK](bugs/later-rule-gets-old-heirs.md) |
-| | Those worded before the heirs were named. A subscription's rules have its age | Chosen |
+| | Those worded before the heirs were named. A subscription's rules have [the age of its words](bugs/updated-subscription-gets-old-heirs.md) | Chosen |
+| A locked rule at an heir, and a subscription's later rule there | They share | The subscription's owner would get a copy fewer, unseen |
+| | The locked one is stuck, and keeps its copy | Chosen. It goes on once it is unlocked, or the other has ended |
 
 ## Moves
 A move has a reason, the store that is left, the heirs that were used, and a state. They are kept in the rule's row, and a view lists them as rows.
@@ -44,7 +46,7 @@ Old words come from the expirer's `rule.changed` events, and are taken only if t
 so words that named it by an attribute are lost, and the rule means what it says.
 
 ## Numbers
-`tests/catalogue/test_drains_against_model.py` with `DRAIN_SEEDS=50` runs 50 histories with few stores and 50 with plenty.
+`tests/catalogue/test_drains_against_model.py` with `DRAIN_SEEDS=50` runs 50 histories with few stores and 50 with plenty, and as many again with cancels. The table is of those without.
 
 | Code | A copy merged unseen, of 100 | A rule unmet or a drain unfinished among plenty of stores, of 50 |
 |---|---|---|

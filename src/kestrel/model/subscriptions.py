@@ -24,6 +24,7 @@ class Reading(msgspec.Struct, frozen=True):
     clauses: tuple[Clause, ...]  # There are none if the upgrade could not read an old sentence.
     ends: tuple[float | datetime | None, ...]  # Of each clause: seconds from the making of a rule, a moment, or never.
     wall_ahead: timedelta | None = None  # As in `RuleRequest`.
+    worded_at: datetime | None = None  # If its stores were named later than the subscription was made.
 
 
 class Template(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
@@ -64,7 +65,9 @@ class Template(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
         clause = Clause(0 if self.copies == "*" else self.copies, self.rse_expression)
         return Reading(digest, (clause,), (self.lifetime or None,))
 
-    def meaning(self, reading: Reading, grid: Grid, now: datetime) -> tuple[Terms, Sentence]:
+    def meaning(
+        self, reading: Reading, grid: Grid, now: datetime, worded_at: datetime | None = None
+    ) -> tuple[Terms, Sentence]:
         """The rule to make now. It lacks the clauses whose date has passed by both clocks."""
         if not reading.clauses:
             raise InvalidObject(f"A place in {self.sentence!r} was unknown or unclear at the upgrade. Give it again.")
@@ -78,10 +81,7 @@ class Template(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
             if not grid.stores_for(replace(clause, copies=1)):
                 raise InvalidRSEExpression(f"No store matches {clause.expression!r}.")
             if self.copies == "*":
-                stores = map(grid.stores.__getitem__, grid.index.matching(clause.expression))
-                copies = sum(store.takes_rules and not store.draining for store in stores)
-                inherits = not grid.named_by(clause.expression).isdisjoint(grid.heirs)
-                clause = replace(clause, copies=max(copies, int(inherits)))
+                clause = _at_every_store(clause, grid, worded_at)
             clauses.append(clause)
             if isinstance(end, datetime):
                 lengths.append(max(end - now, timedelta(seconds=1)))
@@ -92,6 +92,19 @@ class Template(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
         options = (self.grouping, self.weight, self.source_replica_expression, self.activity, self.priority)
         terms = Terms(tuple(clauses), *options, self.locked, self.purge_replicas, self.comment)
         return terms, Sentence.lasting(terms.clauses, lengths)
+
+
+def _at_every_store(clause: Clause, grid: Grid, worded_at: datetime | None) -> Clause:
+    """A store that was drained since it was worded still counts, as far as there are heirs to stand in."""
+
+    def writable(ids: frozenset[int]) -> int:
+        return sum(grid.stores[id_].takes_rules for id_ in ids - grid.closed)
+
+    bequests = [grid.heirs[id_].heirs_at for id_ in grid.named_by(clause.expression) & grid.heirs.keys()]
+    drained = sum(not (at and worded_at) or at >= worded_at for at in bequests)
+    wanted = replace(clause, copies=writable(grid.index.matching(clause.expression)) + drained)
+    possible = min(wanted.copies, writable(grid.stores_for(wanted, worded_at=worded_at)))
+    return replace(clause, copies=max(possible, int(bool(bequests))))
 
 
 def _stored(end: timedelta | datetime | None) -> float | datetime | None:
@@ -123,5 +136,8 @@ class Subscription:
             for template, reading in zip(self.rules, self.readings, strict=True)
         ]
 
+    def worded_at(self, position: int) -> datetime:
+        return self.readings[position].worded_at or self.created_at
+
     def meaning(self, position: int, grid: Grid, now: datetime) -> tuple[Terms, Sentence]:
-        return self.rules[position].meaning(self.readings[position], grid, now)
+        return self.rules[position].meaning(self.readings[position], grid, now, self.worded_at(position))

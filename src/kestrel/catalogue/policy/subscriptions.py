@@ -118,7 +118,14 @@ def _read(templates: list[Template], old: Subscription, grid: Grid, now: datetim
         terms, _ = template.meaning(reading, grid, now)
         # Its clauses have been checked, but may name a store that has gone since.
         rules.check_terms(terms, grid, replace(terms, source_expression=None))
-    return readings
+    return [_dated(reading, old, now) for reading in readings] if old.readings else readings
+
+
+def _dated(reading: Reading, old: Subscription, now: datetime) -> Reading:
+    """Words that stay keep their age, and so their heirs."""
+    words = {clause.expression for clause in reading.clauses}
+    kept = (n for n, one in enumerate(old.readings) if any(clause.expression in words for clause in one.clauses))
+    return msgspec.structs.replace(reading, worded_at=min(map(old.worded_at, kept), default=now))
 
 
 async def remove(tx: Tx, subscription: Subscription) -> None:
