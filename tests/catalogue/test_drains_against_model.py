@@ -203,5 +203,7 @@ async def test_no_drain_costs_a_copy_unseen(database_url, tmp_path, seed, roomy,
             errors = {rule: found.error for rule in history.words if (found := await rig.progress(rule)).state != "OK"}
             assert not errors and not await history.unfinished(), (errors, history.story)
         stored = dict(await sql(rig, "SELECT uuid, clauses -> 0 ->> 'expression' FROM rules WHERE NOT ended"))
-        assert {rule: stored[rule].split("|") for rule in history.words} == history.words
+        for rule, words in history.words.items():  # One that stays at an heir leaves its text to a new twin.
+            text = stored[rule].replace("&*", "") if history.reopened.intersection(words) else stored[rule]
+            assert text.split("|") == words
         assert await rig.breaches() == []
