@@ -1,6 +1,6 @@
 # An empty dataset's rule blocked the drain of its container's rule
 
-**Open.** A fix was tried and undone.
+**Fixed,** after a first fix was tried and undone.
 
 **Found by** an independent test of the last fixes to drains and clocks, by a model.
 

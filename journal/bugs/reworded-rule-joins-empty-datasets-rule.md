@@ -1,6 +1,6 @@
 # A reworded rule with files was drained onto the store of a rule on an empty dataset
 
-**Open.** No fix has been tried.
+**Fixed.**
 
 **Found by** a model that followed a lead from the fixes to drains.
 

@@ -1,6 +1,6 @@
 # A cluster that was opened days after a fast clock had been put right still stretched lifetimes
 
-**Open,** as a form of [KH16](KH16-clock-put-back-delays-lifetimes.md), whose README row and expected failure cover it. **Found by** an independent test of the fixes to clocks, by a model.
+**Fixed** with [KH16](KH16-clock-put-back-delays-lifetimes.md), by the one clock. **Found by** an independent test of the fixes to clocks, by a model.
 
 **How it showed.** A cluster ran 8 hours fast and was stopped. Two days later, with no reboot, its first write took 14 s, and a rule for an hour got nine.
 

@@ -1,6 +1,6 @@
 # A reworded rule stayed stuck after its rival had gone
 
-**Open.** No fix has been tried.
+**Fixed.**
 
 **Found by** an independent test of the fixes to drains, by a model.
 
