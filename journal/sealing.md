@@ -36,7 +36,7 @@ Each data server of a cluster is tried, since each has its own configuration. We
   No trial can see where it is. On a disk the loss falls within the write-back time, which `settling` must cover in any case.
 - A hanging GET is told from a hung store by a PROPFIND, and then counts as busy. Such checks have slots of their own.
 - A site may give a true `cksum` under the name by which Kestrel's program shows itself. So that value is believed only if it equals the adler32, and otherwise asked for again.
-- A redirector takes 5 s over a new name. A process that has not heard from it lately takes a server that it names for the marker, if that has passed the trial.
+- A redirector takes 5 s over a new name. A process that has not heard from it lately [takes an earlier choice, or a server that it names for the marker](bugs/guard-copy-waits-for-redirector.md).
 
 ## Looks at the marker
 Where each door has its own mount, checks now take turns on one connection, and a look serves all who waited when it began. XRootD hangs up after a 404, so the

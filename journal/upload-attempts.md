@@ -90,6 +90,7 @@ Of the scripts for earlier bugs, the 22 for clients that could be set up and the
 ## What failed, and wrong guesses
 - A new path for every repeat, all booked, brings back [a retry that takes its room three times](bugs/retried-upload-takes-room-thrice.md). The same path for every repeat makes two jobs that upload one file spoil each other's
   write at XRootD, where a refused PUT deletes the file. So the same path is given only if the store is down, has less than a tenth free, or has room for fewer than 100 such files.
+  [Tried at a real cluster](bugs/repeat-returns-to-dead-server.md), sharing costs a repeat and confirms nothing that is gone.
 - The first upload at a cluster took 5.4 s, all of it the redirector's look-up for a server. The ticket now takes one that has passed its trial.
 - The upgrade first drew each open upload's final path at random. A backup from before the upgrade, restored after it, then looked at another path and called the file lost. It is now derived from the client's.
 - Booking every failed write let an account fill a store's books with one byte a file. One with under half its size takes no room, and goes at once.

@@ -393,9 +393,15 @@ MUTATIONS = {
         "transfers/test_second_sites.py::test_a_copy_that_a_cut_has_destroyed_is_no_second_site_for_a_repeat_elsewhere",
     ),
     "adopted-guard-is-made-again": skipping(
-        "catalogue/lifecycle/transfers.py",
-        "file.settling and not file.available",
+        "decisions/saving.py",
+        "bool(file.settling) and not file.available",
         "transfers/test_second_sites.py::test_a_guard_copy_that_a_dead_mover_left_saves_nothing_until_it_is_made_again",
+    ),
+    "full-cluster-is-not-passed-by": Mutation(
+        "storage/webdav/redirectors.py",
+        "or cluster.turned_away or",
+        "or",
+        "drivers/test_redirector_waits.py::test_a_redirector_that_has_turned_a_writer_away_is_not_passed_by",
     ),
     "witness-is-read-after-settling": Mutation(
         "decisions/sparing.py",

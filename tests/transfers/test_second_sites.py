@@ -12,6 +12,7 @@ from kestrel.daemons import mover, reaper, verifier
 from kestrel.daemons.mover.writer import Writer
 from kestrel.decisions import saving
 from kestrel.model.stores import Store
+from kestrel.storage.webdav.driver import WebDav
 from tests.support.rig import eventually
 from tests.transfers import test_saving
 from tests.transfers.test_saving import LARGE, SETTLING, claimed, cut, holders
@@ -80,6 +81,32 @@ async def test_a_guard_copy_that_a_dead_mover_left_saves_nothing_until_it_is_mad
         assert await eventually(lambda: holders(rig)) == {"A", "B"}
     file = await rig.file("f")
     assert (rig.sites["B"].root / file.path(file.verified(rig.store("B").id)[0])).read_bytes() == LARGE
+
+
+async def test_no_store_is_asked_for_a_guard_copy_that_a_dead_mover_began(grid, monkeypatch):
+    """It could save nothing, and a redirector takes its look-up delay to say that it is missing."""
+    rig = await grid()
+    await rig.set("upload.guard_stores", "B")
+    await claimed(rig, LARGE)
+    begun, asked, stat = asyncio.Queue(), [], WebDav.stat
+
+    async def dying(driver, source, source_path, destination, path, *more):
+        begun.put_nowait(path)
+        await asyncio.Future()
+
+    def noting(driver, store, path, *more):
+        asked.append(path)
+        return stat(driver, store, path, *more)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(WebDav, "copy", dying)
+        async with rig.running(verifier, mover):
+            orphan = await asyncio.wait_for(begun.get(), 60)
+    monkeypatch.setattr(WebDav, "stat", noting)
+    await rig.advance(timedelta(minutes=1))
+    async with rig.running(mover):
+        assert await eventually(lambda: holders(rig)) == {"A", "B"}
+    assert asked and orphan not in asked
 
 
 async def test_a_guard_store_that_is_removed_holds_up_no_upload(grid):

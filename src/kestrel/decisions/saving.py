@@ -35,6 +35,11 @@ def after_copy(file: File, source: Replica, copy: Replica, grid: Grid) -> list[E
     return events
 
 
+def needs_new_copy(file: File) -> bool:
+    """It is unsaved, and a copy that was written at some earlier time cannot save it."""
+    return bool(file.settling) and not file.available
+
+
 def forget_losses(file: File) -> None:
     """Once a store has shown its bytes. See `uploading.never_seen`."""
     for replica in file.replicas:

@@ -101,7 +101,7 @@ async def _tape_folders(tx: Tx, held: files.Held, steps: list[Request | Result])
 def _end(tx: Tx, file: File | None, result: Result) -> bool:
     if not (file and (replica := file.still(result.replica))):
         return False
-    if result.ending is Ending.ADOPTED and file.settling and not file.available:  # Only a new copy can save it.
+    if result.ending is Ending.ADOPTED and saving.needs_new_copy(file):
         _give_up(tx, file, replica)
     elif result.ending in (Ending.VERIFIED, Ending.ADOPTED):
         admitted = transitions.admit_when_saved(file, replica, tx.grid.stores[replica.store], copied=True)

@@ -13,6 +13,7 @@ from kestrel.daemons.mover import room, strays
 from kestrel.daemons.mover.outcomes import Mishap, Outcomes, Side
 from kestrel.daemons.mover.source_readings import SourceReadings
 from kestrel.daemons.mover.writer import Writer
+from kestrel.decisions import saving
 from kestrel.decisions.scheduling.lanes import Copy
 from kestrel.decisions.scheduling.scheduler import Scheduler
 from kestrel.decisions.transitions import SENT_WITHIN
@@ -91,7 +92,8 @@ class Copier:
 
     async def _adopt(self, copy: Copy, file: File, replica: Replica) -> None:
         try:
-            fault = await fault_of(self._context, file, replica)
+            # A client may be waiting, and a redirector takes seconds to say that a path is empty.
+            fault = saving.needs_new_copy(file) or await fault_of(self._context, file, replica)
         except StorageError as error:
             if error.kind is Failure.BUSY:
                 raise

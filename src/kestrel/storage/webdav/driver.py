@@ -159,6 +159,8 @@ class WebDav:
     async def _server_for_new_file(self, store: Store) -> str:
         """The store's root at a data server that has just shown its marker. A redirector names the others too."""
         store = await self._marked(store)
+        if at_once := await self._redirectors.server_at_once(store):
+            return at_once
         tries = _MOST_TRIES
         while True:
             root = await self._redirectors.server_for_new_file(store)
@@ -295,9 +297,7 @@ class WebDav:
         return self.session.signer().signed_url(at_server(store, server), operation, path, expires)
 
     async def server_for_upload(self, store: Store) -> str:
-        if not is_redirector(store):
-            return ""
-        return await self._redirectors.server_at_once(store) or await self._server_for_new_file(store)
+        return await self._server_for_new_file(store) if is_redirector(store) else ""
 
     async def place_for_upload(self, store: Store) -> Store:
         return at_server(store, await self.server_for_upload(store))

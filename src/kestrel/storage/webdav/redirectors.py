@@ -6,11 +6,10 @@ put a file, and copies go straight to the servers that it has lately named. Thos
 """
 
 import asyncio
-import math
 import random
 import secrets
 import time
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
@@ -25,6 +24,7 @@ CHOICE_LIFE = 60.0  # Seconds for which the redirector's choice of a server is u
 SCOUT_EVERY = 1.0  # Seconds, while there are copies.
 MOST_SCOUTS = 16  # At once.
 AT_ONCE = 1.0  # Seconds.
+_MOST_GUESSES = 4  # At a server, while the first scout is out.
 _NO_SERVER = b"No servers are available to write"
 _MOST_ROUNDS = 8  # Of asking who has a folder. A redirector has at most 64 servers.
 
@@ -44,13 +44,15 @@ class _Cluster:
     choices: list[tuple[float, str]] = field(default_factory=list)  # When, and the store's root at the server.
     scouts: set[asyncio.Task[StorageError | None]] = field(default_factory=set)
     scouted_at: float = 0.0
-    failed_at: float = -math.inf  # When a scout last found no server.
+    earlier: deque[str] = field(default_factory=lambda: deque(maxlen=MOST_SCOUTS))  # Older choices, for one write each.
+    turned_away: bool = False  # The last scout was, as at a full cluster.
     full_at: dict[str, float] = field(default_factory=dict)  # When each root last refused a file for lack of room.
     inquiry: asyncio.Task[bool] | None = None  # Whether the redirector names no server for lack of room.
 
     def roots(self) -> list[str]:
         """A server is here as often as it was chosen, so its share of copies is the one that the redirector gives."""
         oldest = time.monotonic() - CHOICE_LIFE
+        self.earlier.extend(root for at, root in self.choices if at <= oldest)
         self.choices = [choice for choice in self.choices if choice[0] > oldest]
         return [root for _, root in self.choices]
 
@@ -88,18 +90,25 @@ class Redirectors:
         return random.choice(cluster.roomy(roots) or roots)
 
     async def server_at_once(self, store: Store) -> str | None:
-        """For a person who would else wait for a scout: one that has lately taken files, and has the marker.
+        """For a write that would else wait for a scout: a server that has just shown the marker.
 
-        The redirector is quick to name a server for a name that exists. None if scouts have lately been heard from.
+        Each such write sends a scout, whose choice a later one uses, so the redirector still shares the files out.
+        None if it has lately named servers, if it last turned a scout away, or if enough are out.
         """
         cluster = self._clusters[store.url]
-        if cluster.roots() or time.monotonic() - cluster.failed_at < CHOICE_LIFE or not store.moving_servers:
+        if cluster.roots() or cluster.turned_away or len(cluster.scouts) >= MOST_SCOUTS or not store.marker:
             return None
         self._send_scout(store, cluster)
-        with suppress(StorageError, TimeoutError):
-            async with asyncio.timeout(AT_ONCE):
-                root = await self.find(store, store.marker or "")
-                return root if store.marker and root in cluster.roomy(list(store.moving_servers)) else None
+        for _ in range(_MOST_GUESSES):
+            chosen = cluster.earlier.pop() if cluster.earlier else ""
+            if cluster.roots() or not (chosen or store.moving_servers):
+                break
+            with suppress(StorageError, TimeoutError):
+                async with asyncio.timeout(AT_ONCE):
+                    # With no choice left, it is quick to name a server for a name that exists. That must take files.
+                    root = await self.find(store, store.marker, chosen)
+                if root in cluster.roomy([chosen, *store.moving_servers]):
+                    return root
         return None
 
     async def servers_for_new_files(self, store: Store) -> set[str]:
@@ -118,6 +127,7 @@ class Redirectors:
         """The server has failed. It gets no more copies until the redirector names it again, and it answers."""
         cluster = self._clusters[store.url]
         cluster.choices = [choice for choice in cluster.choices if choice[1] != root]
+        cluster.earlier = deque((one for one in cluster.earlier if one != root), MOST_SCOUTS)
 
     async def after_no_room(self, store: Store, root: str, error: StorageError, unmarked: Unmarked) -> StorageError:
         """The server is passed over for a while. The store is full only if the redirector names none with room."""
@@ -210,8 +220,9 @@ class Redirectors:
         try:
             root = await self._follow(store, "PUT", _new_name(), 403)
         except StorageError as error:
-            cluster.failed_at = time.monotonic()
+            cluster.turned_away |= error.kind is not Failure.UNREACHABLE
             return error
+        cluster.turned_away = False
         cluster.choices.append((time.monotonic(), root))
         return None
 
