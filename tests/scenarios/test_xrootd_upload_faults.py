@@ -155,7 +155,7 @@ def test_a_repeat_leaves_a_data_server_that_died_in_mid_upload(cluster, rucio, s
     try:
         sent_again(cluster, rucio, path, client)
     finally:
-        server.start()
+        server.rejoin(cluster)
     assert_kept(cluster, rucio, path)
 
 
@@ -167,7 +167,7 @@ def test_a_write_whose_data_server_dies_before_the_claim_is_confirmed_on_its_ret
     try:
         assert job.claim() == "pending"
     finally:
-        server.start()
+        server.rejoin(cluster)
     wait_until(lambda: job.claim() == "available", 90, every=1)
     assert_kept(cluster, rucio, path)
 

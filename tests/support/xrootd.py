@@ -132,6 +132,11 @@ class Member:
         self._processes.enter_context(_running("cmsd", self.site.state))
         self._processes.enter_context(_running("xrootd", self.site.state, self._port))
 
+    def rejoin(self, authority):
+        """Starts it, and waits until the redirector sends writers there. `authority` has the `ca_file`."""
+        self.start()
+        _wait_for_servers(urlsplit(self.site.store.url).port, {self._port}, authority)
+
     def stop(self):
         self._processes.close()
 
