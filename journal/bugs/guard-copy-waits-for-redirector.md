@@ -14,7 +14,7 @@ These are single runs on a busy machine, and the kills were not timed before the
 **Weighed:** The marker's server alone would have sent a trickle of copies past the redirector's choice for ever, also to servers that it spares as nearly full. So earlier choices come first, at most 16 writes go ahead of
 a scout, and none while the last scout was turned away. Scouting idle clusters would not help a mover that has just started.
 
-**Cost:** A new process can send 16 files to servers that the redirector would not have chosen. The 17th of a burst still waits, as does a new process's first copy to a cluster that seals by a copy.
+**Cost:** A new process can send 16 files to servers that the redirector would not have chosen. The 17th of a burst still waits, as does a new process's first copy to a cluster where no server has passed the trial.
 The check after a copy that has failed still takes the look-up delay.
 
 **Test:** `tests/drivers/test_redirector_waits.py` lets no scout return, and counts the copies that wait. `tests/transfers/test_second_sites.py` has `test_no_store_is_asked_for_a_guard_copy_that_a_dead_mover_began`.
