@@ -10,8 +10,10 @@ import pytest
 from kestrel.catalogue.db import database, migrate, verdicts
 from kestrel.catalogue.db.transaction import Gate
 from kestrel.catalogue.grid import store_removal
+from kestrel.daemons import evaluator
 from kestrel.daemons.steward import settle_crossings
 from kestrel.model.errors import InvalidObject, ServiceUnavailable
+from kestrel.runner import wakeups
 from tests.catalogue.test_standby_away import admin, standby_away  # noqa: F401
 from tests.support.cells import away
 from tests.support.crossings import DECIDED, STEPS, after, frozen_crossing, left, settle, writing, written
@@ -230,3 +232,12 @@ async def test_a_migration_settles_what_is_prepared(cells, dbs, tmp_path, monkey
     for rig in cells:
         assert await migrate.migrate(rig.config.database_url) == ["9000_later"]
     assert await written(dbs) == [step in DECIDED] * 3
+
+
+async def test_a_daemon_outlives_the_closing_of_its_database(cells, postgres_server):
+    async with cells[0].running(evaluator):
+        await cells[0].create("d")
+        await cells[0].until_state(await cells[0].add_rule("d", "A"))
+        async with away(postgres_server, cells[0]):
+            await asyncio.sleep(wakeups.QUIET + 1.5)
+        await asyncio.wait_for(cells[0].until_state(await cells[0].add_rule("d", "B")), 20)
