@@ -35,11 +35,12 @@ async def _wait_for(server):
 
 
 @contextmanager
-def running_server(folder, *, durable=True):
+def running_server(folder, *, durable=True, cells=1):
     """One that is not durable survives its own crashes, but not the machine's."""
     server = postgres.Server(folder / "data", free_ports(1)[0], secrets.token_hex(16))
     with (folder / "postgres.log").open("w") as log:
-        command = server.prepare(postgres.Sizing(crossings=True)) + ([] if durable else ["-c", "fsync=off"])
+        sizing = postgres.Sizing(connections=cells * postgres.Sizing().connections, crossings=True)
+        command = server.prepare(sizing) + ([] if durable else ["-c", "fsync=off"])
         process = subprocess.Popen(command, stdout=log, stderr=log)
     try:
         with ThreadPoolExecutor(1) as thread:  # A test may have an event loop in this thread.
