@@ -242,9 +242,9 @@ async def test_racing_callers_and_daemons_lose_nothing(postgres_server, tmp_path
         print(answers, len(kept), fates)
 
         await grid_changes.make(world.db, end_drains)
-        await until_right(world, fates)
+        await until_right(world, timedelta(minutes=11), fates)
         await grid_changes.make(world.db, lambda tx: draining.start(tx, "A", "X|Y", move_rules=True, dead=False))
-        await until_right(world, fates, "A")
+        await until_right(world, timedelta(days=1), fates, "A")  # A drain waits for undo windows.
         assert all("SAFE" in rigs[0].on_disk(name) for name in kept)
         assert all([await world.exists(name) for name in kept])
         await eventually(partial(nothing_left, rigs))
@@ -253,9 +253,9 @@ async def test_racing_callers_and_daemons_lose_nothing(postgres_server, tmp_path
     assert answers["done"] > STEPS / 4 and answers["killed"] and kept
 
 
-async def until_right(world, *expected):
+async def until_right(world, stride, *expected):
     for _ in range(40):
-        await world.advance(timedelta(minutes=11))
+        await world.advance(stride)
         await asyncio.sleep(1)
         if not (wrong := await faults(world, *expected)):
             return
