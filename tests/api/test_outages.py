@@ -21,8 +21,8 @@ class Waiting:
 
 async def test_refusals_end_even_if_the_catalogue_breaks_its_silence_with_an_error(postgres_server):
     flowing, first = asyncio.Event(), Waiting()
-    async with through_unix_socket(postgres_server.url("template0"), flowing) as closed_to_connections:
-        outages = Outages(Database(closed_to_connections))
+    async with through_unix_socket(postgres_server.url().replace(postgres_server.password, "wrong"), flowing) as url:
+        outages = Outages(Database(url))
         outages.enter(first, time.monotonic())
         await asyncio.sleep(BEAT)
         watching = asyncio.create_task(outages.watch())
@@ -31,6 +31,6 @@ async def test_refusals_end_even_if_the_catalogue_breaks_its_silence_with_an_err
         with pytest.raises(ServiceUnavailable):
             outages.enter(Waiting(), time.monotonic())
         flowing.set()
-        with pytest.RaisesGroup(asyncpg.ObjectNotInPrerequisiteStateError):
+        with pytest.RaisesGroup(asyncpg.InvalidPasswordError):
             await watching
     outages.enter(Waiting(), time.monotonic())
