@@ -19,3 +19,6 @@ A reading of every change to `tests/faults` since 0.3, by a model that wrote non
 The checker still excuses timers under a wrong clock by the whole error, as in 0.3. The [one clock](../one-clock.md) needs only ten seconds for each jump, so it could be stricter.
 
 With the tighter checks, the suite's run of 75 s and a wide one (seed 14401, 90 s, K = 0.3, 51 faults, 54 write-offs of good bytes) had no breach.
+
+A second reader found that the three tightenings ease nothing, and that the two planted breaches escape the earlier checker. The clock test was read, and not run.
+One gap was left, and is closed: an answer whose replicas all lacked a URL was not checked for the file's size and checksum.

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from datetime import timedelta
 from functools import partial
 from unittest.mock import AsyncMock
@@ -103,6 +103,57 @@ async def test_a_silent_store_does_not_stop_deletion_at_the_others(rig):
     set_fault(rig.sites["B"].state, "hang")
     await asyncio.wait_for(rig.context.driver.delete(rig.store("A"), "new/f", time.time() + 60), PATIENCE + 3)
     assert not gone.exists()
+
+
+@pytest.mark.parametrize("fault", ["down", "busy", "unmounted", "bare", "dead-disks"])
+async def test_nor_does_a_failing_one(rig, fault):
+    gone = rig.sites["A"].plant("new/f", b"physics")
+    set_fault(rig.sites["B"].state, fault)
+    await asyncio.wait_for(rig.context.driver.delete(rig.store("A"), "new/f", time.time() + 60), PATIENCE + 3)
+    await rig.db.refresh_grid()
+    assert not gone.exists() and not rig.db.grid[DELETION_PAUSED]
+
+
+@pytest.mark.parametrize(
+    "kind", ["<resourcetype><collection/></resourcetype>", "<getcontentlength>9</getcontentlength>"]
+)
+async def test_nor_one_that_finds_every_name(rig, kind):
+    async def answer(reader, writer):
+        path = (await reader.readuntil(b"\r\n\r\n")).split()[1].decode()
+        found = f"<href>{path}</href><propstat><prop>{kind}</prop></propstat>"
+        body = f'<multistatus xmlns="DAV:"><response>{found}</response></multistatus>'
+        writer.write(f"HTTP/1.1 207 OK\r\nConnection: close\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode())
+        writer.close()
+
+    gone = rig.sites["A"].plant("new/f", b"physics")
+    async with await asyncio.start_server(answer, "127.0.0.1") as server:
+        await sql(
+            rig, f"UPDATE stores SET url = 'http://127.0.0.1:{server.sockets[0].getsockname()[1]}/' WHERE name = 'B'"
+        )
+        await rig.db.refresh_grid()
+        assert rig.store("B").marker and await rig.context.driver.exists(rig.store("B"), "anything")
+        await rig.context.driver.delete(rig.store("A"), "new/f", time.time() + 60)
+    await rig.db.refresh_grid()
+    assert not gone.exists() and not rig.db.grid[DELETION_PAUSED]
+
+
+@pytest.mark.parametrize(
+    "silence",
+    [
+        pytest.param(PATIENCE + 2, marks=pytest.mark.xfail(raises=AssertionError, reason="slow-claim-is-missed")),
+        pytest.param(3600, marks=pytest.mark.xfail(raises=AssertionError, reason="unheard-claim")),
+    ],
+)
+async def test_a_replaced_cluster_deletes_nothing_while_the_claimed_stores_are_silent(rig, silence):
+    async with replaced(rig):
+        await sql(rig, "UPDATE stores SET can_write = false, can_delete = false WHERE name <> 'B'")
+    kept = rig.sites["A"].plant("new/f", b"physics")
+    set_fault(rig.sites["B"].state, "hang")
+    recovery = asyncio.get_running_loop().call_later(silence, set_fault, rig.sites["B"].state, "ok")
+    with suppress(StorageError):
+        await rig.context.driver.delete(rig.store("A"), "new/f", time.time() + 60)
+    recovery.cancel()
+    assert kept.exists()
 
 
 async def test_a_restore_claims_nothing_until_it_may_delete(rig):

@@ -58,8 +58,10 @@ def listed_replicas_are_good(h):
     for call in (call for call in h.calls["look up"] if call.done):
         for row in call.answer:
             for store in (store for store, paths in row["rses"].items() if not paths):  # It is down, so it has no URL.
-                absent = store not in _stores_with(h.files[row["name"]], call.sent - h.slack, call.answered + h.slack)
-                yield "P1 a listed replica has the file's bytes", absent and f"{call.id}: {row['name']} at {store}"
+                file = h.files[row["name"]]
+                absent = store not in _stores_with(file, call.sent - h.slack, call.answered + h.slack)
+                wrong = absent or (row["bytes"], int(row["adler32"], 16)) != file.facts
+                yield "P1 a listed replica has the file's bytes", wrong and f"{call.id}: {row['name']} at {store}"
     for call in h.finished_uploads():
         stores = _stores_with(h.files[call.about["file"]], call.sent - h.slack, call.answered + h.slack)
         yield "P1 an available upload is at its store", call.about["store"] not in stores and f"{call}"

@@ -41,6 +41,11 @@ def listing_without_url(moment, store):
     return made
 
 
+def wrong_size_without_url(moment):
+    (made := listing_without_url(moment, "A")).answer[0]["bytes"] += 1
+    return made
+
+
 def dump(taken):
     return call(taken + 1, "dump", store="A", taken=taken, dark=[DARK])
 
@@ -343,6 +348,7 @@ def test_what_the_promises_allow_is_no_breach(extra):
     [
         ("P1", [listing(4, "B")]),
         ("P1", [listing_without_url(4, "B")]),
+        ("P1", [wrong_size_without_url(4)]),
         ("P1", [at_store(8, "delete", "A"), listing(9, "A")]),
         ("P2", [call(8, "progress", {}, rules=["r"])]),
         ("P2", [REMOVAL, ok(9, "r")]),

@@ -188,3 +188,30 @@ def test_a_backup_that_is_further_than_the_live_catalogue_keeps_its_own_time(clu
     cluster.cli("restore", tmp_path / "newer", "--yes")
     cluster.client.create_dataset("demo:later")
     assert cluster.json("restore", tmp_path / "newer", "--yes")["lost"] == {"dataset": 1}
+
+
+def test_a_rule_that_an_older_backup_never_had_is_not_listed_as_removed(cluster, tmp_path):
+    def add_rule(name):
+        cluster.client.create_dataset(name)
+        return cluster.client.add_rule(name, where="A").id
+
+    in_both = add_rule("demo:both")
+    cluster.cli("backup", tmp_path / "older")
+    add_rule("demo:stays")
+    in_newer = add_rule("demo:newer")
+    cluster.cli("backup", tmp_path / "newer")
+    cluster.client.remove_rule(in_newer)
+    cluster.cli("restore", tmp_path / "older", "--yes")
+    cluster.client.remove_rule(in_both)
+    restored = cluster.json("restore", tmp_path / "newer", "--yes")
+    assert [row[:2] for row in listed(restored)] == [("rule removal", "demo:both"), ("rule removal", "demo:newer")]
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="older-backup-listed-as-changes")
+def test_nor_is_metadata(cluster, tmp_path):
+    cluster.client.create_dataset("demo:set")
+    cluster.cli("backup", tmp_path / "older")
+    cluster.cli("metadata", "set", "demo:set", "run=7")
+    cluster.cli("backup", tmp_path / "newer")
+    cluster.cli("restore", tmp_path / "older", "--yes")
+    assert cluster.json("restore", tmp_path / "newer", "--yes")["lost"] == {}

@@ -17,6 +17,15 @@ def erase(cluster, dataset):
     cluster.cli("erase", dataset, "--yes")
 
 
+def over_the_stores_of(old, new):
+    new.stop()
+    for store in new.stores:
+        shutil.rmtree(root := new.directory.store_root(store))
+        root.symlink_to(old.store_root(store))
+    new.start()
+    return new
+
+
 def test_a_trial_leaves_the_stores_to_the_old_cluster_and_a_successor_takes_them_all(start_cluster, tmp_path):
     settings = SETTINGS | {"erasure.window": "1s", "upload.guard_stores": "A|B"}
     old, new = (start_cluster(settings, grid=GRID) for _ in range(2))
@@ -29,11 +38,7 @@ def test_a_trial_leaves_the_stores_to_the_old_cluster_and_a_successor_takes_them
     old.stop()
     old.start("--grid", tmp_path / "grid.toml")
     upload(old.client, tmp_path, "demo:later-set", "later", to="LATER")
-    new.stop()
-    for store in new.stores:
-        shutil.rmtree(root := new.directory.store_root(store))
-        root.symlink_to(old.store_root(store))
-    new.start()
+    over_the_stores_of(old, new)
     before = folders(old)
 
     new.cli("restore", tmp_path / "backup", "--yes")
@@ -65,3 +70,39 @@ def test_a_trial_leaves_the_stores_to_the_old_cluster_and_a_successor_takes_them
     old.cli("deletion", "resume")
     old.wait_until(lambda: not on_disk(old, "later"))
     upload(old.client, tmp_path, "demo:again-set", "again")
+
+
+def test_a_backup_is_restored_again_after_its_stores_were_claimed(start_cluster, tmp_path):
+    settings = SETTINGS | {"erasure.window": "1s", "upload.guard_stores": "A|B"}
+    old = start_cluster(settings, grid=GRID)
+    for name in ("first", "second", "third"):
+        upload(old.client, tmp_path, f"demo:{name}-set", name)
+    old.cli("backup", tmp_path / "backup")
+    old.stop()
+
+    def restore_and_resume(cluster):
+        cluster.cli("restore", tmp_path / "backup", "--yes")
+        cluster.wait_until(lambda: not cluster.json("deletion", "status")["resume_after"])
+        cluster.cli("deletion", "resume")
+
+    def deletes(cluster, name):
+        cluster.wait_until(lambda: not cluster.sql("SELECT FROM stores WHERE former_markers <> '{}'"))
+        erase(cluster, f"demo:{name}-set")
+        cluster.wait_until(lambda: not on_disk(cluster, name))
+        assert not cluster.json("deletion", "status")["paused"]
+
+    restore_and_resume(new := over_the_stores_of(old, start_cluster(settings, grid=GRID)))
+    deletes(new, "first")
+    restore_and_resume(new)  # The notices are its own.
+    deletes(new, "second")
+    new.stop()
+
+    restore_and_resume(last := over_the_stores_of(old, start_cluster(settings, grid=GRID)))
+    erase(last, "demo:third-set")
+    last.wait_until(lambda: last.json("deletion", "status")["paused"])
+    assert on_disk(last, "third") == ["A"]
+    for store in last.stores:
+        last.cli("audit", "accept", store, "--yes")
+    last.cli("deletion", "resume")
+    last.wait_until(lambda: not on_disk(last, "third"))
+    assert not last.json("deletion", "status")["paused"]

@@ -1002,6 +1002,12 @@ MUTATIONS = {
         "pass",
         "audit/test_renewed_markers.py::test_nor_at_a_store_that_the_backup_lacks",
     ),
+    "notice-needs-a-discerning-store": Mutation(
+        "runner/successors.py",
+        'if await find(f"{marker}-never-made"):',
+        "if False:",
+        "audit/test_renewed_markers.py::test_nor_one_that_finds_every_name",
+    ),
     "trial-claims-nothing": Mutation(
         "verification/markers.py",
         "if self._context.db.grid[DELETION_PAUSED]:",

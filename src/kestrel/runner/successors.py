@@ -33,6 +33,7 @@ class Successors:
     def __init__(self, db: Database, driver: Driver) -> None:
         self._db, self._driver = db, driver
         self._noticed: set[_Place] = set()
+        self._found_anything: set[_Place] = set()
         self._looks: dict[_Place, asyncio.Task[None]] = {}
         self._round: asyncio.Task[None] | None = None
         self._asked_at = -inf  # When the last round began that is over.
@@ -64,16 +65,28 @@ class Successors:
         self._asked_at = began
 
     async def _look(self, store: Store, place: _Place) -> None:
-        _, marker, server = place
         try:
             with suppress(StorageError, KestrelError):  # The next round tries again.
-                if await self._driver.describe(store, notice_for(marker), server):
+                if await self._shows_notice(store, place):
                     self._noticed.add(place)
                     await grid_changes.note(self._db, partial(_stand_down, store=store))
                 else:
                     self._noticed.discard(place)
         finally:
             del self._looks[place]
+
+    async def _shows_notice(self, store: Store, place: _Place) -> bool:
+        """A store that finds any name shows nothing by finding this one."""
+        _, marker, server = place
+        find = partial(self._driver.describe, store, server=server)
+        if not await find(notice_for(marker)):
+            return False
+        if place not in self._found_anything:
+            self._noticed.add(place)  # Deletion waits for the other answers.
+        if await find(f"{marker}-never-made"):
+            self._found_anything.add(place)
+            return False
+        return bool(await find(notice_for(marker)))  # It may have come to its senses in between.
 
 
 def _servers(store: Store) -> list[str]:

@@ -40,8 +40,10 @@ WHERE (r.id, 0) > ($1, $2) AND NOT r.ended AND (r.expires_at IS NULL OR r.locked
 ORDER BY r.id LIMIT $3;
 
 -- name: other_without_rule
+-- One that went on from an older backup may never have had it.
 SELECT target, owner, replace(uuid::text, '-', ''), true FROM unnest($1::uuid[], $2::text[], $3::text[]) w (uuid, target, owner)
-WHERE NOT EXISTS (SELECT FROM rules r WHERE r.uuid = w.uuid AND NOT r.ended);
+WHERE NOT EXISTS (SELECT FROM rules r WHERE r.uuid = w.uuid AND NOT r.ended)
+    AND EXISTS (SELECT FROM stated_rules s WHERE s.uuid = w.uuid);
 
 -- name: undeletable
 SELECT name FROM stores WHERE NOT can_delete;
