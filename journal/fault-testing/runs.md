@@ -2,6 +2,23 @@
 
 [The last round](../../docs/performance/faults.md) supersedes these. The newest come first.
 
+## With the new uploads, heirs, write-offs and the one clock
+
+Seed 88117 ran at `b45dbe7d` in namespaces on a busy machine, wide, for 200 s: 113 faults, 126,058 calls, none unanswered, and no breach.
+Its record also passes the stricter checker of `db83e747`.
+
+The 108 scripts for earlier bugs of storage, deletion, clients, rules and operators ran at `dcff0319`. Ninety-eight were clean as they are. Nine more were clean as adapted copies:
+
+| Scripts | Why they were adapted |
+|---|---|
+| Four on imports | Their mock of Rucio lacks the routes that the import now reads |
+| `write-off-while-server-away` | It demanded a refusal. Now the bytes must stay, and the file come back |
+| `late-release-ignores-outage` | It stopped only the expirer. Any process now keeps the clock, so the copy stops the cluster |
+| `backup-unwatched-after-restore` | It looked for the word "backup" in the status, which a warning about markers now has. The copy looks for the folder's error |
+| Two on recalls | Their upload to tape waits for the settling, which the copy sets to zero |
+
+`scratch-copies-pass-max-inbound` found no copy in flight at all, and so showed nothing either way.
+
 ## Wider faults
 
 These ran in namespaces on one machine of 32 cores, which other work kept at a load of 40 to 170. So their waits say little about Kestrel.
