@@ -50,3 +50,8 @@ Groups start in the order of `tests/durations.json`, so that no long one starts 
   PostgreSQL, Patroni and etcd, or run faults for a fixed time, and the catalogue's clock hastens none of that.
 - **Forking a cluster's daemons.** Each spends about 0.7 s of CPU to start, and Kestrel's own processes were two thirds of the CPU in a sample.
   But those tests are there to run the real launcher.
+
+## The whole run
+
+At `f189e1fd`, in a fresh clone on 32 idle cores, `.ci/run` took 13 min 9 s with its install: 11 min for 4,930 quick tests, beside 12 min 22 s for 430 slow ones.
+Version 0.3 took about 30 minutes for a thousand fewer.

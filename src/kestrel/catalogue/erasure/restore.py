@@ -33,6 +33,8 @@ async def pause_deletion(tx: Tx, old_token_life: timedelta = timedelta()) -> Non
     await open_uploads.note_restore(tx)
     await tx.execute("UPDATE clock SET restarted = catalogue_now()")
     await tx.execute("UPDATE erasures SET displaced = NULL WHERE displaced IS NOT NULL")
+    # These are not tried again for a while, and a failure from the backup's time would show as their reason meanwhile.
+    await tx.execute("UPDATE tasks SET attempts = 0, error = NULL, blamed = NULL WHERE job = 'reap' AND attempts > 0")
     await _pause_for(tx, max(old_token_life, await settings.token_life(tx)) + longest_overrun(tx.grid.stores.values()))
 
 
