@@ -3,6 +3,7 @@
 import asyncio
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -18,6 +19,8 @@ import psutil
 import psycopg
 from psycopg.rows import dict_row
 
+from kestrel import catalogue
+from kestrel.catalogue.cells.sides import COPIED, DECLARED
 from kestrel.client import Client
 from kestrel.client.profile import read_rucio_config
 from kestrel.launcher import roster
@@ -28,6 +31,9 @@ from kestrel.standin.faults import set_fault
 from kestrel.standin.log import read_log
 from tests.support import clocks
 
+_SCHEMA = "".join(path.read_text() for path in Path(catalogue.__file__).with_name("schema").glob("*.sql"))
+_VIEWS_OF_THE_GRID = {"own_accounts", "shut_out_people", "usable_memberships", "live_subscriptions"}
+_VIEWS = set(re.findall(r"CREATE VIEW (\w+)", _SCHEMA)) - _VIEWS_OF_THE_GRID
 _CLIENTS_PATHS = """
     SELECT FROM replicas r JOIN replicas copy USING (file, store) JOIN stores s ON s.id = store
     WHERE file = ANY(%s::bigint[]) AND s.name = %s AND r.incarnation & 1048575 = 1048575
@@ -56,6 +62,13 @@ def wait_until(condition, timeout=60, *, every=0.05, what=None):
     return value
 
 
+def is_for_every_cell(statement):
+    tables = set(re.findall(r"\b(?:FROM|JOIN|UPDATE|INTO|TABLE|ON|USING|LOCK|TRUNCATE)\s+(\w+)", statement))
+    columns = {column for table in tables & COPIED.keys() for column in COPIED[table].local}
+    own = {*DECLARED["own"], *DECLARED["shared"], *_VIEWS}
+    return bool(tables & own or columns.intersection(re.findall(r"\w+", statement)))
+
+
 class Cluster:
     """Use it as a context manager: it starts on entry, and on exit stops and deletes all but its logs.
 
@@ -64,13 +77,18 @@ class Cluster:
     """
 
     wait_until = staticmethod(wait_until)
-    ahead = None  # By how much its catalogue's clock is advanced at the start.
+    ahead = None  # By how much its catalogue's clock is advanced at the start. Each further cell's is by as much more.
+    cells = 1  # Unless it is told otherwise.
 
-    def __init__(self, folder, settings=None, *, grid=None, ha=False, database_url=None):
+    def __init__(self, folder, settings=None, *, grid=None, ha=False, database_url=None, cells=None):
         self.dir = Path(folder).resolve()
         self.directory = Directory(self.dir)
         self._settings = {"standin.stores_per_process": 8} | (settings or {})
         self._options, self._variables = ["--ha"] if ha else [], {}
+        self.cells = cells or (1 if database_url else self.cells)
+        if self.cells > 1:
+            self._options.append(f"--cells={self.cells}")
+            self._settings = {"cells.births": "random"} | self._settings
         if database_url:
             self._variables["PGPASSWORD"] = password = urlsplit(database_url).password
             self._options += ["--database-url", database_url.replace(f":{password}@", "@")]
@@ -84,7 +102,8 @@ class Cluster:
         options = [*self._options, *(["--grid", self._grid] if self._grid else [])]
         self.start(*options, settings=self._settings, env=self.environment | self._variables)
         if self.ahead and self.sql("SELECT FROM pg_class WHERE relname = 'clock_gaps'"):  # Not an earlier release's.
-            self.advance(self.ahead)
+            for cell in self.cell_numbers:
+                self.advance(self.ahead * (1 + cell), cell=cell)
         return self
 
     def __exit__(self, *_):
@@ -121,7 +140,8 @@ class Cluster:
     @property
     def environment(self):
         """Points our command and the stock client at this cluster."""
-        return os.environ | {"KESTREL_DIR": str(self.dir), "RUCIO_CONFIG": str(self.directory.client_config)}
+        own = {"KESTREL_DIR": str(self.dir), "RUCIO_CONFIG": str(self.directory.client_config)}
+        return os.environ | own | {"KESTREL_EXPERIMENTAL_CELLS": "1"}
 
     @cached_property
     def client(self):
@@ -152,20 +172,45 @@ class Cluster:
 
     @property
     def database_url(self):
-        return Plan.load(self.directory).database_url(self.directory)
+        return self.url_of(0)
 
-    def sql(self, statement, parameters=None):
-        """Runs one statement behind Kestrel's back, and returns its rows as dicts."""
+    def url_of(self, cell):
+        return Plan.load(self.directory).database_url(self.directory.at(cell))
+
+    @property
+    def cell_numbers(self):
+        return Plan.load(self.directory).cell_numbers
+
+    def sql(self, statement, parameters=None, *, cell=None):
+        """Runs one statement behind Kestrel's back, and returns its rows as dicts.
+
+        One that names what each cell has for itself runs in all, so a spread collection comes once for each part.
+        Any other runs in cell 0, and returns when the others have what it did to the grid.
+        """
+        if cell is not None or len(cells := self.cell_numbers) == 1:
+            return self._sql(cell or 0, statement, parameters)
+        if is_for_every_cell(statement):
+            return [row for each in cells for row in self._sql(each, statement, parameters)]
+        before, rows = self._revision(0), self._sql(0, statement, parameters)
+        if not statement.lstrip().startswith("SELECT") and (wanted := self._revision(0)) != before:
+            wait_until(lambda: min(map(self._revision, cells)) >= wanted)
+        return rows
+
+    def _revision(self, cell):
+        return self._sql(cell, "SELECT revision FROM this_cell")[0]["revision"]
+
+    def _sql(self, cell, statement, parameters=None):
         options = {"target_session_attrs": "primary", "connect_timeout": 5, "autocommit": True, "row_factory": dict_row}
-        with psycopg.connect(self.database_url, **options) as connection:
+        with psycopg.connect(self.url_of(cell), **options) as connection:
             cursor = connection.execute(statement, parameters)
             return cursor.fetchall() if cursor.description is not None else []
 
-    def advance(self, by):
+    def advance(self, by, *, cell=None):
         """That much time passes in the catalogue."""
-        self.sql(clocks.advancing(by))
+        self.sql(clocks.advancing(by), cell=cell)
         # A heartbeat that was on its way has the time from before.
-        wait_until(lambda: not self.sql("SELECT FROM workers WHERE seen_at < catalogue_now() - interval '3 s'"))
+        silent = "SELECT FROM workers WHERE seen_at < catalogue_now() - interval '3 s'"
+        wait_until(lambda: not self.sql(silent, cell=cell))
 
     # Its stores.
 

@@ -44,7 +44,7 @@ class ReleasedCluster(Cluster):
     """Its processes and its `cli` are the release's until `upgrade`. Its `client` is always today's."""
 
     def __init__(self, folder, settings=SETTINGS, *, grid=GRID, commit=RELEASE_0_1, ha=False):
-        super().__init__(folder, settings, grid=grid, ha=ha)
+        super().__init__(folder, settings, grid=grid, ha=ha, cells=1)
         self.commit = commit
         self._source = released_source(self.dir / "release", commit)
         self.contents = {}  # Of each file that `populate` has uploaded, by DID.

@@ -34,6 +34,9 @@ class Directory:
         """Of this cell's catalogue."""
         return self.root / "cells" / str(self.cell) if self.cell else self.root
 
+    def at(self, cell: int) -> "Directory":
+        return Directory(self.root, cell)
+
     def program(self, *words: str) -> str:
         """The name under which one of this cell's programs is supervised and logs."""
         return "-".join((f"cell{self.cell}", *words) if self.cell else words)

@@ -9,6 +9,7 @@ import asyncpg
 
 from kestrel.catalogue.admin.apply import apply
 from kestrel.catalogue.admin.bootstrap import bootstrap
+from kestrel.catalogue.cells import grid_changes
 from kestrel.catalogue.db.connections import CONNECTION_ERRORS, SYSTEM
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.migrate import migrate
@@ -91,7 +92,7 @@ async def fill(url: str, founding: Founding, changes: Contents) -> None:
 
     await migrate(url)
     with closing(Database(url, "launcher", size=1)) as database:
-        await database.run(work, long=True)
+        await grid_changes.make(database, work, long=True)
 
 
 def _refuse_to_displace(grid: GridFile, known: Mapping[str, Store]) -> None:

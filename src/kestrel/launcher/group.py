@@ -31,6 +31,10 @@ class Group:
     sizing: Sizing
 
     @property
+    def cell(self) -> int:
+        return self.directory.cell
+
+    @property
     def url(self) -> str:
         return self.catalogue.url(self.directory)
 

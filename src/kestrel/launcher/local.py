@@ -6,7 +6,10 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from urllib.parse import parse_qs, quote, urlsplit
 
+from msgspec import structs
+
 from kestrel.catalogue.db.primary import servers_in
+from kestrel.launcher import cells
 from kestrel.launcher.catalogues import External, Replicated, Single
 from kestrel.launcher.contents import Contents, Founding
 from kestrel.launcher.credentials import new_password
@@ -30,6 +33,7 @@ class Request:
     ha: bool = False
     database_url: str | None = field(default=None, repr=False)
     settings: dict[str, str] = field(default_factory=dict)
+    cells: int | None = None
 
 
 def revise(previous: Plan | None, request: Request) -> tuple[Plan, Contents]:
@@ -48,6 +52,9 @@ def revise(previous: Plan | None, request: Request) -> tuple[Plan, Contents]:
         raise LaunchError(
             "backup.to needs a catalogue that Kestrel runs. Use your server's own backups, or `kestrel backup`."
         )
+    _arrange_cells(plan, request.cells, new=not previous)
+    if plan.options["backup.to"] and plan.cells:
+        raise LaunchError("A catalogue of several cells cannot be backed up yet. Leave backup.to out.")
     if folder:  # A folder that fails later does not keep the cluster from starting.
         _require_writable(plan.options["backup.to"])
     changes = Contents(settings=settings)
@@ -63,6 +70,33 @@ def revise(previous: Plan | None, request: Request) -> tuple[Plan, Contents]:
     return plan, changes
 
 
+def _arrange_cells(plan: Plan, count: int | None, *, new: bool) -> None:
+    directories = plan.options["cells.directories"]
+    if new:
+        for _ in range((count or 1) - 1 + directories):
+            add_cell(plan)
+        plan.directories = list(plan.cell_numbers[count or 1 :])
+    elif directories != len(plan.directories):
+        raise LaunchError(f"Setting cells.directories: this cluster was made with {len(plan.directories)}, for good.")
+    elif (count or 1) > (present := len(plan.cell_numbers) - directories):
+        raise LaunchError(f"--cells is for a new cluster, and this one has {present}. Use: kestrel cell add")
+
+
+def add_cell(plan: Plan) -> None:
+    """One like cell 0, on ports of its own."""
+    cells.require_switch()
+    if isinstance(plan.catalogue, Replicated):
+        plan.cells.append(structs.replace(plan.catalogue, group=_new_group()))
+    elif isinstance(plan.catalogue, Single):
+        plan.cells.append(structs.replace(plan.catalogue, port=free_ports(1)[0]))
+    else:
+        raise LaunchError("Several cells need a catalogue that Kestrel runs, and not one at --database-url.")
+
+
+def _new_group() -> list[Address]:
+    return [Address(name, "127.0.0.1", *free_ports(4)) for name in NODE_NAMES]
+
+
 def _require_writable(folder: Path) -> None:
     nearest = next(path for path in (folder, *folder.parents) if os.path.lexists(path))
     if not (os.path.isdir(nearest) and os.access(nearest, os.W_OK | os.X_OK)):
@@ -74,9 +108,8 @@ def _new_plan(request: Request) -> Plan:
     if request.database_url:
         catalogue = External(address=_with_password(request.database_url))
     elif request.ha:
-        group = [Address(name, "127.0.0.1", *free_ports(4)) for name in NODE_NAMES]
         catalogue = Replicated(
-            group=group, hosted=list(NODE_NAMES), password=new_password(), admin_password=new_password()
+            group=_new_group(), hosted=list(NODE_NAMES), password=new_password(), admin_password=new_password()
         )
     else:
         catalogue = Single(port=free_ports(1)[0], password=new_password())

@@ -6,11 +6,12 @@ import shutil
 import signal
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 
 import psutil
 
 from kestrel.catalogue.db.migrate import migrate
-from kestrel.launcher import backing_up, belonging, founding, programs, roster
+from kestrel.launcher import backing_up, belonging, cells, founding, programs, roster
 from kestrel.launcher.contents import Contents
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
@@ -73,6 +74,7 @@ class Machine:
         for group in self._groups:
             group.start(supervisor)
         supervisor.start(stores := programs.stores(plan, directory))
+        await self._migrate_others()
         backed_up = [await self._prepare(group) for group in self._groups]
         supervisor.start(backing_up.programs(plan, directory))
         supervisor.start(services := programs.services(plan, directory))
@@ -84,6 +86,13 @@ class Machine:
         self._awaited = "the backup"
         await backing_up.wait_for_first_cut(plan, directory)
 
+    async def _migrate_others(self) -> None:
+        """Before cell 0 sends them changes. A migration may have to ask any cell how a crossing has ended."""
+        if len(self._groups) > 1:
+            for group in self._groups:
+                await founding.system_of(group.admin_url or group.url)
+            await asyncio.gather(*(group.prepare(partial(migrate, group.url)) for group in self._groups[1:]))
+
     async def _prepare(self, group: Group) -> bool:
         """Returns whether any machine backs it up."""
         if not (first := self._plan.founding):
@@ -91,8 +100,8 @@ class Machine:
             return False
 
         async def fill() -> bool:
-            if group.directory.cell:
-                await migrate(group.url)
+            if group.cell:
+                await cells.join(self._groups[0], group, directory=group.cell in self._plan.directories)
                 return False
             await founding.fill(group.url, first, self._changes)
             return await backing_up.declare(self._plan, self._directory)

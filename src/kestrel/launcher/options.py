@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Any
 
 from kestrel.model.errors import InvalidObject
-from kestrel.model.node import ROLES
+from kestrel.model.node import ALL_ROLES, STEWARD
 from kestrel.model.settings import SETTINGS, check_setting
 from kestrel.model.spelling import suggestion
 from kestrel.model.units import check_point, parse_flag, parse_size, read_duration
@@ -84,11 +84,12 @@ def _kept_wal(text: str) -> int | None:
 
 
 KEYS: dict[str, tuple[Callable[[str], Any], str]] = {
-    **{f"processes.{role}": (_count(1 if role == "api" else 0, 256), "1") for role in ROLES},
+    **{f"processes.{role}": (_count(1 if role in ("api", STEWARD) else 0, 256), "1") for role in ALL_ROLES},
     "catalogue.memory": (_memory, "512MiB"),
     "catalogue.spare_connections": (_count(10, 5000), "100"),
     "catalogue.failover_after": (_silence, "3s"),
     "catalogue.kept_wal": (_kept_wal, "auto"),
+    "cells.directories": (_count(0, 64), "0"),
     "backup.to": (_folder, ""),
     "backup.every": (read_duration, "1d"),
     "backup.keep": (read_duration, "7d"),

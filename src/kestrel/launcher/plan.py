@@ -10,9 +10,10 @@ from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.group import Group
 from kestrel.launcher.options import Options
-from kestrel.launcher.postgres import CONNECTIONS_PER_PROCESS, Sizing
+from kestrel.launcher.postgres import CONNECTIONS_PER_PROCESS, CONNECTIONS_PER_VISITOR, Sizing
 from kestrel.launcher.standins import Standin
 from kestrel.model.grid_file import StoreEntry
+from kestrel.model.node import STEWARD
 from kestrel.model.stores import StoreKind
 
 
@@ -23,6 +24,7 @@ class Plan(msgspec.Struct, kw_only=True):
     api_port: int
     catalogue: Single | Replicated | External | None  # None on a machine that has only stores.
     cells: list[Single | Replicated] = []  # The catalogues after the first, from cell 1 on.
+    directories: list[int] = []  # The cells that hold the directory of names, if cell 0 does not.
     founding: Founding | None = None
     roles: list[str]
     standins: dict[str, Standin] = {}
@@ -57,9 +59,22 @@ class Plan(msgspec.Struct, kw_only=True):
         return {role: self.options[f"processes.{role}"] for role in self.roles}
 
     @property
+    def cell_numbers(self) -> range:
+        return range(1 + len(self.cells))
+
+    def processes_in(self, cell: int) -> dict[str, int]:
+        """By role. The API's belong to cell 0, and reach the others from there."""
+        daemons = [role for role in self.roles if role != "api"]
+        roles = [*(daemons if cell else self.roles), *[STEWARD] * bool(daemons and self.cells)]
+        return {role: self.options[f"processes.{role}"] for role in roles}
+
+    @property
     def sizing(self) -> Sizing:
         options = self.options
-        connections = CONNECTIONS_PER_PROCESS * (sum(self.processes.values()) + self.processes_elsewhere)
+        connections = CONNECTIONS_PER_PROCESS * (sum(self.processes_in(0).values()) + self.processes_elsewhere)
+        if self.cells:  # With room for more, since raising the limit takes a restart.
+            others = max(4, 1 << len(self.cells).bit_length()) - 1
+            connections += CONNECTIONS_PER_VISITOR * others * sum(self.processes_in(1).values())
         connections += options["catalogue.spare_connections"]
         return Sizing(
             options["catalogue.memory"],
@@ -91,12 +106,15 @@ class Plan(msgspec.Struct, kw_only=True):
     def groups(self, directory: Directory) -> list[Group]:
         """By cell."""
         catalogues = [self.catalogue, *self.cells] if self.catalogue else []
-        return [Group(Directory(directory.root, cell), each, self.sizing) for cell, each in enumerate(catalogues)]
+        return [Group(directory.at(cell), each, self.sizing) for cell, each in enumerate(catalogues)]
 
     def database_url(self, directory: Directory) -> str:
+        """Of the directory's cell."""
         if not self.catalogue:
             raise LaunchError(f"The machine in {directory.root} has only stores, and no access to the catalogue.")
-        return self.catalogue.url(directory)
+        if directory.cell not in self.cell_numbers:
+            raise LaunchError(f"The cluster in {directory.root} has no cell {directory.cell}.")
+        return (self.catalogue, *self.cells)[directory.cell].url(directory)
 
     def environment(self, directory: Directory) -> dict[str, str]:
         """For the API and the daemons. Unlike arguments, it is hidden from other users."""

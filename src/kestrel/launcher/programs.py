@@ -16,12 +16,14 @@ def services(plan: Plan, directory: Directory) -> list[Program]:
     return [
         Program(
             role,
-            f"{role}-{number}",
+            directory.at(cell).program(role, str(number)),
             kestrel_run(role),
-            plan.environment(directory),
+            plan.environment(directory.at(cell)),
             background=role not in URGENT_ROLES,
+            cell=cell,
         )
-        for role, count in plan.processes.items()
+        for cell in plan.cell_numbers
+        for role, count in plan.processes_in(cell).items()
         for number in range(1, count + 1)
     ]
 

@@ -56,6 +56,7 @@ class Entry(msgspec.Struct):
     patience: float
     running: Running | None = None
     restarts: int = 0
+    cell: int = 0
 
     def find(self) -> psutil.Process | None:
         return self.running.find() if self.running else None

@@ -34,6 +34,7 @@ class Program:
     background: bool = False  # When cores are short, it gives way to the others.
     outlasts_failures: bool = False  # They may end when another machine returns, so they do not end a start.
     tend: Callable[[], Coroutine[None, None, None]] | None = None  # Runs beside it.
+    cell: int = 0  # Where the API or a daemon reports.
 
 
 def kestrel_run(*arguments: str) -> Callable[[bool], Awaitable[list[str]]]:
@@ -105,7 +106,7 @@ class Supervisor:
 
     async def _keep_running(self, program: Program) -> None:
         entry = self._roster.entries[program.name] = Entry(
-            program.role, program.name, program.stop_signal, program.patience
+            program.role, program.name, program.stop_signal, program.patience, cell=program.cell
         )
         failures = 0
         while True:

@@ -27,7 +27,8 @@ def up(
     directory: Directory, request: local.Request, announce: Callable[[Plan], None], *, detach: bool, owner: int | None
 ) -> None:
     running = Roster.load(directory)
-    if detach and running.ready and running.find_supervisor() and request == local.Request(ha=request.ha):
+    changes_nothing = request == local.Request(ha=request.ha, cells=request.cells)
+    if detach and running.ready and running.find_supervisor() and changes_nothing:
         return announce(local.revise(Plan.load(directory), request)[0])
     previous = Plan.load(directory) if directory.plan.exists() else None
     own_options = _own_options(directory)

@@ -1,7 +1,7 @@
 """The catalogue may be several databases, its cells. See docs/cells.md."""
 
 from typing import NamedTuple
-from urllib.parse import quote, urlsplit
+from urllib.parse import quote, unquote, urlsplit
 
 ID_BITS = 48  # A cell draws the ids of its files, collections and rules from its own number shifted by this.
 
@@ -13,6 +13,11 @@ class Cell(NamedTuple):
     system: str = ""  # If given, a server with another system identifier is not used.
     births: bool = False  # Whether new names may be born here.
     directory: bool = False  # Whether it holds a share of the directory of names.
+
+    @classmethod
+    def at(cls, number: int, url: str) -> "Cell":
+        parts = urlsplit(url)
+        return cls(number, parts.netloc.rpartition("@")[2], unquote(parts.path[1:]))
 
     def url(self, of_another: str) -> str:
         """All cells take the same user, password and certificates."""

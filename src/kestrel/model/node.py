@@ -6,6 +6,8 @@ from dataclasses import dataclass, field
 from kestrel.model.errors import InvalidObject
 
 ROLES = ("api", "evaluator", "mover", "verifier", "expirer", "reaper", "auditor")
+STEWARD = "steward"  # Only a catalogue of several cells has this role.
+ALL_ROLES = (*ROLES, STEWARD)
 BACKUP_CLIENT = "kestrel-backup"  # How the connections that copy WAL and bases begin their names. They are no standbys.
 
 

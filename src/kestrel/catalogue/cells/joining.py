@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from contextlib import closing
 from functools import partial
 from typing import Any, NamedTuple
 
@@ -58,6 +59,14 @@ async def join(db: Database, first: Cell, new: Cell) -> None:
         other.pool.close()
     await db.run(partial(_list, new=new))
     await grid_changes.spread(db)
+
+
+async def has_joined(db: Database, new: Cell) -> bool:
+    """It asks no third cell, so that one which is away keeps no other from starting."""
+    if new.id not in (listed := await db.read(_listed)):
+        return False
+    with closing(db.beside(new)) as other:
+        return await other.read(partial(_is_filled, first=listed[0], new=new))
 
 
 async def _migrations(tx: Tx) -> list[str]:

@@ -11,6 +11,7 @@ from kestrel.cli import failures, output
 from kestrel.cli.arguments import Parsed
 from kestrel.launcher.commands import FOLDER, ServerCommand, directory_option, in_catalogue, node_config
 from kestrel.launcher.directory import Directory
+from kestrel.launcher.errors import LaunchError
 from kestrel.model.units import parse_time
 
 if TYPE_CHECKING:
@@ -25,7 +26,9 @@ MOMENT = Parsed("TIME", parse_time)
 def backup(directory: Directory, folder: Path) -> None:
     """Dump the running catalogue into a new folder, once. It holds signing keys and password hashes."""
     from kestrel.launcher.backup import back_up
+    from kestrel.launcher.cells import require_one
 
+    in_catalogue(require_one(node_config(directory).database_url, "backed up"))
     in_catalogue(back_up(node_config(directory).database_url, folder))
     size = sum(file.stat().st_size for file in folder.iterdir())
     output.show({"folder": str(folder), "bytes": size}, f"Saved {output.size(size)} in {folder}.")
@@ -51,6 +54,8 @@ def restore(directory: Directory, folder: Path, to: datetime | None, trust_backu
     from kestrel.launcher.plan import Plan
     from kestrel.launcher.restore_source import restore
 
+    if Plan.load(directory).cells:
+        raise LaunchError("A catalogue of several cells cannot be restored yet. Nothing was changed.")
     restoring = restore(Plan.load(directory), directory, folder, to, output.warn, trust_backup)
     moment, replaced, comparison = in_catalogue(restoring)
     kept = f" The catalogue that it replaced is kept as the database {replaced}." if replaced else ""
@@ -73,11 +78,13 @@ def recover(directory: Directory) -> None:
     They are known from the replaced catalogues, and from the dark files that dumps have shown. Each is checked at its
     store, and goes back into its datasets. No rule is made. It first finishes a restore that was cut short.
     """
+    from kestrel.launcher.cells import require_one
     from kestrel.launcher.comparison import compare
     from kestrel.launcher.recovery import recover
     from kestrel.launcher.restore import hand_over_password
 
     config = node_config(directory)
+    in_catalogue(require_one(config.database_url, "recovered"))
     for note in in_catalogue(hand_over_password(directory)):
         output.warn(note)
     comparison = in_catalogue(compare(config.database_url, directory))

@@ -52,6 +52,7 @@ def certificates(directory: Directory, authority: bool) -> None:
 )
 def keys(directory: Directory, notice: timedelta, leaked: bool) -> None:
     """Add a key for storage tokens, and retire those that no token needs any more."""
+    from kestrel.catalogue.cells import grid_changes
     from kestrel.catalogue.db.database import Database
     from kestrel.catalogue.db.transaction import Tx
     from kestrel.catalogue.grid import signing_keys
@@ -75,7 +76,7 @@ def keys(directory: Directory, notice: timedelta, leaked: bool) -> None:
 
     async def run() -> tuple[list[str], list[str]]:
         with closing(Database(node_config(directory).database_url, "rotate", size=1)) as database:
-            return await database.run(work)
+            return await grid_changes.make(database, work)
 
     retired, stale = in_catalogue(run())
     warning = (
