@@ -10,6 +10,7 @@ from urllib.parse import urlsplit
 import pytest
 
 from kestrel.catalogue.db import migrate
+from kestrel.launcher.roster import Running
 from tests.support.cluster import Cluster
 from tests.support.traffic import GRID, Traffic
 
@@ -24,8 +25,11 @@ def traffic(cluster, tmp_path):
     cluster.check()
 
 
-def pids(cluster):
-    return {row["pid"] for row in cluster.processes()}
+def pids(cluster, but=()):
+    """Each with its name and its start, since a busy machine gives an id out again within a minute."""
+    return {
+        (row["name"], Running.of(row["pid"]) or row["pid"]) for row in cluster.processes() if row["role"] not in but
+    }
 
 
 def test_the_authority_is_replaced_by_three_rolling_restarts(cluster, traffic, tmp_path):
@@ -75,7 +79,7 @@ def migrate_as_the_next_release(cluster, monkeypatch, path, script):
 
 def test_running_processes_refuse_a_later_migration(start_cluster, monkeypatch, tmp_path):
     cluster = start_cluster(grid=GRID)
-    services = {row["pid"] for row in cluster.processes() if row["role"] not in ("catalogue", "store")}
+    services = pids(cluster, but=("catalogue", "store"))
     migrate_as_the_next_release(cluster, monkeypatch, tmp_path / "9001_breaking.sql", "CREATE TABLE other ()")
     cluster.wait_until(lambda: not services & pids(cluster))
     assert "9001_breaking, from a later Kestrel" in cluster.log("reaper-1")
