@@ -26,6 +26,19 @@ Cluster.ahead = clocks.CLUSTERS_AHEAD
 pytest_plugins = ["tests.support.longest_first"]
 
 
+def pytest_addoption(parser):
+    parser.addoption("--cells", type=int, default=1, help="Give each cluster and API so many cells, and random births.")
+
+
+def pytest_configure(config):
+    Cluster.cells = config.getoption("cells")
+
+
+def pytest_runtest_setup(item):
+    if Cluster.cells > 1 and item.get_closest_marker("one_cell"):
+        pytest.skip("it is about one database")
+
+
 @pytest.hookimpl(wrapper=True)
 def pytest_collection():
     """Importing Patroni sets the process's umask, and the modes of files matter to other tests."""
@@ -46,7 +59,7 @@ def own_clock():
 @pytest.fixture(scope="session")
 def postgres_server(tmp_path_factory):
     folder = tmp_path_factory.mktemp("postgres")
-    with running_server(folder, durable=False) as server:
+    with running_server(folder, durable=False, cells=3) as server:
         yield server
     shutil.rmtree(server.data)
 

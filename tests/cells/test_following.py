@@ -381,7 +381,7 @@ async def test_a_new_url_is_in_all_cells_or_in_none(postgres_server, cells, impa
     urls = "SELECT count(*) FROM stores WHERE url LIKE '%/moved/'"
     assert [await value(rig, urls) for rig in cells] == [0, 0, 0]
     async with cells[2].running(steward):
-        await cells[0].db.run(partial(grid_changes._whole, work=moved))
+        await cells[0].db.run(partial(grid_changes.whole, work=moved))
     assert [await value(rig, urls) for rig in cells] == [1, 1, 1]
 
 

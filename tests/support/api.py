@@ -1,4 +1,4 @@
-"""An API process on a database of its own, with no stores or daemons."""
+"""An API on a database of its own, with no stores or daemons. With --cells, it has those and their stewards."""
 
 import asyncio
 import json
@@ -7,22 +7,30 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import astuple
+from datetime import timedelta
+from urllib.parse import urlsplit
 
 import psycopg
 import requests
 
 from kestrel.catalogue.admin.bootstrap import bootstrap
+from kestrel.catalogue.cells import joining
 from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.grid import settings
 from kestrel.launcher.certificates import Authority
 from kestrel.launcher.ports import free_ports
+from kestrel.launcher.postgres import connected, with_database
 from kestrel.storage.tokens import new_signing_key
 from tests.support import clocks
+from tests.support.cells import cell_at
+from tests.support.cluster import Cluster
 from tests.support.database import migrate_quickly
 from tests.support.standins import wait_for_port
 
 ROOT_PASSWORD = "root's secret"
+CLOCKS_APART = timedelta(days=30)
 WAITING = "SELECT count(*) FROM pg_locks WHERE NOT granted"
 _SERVE = """
 import os
@@ -30,6 +38,13 @@ from kestrel.api.server import main
 from kestrel.model.node import NodeConfig
 from kestrel.runner.process import run
 run("api", main, NodeConfig.from_environment(os.environ))
+"""
+_STEWARD = """
+import sys
+from kestrel.daemons.steward import main
+from kestrel.model.node import NodeConfig
+from kestrel.runner.process import run
+run("steward", main, NodeConfig(sys.stdin.read()))
 """
 
 
@@ -66,7 +81,35 @@ async def _found(database_url):
     await clocks.fall_behind(database_url)
     db = Database(database_url)
     await db.run(lambda tx: bootstrap(tx, ROOT_PASSWORD, *astuple(new_signing_key())))
+    urls = cell_urls(database_url)
+    if len(urls) > 1 and not db.grid.cells:
+        await db.run(lambda tx: settings.change(tx, {"cells.births": "random"}))
+        for number, url in enumerate(urls[1:], 1):
+            async with connected(database_url) as first:
+                await first.execute(f"CREATE DATABASE {urlsplit(url).path[1:]}")
+            await migrate_quickly(url)
+            await joining.join(db, cell_at(0, database_url, births=True), cell_at(number, url, births=True))
+            async with connected(url) as own:
+                await own.execute(clocks.advancing(number * CLOCKS_APART))
     db.close()
+
+
+def cell_urls(database_url):
+    """Those of all the cells that `running_api` gives this catalogue."""
+    name = urlsplit(database_url).path[1:]
+    return [database_url, *(with_database(database_url, f"{name}_{cell}") for cell in range(1, Cluster.cells))]
+
+
+@contextmanager
+def _running(code, log, *, given=b"", **options):
+    process = subprocess.Popen([sys.executable, "-c", code], stdin=subprocess.PIPE, stderr=log, **options)
+    try:
+        with process.stdin:
+            process.stdin.write(given)
+        yield process
+    finally:
+        process.kill()
+        process.wait()
 
 
 @contextmanager
@@ -86,25 +129,27 @@ def running_api(database_url, folder, prelude=""):
         "KESTREL_TLS_CERT": str(identity.cert_file),
         "KESTREL_TLS_KEY": str(identity.key_file),
     }
-    with (folder / "api.log").open("w") as log:
-        process = subprocess.Popen([sys.executable, "-c", prelude + _SERVE], env=environment, stderr=log)
-    (folder / "api.pid").write_text(str(process.pid))
-    try:
+    with ExitStack() as stack:
+        log = stack.enter_context((folder / "api.log").open("w"))
+        process = stack.enter_context(_running(prelude + _SERVE, log, env=environment))
+        (folder / "api.pid").write_text(str(process.pid))
+        for cell, url in enumerate(cell_urls(database_url) if Cluster.cells > 1 else ()):
+            log = stack.enter_context((folder / f"steward-{cell}.log").open("w"))
+            stack.enter_context(_running(_STEWARD, log, given=url.encode()))
         wait_for_port(port, process)
         yield Http(f"https://127.0.0.1:{port}", identity.ca_file).log_in("root", ROOT_PASSWORD)
-    finally:
-        process.kill()
-        process.wait()
 
 
 @contextmanager
 def locked(url, table):
     """Yields a function that returns once a transaction is waiting."""
-    with psycopg.connect(url) as connection:
+    with ExitStack() as stack:
+        connections = [stack.enter_context(psycopg.connect(each)) for each in cell_urls(url)]
 
         def await_waiter():
-            while not connection.execute(WAITING).fetchone()[0]:
+            while not connections[0].execute(WAITING).fetchone()[0]:
                 time.sleep(0.01)
 
-        connection.execute(f"LOCK TABLE {table}")
+        for connection in connections:
+            connection.execute(f"LOCK TABLE {table}")
         yield await_waiter

@@ -53,17 +53,22 @@ def running_server(folder, *, durable=True, cells=1):
 
 @contextmanager
 def fresh_database(server):
-    """Yields the URL of an empty database."""
+    """Yields the URL of an empty database. Those whose names begin with its own are dropped with it."""
     name = f"test_{secrets.token_hex(6)}"
     with psycopg.connect(server.url(), autocommit=True) as admin:
         admin.execute(f"CREATE DATABASE {name}")
         try:
             yield server.url(name)
         finally:
-            for (gid,) in admin.execute("SELECT gid FROM pg_prepared_xacts WHERE database = %s", [name]).fetchall():
-                with psycopg.connect(server.url(name), autocommit=True) as own:
-                    own.execute(f"ROLLBACK PREPARED '{gid}'")
-            admin.execute(f"DROP DATABASE {name} WITH (FORCE)")
+            for (each,) in admin.execute("SELECT datname FROM pg_database WHERE datname ^@ %s", [name]).fetchall():
+                _drop(server, admin, each)
+
+
+def _drop(server, admin, name):
+    for (gid,) in admin.execute("SELECT gid FROM pg_prepared_xacts WHERE database = %s", [name]).fetchall():
+        with psycopg.connect(server.url(name), autocommit=True) as own:
+            own.execute(f"ROLLBACK PREPARED '{gid}'")
+    admin.execute(f"DROP DATABASE {name} WITH (FORCE)")
 
 
 async def migrate_quickly(url):

@@ -139,7 +139,7 @@ async def test_an_api_process_that_misses_a_store_stops_asking_it_though_its_cal
     wire.cut = ("https://",)
     file, replica = await rig.start_upload("f", "A", b"physics")
 
-    def hung_up(_):
+    def hung_up(*_):
         raise Conflict("The client has hung up.")
 
     async def api(context):

@@ -4,18 +4,24 @@ import re
 import time
 from collections.abc import AsyncGenerator, Callable, Collection, Hashable
 from contextlib import aclosing, suppress
+from functools import partial
 from typing import Any, TypeVar
 from uuid import UUID
 
+from kestrel.api import dates
 from kestrel.api.authentication import Authenticator, SignIn
+from kestrel.api.silences import Silences
 from kestrel.api.table import Route, Who
 from kestrel.api.turns import Turn, Turns
+from kestrel.catalogue.cells import grid_changes
 from kestrel.catalogue.db import tries
 from kestrel.catalogue.db.connections import for_everyone
-from kestrel.catalogue.db.database import Work
+from kestrel.catalogue.db.database import Database, Work, side_by_side
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.lifecycle import spread_collections
 from kestrel.catalogue.names.dids import Author
 from kestrel.model.accounts import Caller
+from kestrel.model.cells import home_of
 from kestrel.model.errors import Conflict, InvalidObject, ServiceUnavailable
 from kestrel.model.grid import Grid
 from kestrel.model.stores import Store
@@ -46,8 +52,10 @@ class Call:
     turn: tuple[Turns, Turn] | None = None
     crowded = False  # It came behind many of its kind, and has had no connection yet.
     overran = False
-    tried_to_write = committed = False
     slow = False  # It has had to give up a connection for others.
+    tried_to_write: frozenset[int] = frozenset()  # In these cells.
+    committed: frozenset[int] = frozenset()
+    refused_early = False  # Some item was, before its cell was known.
 
     def __init__(self, context: Context, shared: dict[Any, Any], request: Request, route: Route) -> None:
         self.context, self.request, self.route = context, request, route
@@ -91,29 +99,47 @@ class Call:
             raise InvalidObject("X-Kestrel-Try is 32 hexadecimal digits, a slash and the number of the try.")
         return tries.Try(UUID(match[1]), int(match[2]), self.route.whole)
 
-    async def current_grid(self) -> Grid:
+    async def current_grid(self, at: int = 0) -> Grid:
         """The grid with every change that was acknowledged before this call."""
-        return await self.shared(_current_grids)(None)
+        return await self.shared(_current_grids, at and await self.reach(at))(None)
 
     async def store(self, name: str) -> Store:
         return (await self.current_grid()).store_named(name)
 
-    def shared(self, make: Callable[[Context], T]) -> T:
-        """The process's one `make(context)`, such as a batcher."""
-        made: T | None = self._shared.get(make)
+    def shared(self, make: Callable[[Context], T], at: int = 0) -> T:
+        """The process's one `make(context)` for that cell, such as a batcher."""
+        made: T | None = self._shared.get(key := (make, at) if at else make)
         if made is None:
-            made = self._shared[make] = make(self.context)
+            made = self._shared[key] = make(self.context.at(at))
         return made
 
-    async def read(self, work: Work[T]) -> T:
-        return await self.context.db.read(work)
+    def reaches(self, cell: int) -> bool:
+        """Whether `reach` would return it at once."""
+        return not cell or ((there := self.context.others.get(cell)) is not None and not there.db.silent)
 
-    async def write(self, work: Work[T], *, long: bool = False, try_last: bool = False) -> T:
+    async def reach(self, cell: int) -> int:
+        """The cell, once it answers. For an id that names no cell it is 0, where that id is missed like any other."""
+        if cell not in self.grid.cells and cell not in (await self.current_grid()).cells:
+            return 0
+        if (db := self.context.at(cell).db).silent:
+            await self.shared(Silences).outwait(self.request, db)
+        return cell
+
+    async def read(self, work: Work[T], *, at: int = 0) -> T:
+        return await self.context.db.cell(at and await self.reach(at)).read(work)
+
+    async def everywhere(self, work: Work[T]) -> list[T]:
+        """What the work reads in each cell, in their order."""
+        return list((await self.context.db.everywhere(lambda db: db.read(work))).values())
+
+    async def write(self, work: Work[T], *, at: int = 0, long: bool = False, try_last: bool = False) -> T:
         """A transaction whose events are recorded under the person who is calling.
 
+        All tries of the call must do this work `at` the same cell, since they meet there.
         With `try_last`, the call's other tries do not wait for the work, so it must be harmless if one commits.
         """
-        this_try, self.tried_to_write = self.numbered_try, True
+        this_try, at = self.numbered_try, at and await self.reach(at)
+        self.tried_to_write |= {at}
         assert not (self.committed and self.route.whole), "a route that writes twice must be declared `in_steps`"
         await self.confirm_access()
 
@@ -128,21 +154,66 @@ class Call:
             await require_awaited(tx, [self])
             return result
 
-        result = await self.context.db.run(unless_replaced, actor=self.caller.person, long=long)
-        self.committed = True
+        result = await self.context.db.cell(at).run(unless_replaced, actor=self.caller.person, long=long)
+        self.committed |= {at}
         return result
 
-    async def write_once(self, work: Work[T], *, long: bool = False) -> T:
+    async def write_once(self, work: Work[T], *, at: int = 0, long: bool = False) -> T:
+        return await self.write(self.once(work), at=at, long=long)
+
+    def once(self, work: Work[T]) -> Work[T]:
         """For work that gives the route's answer. A repeat gets that again, and so undoes nobody's later change."""
-        return await self.write(tries.once(self.numbered_try, self.route.reply, work), long=long)
+
+        async def kept(tx: Tx) -> T:
+            return dates.of_cell(await tries.once(self.numbered_try, self.route.reply, work)(tx), tx.grid.cell)
+
+        return kept
+
+    async def change(self, subject: int, work: Work[T], *, long: bool = False) -> T:
+        """Like `write`, at the home of the DID with that id. It returns once each of its parts has the change."""
+        write = partial(self.write, at=home_of(subject), long=long)
+        return await spread_collections.change(self.context.db, subject, work, write)
+
+    async def change_grid(self, work: Work[T], *, long: bool = False) -> T:
+        """Like `write`, for what all cells have a copy of. It returns once each has the change, as a repeat too."""
+        try:
+            result = await self.write(partial(grid_changes.whole, work=work), long=long)
+        except tries.DoneBefore:
+            await grid_changes.spread(self.context.db)
+            raise
+        await grid_changes.spread(self.context.db)
+        return result
 
     async def shut_out_earlier_tries(self) -> None:
-        """Call it before a final answer leaves. A refusal takes the number that its transaction entered with it."""
-        if self.committed or not (self.signed_in and self.request.awaited):
+        """Call it before a final answer leaves. A refusal takes the number that its transaction entered with it.
+
+        What was refused before its cell was known, an earlier try might yet do in any.
+        """
+        if self.committed and not self.grid.cells:
             return
-        if (this_try := self.numbered_try) and this_try.number:
-            with for_everyone(), suppress(Conflict):  # It is owed even by a call that has used up its time.
-                await self.context.db.run(lambda tx: tries.enter(tx, this_try))
+        if not (self.signed_in and self.request.awaited and (this_try := self.numbered_try) and this_try.number):
+            return
+
+        async def enter(db: Database) -> None:
+            if db.grid.cell not in self.committed:
+                with suppress(Conflict):
+                    await db.run(lambda tx: tries.enter(tx, this_try))
+
+        anywhere = self.refused_early or not self.tried_to_write
+        cells = [await self.reach(cell) for cell in (self.grid.cells if anywhere else self.tried_to_write) if cell]
+        with for_everyone():  # It is owed even by a call that has used up its time.
+            await side_by_side(enter(self.context.db.cell(cell)) for cell in (0, *cells))
+        await self.finish_earlier_tries()
+
+    async def finish_earlier_tries(self) -> None:
+        """One may have died between the commits of a crossing, and this one have found the work done."""
+        if self.grid.cells:
+            with for_everyone():
+                await side_by_side(
+                    self.context.db.cell(cell).finish_crossings([this.subject])
+                    for cell in self.tried_to_write
+                    if (this := self.numbered_try)
+                )
 
 
 async def require_awaited(tx: Tx, calls: Collection[Call]) -> None:
@@ -151,17 +222,17 @@ async def require_awaited(tx: Tx, calls: Collection[Call]) -> None:
     Call it last, with all locks held. Whatever a client does after hanging up later then waits for this commit.
     """
     await tx.flush()
-    await _require_access(calls)
+    await _require_access(calls, tx.grid.cell)
     # The end of a connection may never reach a frozen machine, or one behind a proxy. A client that is there repeats.
     if unnumbered := [call for call in calls if not call.numbered_try]:
         oldest = min(unnumbered, key=lambda call: call.read_at)
-        if oldest.context.presence.may_have_slept_on(oldest.read_at, await tx.wall()):
+        if oldest.context.at(tx.grid.cell).presence.may_have_slept_on(oldest.read_at, await tx.wall()):
             raise ServiceUnavailable("This server has been away, so the call may be stale. It is safe to try again.")
     if any(call.request.hung_up for call in calls):
         raise Conflict(HUNG_UP)
 
 
-async def _require_access(calls: Collection[Call]) -> None:
+async def _require_access(calls: Collection[Call], cell: int) -> None:
     """A write may have waited long for its locks. One that can give access must not even be a moment late."""
     authenticator = next(iter(calls)).shared(Authenticator)
     doubtful = [
@@ -171,4 +242,4 @@ async def _require_access(calls: Collection[Call]) -> None:
         and (call.route.who is Who.ADMIN or call.route.hashes or not authenticator.vouches_for(call.request, began))
     ]
     if doubtful:
-        await authenticator.require_unrevoked(doubtful)
+        await authenticator.require_unrevoked(doubtful, cell)

@@ -14,11 +14,11 @@ class _RolledBack(KestrelError):
         self.answer = answer
 
 
-async def write_or_try(call: Call, work: Work[T], *, dry_run: bool) -> T:
+async def write_or_try(call: Call, work: Work[T], *, dry_run: bool, at: int = 0) -> T:
     async def tried(tx: Tx) -> T:
         raise _RolledBack(await work(tx))
 
     try:
-        return await call.write(tried if dry_run else work)
+        return await call.write(tried if dry_run else work, at=at)
     except _RolledBack as undone:
         return cast(T, undone.answer)

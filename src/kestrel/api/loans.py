@@ -45,13 +45,15 @@ class Loans:
         self._known_slow: Counter[Turn] = Counter()  # While such work is there, more of its kind joins the slow queue.
 
     @asynccontextmanager
-    async def lend(self, call: Call, deadline: float) -> AsyncIterator[Loan]:
+    async def lend(self, call: Call, deadline: float, cell: int = 0) -> AsyncIterator[Loan]:
         """Work that ran out of time would only do so again, so the next try is refused rather than made.
 
         Only a call that can ask for too much is. Another's session was paused or kept waiting, so it is tried again.
         """
         if call.overran:
             raise TookTooLong(_TOO_LONG)
+        if cell:
+            await call.reach(cell)
         with ExitStack() as ending:
             loan, terms = Loan(), _Terms(call, ending)
             # Work within a loan must not wait for a turn, which could be that loan's. Work beside one takes its own.

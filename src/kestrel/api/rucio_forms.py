@@ -14,7 +14,7 @@ from kestrel.net.clock import clock
 
 
 def rucio_date(moment: datetime | None) -> str | None:
-    return None if moment is None else rucio_wall_date(clock.timeline.to_wall(moment))
+    return None if moment is None else rucio_wall_date(clock.to_wall(moment))
 
 
 def rucio_wall_date(date: WallTime) -> str:

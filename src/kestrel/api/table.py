@@ -51,6 +51,7 @@ class Route:
     hashes: bool
     unbounded: bool
     whole: bool  # One transaction does it and it answers with no body, so a repeat need not do it again.
+    one_cell: bool  # Its module's ONE_CELL_ONLY is true, or names its handler. It then refuses if there are several.
 
     @property
     def writes(self) -> bool:
@@ -98,6 +99,7 @@ def route(
             raise ValueError(f"{method} {path} is declared twice.")
         hints = get_type_hints(handler, include_extras=True)
         parameters = {name: hints[name] for part in path.split("/") if (name := part.strip("{}")) != part}
+        unready = handler.__globals__.get("ONE_CELL_ONLY", ())
         _ROUTES[method, path] = Route(
             method,
             path,
@@ -116,6 +118,7 @@ def route(
             hashes,
             unbounded,
             method != "GET" and hints["return"] is type(None) and not in_steps,
+            unready is True or handler.__name__ in unready,
         )
         return handler
 

@@ -66,6 +66,12 @@ class Grid:
         grid.version, grid.revision = version, revision
         return grid
 
+    def lent_to(self, cell: int) -> "Grid":
+        """What another cell is taken to have, until it has been read."""
+        grid = self.revised(0, self.revision)
+        grid.cell, grid.same_since = cell, None
+        return grid
+
     def __getitem__(self, setting: Setting[T]) -> T:
         return cast(T, self._values[setting.key])
 

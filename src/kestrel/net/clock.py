@@ -6,7 +6,7 @@ day, for tokens and downtimes: the median of the clocks of the catalogue's machi
 
 import time
 from collections.abc import Iterable
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, datetime, timedelta, timezone
 
 from kestrel.model.timeline import LEVEL, WallTime
 
@@ -26,16 +26,56 @@ def median_skew(skews: Iterable[float]) -> float:
     return min(votes[(len(votes) - 1) // 2], votes[len(votes) // 2], key=abs)
 
 
-class Clock:
-    def __init__(self) -> None:
-        self._origin: float | None = None  # The cluster's time of day when `steady` read zero.
-        self._catalogues_origin: float | None = None
-        self._contradicted = 0
+class CellClock:
+    """The time of one cell of the catalogue."""
+
+    def __init__(self, zone: timezone = UTC) -> None:
+        self.zone = zone
         self.timeline = LEVEL  # That of the newest grid.
+        self._catalogues_origin: float | None = None
 
     def now(self) -> datetime:
         origin = self._catalogues_origin
-        return self.wall() if origin is None else datetime.fromtimestamp(origin + steady(), UTC)
+        return datetime.fromtimestamp(self.seconds() if origin is None else origin + steady(), self.zone)
+
+    def seconds(self) -> float:
+        return clock.seconds()
+
+    def wall(self) -> WallTime:
+        return datetime.fromtimestamp(self.seconds(), UTC)
+
+    def wall_ahead(self) -> timedelta:
+        return self.wall() - self.now()
+
+    def note_catalogue(self, reading: datetime, asked: float, answered: float) -> None:
+        """Its time was `reading` at some moment between these two readings of `steady`."""
+        least, most = reading.timestamp() - answered, reading.timestamp() - asked
+        self._catalogues_origin = min(max(self._catalogues_origin or most, least), most)
+
+
+class Clock(CellClock):
+    """That of the process's own cell. A moment from another cell has a time zone with no offset, named after it."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._origin: float | None = None  # The cluster's time of day when `steady` read zero.
+        self._contradicted = 0
+        self.others: dict[str | None, CellClock] = {}  # By the name of the zone.
+
+    def beside(self, cell: int) -> CellClock:
+        """For a cell that is not the process's own."""
+        if (name := f"cell {cell}") not in self.others:
+            self.others[name] = CellClock(timezone(timedelta(), name))
+        return self.others[name]
+
+    def of(self, cell: int) -> CellClock:
+        return self.others.get(f"cell {cell}", self) if self.others else self
+
+    def to_wall(self, moment: datetime) -> WallTime:
+        """By the clock of the cell that it came from."""
+        if moment.tzinfo is UTC:
+            return self.timeline.to_wall(moment)
+        return self.others.get(moment.tzname(), self).timeline.to_wall(moment).astimezone(UTC)
 
     def seconds(self) -> float:
         own = time.time()
@@ -43,12 +83,6 @@ class Clock:
             return own
         agreed = self._origin + steady()
         return own if abs(own - agreed) < TOLERANCE else agreed
-
-    def wall(self) -> WallTime:
-        return datetime.fromtimestamp(self.seconds(), UTC)
-
-    def wall_ahead(self) -> timedelta:
-        return self.wall() - self.now()
 
     def error(self) -> float:
         """Seconds by which this machine's own clock is wrong."""
@@ -63,11 +97,6 @@ class Clock:
         self._contradicted += 1
         if abs(nearest - self._origin) < TOLERANCE or self._contradicted >= CONVINCING:
             self._origin, self._contradicted = nearest, 0
-
-    def note_catalogue(self, reading: datetime, asked: float, answered: float) -> None:
-        """Like `note`, for the catalogue's time."""
-        least, most = reading.timestamp() - answered, reading.timestamp() - asked
-        self._catalogues_origin = min(max(self._catalogues_origin or most, least), most)
 
 
 clock = Clock()

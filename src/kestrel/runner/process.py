@@ -7,6 +7,7 @@ import os
 import signal
 import socket
 from collections.abc import Callable, Coroutine
+from functools import partial
 from pathlib import Path
 
 from kestrel.catalogue.db.transaction import Tx
@@ -75,6 +76,20 @@ async def attend(context: Context, main: Main, meanwhile: Main | None = None) ->
         await context.close()
 
 
+async def attend_others(context: Context) -> None:
+    """For a process that works in every cell. It has a heartbeat and wake-ups in each, and knows which are silent."""
+    attended = {context.db.grid.cell}
+    async with asyncio.TaskGroup() as loops:
+        while True:
+            for cell in context.db.grid.cells.keys() - attended:
+                attended.add(cell)
+                there = context.at(cell)
+                loops.create_task(there.wakeups.run())
+                loops.create_task(there.repeat(partial(_beat, there), every=workers.BEAT))
+                loops.create_task(there.repeat(there.db.watch, every=workers.BEAT))
+            await asyncio.sleep(workers.BEAT)
+
+
 async def together(*loops: Coroutine[None, None, None]) -> None:
     """Runs the loops side by side. If one fails, all end."""
     async with asyncio.TaskGroup() as group:
@@ -109,10 +124,17 @@ async def _relieve_the_dead(tx: Tx, role: str) -> None:
 async def _beat(context: Context) -> None:
     who = context.worker, context.role, socket.gethostname(), os.getpid(), context.arrears, context.sightings.own()
     await context.db.keep_time()
-    pulse = await context.db.peek(lambda tx: workers.beat(tx, *who, pressure.measure(), context.failing))
-    context.worst_arrears = pulse.worst_arrears
+    busy = pressure.measure() if (own := context is context.own) else 0.0
+    pulse = await context.db.peek(lambda tx: workers.beat(tx, *who, busy, context.failing, own=own))
+    context.worst_arrears = _with_other_cells(context, pulse.worst_arrears) if own else pulse.worst_arrears
     context.presence.note_beat(pulse.wall)
     context.sightings.note(pulse.reports)
-    pressure.note(pulse.cores)
     await context.db.refresh_grid()
-    context.calm.note((pulse.latest_event, context.db.grid.version))
+    if own:
+        pressure.note(pulse.cores)
+        context.calm.note((pulse.latest_event, context.db.grid.version))
+
+
+def _with_other_cells(context: Context, worst: dict[int, int]) -> dict[int, int]:
+    each = [worst, *(other.worst_arrears for other in context.others.values() if not other.db.silent)]
+    return dict(sorted(pair for arrears in each for pair in arrears.items()))

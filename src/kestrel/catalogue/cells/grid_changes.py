@@ -24,7 +24,7 @@ async def make(db: Database, work: Work[T], *, actor: str | None = None, long: b
 
     If one is away, that is a 503 which names it, and the change holds in the others. A repeat waits for it again.
     """
-    outcome = await (await _first(db)).run(partial(_whole, work=work), actor=actor, long=long)
+    outcome = await (await _first(db)).run(partial(whole, work=work), actor=actor, long=long)
     await spread(db)
     return outcome
 
@@ -32,7 +32,7 @@ async def make(db: Database, work: Work[T], *, actor: str | None = None, long: b
 async def note(db: Database, work: Work[T]) -> T:
     """For what a daemon has found. It waits only for its own cell, and leaves the others to their stewards."""
     first = await _first(db)
-    outcome = await first.run(partial(_whole, work=work))
+    outcome = await first.run(partial(whole, work=work))
     if first is not db:
         await following.catch_up(db, first, await first.read(following.revision))
     return outcome
@@ -70,7 +70,7 @@ async def _reaches(first: Database, cell: int, wanted: int) -> bool:
     return True
 
 
-async def _whole(tx: Tx, work: Work[T]) -> T:
+async def whole(tx: Tx, work: Work[T]) -> T:
     """A change that needs all cells at once is made in each, as a crossing."""
     if not tx.grid.cells:
         return await work(tx)

@@ -30,7 +30,7 @@ class Crossing:
     def __init__(self, leader: Tx, begin: Callable[[int], Awaitable[Tx]], directory: Directory) -> None:
         self.leader, self._begin, self.directory = leader, begin, directory
         self.others: dict[int, Tx] = {}
-        self.subjects: set[int] = set()  # The collections that it changes: see `Database.finish_crossings`.
+        self.subjects: set[int] = set()  # Its collections and calls: see `Database.finish_crossings`.
         self._id = uuid4()
         self._prepared: set[int] = set()
         leader.crossing = self
@@ -59,7 +59,7 @@ class Crossing:
         """From here on the leader's commit decides."""
         for tx in self.others.values():
             await tx.flush()
-        if self.subjects:
+        if any(subject > 0 for subject in self.subjects):
             await self._level_serials()
         await self.leader.execute(verdicts.WRITE, self._id, list(self.others), list(self.subjects))
         await self.leader.connection.execute(_DECIDING)

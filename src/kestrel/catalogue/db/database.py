@@ -11,14 +11,14 @@ import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from contextlib import AsyncExitStack, asynccontextmanager, nullcontext, suppress
 from functools import cache, partial
-from typing import TypeVar
+from typing import TypeVar, cast
 from weakref import WeakSet
 
 import asyncpg
 
 from kestrel.catalogue.db import timekeeping, verdicts
 from kestrel.catalogue.db.across import CROSSING, Crossing
-from kestrel.catalogue.db.connections import Pool, for_everyone
+from kestrel.catalogue.db.connections import BORROWER, Pool, for_everyone
 from kestrel.catalogue.db.directory import Directory
 from kestrel.catalogue.db.fences import FENCE, require_replicated
 from kestrel.catalogue.db.transaction import Away, Retry, Tx
@@ -27,7 +27,7 @@ from kestrel.model.cells import Cell
 from kestrel.model.errors import KestrelError, ServiceUnavailable
 from kestrel.model.grid import Grid, KeyRecord
 from kestrel.model.stores import Store
-from kestrel.net.clock import steady
+from kestrel.net.clock import CellClock, clock, steady
 
 T = TypeVar("T")
 Work = Callable[[Tx], Awaitable[T]]
@@ -37,6 +37,7 @@ LONG_DEADLINE = 3600.0
 FENCE_DEADLINE = 3.0  # After a partition, a new connection is quicker than the old one's next retransmission.
 PATIENCE = 30.0  # How long a call waits for a catalogue that is away.
 CELL_PATIENCE = 10.0  # How long it waits for another cell, which may be failing over.
+SILENT_AFTER = 1.0  # Seconds without a commit.
 # These share a message with BEGIN or COMMIT. Such a message is not prepared, so each would else be planned every time.
 PREPARED = """PREPARE fence AS {fence}; PREPARE grid_is (bigint) AS SELECT FROM grid_version WHERE version = $1;
     PREPARE confirm (text) AS SELECT confirm_charges(convert_from(decode($1, 'hex'), 'UTF8')::jsonb)"""
@@ -84,6 +85,7 @@ class Database:
         # Brings the other cells up to what a transaction has changed. It is run before a commit that may need it.
         self.send: Work[None] = _nothing
         self.directory = Directory(self.reach, self.know_of)
+        self.silent = False  # As `watch` has found.
         self._url, self._size, self._own = url, size, True
         self._cells: dict[int, Database] = {}  # All the cells of one process share this.
 
@@ -95,8 +97,28 @@ class Database:
             self._cells.setdefault(self.grid.cell, self)
             self._cells[number] = other = self.beside(self.grid.cells[number])
             other.pool.on_estranged, other.send, other._cells = self.pool.on_estranged, self.send, self._cells
-            other.grid = Grid(cell=number, cells=self.grid.cells.values())  # Until it has read its own.
+            other.grid = self.grid.lent_to(number)
         return self._cells[number]
+
+    @property
+    def clock(self) -> CellClock:
+        return clock if self._own else clock.beside(self.pool.cell)
+
+    async def everywhere(self, ask: Callable[["Database"], Awaitable[T]]) -> dict[int, T]:
+        """Each cell's answer, asked side by side. `ask` must read, so that a cell that has just joined shows."""
+        answers: dict[int, T] = {}
+        while wanted := sorted({self.grid.cell, *self.grid.cells} - answers.keys()):
+            answers |= zip(wanted, await side_by_side(ask(self.cell(cell)) for cell in wanted), strict=True)
+        return answers
+
+    async def watch(self) -> None:
+        """Finds out whether the cell is `silent`. It waits in steps, so that a pause of our own does not count."""
+        async with asyncio.TaskGroup() as tasks:
+            fence = tasks.create_task(self.await_fence())
+            for _ in range(4):
+                await asyncio.wait([fence], timeout=SILENT_AFTER / 4)
+            self.silent = not fence.done()
+        self.silent = False
 
     async def know_of(self, cells: Iterable[int]) -> None:
         """For cells that may have joined since this process last read the grid."""
@@ -108,7 +130,8 @@ class Database:
     def beside(self, cell: Cell) -> "Database":
         """A way of its own into that database, which need not be a cell yet. The process does not go by its clock."""
         other = Database(cell.url(self._url), self.name, self._size)
-        other.pool.system, other._own = cell.system, False
+        other.pool.system, other.pool.cell, other._own = cell.system, cell.id, False
+        other.pool.set_up = lambda connection: timekeeping.mark_moments(connection, other.clock)
         return other
 
     @asynccontextmanager
@@ -194,7 +217,7 @@ class Database:
 
     async def _keep_time(self, connection: asyncpg.Connection) -> None:
         if steady() - self._time_kept > timekeeping.KEPT_EVERY:
-            await timekeeping.keep(connection, own=self._own)
+            await timekeeping.keep(connection, self.clock)
             self._time_kept = steady()
 
     def close(self) -> None:
@@ -207,7 +230,12 @@ class Database:
             async with self.pool.borrow(deadline) as connection:
                 yield connection
         except ConnectionError as error:
-            raise ServiceUnavailable(f"The catalogue is not answering: {error}.") from error
+            raise self._unavailable(f"is not answering: {error}.") from error
+
+    def _unavailable(self, how: str) -> ServiceUnavailable:
+        if not self.grid.cells:
+            return ServiceUnavailable(f"The catalogue {how}")
+        return ServiceUnavailable(f"Cell {self.grid.cell} of the catalogue {how}", cell=self.grid.cell)
 
     async def _persist(self, attempt: Callable[[], Awaitable[T | Exception]]) -> T:
         give_up = time.monotonic() + PATIENCE
@@ -224,18 +252,19 @@ class Database:
             if isinstance(outcome, KestrelError):
                 raise outcome
             if isinstance(outcome, Away):
-                await self._await_cell(outcome.cell)
+                await self._await_cell(outcome)
             if time.monotonic() > give_up:
-                raise ServiceUnavailable(f"The catalogue is away or too busy: {outcome}. It is safe to try again.")
+                raise self._unavailable(f"is away or too busy: {outcome}. It is safe to try again.")
             await asyncio.sleep(random.uniform(0, pause))
             pause = min(2 * pause, 0.4)
 
-    async def _await_cell(self, cell: int) -> None:
-        """For as long as a failover takes, and holding nothing."""
-        try:
-            await asyncio.wait_for(self.cell(cell).await_fence(), CELL_PATIENCE)
-        except TimeoutError:
-            raise ServiceUnavailable(f"Cell {cell} is not answering. It is safe to try again.", cell=cell) from None
+    async def _await_cell(self, away: Away) -> None:
+        """For as long as a failover takes, and holding nothing. A batch does not wait for one that is known silent."""
+        other = self.cell(away.cell)
+        with suppress(TimeoutError):
+            if BORROWER.get() or not other.silent:
+                return await asyncio.wait_for(other.await_fence(), CELL_PATIENCE)
+        raise not_answering(away.cell) from away
 
     async def _transact(self, work: Work[T], actor: str, long: bool, *, sending: bool = False) -> T | Exception:
         """Refusals and conflicts are returned, not raised, so that their connection goes back to the pool."""
@@ -274,7 +303,7 @@ class Database:
                         whole = not (crossing and crossing.others) or await crossing.commit()
         except ConnectionError as error:
             if committing and not committed:
-                raise ServiceUnavailable("The catalogue went away while saving. It is safe to try again.") from error
+                raise self._unavailable("went away while saving. It is safe to try again.") from error
             if not committed:
                 raise
         if committed and tx.wakes:
@@ -289,7 +318,8 @@ class Database:
 
     async def _join(self, loans: AsyncExitStack, actor: str, long: bool, cell: int) -> Tx:
         """It waits for no turn, since two crossings could each hold the connections that the other waits for."""
-        db = self.cell(cell)
+        if (db := self.cell(cell)).silent:
+            raise Away(cell)
         try:
             async with asyncio.timeout(FENCE_DEADLINE), AsyncExitStack() as loan:
                 with for_everyone(queue=False):
@@ -352,7 +382,21 @@ class Database:
                 # The version is read first, so a change or a migration made meanwhile only causes another load.
                 version = await connection.fetchval("SELECT version FROM grid_version")
                 await self.pool.recognise(connection)
-                self.grid = await _read_grid(connection, version, self.grid, own=self._own)
+                self.grid = await _read_grid(connection, version, self.grid, self.clock)
+
+
+def not_answering(cell: int) -> ServiceUnavailable:
+    return ServiceUnavailable(f"Cell {cell} is not answering. It is safe to try again.", cell=cell)
+
+
+async def side_by_side(steps: Iterable[Awaitable[T]]) -> list[T]:
+    """Like `gather`, but none is left running when one fails."""
+    if len(all_steps := list(steps)) == 1:
+        return [await all_steps[0]]
+    outcomes = await asyncio.gather(*all_steps, return_exceptions=True)
+    if failure := next((one for one in outcomes if isinstance(one, BaseException)), None):
+        raise failure
+    return cast(list[T], outcomes)
 
 
 async def _nothing(tx: Tx) -> None:
@@ -364,7 +408,7 @@ async def _limit_again(connection: asyncpg.Connection, failure: object, *_: obje
         await connection.execute("RESET transaction_timeout")
 
 
-async def _read_grid(connection: asyncpg.Connection, version: int, last: Grid, *, own: bool) -> Grid:
+async def _read_grid(connection: asyncpg.Connection, version: int, last: Grid, its_clock: CellClock) -> Grid:
     [(cell, revision, since)] = await connection.fetch(
         "SELECT id, revision, CASE same_until WHEN $1 THEN same_from ELSE $1 END FROM this_cell", version
     )
@@ -377,7 +421,7 @@ async def _read_grid(connection: asyncpg.Connection, version: int, last: Grid, *
     keys = await connection.fetch(
         "SELECT id, private_pem, extract(epoch FROM signs_from)::float8 FROM signing_keys ORDER BY signs_from"
     )
-    timeline = await timekeeping.follow(connection, own=own)
+    timeline = await timekeeping.follow(connection, its_clock)
     return Grid(
         [Store(**dict(row.items()), timeline=timeline) for row in stores],
         {row["key"]: row["value"] for row in settings},

@@ -1,14 +1,16 @@
 """Keeps the catalogue's clock going, and this process's `clock` in step with it. See docs/clocks.md."""
 
-from datetime import datetime
+from datetime import UTC, datetime, timedelta
 from typing import NamedTuple
 
 import asyncpg
 
 from kestrel.model.timeline import Gap, Timeline, WallTime
-from kestrel.net.clock import clock, steady
+from kestrel.net.clock import CellClock, steady
 
 KEPT_EVERY = 2.0  # Seconds. The catalogue's clock stops after ten in which no process has kept it.
+_EPOCH, _MICROSECOND = datetime(2000, 1, 1, tzinfo=UTC), timedelta(microseconds=1)  # Of PostgreSQL's times.
+_INFINITE = {2**63 - 1: datetime.max, -(2**63): datetime.min}  # As asyncpg has them.
 
 
 class Reading(NamedTuple):
@@ -19,18 +21,33 @@ class Reading(NamedTuple):
     gaps: list[Gap]
 
 
-async def keep(connection: asyncpg.Connection, *, own: bool = True) -> None:
-    """Outside any transaction. A process goes by the clock of its `own` cell."""
-    await (_note(connection, "SELECT keep_time()") if own else connection.execute("SELECT keep_time()"))
+async def keep(connection: asyncpg.Connection, clock: CellClock) -> None:
+    """Outside any transaction."""
+    await _note(connection, clock, "SELECT keep_time()")
 
 
-async def follow(connection: asyncpg.Connection, *, own: bool = True) -> Timeline:
-    """Sets this process's `clock` by this catalogue's, if it is its `own`."""
-    if not own:
-        return Timeline(await _gaps(connection))
+async def follow(connection: asyncpg.Connection, clock: CellClock) -> Timeline:
     clock.timeline = Timeline(await _gaps(connection))
-    await _note(connection, "SELECT catalogue_clock()")
+    await _note(connection, clock, "SELECT catalogue_clock()")
     return clock.timeline
+
+
+async def mark_moments(connection: asyncpg.Connection, clock: CellClock) -> None:
+    """Every moment that it reads then says by which cell's clock it is."""
+    epoch = _EPOCH.replace(tzinfo=clock.zone)
+    await connection.set_type_codec(
+        "timestamptz",
+        schema="pg_catalog",
+        format="tuple",
+        encoder=_encoded,
+        decoder=lambda sent: _INFINITE.get(sent[0]) or epoch + _MICROSECOND * sent[0],
+    )
+
+
+def _encoded(moment: datetime) -> tuple[int]:
+    if not moment.tzinfo:
+        return ({end: number for number, end in _INFINITE.items()}[moment],)
+    return ((moment - _EPOCH) // _MICROSECOND,)
 
 
 async def read(connection: asyncpg.Connection) -> Reading:
@@ -53,6 +70,6 @@ async def _gaps(connection: asyncpg.Connection) -> list[Gap]:
     return [Gap(*row) for row in await connection.fetch("SELECT moment, wall FROM clock_gaps ORDER BY id")]
 
 
-async def _note(connection: asyncpg.Connection, statement: str) -> None:
+async def _note(connection: asyncpg.Connection, clock: CellClock, statement: str) -> None:
     asked = steady()
     clock.note_catalogue(await connection.fetchval(statement), asked, steady())

@@ -4,7 +4,7 @@ Such a try can lie for any time in a paused API process, and would then undo wha
 So would a repeat of a call whose first answer was lost.
 """
 
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Collection
 from contextlib import asynccontextmanager
 from datetime import timedelta
 from typing import NamedTuple, cast
@@ -37,6 +37,11 @@ class Try(NamedTuple):
     number: int
     whole: bool = False  # One transaction does all that the call asks for, and its answer has no body.
 
+    @property
+    def subject(self) -> int:
+        """What the call's crossings are known by. No collection has such an id."""
+        return -1 - (self.call.int & (2**62 - 1))
+
 
 class DoneBefore(KestrelError):
     """It is no refusal. An earlier try has done the work, so this one has only to say so."""
@@ -54,8 +59,10 @@ async def enter(tx: Tx, *these: Try) -> None:
             raise DoneBefore("An earlier try of this call has been carried out.")
 
 
-def finish(tx: Tx, these: Iterable[Try]) -> None:
+def finish(tx: Tx, these: Collection[Try]) -> None:
     """For tries that have been entered, and whose work has succeeded."""
+    if tx.crossing:
+        tx.crossing.subjects.update(this.subject for this in these)
     tx.defer(FINISH, ((this.call,) for this in these if this.whole))
 
 

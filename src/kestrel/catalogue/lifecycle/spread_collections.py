@@ -1,7 +1,7 @@
 """Changes to collections whose members may be in other cells. With one cell they do what the plain ones do."""
 
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import TypeVar
 
 from kestrel.catalogue.db.database import Database, Work
@@ -18,10 +18,11 @@ from kestrel.model.names import Did
 T = TypeVar("T")
 
 
-async def change(db: Database, subject: int, work: Work[T], *, actor: str | None = None) -> T:
+async def change(db: Database, subject: int, work: Work[T], run: Callable[[Work[T]], Awaitable[T]] | None = None) -> T:
     """Runs a change to a DID, its rules, its members or its erasure, at its home.
 
     It may be a repeat whose first try died half-way, so neither answer nor refusal comes before each part has that.
+    `run` stands in for the home's own.
     """
     home = db.cell(home_of(subject)) if db.grid.cells else db
 
@@ -31,7 +32,7 @@ async def change(db: Database, subject: int, work: Work[T], *, actor: str | None
         return await work(tx)
 
     try:
-        outcome = await home.run(named, actor=actor)
+        outcome = await (run or home.run)(named)
     except KestrelError as refusal:
         if not isinstance(refusal, ServiceUnavailable):
             await home.finish_crossings([subject])

@@ -37,13 +37,16 @@ async def beat(
     sightings: Mapping[int, Sighting] | None = None,
     busy: float = 0.0,
     failing: Mapping[str, str] | None = None,
+    *,
+    own: bool = True,
 ) -> Pulse:
-    """It also sets the time of day of this process's `clock`."""
+    """In the process's `own` cell, it also sets the time of day of its `clock`."""
     asked, own_time = steady(), time.time()  # noqa: TID251 (this machine's vote)
     [(latest_event, now, worst, reports, skews, cores)] = await tx.rows(
         SQL.beat, worker, role, host, pid, arrears, SILENCE, sightings or {}, own_time, busy, failing or {}
     )
-    clock.note(now.timestamp() + median_skew(skews), asked, steady())
+    if own:
+        clock.note(now.timestamp() + median_skew(skews), asked, steady())
     by_worker = {id_: Report(is_mover, _SIGHTINGS.decode(seen)) for id_, is_mover, seen in reports}
     return Pulse(latest_event, now, dict(worst), by_worker, cores)
 

@@ -141,3 +141,6 @@ async def _unlisted(call: Call, store: Store, path: str) -> Unlisted | None:
         return None
     did = did_in_path(path, facts.bytes, facts.adler32)
     return Unlisted(str(did) if did else None, path, facts.bytes, f"{facts.adler32:08x}")
+
+
+ONE_CELL_ONLY = True

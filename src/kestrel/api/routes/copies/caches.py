@@ -58,3 +58,6 @@ def _answer(refusal: CacheFull, hopeful: dict[int, set[int]]) -> KestrelError:
     if refusal.size in hopeful[refusal.store.id]:
         return ServiceUnavailable(f"{refusal.store.name} is making room. Try again shortly.")
     return UnsupportedOperation(refusal.message)
+
+
+ONE_CELL_ONLY = True

@@ -196,3 +196,6 @@ async def release_replicas_at_store(call: Call, body: Unwanted) -> None:
 @route("POST", "/traces", Who.PUBLIC, status=201)
 async def ignore_trace(call: Call, body: Any) -> None:
     """Rucio's client sends traces with no token, so they are not believed."""
+
+
+ONE_CELL_ONLY = True

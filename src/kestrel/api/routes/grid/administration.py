@@ -48,7 +48,7 @@ async def apply_grid_file(call: Call, body: Applying) -> list[Difference]:
             )
         return found
 
-    return await call.write_once(work, long=True)
+    return await call.change_grid(call.once(work), long=True)
 
 
 @route("GET", "/v1/settings", Who.USER)
@@ -61,7 +61,7 @@ async def list_settings(call: Call) -> list[SettingInfo]:
 async def change_settings(call: Call, body: dict[str, str]) -> None:
     for key, text in body.items():
         check_setting(key, text)
-    await call.write(lambda tx: settings.change(tx, body))
+    await call.change_grid(lambda tx: settings.change(tx, body))
 
 
 class Checked(msgspec.Struct):
@@ -83,3 +83,6 @@ async def check_catalogue(call: Call) -> Checked:
         f"{one.invariant}: {one.breaches:,}, such as {'; '.join(one.samples)}" for one in outcomes if one.breaches
     ]
     return Checked(len(outcomes), breaches)
+
+
+ONE_CELL_ONLY = ["check_catalogue"]

@@ -150,3 +150,6 @@ async def declare_lost(call: Call, store: str, body: Declaring) -> Declaration:
         return Declaration(len(gone), sum(file.bytes for file in gone), copies, unknown, following, before)
 
     return await call.write_once(work)
+
+
+ONE_CELL_ONLY = True

@@ -40,7 +40,7 @@ class Pause(Input):
 @route("POST", "/v1/import/pause", Who.ADMIN)
 async def pause_for_import(call: Call, body: Pause) -> None:
     """Stops all expiry, erasure and deletion. Once the import has finished, for a delete token's life at least."""
-    await call.write(restore.finish_import if body.finished else restore.begin_import)
+    await call.change_grid(restore.finish_import if body.finished else restore.begin_import)
 
 
 class Taken(Input):
@@ -132,3 +132,6 @@ async def import_descriptions(call: Call, body: Descriptions) -> list[imported.R
     """Gives DIDs their metadata and their dates. A key that was changed here since an import took it is refused."""
     wanted = {parse_did(one.did): imported.Description(one.metadata, one.created_at) for one in body.dids}
     return await write_or_try(call, lambda tx: imported.describe(tx, wanted, call.author), dry_run=body.dry_run)
+
+
+ONE_CELL_ONLY = ["list_detached", "import_collections", "import_descriptions", "list_moves_of_dates"]

@@ -44,14 +44,14 @@ async def list_rse_attributes(call: Call, rse: str) -> dict[str, Scalar]:
 
 @route("POST", "/rses/{rse}/attr/{key}", Who.ADMIN, status=201)
 async def set_rse_attribute(call: Call, rse: str, key: str, body: AttributeValue) -> None:
-    await call.write(lambda tx: stores.change_attributes(tx, rse, {key: as_text(body.value)}))
+    await call.change_grid(lambda tx: stores.change_attributes(tx, rse, {key: as_text(body.value)}))
 
 
 @route("DELETE", "/rses/{rse}/attr/{key}", Who.ADMIN)
 async def remove_rse_attribute(call: Call, rse: str, key: str) -> None:
     if key not in (await call.store(rse)).attributes:
         raise NotFound(f"{rse} has no attribute {key!r} that can be removed.")
-    await call.write(lambda tx: stores.change_attributes(tx, rse, {key: None}))
+    await call.change_grid(lambda tx: stores.change_attributes(tx, rse, {key: None}))
 
 
 @route("GET", "/rses/{rse}/limits", Who.USER)
@@ -68,7 +68,7 @@ async def change_rse_limit(call: Call, rse: str, body: RseLimit) -> None:
     removing = call.request.method == "DELETE"
     if body.name != CAPACITY or not (removing or (text.isdecimal() and len(text) < 20)):
         raise UnsupportedOperation(f"Kestrel does not support the limit {body.name!r}, only {CAPACITY} in bytes.")
-    await call.write(lambda tx: stores.change(tx, rse, capacity=None if removing else int(text)))
+    await call.change_grid(lambda tx: stores.change(tx, rse, capacity=None if removing else int(text)))
 
 
 @route("GET", "/rses/{rse}/distances/{destination}", Who.USER)
@@ -81,12 +81,12 @@ async def show_distance(call: Call, rse: str, destination: str) -> list[Distance
 @route("PUT", "/rses/{rse}/distances/{destination}", Who.ADMIN)
 async def set_distance(call: Call, rse: str, destination: str, body: Distance) -> None:
     """Orders the replicas that readers at the destination's site are offered."""
-    await call.write(lambda tx: _set_distance(tx, rse, destination, str(body.distance), body.bidirectional))
+    await call.change_grid(lambda tx: _set_distance(tx, rse, destination, str(body.distance), body.bidirectional))
 
 
 @route("DELETE", "/rses/{rse}/distances/{destination}", Who.ADMIN)
 async def remove_distance(call: Call, rse: str, destination: str, query: Directions) -> None:
-    await call.write(lambda tx: _set_distance(tx, rse, destination, None, query.bidirectional))
+    await call.change_grid(lambda tx: _set_distance(tx, rse, destination, None, query.bidirectional))
 
 
 async def _set_distance(tx: Tx, source: str, destination: str, text: str | None, both_ways: bool) -> None:

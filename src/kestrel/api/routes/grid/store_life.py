@@ -48,17 +48,17 @@ async def schedule_downtime(call: Call, name: str, body: Downtime) -> Downtime:
     async def work(tx: Tx) -> Downtime:
         return Downtime(*await stores.schedule_downtime(tx, name, body.start, body.end))
 
-    return await call.write_once(work)
+    return await call.change_grid(call.once(work))
 
 
 @route("DELETE", "/v1/stores/{name}/downtime", Who.ADMIN)
 async def cancel_downtime(call: Call, name: str, query: Cancelling) -> None:
-    await call.write(lambda tx: stores.cancel_downtimes(tx, name, query.start))
+    await call.change_grid(lambda tx: stores.cancel_downtimes(tx, name, query.start))
 
 
 @route("PUT", "/v1/stores/{name}/drain", Who.ADMIN)
 async def start_drain(call: Call, name: str, body: Draining) -> None:
-    await call.write(lambda tx: draining.start(tx, name, body.to, move_rules=body.move_rules, dead=body.dead))
+    await call.change_grid(lambda tx: draining.start(tx, name, body.to, move_rules=body.move_rules, dead=body.dead))
 
 
 @route("GET", "/v1/stores/{name}/drain", Who.USER)
@@ -68,4 +68,7 @@ async def show_drain(call: Call, name: str) -> drain_reports.Report:
 
 @route("DELETE", "/v1/stores/{name}/drain", Who.ADMIN)
 async def cancel_drain(call: Call, name: str) -> None:
-    await call.write(lambda tx: draining.cancel(tx, name))
+    await call.change_grid(lambda tx: draining.cancel(tx, name))
+
+
+ONE_CELL_ONLY = ["show_drain"]

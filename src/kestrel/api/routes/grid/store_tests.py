@@ -42,9 +42,9 @@ async def try_store(call: Call, rse: str, body: Trial) -> list[Outcome]:
     except StorageError as error:
         raise Conflict(f"{error} The test has no result. Try again later.") from None
     failure = next((f"{check.name}: {check.problem}" for check in own if check.problem), None)
-    await call.write(lambda tx: stores.note_test(tx, store, failure))
+    await call.change_grid(lambda tx: stores.note_test(tx, store, failure))
     if found:
-        await call.write(lambda tx: stores.note_abilities(tx, store, found))
+        await call.change_grid(lambda tx: stores.note_abilities(tx, store, found))
     return [*(Outcome(*check) for check in checks), Outcome("marker", str(lacking) if lacking else None)]
 
 

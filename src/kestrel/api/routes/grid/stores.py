@@ -170,7 +170,7 @@ async def add_rse(call: Call, rse: str, body: RseSettings) -> None:
         await stores.save(tx, {rse: body.changes() | addresses.SWITCHED_OFF})
 
     refuse_options(body, "availability_read", "availability_write", "availability_delete")
-    await call.write(work)
+    await call.change_grid(work)
 
 
 @route("PUT", "/rses/{rse}", Who.ADMIN, status=201)
@@ -180,13 +180,13 @@ async def change_rse(call: Call, rse: str, body: RseChange) -> None:
         if body.attributes:
             await stores.change_attributes(tx, rse, body.attributes)
 
-    await call.write(work)
+    await call.change_grid(work)
 
 
 @route("DELETE", "/rses/{rse}", Who.ADMIN, in_steps=True)
 async def remove_rse(call: Call, rse: str) -> None:
     """Refused while it has replicas, or a rule has chosen it."""
-    await store_removal.remove(call.context.db, rse, lambda work: call.write(work, long=True), call.numbered_try)
+    await store_removal.remove(call.context.db, rse, lambda work: call.change_grid(work, long=True), call.numbered_try)
 
 
 @route("GET", "/rses/{rse}/protocols", Who.USER)
@@ -213,7 +213,7 @@ async def add_protocol(call: Call, rse: str, scheme: str, body: Protocol) -> Non
             raise Duplicate(f"{rse} has the address {known.url}, and a store has only one. Remove that first.")
         await addresses.give(tx, rse, url)
 
-    await call.write(work)
+    await call.change_grid(work)
 
 
 async def _add_read_url(call: Call, rse: str, scheme: str, body: Protocol) -> None:
@@ -231,7 +231,7 @@ async def _add_read_url(call: Call, rse: str, scheme: str, body: Protocol) -> No
             raise Duplicate(f"{rse} has a {scheme} address already. Remove that first.")
         await stores.change(tx, rse, read_urls=(*known, url))
 
-    await call.write(work)
+    await call.change_grid(work)
 
 
 @route("DELETE", "/rses/{rse}/protocols/{scheme}", Who.ADMIN)
@@ -254,7 +254,7 @@ async def remove_protocol(call: Call, rse: str, scheme: str, hostname: str = "",
         else:
             await stores.change(tx, rse, read_urls=[u for u in store.read_urls if read_urls.scheme_of(u) != scheme])
 
-    await call.write(work)
+    await call.change_grid(work)
 
 
 @route("GET", "/rses/{rse}/usage", Who.USER)
@@ -264,3 +264,6 @@ async def show_rse_usage(call: Call, rse: str, query: UsageFilter) -> AsyncItera
     free = None if store.limit is None else store.limit - used
     usage = RseUsage(rse, "rucio", files, used, free, store.limit or used, rucio_date(clock.now()))
     yield [usage] if query.source == usage.source else []
+
+
+ONE_CELL_ONLY = ["show_rse_usage"]

@@ -45,3 +45,6 @@ async def list_holdings(call: Call, scope: str, name: str) -> list[Holding]:
     if entry.kind is DidKind.FILE:
         raise UnsupportedOperation(f"{entry.did} is a file. To see its stores: kestrel replica list {entry.did}")
     return await call.read(lambda tx: completeness.of(tx, entry.id))
+
+
+ONE_CELL_ONLY = True

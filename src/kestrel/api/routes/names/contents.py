@@ -243,3 +243,6 @@ async def list_datasets_at_store(call: Call, rse: str) -> AsyncIterator[list[Dat
     grid = await call.current_grid()
     async for page in listings.presence_at(call.context.db, grid.store_named(rse).id):
         yield _dataset_replicas(grid, page)
+
+
+ONE_CELL_ONLY = True

@@ -183,3 +183,6 @@ async def remove_metadata_key(call: Call, scope: str, name: str, query: Key) -> 
         await metadata.remove(tx, (await dids.find(tx, [did]))[did], query.key, call.author)
 
     await call.write(work)
+
+
+ONE_CELL_ONLY = True

@@ -43,3 +43,6 @@ def _alternatives(text: str) -> list[list[Condition]]:
     except (ValueError, TypeError, SyntaxError, RecursionError, MemoryError, msgspec.ValidationError):
         raise InvalidObject("`filters` must be a list of dictionaries, such as [{'name': 'run*'}].") from None
     return [[condition(*pair) for pair in one.items()] for one in filters]
+
+
+ONE_CELL_ONLY = True

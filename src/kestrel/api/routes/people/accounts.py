@@ -100,19 +100,19 @@ async def add_account(call: Call, account: str, body: NewAccount) -> None:
             raise Duplicate(f"The account {account} exists already, and is {found.status}.")
         await accounts.save(tx, {account: {"kind": body.type.lower(), "email": body.email}})
 
-    await call.write(work)
+    await call.change_grid(work)
 
 
 @route("PUT", "/accounts/{account}", Who.ADMIN)
 async def change_account(call: Call, account: str, body: AccountChange) -> None:
     fields = msgspec.to_builtins(body) | ({"status": body.status.lower()} if body.status else {})
-    await call.write(lambda tx: accounts.change(tx, account, **fields))
+    await call.change_grid(lambda tx: accounts.change(tx, account, **fields))
 
 
 @route("DELETE", "/accounts/{account}", Who.ADMIN)
 async def remove_account(call: Call, account: str) -> None:
     """Nobody can act as it any more, and its tokens are revoked. Its rules and data stay."""
-    await call.write(lambda tx: accounts.change(tx, account, status="deleted"))
+    await call.change_grid(lambda tx: accounts.change(tx, account, status="deleted"))
 
 
 @route("GET", "/accounts/{account}/attr", Who.USER)
@@ -125,12 +125,12 @@ async def list_account_attributes(call: Call, account: str) -> list[Attribute]:
 @route("POST", "/accounts/{account}/attr/{key}", Who.ADMIN, status=201)
 async def set_account_attribute(call: Call, account: str, key: str, body: Attribute) -> None:
     """The key `admin` makes an administrator. Others are only labels."""
-    await call.write(lambda tx: _set_attribute(tx, account, key, as_text(body.value)))
+    await call.change_grid(lambda tx: _set_attribute(tx, account, key, as_text(body.value)))
 
 
 @route("DELETE", "/accounts/{account}/attr/{key}", Who.ADMIN)
 async def remove_account_attribute(call: Call, account: str, key: str) -> None:
-    await call.write(lambda tx: _set_attribute(tx, account, key, None))
+    await call.change_grid(lambda tx: _set_attribute(tx, account, key, None))
 
 
 async def _set_attribute(tx: Tx, account: str, key: str, text: str | None) -> None:

@@ -29,3 +29,6 @@ async def retire_account(call: Call, account: str, body: Retiring) -> AsyncItera
     await asyncio.sleep(TRUSTED_FOR)  # Until the API processes have forgotten the tokens.
     async for items in handover.hand_over(call.context.db, who, call.write, call.numbered_try):
         yield items
+
+
+ONE_CELL_ONLY = True

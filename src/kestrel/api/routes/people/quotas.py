@@ -188,3 +188,6 @@ async def set_limit(call: Call, account: str, expression: str, body: Limit) -> N
 @route("DELETE", "/accounts/{account}/limits/global/{expression}", Who.ADMIN)
 async def remove_limit(call: Call, account: str, expression: str) -> None:
     await call.write(lambda tx: limits.remove(tx, account, expression))
+
+
+ONE_CELL_ONLY = True

@@ -35,7 +35,7 @@ async def list_scopes_of_account(call: Call, account: str) -> list[str]:
 
 @route("POST", "/accounts/{account}/scopes/{scope}", Who.ADMIN, status=201)
 async def add_scope(call: Call, account: str, scope: str) -> None:
-    await call.write(lambda tx: scopes.add(tx, scope, account))
+    await call.change_grid(lambda tx: scopes.add(tx, scope, account))
 
 
 @route("PUT", "/scopes/{account}/{scope}", Who.OWNER, status=201)
@@ -44,4 +44,4 @@ async def hand_over_scope(call: Call, account: str, scope: str) -> None:
         call.caller.require_owner(await scopes.owner(tx, scope), f"the scope {scope}")
         await scopes.assign(tx, {scope: account})
 
-    await call.write(work)
+    await call.change_grid(work)

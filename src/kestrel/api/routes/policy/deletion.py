@@ -35,3 +35,6 @@ async def pause_deletion(call: Call, body: Pausing) -> Paused:
 @route("POST", "/v1/deletion/resume", Who.ADMIN)
 async def resume_deletion(call: Call) -> None:
     await call.write(pausing.resume)
+
+
+ONE_CELL_ONLY = True

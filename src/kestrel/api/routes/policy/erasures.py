@@ -142,3 +142,6 @@ async def _pages(page: Callable[[int], Awaitable[HeldPage]]) -> AsyncIterator[li
     while after is not None:
         found, after = await page(after)
         yield list(found.values())
+
+
+ONE_CELL_ONLY = True

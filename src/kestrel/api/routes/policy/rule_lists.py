@@ -179,3 +179,6 @@ async def _locks_beneath(call: Call, did: Did, ids: list[int]) -> AsyncIterator[
     async for _, page in lookups.pages(call.context.db, await sources.find(call, [did]), with_replicas=False):
         names = {file.id: Did(file.scope, file.name) for file in page}
         yield names, await call.read(partial(rule_listings.locks, ids=ids, files=list(names), failing=failing))
+
+
+ONE_CELL_ONLY = True

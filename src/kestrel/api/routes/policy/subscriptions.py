@@ -167,3 +167,6 @@ async def list_rules_of_subscription(call: Call, account: str, name: str) -> Asy
     async for page in rule_listings.matching(call.context.db, account=subscription.account):
         made = [rule for rule in page if rule.subscription == subscription.id]
         yield await call.read(partial(describe, rules=made))
+
+
+ONE_CELL_ONLY = True

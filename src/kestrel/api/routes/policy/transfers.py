@@ -164,3 +164,6 @@ async def show_request(call: Call, scope: str, name: str, rse: str) -> RequestIn
         raise RequestNotFound(f"No copy of {did} is queued for {rse}.")
 
     return await call.read(work)
+
+
+ONE_CELL_ONLY = True

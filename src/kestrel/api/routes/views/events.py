@@ -51,3 +51,6 @@ async def show_history(call: Call, scope: str, name: str, query: Reach) -> Async
     """A file's events come with those of the rules above it. A collection's are followed by each of its files'."""
     async for page in history.pages(call.context.db, Did(scope, name), with_files=query.files):
         yield page
+
+
+ONE_CELL_ONLY = True

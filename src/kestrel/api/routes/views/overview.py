@@ -118,3 +118,6 @@ async def summarise_traffic(call: Call, query: TrafficChoice) -> traffic_summary
     """Recent copies over time, and between groups of stores."""
     span = parse_duration(query.span)
     return await call.read(lambda tx: traffic_summary.summary(tx, span, query.source, query.destination, query.most))
+
+
+ONE_CELL_ONLY = True

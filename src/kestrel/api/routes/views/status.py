@@ -114,3 +114,6 @@ async def show_status(call: Call) -> Status:
         now.queues,
         now.stuck_rules,
     )
+
+
+ONE_CELL_ONLY = True
