@@ -37,14 +37,14 @@ And the replacing began with the restore, so a rehearsal that reached the real s
 | How does it reach a store that the backup lacks? | It does not. The old cluster asks all its stores for a notice (`runner/successors.py`) | A missing marker alone may be a lost mount, which must not stop deletion everywhere |
 | Whom does a notice name? | The marker | A cluster's id would need a migration, which the old cluster and the restore would each run with another result |
 | Who asks? | Each process, before it deletes | A daemon that polls would race the reaper when the old machine boots |
-| What of a silent store? | It is waited for 2 s, and its later answer counts | Else one dead store stops all deletion. Stores that count as down are asked too, since a removed marker can be the cause |
+| What of a silent store? | It has 10 s, as for any request, and is then asked without a pause, so that only one deletion waits | With no limit, one dead store stops all deletion. [2 s was too little](bugs/slow-claim-is-missed.md). Stores that count as down are asked too, since a removed marker can be the cause |
 | What of a store that finds every name? | A notice counts only if a name that was never made is missing there | Else that store [stops all deletion](bugs/any-name-taken-for-a-claim.md) |
 | What of a witness that cannot be claimed? | A spare copy also waits for its own store's claim | Otherwise each cluster could take one of two copies, on the strength of the other |
 
 It costs a process that is deleting one PROPFIND for each store every 5 s, off the path of its deletions. The first after a rest waits for the slowest store.
 
 ## What cannot be caught
-- **An old cluster that hears from no claimed store.** To it they are in an outage ([the proof](bugs/unheard-claim.md)). One that is merely slow [could be waited for](bugs/slow-claim-is-missed.md). It can then delete only where its marker is left, and with no witness at those.
+- **An old cluster that hears from no claimed store.** To it they are in an outage ([the proof](bugs/unheard-claim.md)). It can then delete only where its marker is left, and with no witness at those.
 - **A marker that is made on a bare mount point,** by a site or when a single server is added. Every answer of such a server is one that a mounted, empty server gives, so no client can tell them apart.
   When the mount returns the marker is gone, and the store is no longer trusted.
 - **A store within another, beyond the search.** WebDAV shows nothing above a root, so only a walk of the outer store can find the inner one, and a tree of links has no end. Registration and deletion still see it by the markers.

@@ -1,6 +1,6 @@
 # A replaced cluster deletes while the claimed stores are slow
 
-**Open.** It can lose data, if the old cluster is left running.
+**Fixed.** It could lose data, if the old cluster was left running. No release has it.
 
 **Found by** the writer of [the claims](../markers.md#claiming-the-stores), and reproduced by another model.
 
@@ -8,7 +8,12 @@
 
 **Cause.** A deletion waits 2 s for the stores' answers, though a request has 10 s. A late notice stops only later deletions. By reading, a store that refuses one look as too many is passed over too.
 
-**A way out,** not tried: wait as long as for any request, unless the store already counts as down. A hung store would then hold up all deletion for 10 s at first, and
-delete tokens with a short life would expire meanwhile. [The proof for silent stores](unheard-claim.md) shows that some limit is needed, not that it must be 2 s.
+**Fix.** Each store has the 10 s of any request, and a look that it refuses as too many is repeated within them. Time for which the process itself was paused does not count.
+[The proof for silent stores](unheard-claim.md) shows that some limit is needed.
 
-**Test.** `tests/audit/test_renewed_markers.py`, `test_a_replaced_cluster_deletes_nothing_while_the_claimed_stores_are_silent`, whose first case is expected to fail.
+The first idea was to pass over stores that count as down. That is wrong: a claimed store lacks its marker, and so counts as down.
+
+A wait of 10 s outlasts a short delete token, and each repeat after a rest would meet the same wait. So while any store takes over half a second, one round follows another
+whether or not anything is to be deleted. Only a process's first deletion then waits. If its token has expired it is tried again, and no store is blamed.
+
+**Test.** `tests/audit/test_renewed_markers.py`: `test_a_replaced_cluster_deletes_nothing_while_the_claimed_stores_are_silent`, and the two after it.

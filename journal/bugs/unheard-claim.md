@@ -14,6 +14,6 @@
 4. The old cluster gets the same answers from A, and the same silence from B, as in 2. So it deletes the file.
 
 The same holds if A is newer than the backup, since the new cluster does not know of it. A lease or an arbiter outside the stores is another B: if the cluster must hear from it,
-its outage stops all deletion, and if not, the loss stays. The argument does not cover [a store that answers slowly](slow-claim-is-missed.md).
+its outage stops all deletion, and if not, the loss stays. [A store that answers slowly](slow-claim-is-missed.md) is waited for.
 
 **Test.** `tests/audit/test_renewed_markers.py`, `test_a_replaced_cluster_deletes_nothing_while_the_claimed_stores_are_silent`, whose second case is expected to fail.

@@ -13,9 +13,10 @@ from kestrel.catalogue.db.migrate import MIGRATIONS
 from kestrel.catalogue.restoring import markers as restored
 from kestrel.model.markers import SEEN_FOR, what_to_replace
 from kestrel.model.settings import DELETION_PAUSED
+from kestrel.runner import successors
 from kestrel.runner.successors import PATIENCE
 from kestrel.standin.faults import set_fault
-from kestrel.storage.errors import StorageError
+from kestrel.storage.errors import Failure, StorageError
 from kestrel.verification import markers
 from tests.audit.test_overlap import reap
 from tests.support.rule_steps import change_store, sql
@@ -138,11 +139,7 @@ async def test_nor_one_that_finds_every_name(rig, kind):
 
 
 @pytest.mark.parametrize(
-    "silence",
-    [
-        pytest.param(PATIENCE + 2, marks=pytest.mark.xfail(raises=AssertionError, reason="slow-claim-is-missed")),
-        pytest.param(3600, marks=pytest.mark.xfail(raises=AssertionError, reason="unheard-claim")),
-    ],
+    "silence", [4, pytest.param(3600, marks=pytest.mark.xfail(raises=AssertionError, reason="unheard-claim"))]
 )
 async def test_a_replaced_cluster_deletes_nothing_while_the_claimed_stores_are_silent(rig, silence):
     async with replaced(rig):
@@ -154,6 +151,32 @@ async def test_a_replaced_cluster_deletes_nothing_while_the_claimed_stores_are_s
         await rig.context.driver.delete(rig.store("A"), "new/f", time.time() + 60)
     recovery.cancel()
     assert kept.exists()
+
+
+@pytest.mark.parametrize("fault", ["hang", "busy"])
+async def test_nor_while_the_claimed_store_is_slow_and_counts_as_down(rig, fault):
+    async with replaced(rig):
+        await sql(rig, "UPDATE stores SET can_write = false, can_delete = false WHERE name <> 'B'")
+    await sql(rig, "UPDATE stores SET sick_reading_since = now(), sick_writing_since = now() WHERE name = 'B'")
+    await rig.db.refresh_grid()
+    set_fault(rig.sites["B"].state, fault)
+    asyncio.get_running_loop().call_later(3, set_fault, rig.sites["B"].state, "ok")
+    await refuses_to_delete(rig, "A")
+
+
+async def test_a_silent_store_costs_one_short_lived_token_however_seldom_they_come(rig, monkeypatch):
+    monkeypatch.setattr(successors, "PATIENCE", 1)
+    monkeypatch.setattr(successors, "SEEN_FOR", 4)
+    gone = rig.sites["A"].plant("new/f", b"physics")
+    set_fault(rig.sites["B"].state, "hang")
+    with pytest.raises(StorageError, match="token expired") as refused:
+        await rig.context.driver.delete(rig.store("A"), "new/f", time.time() + 0.5)
+    assert (refused.value.store, refused.value.kind) == (None, Failure.BUSY) and gone.exists()
+    long_after = time.monotonic() + successors.SEEN_FOR
+    async with asyncio.timeout(60):
+        while rig.context.successors._heard_at < long_after:
+            await asyncio.sleep(0.05)
+    await rig.context.successors.require_none(expires=0)
 
 
 async def test_a_restore_claims_nothing_until_it_may_delete(rig):

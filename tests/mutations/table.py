@@ -998,7 +998,7 @@ MUTATIONS = {
     ),
     "notice-before-deletion": Mutation(
         "storage/webdav/driver.py",
-        "await self._may_delete()",
+        "await self._may_delete(expires)",
         "pass",
         "audit/test_renewed_markers.py::test_nor_at_a_store_that_the_backup_lacks",
     ),
@@ -1007,6 +1007,12 @@ MUTATIONS = {
         'if await find(f"{marker}-never-made"):',
         "if False:",
         "audit/test_renewed_markers.py::test_nor_one_that_finds_every_name",
+    ),
+    "slow-claim-is-awaited": Mutation(
+        "runner/successors.py",
+        "PATIENCE = 10.0",
+        "PATIENCE = 2.0",
+        "audit/test_renewed_markers.py::test_nor_while_the_claimed_store_is_slow_and_counts_as_down",
     ),
     "trial-claims-nothing": Mutation(
         "verification/markers.py",

@@ -23,7 +23,8 @@ from kestrel.net.clock import clock
 from kestrel.storage.driver import Driver
 from kestrel.storage.errors import Failure, StorageError
 
-PATIENCE = 2.0  # Seconds for which a silent store holds up deletion at the others. A later answer still counts.
+PATIENCE = 10.0  # Seconds that a store has for its answer, as for any request. So has one that counts as down.
+_PROMPT = 0.5  # Seconds. After a round that took longer the next follows at once, so that no deletion waits for it.
 _MOST_SERVERS = 3  # Of a cluster. Its redirector would hold the request for a missing name, and remember it for hours.
 
 _Place = tuple[int, str, str]  # A store, its marker, and a data server's root if it has those.
@@ -34,51 +35,73 @@ class Successors:
         self._db, self._driver = db, driver
         self._noticed: set[_Place] = set()
         self._found_anything: set[_Place] = set()
-        self._looks: dict[_Place, asyncio.Task[None]] = {}
         self._round: asyncio.Task[None] | None = None
-        self._asked_at = -inf  # When the last round began that is over.
+        self._heard_at = -inf  # When the last round ended, or should have if this process was paused.
 
     def close(self) -> None:
-        for task in filter(None, (self._round, *self._looks.values())):
-            task.cancel()
+        if self._round:
+            self._round.cancel()
 
-    async def require_none(self) -> None:
+    async def require_none(self, expires: float) -> None:
         """Before a deletion. While deletions go on, the stores are asked again before any has to wait for that."""
-        age = time.monotonic() - self._asked_at
-        if age > SEEN_FOR / 2 and (not self._round or self._round.done()):
-            self._round = asyncio.create_task(self._ask_all(), context=Context())
-        if age > SEEN_FOR and self._round:
-            await asyncio.shield(self._round)
+        if time.monotonic() - self._heard_at > SEEN_FOR / 2:
+            self._asking()
+        while time.monotonic() - self._heard_at > SEEN_FOR:
+            await asyncio.shield(self._asking())
+            self._heed_notices()
+            if clock.seconds() > expires:  # The store would refuse the token, and be blamed for that.
+                raise StorageError("Its token expired while the stores were asked.", store=None, kind=Failure.BUSY)
+        self._heed_notices()
+
+    def _heed_notices(self) -> None:
         for id_, marker, _ in self._noticed:
             if (store := self._db.grid.stores.get(id_)) and store.marker == marker:
                 raise StorageError(who_replaced(store), store=None, kind=Failure.BUSY)
 
+    def _asking(self) -> asyncio.Task[None]:
+        if not self._round or self._round.done():
+            self._round = asyncio.create_task(self._ask_all(), context=Context())
+        return self._round
+
     async def _ask_all(self) -> None:
         began = time.monotonic()
-        for store in self._db.grid.stores.values():
-            if store.marker and store.in_use and not any(one.covers(clock.wall()) for one in store.downtimes):
-                for place in ((store.id, store.marker, server) for server in _servers(store)):
-                    if place not in self._looks:
-                        self._looks[place] = asyncio.create_task(self._look(store, place))
-        if self._looks:
-            await asyncio.wait(self._looks.values(), timeout=PATIENCE)
-        self._asked_at = began
+        looks = [
+            self._look(store, (store.id, store.marker, server))
+            for store in self._db.grid.stores.values()
+            if store.marker and store.in_use and not any(one.covers(clock.wall()) for one in store.downtimes)
+            for server in _servers(store)
+        ]
+        await asyncio.gather(*looks)
+        self._heard_at = min(time.monotonic(), began + PATIENCE)
+        if self._heard_at - began > _PROMPT:
+            self._round = asyncio.create_task(self._ask_all())
 
     async def _look(self, store: Store, place: _Place) -> None:
-        try:
-            with suppress(StorageError, KestrelError):  # The next round tries again.
-                if await self._shows_notice(store, place):
-                    self._noticed.add(place)
-                    await grid_changes.note(self._db, partial(_stand_down, store=store))
+        with suppress(StorageError, KestrelError, TimeoutError):  # The next round tries again.
+            if await self._shows_notice(store, place):
+                self._noticed.add(place)
+                await grid_changes.note(self._db, partial(_stand_down, store=store))
+            else:
+                self._noticed.discard(place)
+
+    async def _finds(self, store: Store, server: str, name: str) -> bool:
+        end = time.monotonic() + PATIENCE
+        while True:
+            try:
+                async with asyncio.timeout(end - time.monotonic()):
+                    return bool(await self._driver.describe(store, name, server=server))
+            except (StorageError, TimeoutError) as error:
+                if time.monotonic() > end + 1:  # This process was paused, which is no silence of the store's.
+                    end = time.monotonic() + PATIENCE
+                elif isinstance(error, StorageError) and error.kind is Failure.BUSY and time.monotonic() < end - 1:
+                    await asyncio.sleep(0.5)
                 else:
-                    self._noticed.discard(place)
-        finally:
-            del self._looks[place]
+                    raise
 
     async def _shows_notice(self, store: Store, place: _Place) -> bool:
         """A store that finds any name shows nothing by finding this one."""
         _, marker, server = place
-        find = partial(self._driver.describe, store, server=server)
+        find = partial(self._finds, store, server)
         if not await find(notice_for(marker)):
             return False
         if place not in self._found_anything:
@@ -86,7 +109,7 @@ class Successors:
         if await find(f"{marker}-never-made"):
             self._found_anything.add(place)
             return False
-        return bool(await find(notice_for(marker)))  # It may have come to its senses in between.
+        return await find(notice_for(marker))  # It may have come to its senses in between.
 
 
 def _servers(store: Store) -> list[str]:

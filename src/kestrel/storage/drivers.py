@@ -43,7 +43,7 @@ def drivers(
     *,
     busy: float = PATIENCE,
     new_markers: Callable[[Driver, Store], Awaitable[Store]] | None = None,
-    may_delete: Callable[[], Awaitable[None]] | None = None,
+    may_delete: Callable[[float], Awaitable[None]] | None = None,
 ) -> Driver:
     """One driver for all stores, with connections of its own."""
     return cast(Driver, _Drivers(WebDav(signer, ca_file, busy=busy, new_markers=new_markers, may_delete=may_delete)))

@@ -57,7 +57,7 @@ class WebDav:
         stall: float = 30,
         busy: float = PATIENCE,
         new_markers: Callable[[Driver, Store], Awaitable[Store]] | None = None,
-        may_delete: Callable[[], Awaitable[None]] | None = None,
+        may_delete: Callable[[float], Awaitable[None]] | None = None,
     ) -> None:
         self.session = Session(signer, ca_file, timeout, Busy(busy))
         self._stall = stall
@@ -205,7 +205,7 @@ class WebDav:
                 f"{path!r} names no file under the root of {store.name}.", store=None, kind=Failure.OTHER
             )
         if self._may_delete:
-            await self._may_delete()
+            await self._may_delete(expires)
         await self.mounts.require_lately(store := await self._marked(store))
         if await self._delete(store, path, expires):
             return True
