@@ -8,6 +8,6 @@
 
 **Cause.** The newer backup is also compared with the catalogue that went on from the older. Any rule that this lacked counted as removed.
 
-**Fix.** It counts only if that catalogue once accepted its id, which `stated_rules` keeps. [Other kinds of change](older-backup-listed-as-changes.md) have no such record.
+**Fix.** It counts only if that catalogue once accepted its id, which `stated_rules` keeps. [Other kinds of change](older-backup-listed-as-changes.md) needed a record of their own.
 
 **Test.** `tests/launcher/test_restoring_again.py`, `test_a_rule_that_an_older_backup_never_had_is_not_listed_as_removed`. It failed without the fix.

@@ -207,7 +207,6 @@ def test_a_rule_that_an_older_backup_never_had_is_not_listed_as_removed(cluster,
     assert [row[:2] for row in listed(restored)] == [("rule removal", "demo:both"), ("rule removal", "demo:newer")]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="older-backup-listed-as-changes")
 def test_nor_is_metadata(cluster, tmp_path):
     cluster.client.create_dataset("demo:set")
     cluster.cli("backup", tmp_path / "older")
@@ -215,3 +214,41 @@ def test_nor_is_metadata(cluster, tmp_path):
     cluster.cli("backup", tmp_path / "newer")
     cluster.cli("restore", tmp_path / "older", "--yes")
     assert cluster.json("restore", tmp_path / "newer", "--yes")["lost"] == {}
+
+
+def test_only_what_was_changed_after_the_older_backups_restore_is_listed(cluster, tmp_path):
+    def change(n):
+        cluster.cli("metadata", "set", "demo:set", f"changed{n}=2", f"added{n}=2")
+        cluster.sql("DELETE FROM metadata WHERE key = %s", [f"removed{n}"])
+        cluster.cli("dataset", "detach", "demo:set", f"demo:leaves{n}")
+        cluster.cli("dataset", "attach", "demo:set", f"demo:joins{n}")
+        cluster.cli("quota", "set", "ada", "AB"[n], "5GB")
+
+    upload(cluster.client, tmp_path, "demo:set", "leaves0", "leaves1")
+    upload(cluster.client, tmp_path, "demo:other", "joins0", "joins1")
+    cluster.cli("backup", tmp_path / "oldest")
+    cluster.cli("metadata", "set", "demo:set", "changed0=1", "changed1=1", "removed0=1", "removed1=1")
+    rule = cluster.client.add_rule("demo:other", where="B").id
+    cluster.cli("backup", tmp_path / "older")
+    change(0)
+    cluster.client.remove_rule(rule)
+    cluster.cli("dataset", "close", "demo:other")
+    cluster.cli("settings", "set", "history.keep=9d")
+    cluster.sql("UPDATE stores SET max_inbound = 7 WHERE name = 'A'")
+    cluster.cli("backup", tmp_path / "newer")
+    cluster.sql(f"DROP DATABASE {cluster.json('restore', tmp_path / 'older', '--yes')['replaced']} WITH (FORCE)")
+    change(1)
+    cluster.sql("UPDATE stores SET max_outbound = 8 WHERE name = 'A'")
+    restored = cluster.json("restore", tmp_path / "newer", "--yes")
+    assert [(kind, name, detail.replace('"', "")) for kind, name, _, detail in listed(restored)] == [
+        ("attachment", "demo:set", "demo:joins1"),
+        ("detachment", "demo:set", "demo:leaves1"),
+        ("metadata", "demo:set", "added1 = 2"),
+        ("metadata", "demo:set", "changed1 = 2"),
+        ("metadata removal", "demo:set", "removed1 = 1"),
+        ("quota", "B", "5000000000 bytes"),
+        ("store change", "A", "{max_outbound: 8}"),
+    ]
+    # What the older backup brought is itself a change since the oldest.
+    details = [row[3].replace('"', "") for row in listed(cluster.json("restore", tmp_path / "oldest", "--yes"))]
+    assert "removed0 = 1" in details

@@ -14,7 +14,7 @@ from kestrel.catalogue.db.connections import CONNECTION_ERRORS
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.grid import ledger
 from kestrel.catalogue.grid.ledger import MISSING, Restore
-from kestrel.catalogue.restoring import differences, newer, reprieves, witnesses
+from kestrel.catalogue.restoring import differences, newer, origins, reprieves, witnesses
 from kestrel.catalogue.restoring.newer import Lost
 from kestrel.catalogue.restoring.replaced import Replaced
 from kestrel.client.private_files import sync, write_private
@@ -48,10 +48,11 @@ async def compare(url: str, directory: Directory) -> Comparison:
         with _listing(path, counts) as note:
 
             async def list_losses(restore: Restore, old: Replaced) -> None:
-                async for thing in newer.lost(db, old, restore):
-                    note(thing)
-                if await old.read(witnesses.line_of) == line:
-                    async for thing in differences.lost(db, old):
+                related = await old.read(witnesses.line_of) == line
+                fork = await origins.fork_of(db, old) if related else None
+                lists = [newer.lost(db, old, restore._replace(since=fork.began) if fork else restore)]
+                for things in lists + ([differences.lost(db, old)] if related else []):
+                    async for thing in fork.own(things) if fork else things:
                         note(thing)
 
             async with one_primary(url, "It is safe to try again.") as one:

@@ -20,7 +20,7 @@ from kestrel.catalogue.grid import settings, stores
 from kestrel.catalogue.grid.ledger import Earlier
 from kestrel.catalogue.people import access, passwords
 from kestrel.catalogue.policy import quotas
-from kestrel.catalogue.restoring import replaced, reports
+from kestrel.catalogue.restoring import origins, replaced, reports, stamps
 from kestrel.catalogue.restoring.replaced import Replaced, Unreadable, attempt
 from kestrel.catalogue.views import feed
 from kestrel.client.private_files import write_private
@@ -168,6 +168,7 @@ async def _load(folder: Path, url: str, plan: Plan) -> list[str]:
     with closing(Database(url, "restore", size=1)) as database:
         async with database.snapshot() as tx:  # It has no time limit, and the history may take hours to renumber.
             await access.revoke_all(tx)  # Some may have been revoked since the backup.
+            await origins.record(tx, had_clock=stamps.FIRST_WITH_A_CLOCK not in migrated)
             await feed.renumber(tx)
             await quotas.count_anew(tx)
             await tx.flush()
@@ -199,7 +200,9 @@ async def _take_over(
         await reports.replace(tx, backups or [])
         if job := backing_up.job(plan, directory):  # Other machines' backups enter themselves, if they are running.
             await reports.expect(tx, job.writer, str(job.folder), job.every)
-        return notes + await draining.doubt_deaths(tx) + await past.hand_on(tx)
+        notes += await draining.doubt_deaths(tx) + await past.hand_on(tx)
+        await origins.begin(tx)
+        return notes
 
     with closing(Database(staged_url, "restore", size=1)) as database:
         await database.run(past.hand_on_clock, long=True)

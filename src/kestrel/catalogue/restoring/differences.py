@@ -11,6 +11,7 @@ from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import stores
+from kestrel.catalogue.restoring import newer
 from kestrel.catalogue.restoring.newer import Lost
 from kestrel.catalogue.restoring.replaced import Replaced
 from kestrel.model.settings import DELETION_PAUSED, RESTORED_AT, RESUME_AFTER, SETTINGS
@@ -92,6 +93,16 @@ async def lost(db: Database, replaced: Replaced) -> AsyncIterator[Lost]:
         async for name, owner, detail, absent in _differing(db, replaced, page, start, probe):
             if absent:
                 yield Lost(taken, name, owner, detail)
+
+
+async def grid_of(tx: Tx) -> list[tuple[str, str, str, object]]:
+    """All of the grid that is compared. Each thing is named as its loss would be, and followed by its value."""
+    return [
+        *(("setting", key, "", value) for key, value in (await _settings(tx)).items()),
+        *(("quota", where, account, limit) for (account, where), limit in (await _quotas(tx)).items()),
+        *((*thing, terms) for thing, terms in (await _terms(tx)).items()),
+        *((kind, name, owner, "") for kind, name, owner in await tx.rows(newer.SQL.people)),
+    ]
 
 
 async def _restored_at(tx: Tx) -> datetime | None:
