@@ -4,6 +4,7 @@ from dataclasses import replace
 from datetime import timedelta
 from functools import partial
 
+from kestrel.catalogue.cells import checking
 from kestrel.catalogue.erasure import erasing, erasures
 from kestrel.catalogue.lifecycle import collections, spread_collections, uploads
 from kestrel.catalogue.names import dids, homes
@@ -190,4 +191,4 @@ class World:
         return [found for rig in self.rigs for found in await comparison.compare(rig.db)]
 
     async def breaches(self):
-        return await self.differences() + [found for rig in self.rigs for found in await rig.breaches()]
+        return [outcome for outcome in await checking.everything(self.db) if outcome.breaches]

@@ -222,8 +222,10 @@ WHERE r.did >= $1 AND r.did < $2 AND NOT r.ended AND f.state IN ('erased', 'aban
     AND NOT EXISTS (SELECT FROM drain_moves m WHERE (m.file, m.rule) = (r.did, r.id))
 
 -- name: every_order_to_erase_has_its_right_or_is_to_be_reviewed
+-- Only its home reviews it.
 SELECT f.scope, f.name, g.name AS giver FROM erasures e JOIN files f ON f.id = e.did
 LEFT JOIN scopes s ON s.name = f.scope LEFT JOIN accounts g ON g.id = e.giver
 WHERE e.did >= $1 AND e.did < $2 AND f.state IN ('provisional', 'registered') AND (e.stage <> 'scheduled' OR e.due > catalogue_now())
+    AND e.did >> 48 = (SELECT id FROM this_cell)
     AND (g.status = 'active' AND (g.admin OR g.id IN (f.owner, s.account)) AND e.account IN (f.owner, s.account)) IS NOT TRUE
     AND NOT EXISTS (SELECT FROM order_reviews v WHERE v.account IN (e.account, e.giver))

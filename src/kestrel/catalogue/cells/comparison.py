@@ -2,12 +2,15 @@
 
 import asyncio
 import json
+import time
 from functools import partial
 
 from kestrel.catalogue.cells import following
 from kestrel.catalogue.cells.sides import COPIED
-from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db.connections import for_everyone
+from kestrel.catalogue.db.database import PATIENCE, Database
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.model.errors import Conflict, ServiceUnavailable
 
 Rows = dict[tuple[str, str], dict[str, object]]  # By table and key.
 
@@ -24,13 +27,40 @@ async def differences(db: Database) -> list[str]:
     for cell, (revision, rows) in zip(list(db.grid.cells)[1:], others, strict=True):
         if revision != latest:
             found.append(f"Cell {cell} is at revision {revision}, and cell 0 at {latest}.")
-            continue
-        for name in sorted(name for name in wanted.keys() | rows.keys() if wanted.get(name) != rows.get(name)):
-            if name in wanted and name in rows:
-                how = f"has another {', '.join(key for key in rows[name] if rows[name][key] != wanted[name][key])} in"
-            else:
-                how = "lacks" if name in wanted else "alone has"
-            found.append(f"Cell {cell} {how} {' '.join(name)}.")
+        else:
+            found += _unlike(cell, rows, wanted)
+    return found
+
+
+async def once_level(db: Database) -> list[str]:
+    """Where this cell differs at one revision. A cell that is merely behind catches up first."""
+    if not (cell := db.grid.cell):
+        return []
+    first, give_up = db.cell(0), time.monotonic() + PATIENCE
+    while time.monotonic() < give_up:
+        async with first.snapshot() as theirs:
+            latest = await following.revision(theirs)
+            try:
+                with for_everyone(queue=False):  # The snapshots may have cell 0's last connections.
+                    await following.catch_up(db, first, latest)
+            except Conflict as gap:
+                return [gap.message]
+            async with db.snapshot() as ours:
+                if (revision := await following.revision(ours)) == latest:
+                    return _unlike(cell, await _rows(ours), await _rows(theirs))
+        if revision > (latest := await first.read(following.revision)):
+            return [f"Cell {cell} is at revision {revision}, and cell 0 at {latest}."]
+    raise ServiceUnavailable(f"The grid changed too often to compare cell {cell}'s. It is safe to try again.")
+
+
+def _unlike(cell: int, rows: Rows, wanted: Rows) -> list[str]:
+    found = []
+    for name in sorted(name for name in wanted.keys() | rows.keys() if wanted.get(name) != rows.get(name)):
+        if name in wanted and name in rows:
+            how = f"has another {', '.join(key for key in rows[name] if rows[name][key] != wanted[name][key])} in"
+        else:
+            how = "lacks" if name in wanted else "alone has"
+        found.append(f"Cell {cell} {how} {' '.join(name)}.")
     return found
 
 

@@ -7,7 +7,7 @@ import msgspec
 from kestrel.api.call import Call
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.admin import apply
-from kestrel.catalogue.audit import check
+from kestrel.catalogue.cells import checking
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import settings
 from kestrel.model.errors import UnsupportedOperation
@@ -78,11 +78,8 @@ def _one_check_at_a_time(context: Context) -> asyncio.Lock:
 async def check_catalogue(call: Call) -> Checked:
     """Recounts the catalogue and tests every invariant. It reads whole tables, for as long as its caller waits."""
     async with call.shared(_one_check_at_a_time):
-        outcomes = await check.check(call.context.db)
+        outcomes = await checking.everything(call.context.db)
     breaches = [
         f"{one.invariant}: {one.breaches:,}, such as {'; '.join(one.samples)}" for one in outcomes if one.breaches
     ]
     return Checked(len(outcomes), breaches)
-
-
-ONE_CELL_ONLY = ["check_catalogue"]
