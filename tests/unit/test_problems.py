@@ -16,6 +16,7 @@ from kestrel.model.measures import (
     Backup,
     Blockage,
     Contents,
+    Crossings,
     Failing,
     Hidden,
     Lost,
@@ -59,7 +60,18 @@ def backup(seconds_behind, **changes):
     return Backup("catalogue", "/backups", timedelta(days=1), then, then, then)._replace(**changes)
 
 
+def two_cells(settings=None, **changes):
+    return {0: Measures(grid(settings), NOW, WORKERS), 1: replace(Measures(grid(), NOW, WORKERS), **changes)}
+
+
 WRONG = [
+    ("cell_silent", {"cells": two_cells() | {1: None}}),
+    ("pause_incomplete", {"grid": grid(PAUSED), "cells": two_cells(PAUSED)}),
+    ("deletion_paused", {"grid": grid(PAUSED), "cells": two_cells(PAUSED, grid=grid(PAUSED))}),
+    ("crossing_stalled", {"cells": two_cells(crossings=Crossings(prepared=1, oldest_prepared=31, leader=0))}),
+    ("cell_behind", {"cells": two_cells(), "due_revision": 1}),
+    ("part_missing", {"cells": two_cells(workers=WORKERS[:-1])}),
+    ("backup_behind", {"cells": two_cells(backups=[backup(61)]), "backups": [backup(2)]}),
     ("files_lost", {"lost": [Lost("mei", 1, 10)], "survey": audited(waiting=[f"{NO_COPY_LEFT}: 1."])}),
     ("part_missing", {"workers": WORKERS[1:]}),
     ("evaluation_stalled", {"waits": Waits(small_locks=31)}),

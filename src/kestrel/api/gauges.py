@@ -10,10 +10,16 @@ import kestrel
 from kestrel.decisions.problems import KINDS, problems
 from kestrel.model.audit import DarkState
 from kestrel.model.measures import Inflow, Measures, Queue
-from kestrel.model.node import ROLES
-from kestrel.model.settings import DELETION_PAUSED
+from kestrel.model.node import ALL_ROLES, ROLES
 from kestrel.model.stores import Store
 from kestrel.model.tasks import Job
+
+# The others are left out while a cell is silent.
+_NO_TOTALS = {
+    *("kestrel_problems", "kestrel_store_problems", "kestrel_deletion_paused", "kestrel_store_sick"),
+    *("kestrel_store_downtime", "kestrel_store_draining", "kestrel_store_capacity_bytes"),
+    *("kestrel_store_dark_files_held", "kestrel_store_last_audit_timestamp_seconds"),
+}
 
 
 class Gauges(Collector):
@@ -25,8 +31,10 @@ class Gauges(Collector):
         yield _by("version", "build_info", "The version of the API process that answered.", {kestrel.__version__: 1})
         yield _gauge("catalogue_up", "Whether the catalogue can commit.", self._measures is not None)
         if self._measures:
-            for group in (_problems, _whole, _work, _stores):
-                yield from group(self._measures)
+            for group in (_problems, _whole, _work, _stores, _cells):
+                for metric in group(self._measures):
+                    if not self._measures.silent or group is _cells or metric.name in _NO_TOTALS:
+                        yield metric
 
 
 def _gauge(name: str, meaning: str, value: float) -> Metric:
@@ -48,7 +56,7 @@ def _problems(now: Measures) -> Iterator[Metric]:
         "kestrel_problems", "What `kestrel status` lists. All are 0 if all is well.", labels=labels
     )
     places = GaugeMetricFamily("kestrel_store_problems", "The same, at stores.", labels=["kind", "store"])
-    for kind in KINDS:
+    for kind in (kind for kind in KINDS if kind.name in found or not now.silent):  # A silent cell may have any.
         kinds.add_metric([kind.name, kind.severity, kind.runbook], found[kind.name].count if kind.name in found else 0)
     counts: Counter[tuple[str, str]] = Counter()
     for problem in found.values():
@@ -65,7 +73,7 @@ def _whole(now: Measures) -> Iterator[Metric]:
     yield _gauge("catalogue_bytes", "The catalogue's size on disk.", now.server.bytes)
     yield _gauge("catalogue_oldest_transaction_seconds", "It holds back vacuum.", now.server.oldest_transaction)
     yield _gauge("catalogue_xid_age", "Transactions since the oldest unfrozen row.", now.server.xid_age)
-    yield _gauge("deletion_paused", "Whether all deletion is paused.", now.grid[DELETION_PAUSED])
+    yield _gauge("deletion_paused", "Whether all deletion is paused.", now.deletion_paused)
     yield _gauge("rules_stuck", "Rules that are stuck.", now.stuck_rules)
     yield _gauge("files_lost", "Registered files with no available replica.", sum(one.files for one in now.lost))
     yield _gauge("held_files", "Last copies that no rule wants.", now.held.files)
@@ -73,9 +81,10 @@ def _whole(now: Measures) -> Iterator[Metric]:
 
 
 def _work(now: Measures) -> Iterator[Metric]:
+    roles = ALL_ROLES if now.cells else ROLES
     running = Counter(worker.role for worker in now.workers)
-    yield _by("role", "processes", "Processes with a live heartbeat.", {role: running[role] for role in ROLES})
-    arrears = {role: max((one.arrears for one in now.workers if one.role == role), default=0) for role in ROLES}
+    yield _by("role", "processes", "Processes with a live heartbeat.", {role: running[role] for role in roles})
+    arrears = {role: max((one.arrears for one in now.workers if one.role == role), default=0) for role in roles}
     yield _by("role", "arrears_files", "Ordinary work that waits for the busiest process, and for no store.", arrears)
     queues = {job.value: Queue(job, 0, 0, 0) for job in Job} | {queue.job: queue for queue in now.queues}
     yield _by("queue", "queue_files", "Files that wait for work.", {job: q.files for job, q in queues.items()})
@@ -108,3 +117,27 @@ def _stores(now: Measures) -> Iterator[Metric]:
         if audit.last_judged and audit.last_judged.judged_at
     }
     yield _by("store", "store_last_audit_timestamp_seconds", "When a dump of it was last judged.", judged)
+
+
+def _cells(now: Measures) -> Iterator[Metric]:
+    def each(name: str, meaning: str, value: Callable[[Measures], float]) -> Metric:
+        return _by("cell", f"cell_{name}", meaning, {str(cell): value(own) for cell, own in now.answering.items()})
+
+    def each_by(label: str, name: str, meaning: str, values: Callable[[Measures], Mapping[str, float]]) -> Metric:
+        family = GaugeMetricFamily(f"kestrel_cell_{name}", meaning, labels=["cell", label])
+        for cell, own in now.answering.items():
+            for key, value in values(own).items():
+                family.add_metric([str(cell), key], value)
+        return family
+
+    if not now.cells:
+        return
+    yield _by("cell", "cell_up", "Whether it can commit.", {str(cell): bool(own) for cell, own in now.cells.items()})
+    yield each("bytes", "Its size on disk.", lambda own: own.server.bytes)
+    yield each("standbys", "Standbys that are connected to its primary.", lambda own: own.server.standbys)
+    yield each("transactions_per_second", "Those that it has led lately.", lambda own: own.crossings.commits)
+    yield each("crossings_per_second", "Those of them that included another cell.", lambda own: own.crossings.crossings)
+    yield each("prepared", "Crossings that wait there for their leaders.", lambda own: own.crossings.prepared)
+    yield each("oldest_prepared_seconds", "The age of the oldest.", lambda own: own.crossings.oldest_prepared)
+    yield each_by("role", "processes", "Its live processes.", lambda own: Counter(one.role for one in own.workers))
+    yield each_by("queue", "queue_files", "Files that wait there.", lambda own: {q.job: q.files for q in own.queues})

@@ -6,6 +6,7 @@ docs/monitoring.md. Its metric, its alert, its lines in `kestrel status` and its
 
 from collections.abc import Callable, Iterable, Iterator
 from datetime import timedelta
+from functools import wraps
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -15,7 +16,7 @@ from kestrel.model.audit import DarkState
 from kestrel.model.findings import NO_COPY_LEFT
 from kestrel.model.markers import what_to_make, what_to_replace
 from kestrel.model.measures import Backup, Cause, Measures
-from kestrel.model.node import ROLES
+from kestrel.model.node import ALL_ROLES, ROLES
 from kestrel.model.settings import AUDIT_EVERY, DELETION_PAUSED
 from kestrel.model.stores import StoreKind
 from kestrel.model.units import format_duration, format_size
@@ -75,6 +76,8 @@ def problems(now: Measures) -> list[Problem]:
         if cases := sorted(kind.check(now), key=lambda case: -case.count):
             count = kind.total(now) if kind.total else sum(case.count for case in cases)
             summary = kind.summary.format(n=f"{count:,}", s="" if count == 1 else "s")
+            if now.silent and "{n}" in kind.summary and kind.check is not cell_silent:
+                summary += ", as far as is known"
             found.append(Problem(kind.name, kind.severity, summary, count, kind.command, kind.runbook, cases))
     return sorted(found, key=lambda problem: ("urgent", "warning", "notice").index(problem.severity))
 
@@ -89,6 +92,19 @@ def _kind(
     return register
 
 
+def _in_each_cell(check: Check) -> Check:
+    """For what every cell has of its own: daemons, servers and backups."""
+
+    @wraps(check)
+    def cases(now: Measures) -> Iterator[Case]:
+        if not now.cells:
+            yield from check(now)
+        for cell, own in now.answering.items():
+            yield from (msgspec.structs.replace(one, subject=f"{one.subject} (cell {cell})") for one in check(own))
+
+    return cases
+
+
 def _span(seconds: float) -> str:
     return format_duration(timedelta(seconds=round(seconds)))
 
@@ -101,6 +117,32 @@ def _share(used: int, limit: int) -> str:
     return f"{100 * used // limit if limit else 100}% of {format_size(limit)} is used."
 
 
+@_kind("urgent", "{n} silent cell{s}", "kestrel ps", "a-cell-is-away")
+def cell_silent(now: Measures) -> Iterator[Case]:
+    return (Case(f"Cell {cell}", "Calls that need it fail, and totals are unknown.") for cell in now.silent)
+
+
+@_kind("urgent", "The pause of deletion may not hold everywhere", "kestrel deletion status", "a-cell-is-away")
+def pause_incomplete(now: Measures) -> Iterator[Case]:
+    for cell in now.may_be_deleting if now.grid[DELETION_PAUSED] else ():
+        yield Case(f"Cell {cell}", "It cannot be asked." if cell in now.silent else "It has yet to hear of it.")
+
+
+@_kind("urgent", "Changes to several cells are unfinished", "kestrel ps", "a-cell-is-away")
+def crossing_stalled(now: Measures) -> Iterator[Case]:
+    for cell, own in now.answering.items():
+        if (waited := own.crossings.oldest_prepared) > PROMPT_WAIT:
+            detail = f"One has waited {_span(waited)} for cell {own.crossings.leader}, with its locks. So has the feed."
+            yield Case(f"Cell {cell}", detail)
+
+
+@_kind("urgent", "{n} cell{s} with old stores, settings or accounts", "kestrel ps", "a-cell-is-away")
+def cell_behind(now: Measures) -> Iterator[Case]:
+    for cell, own in now.answering.items():
+        if own.grid.revision < now.due_revision:
+            yield Case(f"Cell {cell}", f"It has revision {own.grid.revision}, and cell 0 has {now.grid.revision}.")
+
+
 @_kind("urgent", "{n} lost file{s}", "kestrel audit lost", "files-are-lost")
 def files_lost(now: Measures) -> Iterator[Case]:
     for one in now.lost:
@@ -109,12 +151,16 @@ def files_lost(now: Measures) -> Iterator[Case]:
 
 
 @_kind("urgent", "{n} part{s} not running", "kestrel ps", "a-queue-grows")
+@_in_each_cell
 def part_missing(now: Measures) -> Iterator[Case]:
     running = {worker.role for worker in now.workers}
-    return (Case(role, f"No {role} is running.") for role in ROLES if role not in running)
+    needed = ALL_ROLES if now.grid.cells else ROLES
+    running |= {"api"} if now.grid.cell else set()  # All are cell 0's.
+    return (Case(role, f"No {role} is running.") for role in needed if role not in running)
 
 
 @_kind("urgent", "Rules are not being evaluated", "kestrel ps", "a-queue-grows")
+@_in_each_cell
 def evaluation_stalled(now: Measures) -> Iterator[Case]:
     """An evaluator that tries the same work for ever has a heartbeat, so only the work's age shows it."""
     for subject, waited, patience in (
@@ -131,6 +177,7 @@ def evaluation_stalled(now: Measures) -> Iterator[Case]:
 
 
 @_kind("urgent", "{n} piece{s} of work set aside", "kestrel ps", "work-is-set-aside")
+@_in_each_cell
 def work_set_aside(now: Measures) -> Iterator[Case]:
     for one in now.set_aside:
         named = ", ".join(one.examples) + ", and more" * (one.items > len(one.examples))
@@ -138,12 +185,14 @@ def work_set_aside(now: Measures) -> Iterator[Case]:
 
 
 @_kind("urgent", "The catalogue has no spare standby", "kestrel ps", "nothing-answers")
+@_in_each_cell
 def standby_missing(now: Measures) -> Iterator[Case]:
     if now.server.synchronous and now.server.standbys < 2:
         yield Case("Catalogue", "If one more of its servers fails, nothing can be written.")
 
 
 @_kind("urgent", "The catalogue's vacuum is held back", "kestrel status", "the-event-feed-stops")
+@_in_each_cell
 def vacuum_held_back(now: Measures) -> Iterator[Case]:
     if now.server.oldest_transaction > LONGEST_TRANSACTION:
         yield Case("Catalogue", f"A transaction has been open for {_span(now.server.oldest_transaction)}.")
@@ -167,12 +216,14 @@ def _backup_case(one: Backup, now: Measures) -> Case:
 
 
 @_kind("urgent", "The backup is over a minute behind", "kestrel ps", "the-backup-falls-behind")
+@_in_each_cell
 def backup_behind(now: Measures) -> Iterator[Case]:
     if all(_backup_is_late(one, now) for one in now.backups):
         yield from (_backup_case(one, now) for one in now.backups)
 
 
 @_kind("warning", "The backup is failing on {n} machine{s}", "kestrel ps", "the-backup-falls-behind")
+@_in_each_cell
 def backup_failing(now: Measures) -> Iterator[Case]:
     """Little is at risk yet: the failure is new, or only of the bases, or another machine keeps up."""
     if not any(backup_behind(now)):
@@ -261,6 +312,7 @@ def subscription_refused(now: Measures) -> Iterator[Case]:
 
 
 @_kind("warning", "{n} part{s} falling behind", "kestrel ps", "a-queue-grows")
+@_in_each_cell
 def part_behind(now: Measures) -> Iterator[Case]:
     for role in sorted({worker.role for worker in now.workers if worker.arrears > WORTH_SLOWING}):
         yield Case(role, f"The {role} cannot keep up. If that gets worse, those who add the work are slowed.")
@@ -287,7 +339,7 @@ def work_failing(now: Measures) -> Iterator[Case]:
 
 @_kind("warning", "All deletion is paused", "kestrel deletion status", "data-is-being-deleted-by-mistake")
 def deletion_paused(now: Measures) -> Iterator[Case]:
-    if now.grid[DELETION_PAUSED]:
+    if now.deletion_paused:
         unclaimed = any(store.marker in store.former_markers for store in now.grid.stores.values())
         claim = " That also takes the stores from the cluster that the backup came from." if unclaimed else ""
         yield Case("Deletion", f"Stores fill up until it is resumed.{claim}")

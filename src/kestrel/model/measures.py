@@ -7,6 +7,7 @@ from typing import Literal, NamedTuple
 
 from kestrel.model.findings import StoreAudit
 from kestrel.model.grid import Grid
+from kestrel.model.settings import DELETION_PAUSED
 from kestrel.model.timeline import WallTime
 
 Cause = Literal["failing", "unplaced", "lost"]
@@ -19,6 +20,7 @@ class Worker:
     pid: int
     started_at: datetime
     arrears: int
+    cell: int = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -38,6 +40,14 @@ class Stuck:
     rules: int
     since: datetime
     example: str | None
+
+
+class SpreadStuck(NamedTuple):
+    """A rule that is among a cell's `Stuck`, and may be among another's too."""
+
+    cause: Cause
+    store: str | None
+    rule: int
 
 
 @dataclass(frozen=True, slots=True)
@@ -74,6 +84,16 @@ class Server(NamedTuple):
     oldest_transaction: float = 0
     xid_age: int = 0
     synchronous: bool = False  # Commits wait for a standby.
+
+
+class Crossings(NamedTuple):
+    """How one cell works with the others."""
+
+    commits: float = 0  # Each second, of the transactions that it leads.
+    crossings: float = 0  # Those of them that include another cell.
+    prepared: int = 0
+    oldest_prepared: float = 0  # Seconds.
+    leader: int | None = None  # Of that one.
 
 
 class Backup(NamedTuple):
@@ -165,6 +185,7 @@ class Survey:
     audits: Sequence[StoreAudit] = ()
     blockages: Sequence[Blockage] = ()
     hidden: Sequence[Hidden] = ()
+    spread: Sequence[SpreadStuck] = ()
 
 
 @dataclass(frozen=True)
@@ -186,3 +207,24 @@ class Measures:
     stored: Mapping[int, Contents] = field(default_factory=dict)  # Every store's.
     inflows: Mapping[int, Inflow] = field(default_factory=dict)
     survey: Survey = field(default_factory=Survey)
+    crossings: Crossings = field(default_factory=Crossings)
+    due_revision: int = 0  # Of the grid. Every cell has had ample time to follow it.
+    # If these are the sums of several cells: each one's own. While any is None, since it is silent, they are no totals.
+    cells: Mapping[int, "Measures | None"] = field(default_factory=dict)
+
+    @property
+    def answering(self) -> dict[int, "Measures"]:
+        return {cell: own for cell, own in self.cells.items() if own}
+
+    @property
+    def silent(self) -> list[int]:
+        return [cell for cell, own in self.cells.items() if not own]
+
+    @property
+    def may_be_deleting(self) -> list[int]:
+        """Those of several cells that are not known to have paused deletion."""
+        return [cell for cell, own in self.cells.items() if not (own and own.grid[DELETION_PAUSED])]
+
+    @property
+    def deletion_paused(self) -> bool:
+        return self.grid[DELETION_PAUSED] and not self.may_be_deleting

@@ -125,7 +125,8 @@ async def _beat(context: Context) -> None:
     who = context.worker, context.role, socket.gethostname(), os.getpid(), context.arrears, context.sightings.own()
     await context.db.keep_time()
     busy = pressure.measure() if (own := context is context.own) else 0.0
-    pulse = await context.db.peek(lambda tx: workers.beat(tx, *who, busy, context.failing, own=own))
+    rates = context.db.tally.rates()
+    pulse = await context.db.peek(lambda tx: workers.beat(tx, *who, busy, context.failing, own=own, rates=rates))
     context.worst_arrears = _with_other_cells(context, pulse.worst_arrears) if own else pulse.worst_arrears
     context.presence.note_beat(pulse.wall)
     context.sightings.note(pulse.reports)

@@ -64,7 +64,8 @@ async def report(tx: Tx, name: str) -> Report:
     rows = await tx.rows(SQL.remains, store.id, drain["last_pass"], MOST_GROUPS + 1)
     rows = rows if files else [row for row in rows if not row["files"]]
     stuck_move = await tx.value(SQL.stuck_move, store.id)
-    errors = {id_: one.error for id_, one in (await progress.of(tx, {stuck_move or 0, *(r[1] for r in rows)})).items()}
+    states = await progress.here(tx, {stuck_move or 0, *(row[1] for row in rows)})
+    errors = {id_: one.error for id_, one in states.items()}
     obstacles = {
         Cause.LAST_COPY: errors.get(stuck_move),
         Cause.DELETING: _closed_to_deletion(tx, store) or await tx.value(SQL.failing_deletion, store.id),

@@ -21,6 +21,7 @@ from kestrel.catalogue.db.across import CROSSING, Crossing
 from kestrel.catalogue.db.connections import BORROWER, Pool, for_everyone
 from kestrel.catalogue.db.directory import Directory
 from kestrel.catalogue.db.fences import FENCE, require_replicated
+from kestrel.catalogue.db.tally import Tally
 from kestrel.catalogue.db.transaction import Away, Retry, Tx
 from kestrel.catalogue.db.verdicts import Verdict
 from kestrel.model.cells import Cell
@@ -85,6 +86,7 @@ class Database:
         # Brings the other cells up to what a transaction has changed. It is run before a commit that may need it.
         self.send: Work[None] = _nothing
         self.directory = Directory(self.reach, self.know_of)
+        self.tally = Tally()
         self.silent = False  # As `watch` has found.
         self._url, self._size, self._own = url, size, True
         self._cells: dict[int, Database] = {}  # All the cells of one process share this.
@@ -308,6 +310,8 @@ class Database:
                 raise
         if committed and tx.wakes:
             self.on_wake(tx.wakes)
+        if committed and crossing:
+            self.tally.note(crossed=bool(crossing.others))
         if committed and crossing and not whole:
             await self._finish(crossing.verdict)
         if isinstance(outcome, UNSENT):

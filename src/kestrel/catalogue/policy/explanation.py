@@ -55,12 +55,12 @@ async def of(tx: Tx, rule: Rule) -> Explanation:
     left = await tx.rows(SQL.work_left, rule.id, stores, BYTES_LIKE_A_FILE)
     rates = dict(map(tuple, await tx.rows(SQL.rates, stores, BYTES_LIKE_A_FILE)))
     seconds = [work / rates[store] if store in rates else None for store, work in left]
-    return explain(tx.grid, clock.now(), rule, now, locks, queued, seconds)
+    return explain(tx.grid, clock.of(tx.grid.cell).now(), rule, now, locks, queued, seconds)
 
 
 async def stuck_requests(tx: Tx, rule: int) -> list[Request]:
     """A sample of the rule's files that are failing or hindered."""
-    closed = closures(tx.grid, clock.now())
+    closed = closures(tx.grid, clock.of(tx.grid.cell).now())
     hindrances = list(closed.unwritable), list(closed.unreadable)
     return await requests_in(tx, await tx.column(SQL.stuck, rule, *hindrances, TASKS_A_PAGE))
 

@@ -47,6 +47,11 @@ async def of(tx: Tx, rules: Collection[int]) -> dict[int, Progress]:
     }
 
 
+async def here(tx: Tx, rules: Collection[int]) -> dict[int, Progress]:
+    """Like `of`, for what this cell alone has of each."""
+    return {row["id"]: progress for row, progress in await _read(tx, rules) if not row["ended"]}
+
+
 async def _whole(tx: Tx, rules: Collection[int]) -> list[tuple[asyncpg.Record, Progress]]:
     """Each rule's row here. For those that were born here, the progress is that of all their parts."""
     if not tx.grid.cells:
@@ -57,7 +62,7 @@ async def _whole(tx: Tx, rules: Collection[int]) -> list[tuple[asyncpg.Record, P
         if part is not tx:
             has = set(dids)
             ids = [id_ for id_, did in on.items() if did in has]
-            found = {row["id"]: progress for row, progress in await _read(part, ids) if not row["ended"]}
+            found = await here(part, ids)
             for id_ in ids:
                 others[id_].append(found.get(id_, NOT_THERE))
     return [(row, _sum(progress, *others[row["id"]])) for row, progress in await _read(tx, rules)]
@@ -73,7 +78,7 @@ def _sum(*all_: Progress) -> Progress:
 
 
 async def _read(tx: Tx, rules: Collection[int]) -> list[tuple[asyncpg.Record, Progress]]:
-    closed = closures(tx.grid, clock.now())
+    closed = closures(tx.grid, clock.of(tx.grid.cell).now())
     hindrances = STUCK_AFTER, list(closed.unwritable), list(closed.unreadable)
     rows = await tx.rows(SQL.progress, list(rules), *hindrances, FEW_PENDING, drift.STEP)
     return [(row, _progress(row, tx.grid, closed)) async for row in tx.paced(rows)]

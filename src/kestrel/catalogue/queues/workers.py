@@ -39,11 +39,12 @@ async def beat(
     failing: Mapping[str, str] | None = None,
     *,
     own: bool = True,
+    rates: tuple[float, float] = (0, 0),
 ) -> Pulse:
     """In the process's `own` cell, it also sets the time of day of its `clock`."""
     asked, own_time = steady(), time.time()  # noqa: TID251 (this machine's vote)
     [(latest_event, now, worst, reports, skews, cores)] = await tx.rows(
-        SQL.beat, worker, role, host, pid, arrears, SILENCE, sightings or {}, own_time, busy, failing or {}
+        SQL.beat, worker, role, host, pid, arrears, SILENCE, sightings or {}, own_time, busy, failing or {}, *rates
     )
     if own:
         clock.note(now.timestamp() + median_skew(skews), asked, steady())

@@ -47,7 +47,10 @@ CREATE TABLE workers (
     sightings  jsonb NOT NULL DEFAULT '{}',  -- By store, if any process doubts it: whether it answers this one.
     -- The share of a core that each process uses. Their sum tells all of them how long to wait for larger batches.
     busy       double precision NOT NULL DEFAULT 0,
-    failing    jsonb NOT NULL DEFAULT '{}'  -- By name, the error of each of its loops that keeps failing.
+    failing    jsonb NOT NULL DEFAULT '{}',  -- By name, the error of each of its loops that keeps failing.
+    -- With several cells: the transactions that it leads in this one each second, and those of them that cross.
+    commits    double precision NOT NULL DEFAULT 0,
+    crossings  double precision NOT NULL DEFAULT 0
 );
 
 -- Which mover writes to each store. A lease lasts as long as its mover's heartbeat.

@@ -2,6 +2,8 @@
 
 import math
 from collections.abc import Collection
+from dataclasses import replace
+from datetime import timedelta
 
 from kestrel.catalogue.admin import drain_reports
 from kestrel.catalogue.audit import findings
@@ -16,6 +18,7 @@ from kestrel.model.measures import (
     Amount,
     Blockage,
     Contents,
+    Crossings,
     Failing,
     Hidden,
     Inflow,
@@ -37,14 +40,17 @@ SQL = statements_beside(__file__)
 
 HIDDEN_EXAMINED = 20_000  # Replicas. A whole server's may be hidden, and the status must still answer.
 UPLOADS_EXAMINED = 5_000  # Likewise, while no verifier runs.
+FOLLOWED_WITHIN = timedelta(seconds=30)
 
 
 async def take(tx: Tx, survey: Survey) -> Measures:
-    waits = [seconds or 0 for statement in (SQL.waits, SQL.policy_waits) for seconds in (await tx.rows(statement))[0]]
-    return Measures(
+    """Of one cell. A spread rule counts at its home."""
+    waited = await tx.rows(SQL.waits) + await tx.rows(SQL.policy_waits, tx.grid.cell)
+    waits = [seconds or 0 for row in waited for seconds in row]
+    taken = Measures(
         grid=tx.grid,
         time=await tx.now(),
-        workers=[Worker(*row) for row in await tx.rows(SQL.workers, SILENCE)],
+        workers=[replace(Worker(*row), cell=tx.grid.cell) for row in await tx.rows(SQL.workers, SILENCE)],
         queues=[
             Queue(*row) for row in (*await tx.rows(SQL.queues), *await tx.rows(SQL.upload_queue, UPLOADS_EXAMINED))
         ],
@@ -52,7 +58,7 @@ async def take(tx: Tx, survey: Survey) -> Measures:
         failing=[Failing(*row) for row in await tx.rows(SQL.failing, STUCK_AFTER, INTERNAL_ERROR)],
         unevaluated=[Unevaluated(*row) for row in await tx.rows(SQL.unevaluated)],
         set_aside=[SetAside(*row) for row in await tx.rows(SQL.set_aside, SILENCE)],
-        stuck_rules=await tx.value(SQL.stuck_rules),
+        stuck_rules=await tx.value(SQL.stuck_rules, tx.grid.cell),
         refused=[Refused(*row) for row in await tx.rows(SQL.refused)] + await subscriptions.unable_to_match(tx),
         lost=await overview.lost(tx),
         held=Amount(*(await tx.rows(SQL.held))[0]),
@@ -62,6 +68,10 @@ async def take(tx: Tx, survey: Survey) -> Measures:
         inflows={store: Inflow(*rates) for store, *rates in await tx.rows(SQL.copies)},
         survey=survey,
     )
+    if not tx.grid.cells:
+        return taken
+    [crossings], due = await tx.rows(SQL.crossings, SILENCE), await tx.value(SQL.due_revision, FOLLOWED_WITHIN)
+    return replace(taken, crossings=Crossings(*crossings), due_revision=due or 0)
 
 
 async def stored(tx: Tx, stores: Collection[int]) -> dict[int, Contents]:
@@ -74,6 +84,7 @@ async def survey(tx: Tx) -> Survey:
     drains = [await drain_reports.report(tx, name) for name in await tx.column(SQL.being_drained)]
     return Survey(
         stuck=await overview.stuck(tx),
+        spread=await overview.spread_stuck(tx),
         quotas=[
             QuotaUse(budget.account, limit.expression, limit.used, int(limit.bytes))
             for budget in budgets.values()

@@ -25,7 +25,7 @@ SELECT 'upload', sum(files)::bigint, sum(bytes)::bigint, extract(epoch FROM cata
 HAVING count(*) > 0;
 
 -- name: stuck_rules
-SELECT count(*) FROM rules WHERE stuck_since IS NOT NULL AND announced = 'STUCK' AND NOT ended;
+SELECT count(*) FROM rules WHERE stuck_since IS NOT NULL AND announced = 'STUCK' AND NOT ended AND id >> 48 = $1::int;
 
 -- name: waits
 SELECT extract(epoch FROM catalogue_now() - (SELECT min(turn) FROM pending WHERE NOT bulk))::float8,
@@ -36,7 +36,7 @@ SELECT extract(epoch FROM catalogue_now() - (SELECT min(turn) FROM pending WHERE
 SELECT extract(epoch FROM catalogue_now() - (SELECT since FROM unmatched ORDER BY id LIMIT 1))::float8,
     extract(epoch FROM catalogue_now() - (SELECT min(due) FROM matches WHERE due IS NOT NULL))::float8,
     extract(epoch FROM catalogue_now() - (
-        SELECT min(expires_at) FROM rules WHERE expires_at IS NOT NULL AND NOT locked AND NOT ended))::float8;
+        SELECT min(expires_at) FROM rules WHERE expires_at IS NOT NULL AND NOT locked AND NOT ended AND id >> 48 = $1::int))::float8;
 
 -- name: failing
 -- Failing copies show as stuck rules, and fruitless rescues as lost files. What blames nobody only waits its turn.
@@ -106,3 +106,13 @@ SELECT (SELECT count(*) FROM pg_stat_replication WHERE NOT starts_with(applicati
     (SELECT coalesce(extract(epoch FROM wall_now() - min(xact_start)), 0)::float8 FROM pg_stat_activity
      WHERE backend_xid IS NOT NULL OR backend_xmin IS NOT NULL),
     (SELECT max(age(datfrozenxid)) FROM pg_database), current_setting('synchronous_standby_names') <> '';
+
+-- name: crossings
+SELECT * FROM (SELECT coalesce(sum(commits), 0) AS commits, coalesce(sum(crossings), 0) AS crossings
+               FROM workers WHERE seen_at > catalogue_now() - $1 * interval '1s') led,
+    (SELECT count(*), greatest(extract(epoch FROM wall_now() - min(prepared)), 0)::float8,
+         (array_agg(split_part(gid, ' ', 3)::int ORDER BY prepared))[1]
+     FROM pg_prepared_xacts WHERE database = current_database() AND gid LIKE 'kestrel %') prepared;
+
+-- name: due_revision
+SELECT revision FROM grid_changes WHERE at < catalogue_now() - $1::interval ORDER BY revision DESC LIMIT 1;

@@ -12,7 +12,7 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.policy import progress, rules
 from kestrel.decisions.closures import closures
 from kestrel.model.counts import LockStatus
-from kestrel.model.measures import Cause, Lost, Stuck
+from kestrel.model.measures import Cause, Lost, SpreadStuck, Stuck
 from kestrel.model.tasks import STUCK_AFTER
 from kestrel.net.clock import clock
 
@@ -50,7 +50,7 @@ class Collection:
 
 
 async def stuck(tx: Tx) -> list[Stuck]:
-    closed = closures(tx.grid, clock.now())
+    closed = closures(tx.grid, clock.of(tx.grid.cell).now())
     reasons = closed.unreadable | closed.unwritable
     return [
         Stuck(cause, store and tx.grid.stores[store].name, count, since, reasons.get(store, example))
@@ -58,8 +58,13 @@ async def stuck(tx: Tx) -> list[Stuck]:
     ]
 
 
+async def spread_stuck(tx: Tx) -> list[SpreadStuck]:
+    rows = await _over_causes(tx, SQL.spread, tx.grid.cell) if tx.grid.cells else []
+    return [SpreadStuck(cause, store and tx.grid.stores[store].name, rule) for cause, store, rule in rows]
+
+
 async def _over_causes(tx: Tx, statement: str, *arguments: object) -> list[asyncpg.Record]:
-    unwritable, unreadable = map(list, closures(tx.grid, clock.now()))
+    unwritable, unreadable = map(list, closures(tx.grid, clock.of(tx.grid.cell).now()))
     return await tx.rows(SQL.causes + statement, STUCK_AFTER, unwritable, unreadable, LockStatus.STUCK, *arguments)
 
 

@@ -1,5 +1,5 @@
 -- name: causes
--- Opens the next two statements. Takes STUCK_AFTER, the unwritable and unreadable stores, and LockStatus.STUCK.
+-- Opens the next three statements. Takes STUCK_AFTER, the unwritable and unreadable stores, and LockStatus.STUCK.
 WITH stuck AS MATERIALIZED (
     SELECT id, account, shortfall, stuck_since FROM rules WHERE stuck_since IS NOT NULL AND announced = 'STUCK'),
 causes AS (
@@ -15,6 +15,10 @@ causes AS (
 
 -- name: by_cause
 SELECT cause, store, count(DISTINCT id), min(stuck_since), min(example) FROM causes GROUP BY 1, 2 ORDER BY 3 DESC, 1, 2;
+
+-- name: spread
+SELECT DISTINCT cause, store, id FROM causes c
+WHERE id >> 48 <> $5::int OR EXISTS (SELECT FROM parts WHERE collection = (SELECT did FROM rules WHERE id = c.id) OFFSET 0);
 
 -- name: with_cause
 SELECT DISTINCT id FROM causes

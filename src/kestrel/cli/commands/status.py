@@ -38,12 +38,35 @@ def _describe(now: dict[str, Any]) -> None:
                 output.size(one["bytes"]),
                 format_duration(timedelta(seconds=one["oldest_seconds"])),
             ]
-            for one in now["queues"]
+            for one in now["queues"] or ()
             if one["files"]
         ],
-        empty="No work is waiting.",
+        empty="The queues' totals are unknown." if now["queues"] is None else "No work is waiting.",
     )
+    if now.get("cells"):
+        _describe_cells(now["cells"], now["workers"])
     output.say(f"\nRunning: {', '.join(f'{count} {role}' for role, count in sorted(running.items())) or 'nothing'}")
+
+
+def _describe_cells(cells: list[dict[str, Any]], workers: list[dict[str, Any]]) -> None:
+    daemons = Counter(worker["cell"] for worker in workers if worker["role"] != "api")
+
+    def row(one: dict[str, Any]) -> list[object]:
+        if not one["answers"]:
+            return [one["cell"], "silent", *[None] * 5]
+        waiting = [queue for queue in one["queues"] if queue["files"]]
+        oldest = max((timedelta(seconds=queue["oldest_seconds"]) for queue in waiting), default=None)
+        led = one["transactions_per_second"]
+        return [
+            *(one["cell"], "ok", daemons[one["cell"]], sum(queue["files"] for queue in waiting)),
+            None if oldest is None else format_duration(oldest),
+            f"{one['crossings_per_second'] / led:.0%}" if led else None,
+            one["prepared"],
+        ]
+
+    output.say()
+    headings = ["cell", "state", "daemons", "files waiting", "oldest", "crossing", "prepared"]
+    output.table(headings, map(row, cells), empty="")
 
 
 def _describe_problem(problem: dict[str, Any]) -> None:

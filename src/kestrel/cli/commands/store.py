@@ -43,7 +43,8 @@ def store() -> None:
 
 
 def store_row(one: dict[str, Any]) -> list[object]:
-    full = f"{100 * one['used_bytes'] // one['capacity']}%" if one["capacity"] else None  # So that 100% means full.
+    known = one["capacity"] and one["used_bytes"] is not None
+    full = f"{100 * one['used_bytes'] // one['capacity']}%" if known else None  # So that 100% means full.
     size = output.size(one["bytes"])
     return [one["name"], one["type"], one["site"], one["files"], size, full, one["state"], one["reason"] or ""]
 

@@ -99,11 +99,11 @@ async def examine_rule(call: Call, rule_id: UUID) -> Analysis:
 
 
 def _hindrance(grid: Grid, request: Request) -> str | None:
-    return closures(grid, clock.now()).cause(request.store, request.file.holders)
+    return closures(grid, clock.of(grid.cell).now()).cause(request.store, request.file.holders)
 
 
 def _stuck(grid: Grid, request: Request) -> StuckTransfer:
-    file, unreadable = request.file, closures(grid, clock.now()).unreadable
+    file, unreadable = request.file, closures(grid, clock.of(grid.cell).now()).unreadable
     return StuckTransfer(
         file.scope,
         file.name,

@@ -47,6 +47,3 @@ async def metrics(call: Call) -> Response:
     """The whole cluster's, whichever process answers. They name stores, but no account or file."""
     text = await call.shared(Exposition).text(call.shared(Measurer))
     return Response(body=text, headers={"Content-Type": CONTENT_TYPE_LATEST})
-
-
-ONE_CELL_ONLY = True

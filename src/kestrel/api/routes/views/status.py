@@ -11,15 +11,16 @@ from kestrel.api.call import Call
 from kestrel.api.measuring import Measurer
 from kestrel.api.table import Who, route
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.views import measures
+from kestrel.catalogue.views import measures, summing
 from kestrel.decisions.problems import Problem, problems
 from kestrel.decisions.store_habits import seal_of
 from kestrel.model.grid import Grid
-from kestrel.model.measures import Contents, Queue, Worker
-from kestrel.model.settings import DELETION_PAUSED
+from kestrel.model.measures import Contents, Measures, Queue, Worker
 from kestrel.model.stores import Seal, Store, StoreKind
+from kestrel.model.sums import added_by_key
 
 MOST_CASES = 50
+_UNKNOWN: tuple[int | None, int | None, int | None] = None, None, None
 
 StoreState = Literal["ok", "sick", "downtime", "draining", "off"]
 
@@ -37,9 +38,9 @@ class StoreInfo(msgspec.Struct):
     reported_at: datetime | None
     report_problem: str | None
     space_report: str | None
-    files: int  # Available replicas.
-    bytes: int
-    used_bytes: int  # With the room of replicas that are on their way in or out.
+    files: int | None  # Available replicas. In the status, these three are null while a cell is silent.
+    bytes: int | None
+    used_bytes: int | None  # With the room of replicas that are on their way in or out.
     state: StoreState
     reason: str | None
     kind: StoreKind | None
@@ -50,14 +51,27 @@ class StoreInfo(msgspec.Struct):
     syncs: bool
 
 
+class CellInfo(msgspec.Struct):
+    """All else is null while it does not answer."""
+
+    cell: int
+    answers: bool
+    queues: Sequence[Queue] | None = None
+    transactions_per_second: float | None = None  # Those that it leads.
+    crossings_per_second: float | None = None  # Those of them that include another cell.
+    prepared: int | None = None  # Crossings that wait there for their leaders.
+    oldest_prepared_seconds: float | None = None
+
+
 class Status(msgspec.Struct):
     version: str
     problems: list[Problem]
     deletion_paused: bool
     stores: list[StoreInfo]
     workers: Sequence[Worker]
-    queues: Sequence[Queue]
-    stuck_rules: int
+    queues: Sequence[Queue] | None  # These two are null while a cell is silent.
+    stuck_rules: int | None
+    cells: list[CellInfo]  # Empty if there is only one.
 
 
 def _state(store: Store, time: datetime) -> tuple[StoreState, str | None]:
@@ -74,13 +88,13 @@ def _state(store: Store, time: datetime) -> tuple[StoreState, str | None]:
     return ("off", f"no {', '.join(off)}") if off else ("ok", None)
 
 
-def _stores(grid: Grid, contents: Mapping[int, Contents], time: datetime) -> list[StoreInfo]:
+def _stores(grid: Grid, contents: Mapping[int, Contents] | None, time: datetime) -> list[StoreInfo]:
     return [
         StoreInfo(
             *(store.name, store.url, store.read_urls, "tape" if store.tape else "disk"),
             *(store.site, store.attributes, store.limit, store.capacity),
             *(store.reported_capacity, store.reported_at, store.report_problem, store.space_report),
-            *contents[store.id],
+            *(_UNKNOWN if contents is None else contents[store.id]),
             *_state(store, time),
             store.kind,
             store.token_base,
@@ -95,10 +109,11 @@ def _stores(grid: Grid, contents: Mapping[int, Contents], time: datetime) -> lis
 
 @route("GET", "/v1/stores", Who.USER)
 async def list_stores(call: Call) -> list[StoreInfo]:
-    async def work(tx: Tx) -> list[StoreInfo]:
-        return _stores(tx.grid, await measures.stored(tx, tx.grid.stores), await tx.now())
+    async def work(tx: Tx) -> tuple[Grid, dict[int, Contents], datetime]:
+        return tx.grid, await measures.stored(tx, tx.grid.stores), await tx.now()
 
-    return await call.read(work)
+    grids, contents, times = zip(*await call.everywhere(work), strict=True)
+    return _stores(summing.grid(grids), added_by_key(contents), times[0])
 
 
 @route("GET", "/v1/status", Who.USER)
@@ -108,12 +123,14 @@ async def show_status(call: Call) -> Status:
     return Status(
         kestrel.__version__,
         [msgspec.structs.replace(problem, cases=problem.cases[:MOST_CASES]) for problem in problems(now)],
-        now.grid[DELETION_PAUSED],
-        _stores(now.grid, now.stored, now.time),
+        now.deletion_paused,
+        _stores(now.grid, None if now.silent else now.stored, now.time),
         now.workers,
-        now.queues,
-        now.stuck_rules,
+        None if now.silent else now.queues,
+        None if now.silent else now.stuck_rules,
+        [_cell(cell, own) for cell, own in now.cells.items()],
     )
 
 
-ONE_CELL_ONLY = True
+def _cell(cell: int, own: Measures | None) -> CellInfo:
+    return CellInfo(cell, True, own.queues, *own.crossings[:4]) if own else CellInfo(cell, False)

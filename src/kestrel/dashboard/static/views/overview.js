@@ -1,6 +1,6 @@
 import { get } from "../api.js";
 import { brief, count, duration, percent, plural, size } from "../format.js";
-import { card, columns, link, tiles } from "../parts.js";
+import { badge, card, columns, link, table, tiles } from "../parts.js";
 import { problems } from "./problems.js";
 import { NONE_ACTIVE, progressKeys, ruleTable } from "./rules.js";
 import { byNeed, storeTable } from "./stores.js";
@@ -24,11 +24,23 @@ function figures(status, traffic) {
     ["Healthy stores", `${count(healthy)} of ${count(status.stores.length)}`, `${plural(status.workers.length, "process", "processes")} running`]);
 }
 
+const cellsCard = ({ cells, workers }) =>
+  card("Cells", null, table(cells, "",
+    ["Cell", (one) => `${one.cell}`, "name"],
+    ["State", (one) => badge(one.answers ? "ok" : "silent")],
+    ["Daemons", (one) => one.answers && count(workers.filter(({ cell, role }) => cell === one.cell && role !== "api").length), "figure"],
+    ["Files waiting", (one) => one.answers && count(sum(one.queues, "files")), "figure"],
+    ["Transactions that cross", (one) => one.answers && percent(one.crossings_per_second, one.transactions_per_second), "figure"],
+    ["Prepared", (one) => one.answers && count(one.prepared), "figure"]));
+
 export async function overview(query) {
-  const [status, traffic, busy] = await Promise.all([
-    get("/v1/status"), trafficFor(query),
-    get("/v1/overview/rules", { state: "active", limit: ROWS }),
-  ]);
+  const totals = Promise.all([trafficFor(query), get("/v1/overview/rules", { state: "active", limit: ROWS })]);
+  totals.catch(() => {}); // They need every cell, and the status does not.
+  const status = await get("/v1/status");
+  if (status.cells.some((one) => !one.answers)) {
+    return { title: "Overview", command: "kestrel status", body: [problems(status.problems), cellsCard(status)] };
+  }
+  const [traffic, busy] = await totals;
   const body = [
     problems(status.problems),
     figures(status, traffic),
@@ -38,6 +50,7 @@ export async function overview(query) {
     columns(
       linksCard("", query, traffic),
       card("Stores", link(`all ${count(status.stores.length)}`, "stores"), storeTable(byNeed(status.stores).slice(0, ROWS + 1), true))),
+    status.cells.length > 0 && cellsCard(status),
   ];
   return { title: "Overview", command: "kestrel status", body };
 }
