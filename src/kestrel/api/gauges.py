@@ -130,8 +130,6 @@ def _cells(now: Measures) -> Iterator[Metric]:
                 family.add_metric([str(cell), key], value)
         return family
 
-    if not now.cells:
-        return
     yield _by("cell", "cell_up", "Whether it can commit.", {str(cell): bool(own) for cell, own in now.cells.items()})
     yield each("bytes", "Its size on disk.", lambda own: own.server.bytes)
     yield each("standbys", "Standbys that are connected to its primary.", lambda own: own.server.standbys)

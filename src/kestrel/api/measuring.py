@@ -2,10 +2,12 @@
 
 import asyncio
 import time
-from functools import cache
+from collections.abc import Awaitable, Callable
+from functools import cache, partial
+from typing import TypeVar
 
 from kestrel.catalogue.db.connections import for_everyone
-from kestrel.catalogue.db.database import Database, side_by_side
+from kestrel.catalogue.db.database import side_by_side
 from kestrel.catalogue.views import measures, summing
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.measures import Measures, Survey
@@ -15,31 +17,40 @@ CHEAP = 0.1  # Seconds.
 LONGEST_REUSE = 30.0
 LOOK_EVERY, LOOKS = 0.25, 8  # A cell is left out once it has been found silent so often in a row.
 
+T = TypeVar("T")
+
 
 class Measurer:
     """It needs cell 0. It waits for another that is slow, and goes on without one that is silent."""
 
     def __init__(self, context: Context) -> None:
-        self._db = context.db
-        self._of = cache(lambda cell: _OfCell(context.db.cell(cell)))
+        self._db = db = context.db
+        self._survey_of = cache(lambda cell: _Reused(partial(db.cell(cell).read, measures.survey)))
+        self._survey_of_all = _Reused(partial(measures.survey_all, db))
 
     async def measure(self) -> Measures:
-        first, others = await asyncio.gather(self._of(0).measure(), self._others())
-        if first.grid.cells.keys() - {0, *others}:  # One has just joined.
-            others = await self._others()
-        return summing.measures(first, others)
-
-    async def _others(self) -> dict[int, Measures | None]:
-        cells = [cell for cell in self._db.grid.cells if cell]
+        first = await self._take(0)
+        if not (cells := [cell for cell in first.grid.cells if cell]):
+            return first
         with for_everyone():
-            return dict(zip(cells, await side_by_side(map(self._unless_silent, cells)), strict=True))
+            others, joint = await asyncio.gather(
+                side_by_side(self._unless_silent([cell], self._take(cell)) for cell in cells),
+                self._unless_silent(cells, self._survey_of_all.get()),
+            )
+        if all(others) and not joint:  # A cell was silent for a moment.
+            joint = await self._survey_of_all.get()
+        return summing.measures(first, dict(zip(cells, others, strict=True)), joint or Survey())
 
-    async def _unless_silent(self, cell: int) -> Measures | None:
-        reading, silent = asyncio.create_task(self._of(cell).measure()), 0
+    async def _take(self, cell: int) -> Measures:
+        survey = await self._survey_of(cell).get()
+        return await self._db.cell(cell).read(lambda tx: measures.take(tx, survey))
+
+    async def _unless_silent(self, cells: list[int], needing_them: Awaitable[T]) -> T | None:
+        reading, silent = asyncio.ensure_future(needing_them), 0
         try:
             while not reading.done() and silent < LOOKS:
                 await asyncio.wait([reading], timeout=LOOK_EVERY)
-                silent = silent + 1 if self._db.cell(cell).silent else 0
+                silent = silent + 1 if any(self._db.cell(cell).silent for cell in cells) else 0
             return reading.result() if reading.done() else None
         except ServiceUnavailable:
             return None
@@ -47,21 +58,21 @@ class Measurer:
             reading.cancel()
 
 
-class _OfCell:
+class _Reused:
     """Every open dashboard asks, so a survey that was costly is reused for ten times as long as it took."""
 
-    def __init__(self, db: Database) -> None:
-        self._db = db
+    def __init__(self, read: Callable[[], Awaitable[Survey]]) -> None:
+        self._read = read
         self._surveying = asyncio.Lock()
         self._survey, self._stale_at = Survey(), 0.0
 
-    async def measure(self) -> Measures:
+    async def get(self) -> Survey:
         asked = time.monotonic()
         async with self._surveying:
             if asked >= self._stale_at:
                 started = time.monotonic()
                 with for_everyone():
-                    self._survey = await self._db.read(measures.survey)
+                    self._survey = await self._read()
                 took = time.monotonic() - started
                 self._stale_at = started + (0 if took < CHEAP else took + min(10 * took, LONGEST_REUSE))
-        return await self._db.read(lambda tx: measures.take(tx, self._survey))
+        return self._survey

@@ -7,6 +7,7 @@ from datetime import timedelta
 
 from kestrel.catalogue.admin import drain_reports
 from kestrel.catalogue.audit import findings
+from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.policy import quotas, subscriptions
@@ -80,18 +81,29 @@ async def stored(tx: Tx, stores: Collection[int]) -> dict[int, Contents]:
 
 
 async def survey(tx: Tx) -> Survey:
-    budgets = await quotas.budgets(tx, await tx.column(SQL.limited_accounts), with_held=True)
+    """Of one cell. With several, it lacks what `survey_all` has."""
     drains = [await drain_reports.report(tx, name) for name in await tx.column(SQL.being_drained)]
     return Survey(
         stuck=await overview.stuck(tx),
         spread=await overview.spread_stuck(tx),
-        quotas=[
-            QuotaUse(budget.account, limit.expression, limit.used, int(limit.bytes))
-            for budget in budgets.values()
-            for limit in budget.limits
-            if limit.bytes < math.inf
-        ],
-        audits=await findings.overview(tx, tx.grid.stores.values()),
+        quotas=[] if tx.grid.cells else await _quotas(tx),
+        audits=[] if tx.grid.cells else await findings.overview(tx, tx.grid.stores.values()),
         blockages=[Blockage(one.store, g.files, g.why) for one in drains for g in one.groups if g.blocked],
         hidden=[Hidden(*row) for row in await tx.rows(SQL.hidden, HIDDEN_EXAMINED)],
     )
+
+
+async def survey_all(db: Database) -> Survey:
+    """What can be read only from all cells together."""
+    audits = await db.read(lambda tx: findings.overview(tx, tx.grid.stores.values()))
+    return Survey(quotas=await db.read(_quotas), audits=audits)
+
+
+async def _quotas(tx: Tx) -> list[QuotaUse]:
+    budgets = await quotas.budgets(tx, await tx.column(SQL.limited_accounts), with_held=True)
+    return [
+        QuotaUse(budget.account, limit.expression, limit.used, int(limit.bytes))
+        for budget in budgets.values()
+        for limit in budget.limits
+        if limit.bytes < math.inf
+    ]

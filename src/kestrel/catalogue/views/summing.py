@@ -13,10 +13,8 @@ from kestrel.model.sums import added, added_by_key, folded
 from kestrel.net.clock import clock
 
 
-def measures(first: Measures, others: Mapping[int, Measures | None]) -> Measures:
+def measures(first: Measures, others: Mapping[int, Measures | None], joint: Survey) -> Measures:
     """What is judged cell by cell, such as waits and backups, stays as cell 0 has it."""
-    if not others:
-        return first
     all_ = [first, *filter(None, others.values())]
     return replace(
         first,
@@ -36,7 +34,7 @@ def measures(first: Measures, others: Mapping[int, Measures | None]) -> Measures
         server=_server([one.server for one in all_]),
         stored=added_by_key(one.stored for one in all_),
         inflows=added_by_key(one.inflows for one in all_),
-        survey=_survey([one.survey for one in all_]),
+        survey=_survey([one.survey for one in all_], joint),
     )
 
 
@@ -44,11 +42,10 @@ def _server(each: Sequence[Server]) -> Server:
     return folded([each], "", standbys=min, bytes=sum, oldest_transaction=max, xid_age=max, synchronous=all)[0]
 
 
-def _survey(each: Sequence[Survey]) -> Survey:
-    return Survey(
+def _survey(each: Sequence[Survey], joint: Survey) -> Survey:
+    return replace(
+        joint,
         stuck=stuck(each),
-        quotas=folded((one.quotas for one in each), "account expression", used=sum),
-        audits=each[0].audits,
         blockages=folded((one.blockages for one in each), "store why", files=sum),
         hidden=folded((one.hidden for one in each), "store", files=sum),
     )
