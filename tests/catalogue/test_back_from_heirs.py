@@ -118,11 +118,36 @@ async def test_it_goes_back_to_share_its_own_store_when_it_must_leave_the_heir(r
     assert (await rig.progress(rule)).state == "OK"
 
 
-@pytest.mark.xfail(reason="second-drain-joins-rules-for-one-store")
-async def test_a_second_drain_keeps_the_copy_that_a_new_rule_made_at_the_store(rig):
-    world, _ = await moved(rig)
+@pytest.mark.parametrize("old", list(Grouping))
+@pytest.mark.parametrize("new", list(Grouping))
+async def test_a_second_drain_keeps_the_copy_that_a_new_rule_made_at_the_store(rig, old, new):
+    world, _ = await moved(rig, grouping=old)
+    await cancel(world)
+    await rig.add_rule("box.set", "B", grouping=new)
+    await world.copy()
+    await drain(world, "B", "D|E")
+    assert await locked_at(rig, "set.0") == "DE"
+
+
+async def test_a_second_drain_keeps_them_apart_for_files_that_are_yet_to_come(rig):
+    world = await World(rig).fill(0)
+    await rig.add_rule("set", "B")
+    await world.copy()
+    await drain(world, "B", "D")
     await cancel(world)
     await rig.add_rule("box.set", "B")
     await world.copy()
     await drain(world, "B", "D|E")
-    assert await locked_at(rig, "set.0") == "DE"
+    assert await copies_of_later_files(world, ["set"]) == {2}
+
+
+@pytest.mark.parametrize("grouping", list(Grouping))
+async def test_one_that_was_moved_back_shares_its_copy_through_a_second_drain(rig, grouping):
+    world, rule = await moved(rig, grouping=grouping)
+    await cancel(world)
+    await restate(world, rule)
+    new = await rig.add_rule("box.set", "B")
+    await world.copy()
+    await drain(world, "B", "D")
+    assert await locked_at(rig, "set.0") == "DD"
+    assert [(await rig.progress(one)).state for one in (rule, new)] == ["OK", "OK"]

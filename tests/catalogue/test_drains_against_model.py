@@ -37,7 +37,7 @@ class History:
         self.open, self.drained, self.story = list(NAMED), [], []
         self.words, self.tops, self.copies = {}, {}, {}  # By rule.
         self.heirs_then = {}  # By rule: the stores that had been made heirs when it was stated.
-        self.heirs, self.reopened, self.drained_twice = set(), set(), set()
+        self.heirs, self.reopened = set(), set()
         self.apart = set()  # Datasets, each with two rules that had chosen different stores for it before some drain.
 
     async def begin(self):
@@ -70,7 +70,6 @@ class History:
         to = [*self.chance.sample(self.open, self.chance.choice([1, 2, 2])), *SPARE * self.roomy]
         self.heirs.update(to)
         self.drained.append(name)
-        self.drained_twice |= self.reopened & {name}
         self.story.append(f"drain {name} to {'|'.join(to)}")
         await self.rig.db.run(partial(draining.start, name=name, destination="|".join(to), move_rules=True, dead=False))
         await self.rig.db.refresh_grid()
@@ -105,10 +104,6 @@ class History:
                     found[file.name][uuids[lock.rule]].add(self.rig.db.grid.stores[lock.store].name)
         return found
 
-    def excused(self, one, other):
-        """By the known issue second-drain-joins-rules-for-one-store."""
-        return bool(self.drained_twice.intersection(self.words[one], self.words[other]))
-
     async def note_separate_choices(self):
         for dataset in "set", "empty":
             chosen = dict(await sql(self.rig, CHOSEN, dataset))
@@ -124,8 +119,6 @@ class History:
     async def check_that_separate_choices_hold_for_later_files(self):
         locks = await self.locks()
         for dataset, one, other in self.apart:
-            if self.excused(one, other):
-                continue
             shared = locks[f"{dataset}.f"][one] & locks[f"{dataset}.f"][other]
             assert shared <= set(self.words[one]) & set(self.words[other]), (dataset, self.story)
 
@@ -133,7 +126,7 @@ class History:
         """Two rules come to share one only at a store that both their owners named."""
         for file, locks in (await self.locks()).items():
             for one, other in combinations(before.get(file, ()), 2):
-                if before[file][one].isdisjoint(before[file][other]) and not self.excused(one, other):
+                if before[file][one].isdisjoint(before[file][other]):
                     named = set(self.words[one]) & set(self.words[other])
                     assert locks[one] & locks[other] <= named, (file, self.story)
 

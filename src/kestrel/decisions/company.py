@@ -207,11 +207,25 @@ class Company:
         """Its stores, unless it shared a copy at one of those."""
         if not (left.isdisjoint(seat.stores) and left.isdisjoint(seat.had)):
             return ()
-        if not seat.party:
+        if not seat.party or self._had_gone(seat.party, seat.stores, left):
             return seat.stores
         if not left.isdisjoint(seat.party.sure):
             return ()
         return [store for store in seat.stores if not self._went_ahead(seat.party, left, store, seat.chosen_at)]
+
+    def _had_gone(self, other: Party, stores: Ids, left: Ids) -> bool:
+        """Whether an earlier drain had brought it to its `stores` by the time that the drains of those `left` began."""
+        drains = [move for move in other.moves if move.reason is Reason.DRAIN]
+        if not (drains and left <= self._grid.drained_since.keys()):
+            return False
+        began = min(self._grid.drained_since[store] for store in left)
+
+        def earlier(moments: Iterable[datetime | None]) -> bool:
+            return all(moment and moment < began for moment in moments)
+
+        if earlier(move.until for move in drains):
+            return True
+        return earlier(move.since for move in drains) and earlier(map(self._made.get, stores))
 
     def _went_ahead(self, other: Party, left: Ids, store: int, chosen_at: datetime | None) -> bool:
         """Whether its copy at the store only takes the place of one in `left`, being newer than its move from there.

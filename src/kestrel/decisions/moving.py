@@ -9,7 +9,9 @@ from kestrel.model.grid import Grid
 from kestrel.model.rules import Clause, Move, Moves, MoveState, Reason, Rule, Terms, granted
 
 
-def drained(moves: Moves, terms: Terms, grid: Grid, left: Iterable[int], used: Collection[int], now: datetime) -> Moves:
+def drained(
+    moves: Moves, terms: Terms, grid: Grid, left: Collection[int], used: Collection[int], now: datetime
+) -> Moves:
     """The record once the rule has `left` some stores and `used` others. Only closed stores and heirs leave a trace.
 
     A new drain's move takes over from those that are done, so the record does not grow with the rule's age.
@@ -24,6 +26,10 @@ def drained(moves: Moves, terms: Terms, grid: Grid, left: Iterable[int], used: C
         if stores := had | heirs.intersection(used):
             to[clause.words] = tuple(sorted(stores))
     named = grid.named_by(terms.expression).union(*to.values()) & grid.closed
+    again = [move for move in own if move.source in named.intersection(left) and _of_earlier_drain(move, grid)]
+    # One that was moved back begins anew. Another had files at both, and its old time tells them apart.
+    own = [move for move in own if move not in again]
+    own += [replace(move, state=MoveState.MOVING, until=None) for move in again if move.to]
     new = named.intersection(left).difference(move.source for move in own)
     if to and not (own or new):  # It was stated when its stores were closed already.
         new = frozenset(sorted(named)[:1])
@@ -31,7 +37,13 @@ def drained(moves: Moves, terms: Terms, grid: Grid, left: Iterable[int], used: C
         own = [move for move in own if move.state is not MoveState.DONE]
         own += [Move(Reason.DRAIN, source, since=now) for source in sorted(new)]
     after = (*(move for move in moves if move.reason is not Reason.DRAIN), *(replace(move, to=to) for move in own))
-    return after if new or any(move.to != to for move in own) else moves
+    return after if new or again or any(move.to != to for move in own) else moves
+
+
+def _of_earlier_drain(move: Move, grid: Grid) -> bool:
+    """Whether it was over, or taken back, when the present drain of its store began."""
+    began, over = grid.drained_since.get(move.source or 0), move.until if move.to else move.since
+    return bool(began and over and over < began)
 
 
 def resumed(moves: Moves, terms: Terms, grid: Grid) -> Moves:
@@ -104,10 +116,15 @@ def due(moves: Moves) -> Moves:
     return tuple(replace(move, state=MoveState.DUE) if move.reason in reasons else move for move in moves)
 
 
-def ended(moves: Moves, reasons: Collection[Reason]) -> Moves:
+def ended(moves: Moves, reasons: Collection[Reason], now: datetime | None = None) -> Moves:
     """Nothing of an undo matters afterwards."""
+
+    def done(move: Move) -> Move:
+        dated = move.reason is Reason.DRAIN and move.state is not MoveState.DONE
+        return replace(move, state=MoveState.DONE, until=move.until or (now if dated else None))
+
     return tuple(
-        replace(move, state=MoveState.DONE) if move.reason in reasons else move
+        done(move) if move.reason in reasons else move
         for move in moves
         if not (move.reason is Reason.UNDO and move.reason in reasons)
     )

@@ -145,6 +145,7 @@ class Move(Struct, frozen=True, omit_defaults=True):
     state: MoveState = MoveState.MOVING
     since: datetime | None = None
     back: CameBack | None = None
+    until: datetime | None = None  # When a drain's was found done.
 
 
 Moves = tuple[Move, ...]

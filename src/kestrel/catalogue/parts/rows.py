@@ -146,7 +146,7 @@ def _shifted(value: Any, by: timedelta) -> Any:
     if isinstance(value, list):
         return [_shifted(one, by) for one in value]
     if isinstance(value, dict):
-        return value | {"since": _shifted(value.get("since"), by)}
+        return value | {name: _shifted(value.get(name), by) for name in ("since", "until")}
     return value and datetime.fromisoformat(value) + by
 
 

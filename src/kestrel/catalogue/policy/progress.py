@@ -181,7 +181,7 @@ async def _end_moves(tx: Tx, arrived: Mapping[int, tuple[object, set[Reason]]]) 
             await piecemeal.drop_outdated(tx, rule)
         if Reason.DRAIN in reasons and await moves.lacks_stores(tx, rule):  # For what has no files yet.
             reasons = reasons - {Reason.DRAIN}
-        if (record := moving.ended(rule.moves, reasons)) != rule.moves:
+        if (record := moving.ended(rule.moves, reasons, await tx.now())) != rule.moves:
             ended[rule.id] = record
     await moves.put(tx, ended)
     await moves.forget_clashes(tx, [id_ for id_ in ended if Reason.DRAIN in arrived[id_][1]])
