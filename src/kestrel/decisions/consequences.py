@@ -121,6 +121,17 @@ def needs(file: File) -> set[Need]:
     return found
 
 
+def is_repair(before: File, file: File, need: Need, dead: Collection[int]) -> bool:
+    """Whether the copy saves an upload or makes up for a lost one, be it at that store or at another."""
+    if before.lost or file.settling or before.at(need.store, ReplicaState.AVAILABLE):
+        return True
+    bad = {replica.store for replica in before.replicas if replica.state is ReplicaState.BAD}
+    if not (bad or dead):
+        return False
+    had = {lock.store for lock in before.locks if lock.rule == need.rule}
+    return not had.isdisjoint(dead) or bool(had and bad.difference(before.holders))
+
+
 def guards(file: File, store: int) -> bool:
     """Whether a lock there keeps any bytes. One that does not goes as soon as its rule has moved."""
     return bool(file.at(store, ReplicaState.AVAILABLE) or file.at(store, ReplicaState.BAD))

@@ -39,6 +39,7 @@ class Grid:
         revision: int = 0,
         same_since: int | None = None,
         drained_since: Mapping[int, datetime] = {},
+        dead: Iterable[int] = (),
     ) -> None:
         self.cell = cell  # The one that this was read from.
         self.cells = {each.id: each for each in cells}  # Empty while there is only one.
@@ -55,6 +56,7 @@ class Grid:
         self.named_by = (StoreIndex(ever.values()) if self.former else self.index).matching
         self.closed = frozenset(id_ for id_, store in ever.items() if store.draining or id_ in self.former)
         self.drained_since = drained_since  # By store. Naming other heirs begins no new drain.
+        self.dead = frozenset(dead)  # They are being drained, and will never answer again.
         self.heirs = {id_: ever[id_] for id_ in self.closed if ever[id_].heirs}  # The stores that have some.
         self.bequests = sorted(store.heirs_at for store in self.heirs.values() if store.heirs_at)
         self._with_heirs = lru_cache(10_000)(self._add_heirs)

@@ -39,6 +39,7 @@ class Ticket(Struct, array_like=True):
     files: list[int] | None  # None until they are needed, since a giant rule has millions.
     known_since: float = 0.0  # To the mover, by its monotonic clock.
     portion: Portion = WHOLE  # Of the task's files, which are all that this mover lists and settles.
+    failures: int = 0  # Those of its attempts that this mover has seen fail. A wait for room is none.
 
     def keep(self, files: list[int]) -> None:
         self.bytes = self.bytes * len(files) // max(self.size, 1)

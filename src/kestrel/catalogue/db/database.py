@@ -421,7 +421,7 @@ async def _read_grid(connection: asyncpg.Connection, version: int, last: Grid, i
     cells = await connection.fetch("SELECT * FROM cells ORDER BY id")
     stores = await connection.fetch("SELECT * FROM stores ORDER BY id")
     former = await connection.fetch("SELECT *, '' AS url, true AS draining FROM former_stores ORDER BY id")
-    drains = await connection.fetch("SELECT store, started_at FROM drains")
+    drains = await connection.fetch("SELECT store, started_at, dead FROM drains")
     settings = await connection.fetch("SELECT key, value FROM settings")
     keys = await connection.fetch(
         "SELECT id, private_pem, extract(epoch FROM signs_from)::float8 FROM signing_keys ORDER BY signs_from"
@@ -438,5 +438,6 @@ async def _read_grid(connection: asyncpg.Connection, version: int, last: Grid, i
         revision=revision,
         same_since=since,
         former=[Store(**dict(row.items())) for row in former],
-        drained_since=dict(map(tuple, drains)),
+        drained_since={store: since for store, since, _ in drains},
+        dead=[store for store, _, dead in drains if dead],
     )

@@ -56,7 +56,7 @@ class Writer:
         return (self._heavy if copy.heavy else self._light)(Result(copy.file, replica, ending, detail, source))
 
     def settle(self, task: OpenTask) -> None:
-        remainder = remainder_of(task.ticket.id, task.ticket.attempts, task.left)
+        remainder = remainder_of(task.ticket.id, task.ticket.attempts, task.left, task.ticket.failures)
         if len(remainder.files) == task.ticket.size and not remainder.failures:  # Waiting is not worth a write.
             self._settled(task, remainder)
         else:

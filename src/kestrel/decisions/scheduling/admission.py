@@ -13,11 +13,11 @@ from kestrel.decisions.fairness import cost_of
 from kestrel.decisions.scheduling import sources
 from kestrel.decisions.scheduling.commits import FLOOD_LASTS, Commits
 from kestrel.decisions.scheduling.flows import Backlog, Flow
-from kestrel.decisions.scheduling.lanes import Barrier, Copy, Lane
-from kestrel.decisions.scheduling.links import Links
+from kestrel.decisions.scheduling.lanes import Barrier, Copy, Lane, Port
+from kestrel.decisions.scheduling.links import REPAIR_WEIGHT, Links
 from kestrel.model.tasks import Urgency
 
-REPAIR_WEIGHT = 4
+TURNED_AWAY_FOR = 5.0  # Seconds in which repairs that found no room hold no others back.
 WOKEN = 2  # Lanes of each share for each free place, as the first may have nothing to start.
 WOKEN_BY_TICK = 1000  # Of each share at each barrier, in turn. A flood from many sources has tens of thousands.
 
@@ -32,12 +32,15 @@ class Admission:
         self._barred: dict[Barrier, None] = {}  # Lanes may be waiting there.
         self._resting: dict[Lane, None] = {}
         self._resting_flows: dict[Flow, None] = {}
+        self._needed: set[Port] = set()  # Files that have one copy left are waiting for these.
 
     def offer(self, flow: Flow, lanes: Iterable[Lane]) -> None:
         path = self._backlog.path(flow)
         for lane in lanes:
             lane.queue.add(path)
             self.candidates[lane] = None
+            if flow.endangered and flow in self._backlog.endangered and lane.window.limit > 1:
+                self._needed.update(() if flow.route.obstacle or flow.resumes_at else (lane.inlet, lane.outlet))
 
     def reopen(self, barrier: Barrier, places: int = 1) -> None:
         if barrier.waiting:
@@ -75,7 +78,7 @@ class Admission:
             elif port := self._links.closed_port(lane, now):
                 self._hold_up(lane, flow, port)
                 return False
-            elif now < lane.window.resumes_at:
+            elif now < lane.window.resumes_at or (lane.booked and self._crowds_repairs(lane, flow)):
                 self._resting[lane] = None
                 return False
             elif self._within_share(lane, now, flow):
@@ -84,10 +87,20 @@ class Admission:
                 return False
         return False
 
+    def _crowds_repairs(self, lane: Lane, flow: Flow) -> bool:
+        """A full link divides its rate by the copies in flight, however many slots are free at its ends."""
+        repairs = self._links.repairs_beside(lane)
+        if not repairs or repairs is lane or not repairs.queue or not repairs.booked:
+            return False
+        return lane.booked / _weight(flow) >= repairs.window.limit / _weight(repairs.queue.head())
+
     def _suits(self, flow: Flow, lane: Lane, now: float) -> bool:
         if not flow.ready or lane.source not in flow.route.sources:
             return False
-        taker = sources.taker(self._links, lane, flow, now) if now >= flow.resumes_at else None
+        rests = now < flow.resumes_at
+        if lane.urgency == Urgency.REPAIR and lane.booked and not flow.endangered:
+            rests = rests or lane.inlet in self._needed or lane.outlet in self._needed
+        taker = None if rests else sources.taker(self._links, lane, flow, now)
         if not taker:
             self._resting_flows[flow] = None
         elif taker is not lane:
@@ -102,7 +115,7 @@ class Admission:
             return False
         for port in () if lane.urgency == Urgency.BULK else (lane.inlet, lane.outlet):
             held = port.booked.shares.get(share, 0) - port.idle.shares.get(share, 0)
-            if not pacing.fits(held / max(1, flow.standing.share), port.booked.total, port.cap):
+            if not pacing.fits(held / max(1, flow.standing.share * lane.weight), port.booked.total, port.cap):
                 self._hold_up(lane, flow, port)
                 return False
         return True
@@ -139,6 +152,12 @@ class Admission:
         """Wakes what waits for a time to come."""
         self.candidates |= self._resting
         self._resting.clear()
+        self._needed.clear()
+        for flow in self._backlog.endangered:
+            if now > flow.resumes_at + TURNED_AWAY_FOR:
+                flow.resumes_at = 0.0
+            if flow.ready:
+                self.offer(flow, [self._links.lane(source, flow, now) for source in flow.route.sources])
         self._barred = {barrier: None for barrier in self._barred if barrier.waiting}
         for barrier in self._barred:
             self.reopen(barrier, WOKEN_BY_TICK // WOKEN)

@@ -109,6 +109,7 @@ class Lane:
     running: int = 0
     parked: dict[Share, deque["Copy"]] = field(default_factory=dict)
     pace: float | None = None  # Seconds that a copy takes, for each unit of cost.
+    weight: int = 1  # Of its class.
 
 
 @dataclass(eq=False, slots=True)

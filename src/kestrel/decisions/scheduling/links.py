@@ -14,6 +14,7 @@ from kestrel.model.grid import Grid
 from kestrel.model.tasks import Urgency
 from kestrel.model.transfers import WHOLE, Portion, Wish
 
+REPAIR_WEIGHT = 4
 TRIAL_EVERY = 1.0  # Seconds between copies at a store whose breaker has tripped.
 FORGET_AFTER = 300.0  # Seconds for which an idle lane keeps its measurements.
 MOST_IDLE_LANES = 20_000
@@ -42,8 +43,12 @@ class Links:
             lately_sick = any(now - self.recovered.get(end, -math.inf) < TRIAL_EVERY for end in key[:2])
             window = Window(now, pacing.GENTLE_LIMIT if lately_sick else pacing.FIRST_LIMIT)
             outlet, inlet = self.ports(source)[1], self.ports(flow.key.store)[0]
-            self._lanes[key] = Lane(*key, window, outlet, inlet, now, next(self._turns))
+            weight = REPAIR_WEIGHT if flow.key.urgency == Urgency.REPAIR else 1
+            self._lanes[key] = Lane(*key, window, outlet, inlet, now, next(self._turns), weight=weight)
         return self._lanes[key]
+
+    def repairs_beside(self, lane: Lane) -> Lane | None:
+        return self._lanes.get((lane.source, lane.store, Urgency.REPAIR))
 
     def ports(self, store: int) -> tuple[Port, Port]:
         """Its inlet and its outlet."""
@@ -95,7 +100,9 @@ class Links:
 
     def closed_port(self, lane: Lane, now: float) -> Port | None:
         for store, port in ((lane.store, lane.inlet), (lane.source, lane.outlet)):
-            held = max(lane.booked, port.booked.bulk - port.idle.bulk if lane.urgency == Urgency.BULK else 0)
+            held = max(
+                lane.booked / lane.weight, port.booked.bulk - port.idle.bulk if lane.urgency == Urgency.BULK else 0
+            )
             if port.paused or store in self.suspects or not pacing.fits(held, port.booked.total, port.cap):
                 return port
             if port.sick and (port.booked.total or now < port.next_trial):
