@@ -97,7 +97,7 @@ async def retire(db):
 
 
 async def on_dashboard(scope, pattern, db):
-    return len(await db.read(lambda tx: overview.newest_collections(tx, scope, pattern, 100)))
+    return len(await overview.newest_collections(db, scope, pattern, 100))
 
 
 async def find(kind, key, value, db):

@@ -24,7 +24,7 @@ async def tell(rig, detail, age=timedelta()):
 
 
 async def read(rig, cursor, limit=1000):
-    found, cursor = await rig.db.read(partial(feed.page, after=cursor, limit=limit))
+    found, cursor, _ = await feed.read(rig.db, cursor, limit)
     return [one.detail for one in found if one.kind == "test"], cursor
 
 
@@ -87,7 +87,7 @@ async def test_a_large_transactions_events_come_back_whole_and_in_order(rig, lim
     await read_until(rig, None, "end")
     seen, cursor = [], None
     while not seen or seen[-1].detail != "end":
-        found, cursor = await rig.db.read(partial(feed.page, after=cursor, limit=limit))
+        found, cursor, _ = await feed.read(rig.db, cursor, limit)
         assert 0 < len(found) <= limit
         seen += [one for one in found if one.kind == "test"]
     assert [(one.rule, one.detail, one.actor) for one in seen[:-1]] == [
@@ -114,14 +114,14 @@ async def test_a_cursor_behind_the_trimmed_history_is_refused(rig):
     assert (await read(rig, level))[0] == (await read(rig, None))[0] == kept
     with pytest.raises(CursorExpired, match="trimmed") as refusal:
         await read(rig, behind)
-    assert (await read(rig, feed.parse_cursor(refusal.value.details["oldest"])))[0] == kept
+    assert (await read(rig, refusal.value.details["oldest"]))[0] == kept
 
 
 async def test_events_from_a_server_with_later_transaction_ids_are_read_after_a_restore(rig):
     await tell(rig, "before")
     _, cursor = await read_until(rig, None, "before")
     with pytest.raises(CursorExpired):
-        await read(rig, cursor._replace(tx=cursor.tx + 10**9))
+        await read(rig, cursor.replace("-", "-1000000", 1))
     await rig.db.run(lambda tx: tx.execute("UPDATE event_batches SET tx = '99999999999'"))
     await rig.db.run(feed.renumber, long=True)
     await rig.db.run(feed.restart)

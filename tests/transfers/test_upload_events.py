@@ -21,7 +21,7 @@ async def test_a_replay_names_a_file_that_never_arrived(start):
         await rig.until("SELECT NOT EXISTS (SELECT FROM dids)")
 
     async def replay():
-        events, _ = await rig.db.read(lambda tx: feed.page(tx, None, 1000))
+        events = (await feed.read(rig.db, None, 1000)).events
         named = {event.kind: event.did for event in events if event.kind.startswith(("upload", "replica", "file"))}
         return "replica.deleted" in named and named
 

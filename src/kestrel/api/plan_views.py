@@ -33,7 +33,7 @@ class Placed(msgspec.Struct):
 
 async def counted_once(tx: Tx, plan: Plan, did: int, terms: Terms) -> Plan:
     """For the answer only. Of a very large container, the figures stay upper bounds."""
-    if not plan.may_share or (groups := await sharing.files_beneath(tx, did)) is None:
+    if not plan.may_share or (groups := await sharing.files_beneath(tx, did, in_all_parts=True)) is None:
         return plan
     alone = terms.grouping is Grouping.NONE
     return plans.counted_once(plan, groups, alone=alone) if groups else replace(plan, may_share=False)

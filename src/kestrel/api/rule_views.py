@@ -1,13 +1,22 @@
 """A rule as Rucio's client expects to see it."""
 
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
+from functools import partial
+from typing import NamedTuple
 
 import msgspec
 
+from kestrel.api import rule_cells
+from kestrel.api.call import Call
 from kestrel.api.rucio_forms import rucio_date, rucio_id
+from kestrel.catalogue.db.database import Database, side_by_side
+from kestrel.catalogue.db.interleaving import interleaved
+from kestrel.catalogue.db.read_ahead import read_ahead
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.people import accounts
-from kestrel.catalogue.policy import progress, rule_listings
+from kestrel.catalogue.policy import readings, rule_listings
+from kestrel.catalogue.policy.readings import Reading
+from kestrel.model.cells import home_of
 from kestrel.model.grid import Grid
 from kestrel.model.names import Did
 from kestrel.model.rules import Progress, Rule
@@ -52,21 +61,63 @@ class RuleInfo(msgspec.Struct, kw_only=True):
     meta: None = None
 
 
-async def describe(tx: Tx, rules: Sequence[Rule]) -> list[RuleInfo]:
-    """A rule that has gone meanwhile is left out."""
+class Seen(NamedTuple):
+    """All that a rule's home can say of it."""
+
+    reading: Reading
+    grid: Grid
+    account: str
+    did: Did
+    did_type: str
+
+
+async def see(tx: Tx, rules: Sequence[Rule]) -> list[Seen]:
+    """A rule that has gone meanwhile is left out, as is one of another home."""
     if not rules:
         return []
-    states = await progress.of(tx, [rule.id for rule in rules])
+    found = await readings.at_home(tx, rules)
     owners = await accounts.names_of(tx, (rule.account for rule in rules))
     subjects = await rule_listings.subjects(tx, (rule.did for rule in rules))
     return [
-        _info(rule, tx.grid, states[rule.id], owners[rule.account], *subjects[rule.did])
-        for rule in rules
-        if rule.id in states and rule.did in subjects
+        Seen(one, tx.grid, owners[one.rule.account], *subjects[one.rule.did])
+        for one in found
+        if one.rule.did in subjects
     ]
 
 
-def _info(rule: Rule, grid: Grid, now: Progress, account: str, did: Did, did_type: str) -> RuleInfo:
+async def completed(call: Call, seen: Sequence[Seen]) -> list[tuple[Rule, RuleInfo]]:
+    whole = await rule_cells.whole(call, (one.reading for one in seen))
+    return [
+        (one.reading.rule, _info(one.reading.rule, now.progress, *one[1:]))
+        for one in seen
+        if (now := whole.get(one.reading.rule.uuid))
+    ]
+
+
+async def describe(call: Call, rules: Sequence[Rule]) -> list[tuple[Rule, RuleInfo]]:
+    """For rules that were read at their homes. They keep their order."""
+    groups: dict[int, list[Rule]] = {}
+    for rule in rules:
+        groups.setdefault(home_of(rule.id), []).append(rule)
+    answers = await side_by_side(call.read(partial(see, rules=own), at=cell) for cell, own in groups.items())
+    seen = {one.reading.rule.id: one for answer in answers for one in answer}
+    return await completed(call, [seen[rule.id] for rule in rules if rule.id in seen])
+
+
+async def listed(
+    call: Call, pages_of: Callable[[Database], rule_listings.Pages], cells: Sequence[int] | None = None
+) -> AsyncIterator[list[RuleInfo]]:
+    """The rules that the cells give as their own, the oldest first."""
+
+    async def described(db: Database) -> AsyncIterator[list[tuple[Rule, RuleInfo]]]:
+        async for page in read_ahead(pages_of(db)):
+            yield await describe(call, page)
+
+    async for page in interleaved(call.context.db, described, lambda one: clock.to_wall(one[0].created_at), cells):
+        yield [info for _, info in page]
+
+
+def _info(rule: Rule, now: Progress, grid: Grid, account: str, did: Did, did_type: str) -> RuleInfo:
     terms = rule.terms
     heirs = {store for move in rule.moves for stores in move.to.values() for store in stores}
     return RuleInfo(
@@ -95,7 +146,7 @@ def _info(rule: Rule, grid: Grid, now: Progress, account: str, did: Did, did_typ
         expires_at=rucio_date(rule.expires_at),
         created_at=rucio_date(rule.created_at),
         updated_at=rucio_date(rule.updated_at),
-        wish=rule.wish(clock.timeline),
+        wish=rule.wish(grid.timeline),
         erases=rule.erases,
         heirs=sorted(grid.stores[id_].name for id_ in heirs.intersection(rule.stores or heirs) - grid.closed),
         stuck_at=rucio_date(rule.stuck_since),

@@ -31,7 +31,7 @@ async def understood(tx: Tx, request: RuleRequest) -> list[str]:
 
 
 async def _erasure(tx: Tx, request: RuleRequest, rule: UUID) -> list[str]:
-    entry = (await dids.find(tx, [request.did]))[request.did]
+    entry = (await dids.find_part(tx, [request.did]))[request.did]
     erases, ends, waits_for = await erasures.foresee(tx, entry, request.account, rule)
     if not erases:
         return [f"Nothing is erased then, since the account does not own {entry.did}. Only the rule's spare copies go."]

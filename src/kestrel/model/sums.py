@@ -1,6 +1,7 @@
 """Adds up what several cells say of the same things."""
 
 from collections.abc import Callable, Hashable, Iterable, Mapping
+from operator import attrgetter
 from typing import Any, TypeVar
 
 T = TypeVar("T")
@@ -12,7 +13,7 @@ def folded(lists: Iterable[Iterable[T]], key: str, **ways: Callable[[list[Any]],
     alike: dict[tuple[object, ...], list[Any]] = {}
     for records in lists:
         for one in records:
-            alike.setdefault(tuple(getattr(one, name) for name in key.split()), []).append(one)
+            alike.setdefault(tuple(attrgetter(name)(one) for name in key.split()), []).append(one)
 
     def value(name: str, records: list[Any]) -> object:
         values = [getattr(one, name) for one in records]

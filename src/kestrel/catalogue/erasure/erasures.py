@@ -204,14 +204,14 @@ async def expiry_of(tx: Tx, ids: Collection[int]) -> dict[int, datetime]:
 async def page(tx: Tx, *, did: int | None, account: int | None, after: int, size: int) -> list[asyncpg.Record]:
     """Rows for `describe`, in order of `id`. For a file, they include those of the datasets with which it goes.
 
-    Only the last page is short, although some end while it is read.
+    Only the last page is short, although some end while it is read. A spread collection's is listed at its home.
     """
     if did:
         ids = [did, *(dataset.id for dataset in (await orders.threats(tx, did)).datasets)]
         return await tx.rows(SQL.of_dids, ids, tx.grid[ERASURE_WINDOW])
     rows: list[asyncpg.Record] = []
     while wanted := size - len(rows):
-        ids = await tx.column(SQL.of_account if account else SQL.of_all, account, after, wanted)
+        ids = await tx.column(SQL.of_account if account else SQL.of_all, account, after, wanted, tx.grid.cell)
         rows += await tx.rows(SQL.of_dids, ids, tx.grid[ERASURE_WINDOW])
         if len(ids) < wanted:
             break
@@ -230,7 +230,7 @@ async def page_by_rules(
     tx: Tx, account: int | None, after: tuple[int, int], size: int
 ) -> tuple[list[Erasure], tuple[int, int] | None]:
     """All that a "delete after" will begin, and the key of the next page if there may be one."""
-    rows = await tx.rows(SQL.erasing_rules, account, *after, size)
+    rows = await tx.rows(SQL.erasing_rules, account, *after, size, tx.grid.cell)
     standing = await orders.in_force(tx, await subjects.load(tx, {row["did"] for row in rows}))
     erasing = [row["uuid"] for row in rows if row["uuid"] in standing.get(row["did"], ())]
     return await _foretold(tx, erasing), (rows[-1]["account"], rows[-1]["did"]) if rows else None

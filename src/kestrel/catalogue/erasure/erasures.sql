@@ -45,14 +45,15 @@ SELECT state = 'erased' FROM dids WHERE (scope, name) = ($1, $2) AND state <> 'a
 SELECT did, CASE stage WHEN 'scheduled' THEN due ELSE asked_at END FROM erasures WHERE did = ANY($1::bigint[]);
 
 -- name: of_account
-SELECT did FROM erasures WHERE account = $1 AND did > $2 ORDER BY account, did LIMIT $3;
+SELECT did FROM erasures WHERE account = $1 AND did > $2 AND did >> 48 = $4::int ORDER BY account, did LIMIT $3;
 
 -- name: of_all
-SELECT did FROM erasures WHERE $1::int IS NULL AND did > $2 ORDER BY did LIMIT $3;
+SELECT did FROM erasures WHERE $1::int IS NULL AND did > $2 AND did >> 48 = $4::int ORDER BY did LIMIT $3;
 
 -- name: erasing_rules
 SELECT uuid, account, did FROM rules
 WHERE erases AND NOT ended AND (account, did) > (greatest($1::int, $2::int), $3) AND account <= coalesce($1, 2147483647)
+    AND did >> 48 = $5::int
 ORDER BY account, did FETCH FIRST $4 ROWS WITH TIES;
 
 -- name: by_rules

@@ -29,15 +29,20 @@ class Deletion(msgspec.Struct):
 
 
 async def state(tx: Tx) -> Deletion:
-    [due] = await tx.rows(SQL.awaited)
+    [due] = await tx.rows(SQL.awaited, tx.grid.cell)
     resume_after = tx.grid[RESUME_AFTER] if await settings.old_tokens_left(tx) else None
     return Deletion(tx.grid[DELETION_PAUSED], resume_after, *[*due, await tx.value(SQL.dark_files)])
 
 
 async def pause(tx: Tx, reason: str | None) -> datetime:
-    """Returns the time by which the last deletion that was already decided has landed, or can no longer."""
+    """Returns this cell's `quiet_at`."""
     await settings.change(tx, {DELETION_PAUSED.key: "true"})
     tx.events.append(Event("deletion.paused", detail=reason))
+    return await quiet_at(tx)
+
+
+async def quiet_at(tx: Tx) -> datetime:
+    """In a cell that has paused: the time by which its last deletion has landed, or can no longer."""
     # This transaction may take that long to commit, and one that begins just before may take as long again to decide.
     decided = await tx.now() + timedelta(seconds=2 * DEADLINE)
     return decided + await settings.token_life(tx) + longest_overrun(tx.grid.stores.values())

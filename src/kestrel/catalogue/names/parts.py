@@ -8,6 +8,7 @@ from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable
 from typing import TypeVar
 
+from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.model.cells import home_of
 
@@ -39,6 +40,15 @@ async def listed(tx: Tx, ids: Iterable[int]) -> dict[int, list[int]]:
         for id_, cell in await there.rows(LISTED, own):
             found[id_].append(cell)
     return dict(found)
+
+
+async def cells_with(db: Database, id_: int) -> list[int]:
+    """The home, and each cell that had a part before this was called."""
+    if not db.grid.cells:
+        return [0]
+    others = (await db.cell(home_of(id_)).read(lambda tx: listed(tx, [id_]))).get(id_, [])
+    await db.know_of(others)
+    return [home_of(id_), *others]
 
 
 async def spread_among(tx: Tx, ids: Collection[int]) -> set[int]:

@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.names import parts
 
 SQL = statements_beside(__file__)
 
@@ -17,9 +18,14 @@ class Alike(NamedTuple):
     bytes: int
 
 
-async def files_beneath(tx: Tx, container: int) -> list[Alike] | None:
+async def files_beneath(tx: Tx, container: int, *, in_all_parts: bool = False) -> list[Alike] | None:
     """Nothing if no file is shared, so that the totals are exact. None if there are too many to tell."""
-    [(collections, filled, files)] = await tx.rows(SQL.size, container, MOST_READ + 1)
+    cells = await parts.of(tx, container) if in_all_parts else [tx]
+    sizes = [(await part.rows(SQL.size, container, MOST_READ + 1))[0] for part in cells]
+    collections, filled, files = map(sum, zip(*sizes, strict=True))
     if collections > MOST_READ or (filled > 1 and files > MOST_READ):
         return None
-    return [Alike(*row) for row in await tx.rows(SQL.alike, container)] if filled > 1 else []
+    if filled <= 1:
+        return []
+    groups = [Alike(*row) for part in cells for row in await part.rows(SQL.alike, container, len(cells) > 1)]
+    return groups if any(len(group.datasets) > 1 for group in groups) else []

@@ -4,9 +4,10 @@ FROM (SELECT did FROM beneath($1) LIMIT $2) b,
     LATERAL (SELECT sum(files) AS files FROM counters WHERE kind = 'content' AND subject = b.did) content;
 
 -- name: alike
+-- Nothing if no file is shared, unless $2.
 WITH listed AS MATERIALIZED (
     SELECT file, array_agg(b.did ORDER BY b.did) AS datasets
     FROM beneath($1) b, LATERAL (SELECT file FROM contents WHERE dataset = b.did OFFSET 0) c GROUP BY file)
 SELECT datasets, ARRAY(SELECT store FROM replicas WHERE file = listed.file AND state = 'available' ORDER BY 1),
     count(*), sum((SELECT bytes FROM dids WHERE id = listed.file))::bigint
-FROM listed WHERE EXISTS (SELECT FROM listed WHERE cardinality(datasets) > 1) GROUP BY 1, 2;
+FROM listed WHERE $2 OR EXISTS (SELECT FROM listed WHERE cardinality(datasets) > 1) GROUP BY 1, 2;

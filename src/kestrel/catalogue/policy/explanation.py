@@ -1,8 +1,10 @@
 """Why a rule is not done yet, and which of its files are waiting."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from datetime import datetime
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.statements import statements_beside
@@ -15,7 +17,8 @@ from kestrel.decisions.fairness import BYTES_LIKE_A_FILE
 from kestrel.model.counts import LockStatus
 from kestrel.model.errors import RuleNotFound
 from kestrel.model.files import File, ReplicaState
-from kestrel.model.rules import Rule
+from kestrel.model.rules import Progress, Rule, RuleState
+from kestrel.model.sums import folded
 from kestrel.model.tasks import STUCK_AFTER
 from kestrel.net.clock import clock
 
@@ -46,7 +49,8 @@ class Request(NamedTuple):
 
 
 async def of(tx: Tx, rule: Rule) -> Explanation:
-    if not (now := (await progress.of(tx, [rule.id])).get(rule.id)):
+    """Of what this cell has of it."""
+    if not (now := (await progress.here(tx, [rule.id])).get(rule.id)):
         raise RuleNotFound(f"Rule {rule.uuid.hex} has ended.")
     locks = {LockStatus(part): (count, size) for part, count, size in await tx.rows(SQL.locks, rule.id)}
     queued = [Queued(*row) for row in await tx.rows(SQL.queued, rule.id, STUCK_AFTER)]
@@ -56,6 +60,35 @@ async def of(tx: Tx, rule: Rule) -> Explanation:
     rates = dict(map(tuple, await tx.rows(SQL.rates, stores, BYTES_LIKE_A_FILE)))
     seconds = [work / rates[store] if store in rates else None for store, work in left]
     return explain(tx.grid, clock.of(tx.grid.cell).now(), rule, now, locks, queued, seconds)
+
+
+def of_all(each: Sequence[Explanation], whole: Progress) -> Explanation:
+    """From those of a rule's cells, its home's first."""
+    met = whole.state is RuleState.OK
+    groups = folded(
+        (one.groups for one in each if not met),
+        "cause store at_fault stuck",
+        files=sum,
+        bytes=sum,
+        attempts=max,
+        since=_earliest,
+        next_attempt=_earliest,
+    )
+    known = [one.seconds_left for one in each if one.seconds_left is not None]
+    foreseeable = whole.state is RuleState.REPLICATING and len(known) == len(each)
+    return replace(
+        each[0],
+        state=whole.state,
+        ok=whole.ok,
+        unfinished=whole.replicating + whole.stuck,
+        pending=whole.pending,
+        seconds_left=0.0 if met else max(known) if foreseeable else None,
+        groups=sorted(groups, key=lambda group: (not group.stuck, -group.files)),
+    )
+
+
+def _earliest(moments: list[datetime | None]) -> datetime | None:
+    return min(filter(None, moments), key=clock.to_wall, default=None)
 
 
 async def stuck_requests(tx: Tx, rule: int) -> list[Request]:

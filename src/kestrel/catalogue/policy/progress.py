@@ -65,10 +65,10 @@ async def _whole(tx: Tx, rules: Collection[int]) -> list[tuple[asyncpg.Record, P
             found = await here(part, ids)
             for id_ in ids:
                 others[id_].append(found.get(id_, NOT_THERE))
-    return [(row, _sum(progress, *others[row["id"]])) for row, progress in await _read(tx, rules)]
+    return [(row, summed(progress, *others[row["id"]])) for row, progress in await _read(tx, rules)]
 
 
-def _sum(*all_: Progress) -> Progress:
+def summed(*all_: Progress) -> Progress:
     states = {one.state for one in all_}
     state = next(state for state in (RuleState.STUCK, RuleState.REPLICATING, RuleState.OK) if state in states)
     ok, replicating, stuck, size, size_ok = (sum(getattr(one, name) for one in all_) for name in SUMMED)

@@ -7,8 +7,8 @@ from uuid import UUID
 
 import msgspec
 
+from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
-from kestrel.catalogue.db.transaction import Tx
 from kestrel.model.errors import Duplicate, InvalidObject, RuleNotFound
 from kestrel.model.rules import Rule, RuleRequest
 
@@ -37,10 +37,12 @@ def check_repeat(request: RuleRequest, did: int, stated: Stated, live: Rule | No
         raise Duplicate(f"The id {request.uuid.hex} was used for a rule with other terms. Choose a new one.")
 
 
-async def complete(tx: Tx, prefix: str) -> UUID:
+async def complete(db: Database, prefix: str) -> UUID:
     if not re.fullmatch(r"[0-9a-f]{4,32}", prefix):
         raise InvalidObject(f"{prefix!r} is not a rule's id, or its first 4 or more hex digits. See: kestrel rule list")
-    found: list[UUID] = await tx.column(SQL.between, UUID(prefix.ljust(32, "0")), UUID(prefix.ljust(32, "f")))
+    bounds = UUID(prefix.ljust(32, "0")), UUID(prefix.ljust(32, "f"))
+    each = await db.everywhere(lambda cell: cell.read(lambda tx: tx.column(SQL.between, *bounds)))
+    found: list[UUID] = sorted(set().union(*each.values()))
     if not found:
         raise RuleNotFound(f"No rule's id starts with {prefix}.")
     if len(found) > 1:

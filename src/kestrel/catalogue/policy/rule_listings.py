@@ -6,13 +6,16 @@ from collections.abc import AsyncIterator, Collection, Iterable, Mapping, Sequen
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.names import homes
 from kestrel.catalogue.names.listings import keyed_pages
 from kestrel.catalogue.policy import rules
 from kestrel.decisions.closures import closures
 from kestrel.decisions.lock_states import LockView
+from kestrel.model.cells import home_of
 from kestrel.model.names import Did
 from kestrel.model.rules import Rule
 from kestrel.model.tasks import STUCK_AFTER
+from kestrel.net.clock import clock
 
 SQL = statements_beside(__file__)
 
@@ -21,12 +24,17 @@ Failing = Mapping[tuple[int, int], Collection[int]]  # By rule and store: the fi
 
 
 def matching(db: Database, *, did: int | None = None, account: int | None = None, stuck: bool = False) -> Pages:
-    """At least the rules that match, found through the one condition that narrows them most."""
+    """At least those of this cell's own rules that match, found through the one condition that narrows them most."""
     if did is not None:
         return _pages(db, SQL.on_did, did)
     if account is not None:
-        return _pages(db, SQL.of_account, account)
-    return _pages(db, SQL.stuck if stuck else SQL.all)
+        return _own(db, _pages(db, SQL.of_account, account))
+    return _own(db, _pages(db, SQL.stuck if stuck else SQL.all))
+
+
+async def _own(db: Database, pages: Pages) -> Pages:
+    async for page in pages:
+        yield [rule for rule in page if home_of(rule.id) == db.grid.cell]
 
 
 async def few_on(tx: Tx, dids: Collection[int], most: int) -> dict[int, list[Rule]]:
@@ -37,9 +45,15 @@ async def few_on(tx: Tx, dids: Collection[int], most: int) -> dict[int, list[Rul
     return {did: its for did, its in found.items() if len(its) <= most}
 
 
-def covering(db: Database, did: int) -> Pages:
-    """The rules on the DID and on every collection above it."""
-    return _pages(db, SQL.covering, did)
+async def covering(db: Database, did: int) -> Pages:
+    """The rules on the DID and on every collection above it, each as its home has it."""
+    async for page in _pages(db.cell(cell := home_of(did)), SQL.covering, did):
+        if foreign := {rule.uuid: home_of(rule.id) for rule in page if home_of(rule.id) != cell}:
+            await db.know_of(foreign.values())
+            at_homes = await homes.read_at(db, foreign, rules.get)
+            page = [*(rule for rule in page if rule.uuid not in foreign), *at_homes.values()]
+            page.sort(key=lambda rule: clock.to_wall(rule.created_at))
+        yield page
 
 
 async def _pages(db: Database, statement: str, *arguments: object) -> Pages:

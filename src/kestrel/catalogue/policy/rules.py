@@ -14,13 +14,15 @@ from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.questions import Question, ask_together
 from kestrel.catalogue.db.statements import array_text, statements_beside
 from kestrel.catalogue.db.transaction import Retry, Tx
-from kestrel.catalogue.names import dids
+from kestrel.catalogue.names import dids, parts
+from kestrel.catalogue.names.claims import Elsewhere
 from kestrel.catalogue.names.dids import Author, Entry
 from kestrel.catalogue.policy import moves, pending, placements, planning, quotas, room, rule_homes, rule_ids
 from kestrel.catalogue.policy.counting import Holdings
 from kestrel.catalogue.policy.rule_rows import from_row as from_row
 from kestrel.catalogue.queues.aside import WHOLE, Share
 from kestrel.decisions import company, moving, plans
+from kestrel.decisions.budget import Budget
 from kestrel.decisions.company import Seat
 from kestrel.decisions.placement import Stores, Unit, weight_of
 from kestrel.decisions.planner import Snapshot, Task
@@ -101,14 +103,16 @@ async def add(
     briefly: bool = False,
     anyhow: bool = False,
     reworded: bool = False,
+    left: dict[int, Budget] | None = None,
 ) -> list[Accepted | KestrelError]:
     """Invariant: an accepted rule has its stores, and quota reserved for every file that was beneath it.
 
-    With `briefly`, a rule that has many datasets, or whose files must be counted, is turned down as Lengthy.
+    With `briefly`, a rule that has many datasets or cells, or whose files must be counted, is turned down as Lengthy.
     So are its account's later ones on that DID, which would otherwise take its quota.
     With `anyhow`, for rules that come back, one that lacks quota or stores is accepted and is stuck until it has them.
     If it has grown too wide to plan, the evaluator places its datasets as it does those that join later.
     With `reworded`, the expressions are some that Kestrel has accepted before, perhaps in its own wording.
+    A dry run that goes through several cells passes on the accounts' quota in `left`.
     """
     requests = rule_homes.with_marks(tx, requests)
     targets = await dids.find_steady(tx, (request.did for request in requests))
@@ -124,9 +128,12 @@ async def add(
         )
         async for request in tx.paced(requests)
     ]
-    containers = [entry.id for entry in targets.values() if entry.kind is DidKind.CONTAINER]
+    spread: set[int] = set()
+    if briefly and tx.grid.cells:  # Or all the batch would cross, and wait for any cell that one of them needs.
+        spread = await parts.spread_among(tx, [one.id for one in targets.values() if one.kind is not DidKind.FILE])
+    containers = [one.id for one in targets.values() if one.kind is DidKind.CONTAINER and one.id not in spread]
     widths = await planning.widths(tx, containers, most := planning.MANY_UNITS if briefly else planning.MOST_UNITS)
-    too_wide = {id_ for id_, width in widths.items() if width > most}
+    too_wide = {id_ for id_, width in widths.items() if width > most} | spread
     too_many = set() if anyhow else _beyond(widths, too_wide, BRIEFLY_IN_ALL if briefly else MOST_IN_ALL)
     earlier = Question(tx, list, SQL.earlier, *zip(*keys, strict=True))
     beneath = planning.units_beneath(tx, {entry.id for entry in targets.values()} - too_wide - too_many)
@@ -144,6 +151,9 @@ async def add(
     replaced: list[Rule] = []  # Twins that are not where their words say, and so are no duplicates.
     stated |= taken
     units, budgets, space = await beneath, await allowed, await room.read(tx, [one.id for one in targets.values()])
+    if left is not None:
+        left |= budgets | left
+        budgets = left
     few = {id_: some for id_, some in units.items() if id_ not in held and len(some) <= planning.MANY_UNITS}
     choosing = (key for key, request in zip(keys, requests, strict=True) if request.terms.grouping is not Grouping.NONE)
     same = await planning.chosen_by_the_same(
@@ -157,6 +167,8 @@ async def add(
     async for request, key in tx.paced(zip(requests, keys, strict=True)):
         try:
             target = targets[request.did]
+            if not parts.is_home(tx, target.id):
+                raise Elsewhere(f"{request.did} has only a part in cell {tx.grid.cell}. It is safe to try again.")
             if request.did in gone:
                 raise DataIdentifierNotFound(f"There is no file {request.did}.")
             if request.uuid in stated:
@@ -187,14 +199,14 @@ async def add(
             if target.id in held and _is_for_upload(request.terms, held[target.id], tx.grid):
                 request = replace(request, by_upload=True)
             grouping, own = plans.unit_of(target.kind, request.terms.grouping), holdings[request.account]
-            parts = units[target.id]
+            pieces = units[target.id]
             if same and target.id in few:
-                parts = [replace(unit, shared=same.get((unit.id, key[3]), ())) for unit in parts]
+                pieces = [replace(unit, shared=same.get((unit.id, key[3]), ())) for unit in pieces]
             # Whoever names a store that is being drained is told so. Older words go to its heirs, unless locked there.
             inherits = reworded or (anyhow and not request.terms.locked)
             snapshot = Snapshot(
                 Task.RETURN if anyhow else Task.STATE,
-                *(tx.grid, clock.now(), request.terms, grouping, parts, budgets[request.account]),
+                *(tx.grid, clock.now(), request.terms, grouping, pieces, budgets[request.account]),
                 seed=target.id,
                 free=space.left_for(target.id),
                 moves=request.moves,

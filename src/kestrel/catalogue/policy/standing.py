@@ -30,7 +30,7 @@ async def of(tx: Tx, id_: UUID) -> Standing | None:
     made = plans.Plan(Budget("", []), rule.stores, placements)
     for unit in units:
         made.add(unit, rule.stores or placements.get(unit.id, ()))
-    if groups := await sharing.files_beneath(tx, rule.did) if len(units) > 1 else []:
+    if groups := await sharing.files_beneath(tx, rule.did, in_all_parts=True) if len(units) > 1 else []:
         made = plans.counted_once(made, groups, alone=False)
     stores = set(rule.stores or ()).union(*placements.values()) & tx.grid.stores.keys()
     return Standing(stores, made.files, made.bytes, made.to_move.total(), groups is None)

@@ -1,6 +1,7 @@
 """Keeps subscriptions. `matching` applies them."""
 
 import re
+from collections.abc import Sequence
 from dataclasses import replace
 from datetime import datetime, timedelta
 from typing import Any, NamedTuple
@@ -18,6 +19,7 @@ from kestrel.model.filters import OWN_KEYS, Filter, check_spelling, fault_of
 from kestrel.model.grid import Grid
 from kestrel.model.measures import Refused
 from kestrel.model.subscriptions import Reading, Subscription, Template
+from kestrel.model.sums import folded
 
 SQL = statements_beside(__file__)
 
@@ -52,6 +54,22 @@ async def listed(tx: Tx, account: int | None = None, name: str | None = None) ->
         unused = [key for key, value in one.filter.items() if key not in used and value is not False]
         found.append(Standing(one, row["owner"], row["waiting"], error, unused, row["live"]))
     return found
+
+
+def of_all(each: Sequence[Sequence[Standing]]) -> list[Standing]:
+    """From the lists of all cells. The first says which there are."""
+
+    def catching_up(copies: list[Subscription]) -> Subscription:
+        return replace(copies[0], next_did=next((one.next_did for one in copies if one.next_did is not None), None))
+
+    return folded(
+        each,
+        "subscription.id",
+        subscription=catching_up,
+        waiting=sum,
+        error=lambda errors: next(filter(None, errors), None),
+        unused_keys=lambda lists: [key for key in lists[0] if all(key in keys for keys in lists)],
+    )[: len(each[0])]
 
 
 def _unusable(subscription: Subscription, grid: Grid, now: datetime) -> str | None:

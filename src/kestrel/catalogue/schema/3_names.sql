@@ -133,7 +133,7 @@ SET plan_cache_mode = force_custom_plan SET enable_bitmapscan = on AS $$
 BEGIN
     RETURN QUERY SELECT id FROM (
         SELECT id, state FROM dids WHERE kind <> 'file' AND (of_scope IS NULL OR scope = of_scope) AND name ILIKE pattern OFFSET 0) d
-    WHERE state = 'registered' ORDER BY id DESC LIMIT most;
+    WHERE state = 'registered' AND id >> 48 = (SELECT id FROM this_cell) ORDER BY id DESC LIMIT most;
 END $$;
 
 CREATE FUNCTION note_former_datasets() RETURNS trigger LANGUAGE plpgsql AS $$

@@ -2,12 +2,19 @@
 
 Ids would not do as that order, since transactions commit out of turn. Events are ordered by transaction, and a reader
 stops at the oldest transaction that is still running.
+
+Each cell has a feed of its own. Readers get them interleaved by time, and their cursor has a position in each.
 """
 
 import re
+from collections.abc import AsyncIterator, Mapping
+from contextlib import aclosing
 from datetime import timedelta
+from functools import partial
 from typing import NamedTuple
 
+from kestrel.catalogue.db.database import Database, not_answering
+from kestrel.catalogue.db.interleaving import interleaved
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import settings
@@ -16,11 +23,15 @@ from kestrel.catalogue.views.history import Happening
 from kestrel.decisions.store_kinds import longest_overrun
 from kestrel.model.errors import CursorExpired, InvalidObject
 from kestrel.model.events import Event
+from kestrel.net.clock import clock
 
 SQL = statements_beside(__file__)
 
 TRIMMED_AT_ONCE = 5000  # Rows of `event_batches`.
 _CURSOR = re.compile(r"([0-9a-f]{8})-([0-9]{1,18})-([0-9]{1,18})")
+_OF_CELL = re.compile(r"([0-9]{1,5})\.(.*)")
+ANOTHERS = "The catalogue was restored since this cursor was given, or it is another's."
+TRIMMED = "Events after this cursor are older than history.keep, and have been trimmed."
 
 
 class Cursor(NamedTuple):
@@ -32,10 +43,84 @@ class Cursor(NamedTuple):
         return f"{self.epoch}-{self.tx}-{self.id}"
 
 
-def parse_cursor(text: str) -> Cursor:
+class Page(NamedTuple):
+    events: list[Happening]
+    cursor: str
+    more: bool
+
+
+def _parse_cursor(text: str) -> Cursor:
     if not (parts := _CURSOR.fullmatch(text)):
-        raise InvalidObject(f"{text[:80]!r} is not a cursor. Pass one exactly as the feed gave it.")
+        raise _no_cursor(text)
     return Cursor(parts[1], int(parts[2]), int(parts[3]))
+
+
+def _spelt(cursors: Mapping[int, Cursor]) -> str:
+    """Cell 0's alone looks as it always has."""
+    return "_".join(f"{cell}.{cursor}" if cell else str(cursor) for cell, cursor in sorted(cursors.items()))
+
+
+def _parse_cursors(text: str) -> dict[int, Cursor]:
+    first, *others = text.split("_")
+    cursors = {0: _parse_cursor(first)}
+    for other in others:
+        if not (parts := _OF_CELL.fullmatch(other)) or int(parts[1]) in cursors:
+            raise _no_cursor(text)
+        cursors[int(parts[1])] = _parse_cursor(parts[2])
+    return cursors
+
+
+def _no_cursor(text: str) -> InvalidObject:
+    return InvalidObject(f"{text[:80]!r} is not a cursor. Pass one exactly as the feed gave it.")
+
+
+async def now(db: Database) -> str:
+    """A cursor before every event that has yet to be committed, in any cell."""
+    return _spelt(await db.everywhere(lambda cell: cell.read(head)))
+
+
+async def read(db: Database, after: str | None, limit: int) -> Page:
+    """The next events of all cells. A cell that the cursor does not know is read from its very first event.
+
+    A reader that has a cursor goes on without a silent cell, but is never told that there is no more.
+    """
+    given = {} if after is None else _parse_cursors(after)
+    starts: dict[int, Cursor] = {}
+    expired: list[str] = []
+    silent: list[int] = []
+
+    async def of_cell(own: Database) -> AsyncIterator[list[tuple[int, Cursor, Happening]]]:
+        cell, size = own.grid.cell, min(limit, 3 * limit // (len(db.grid.cells) or 1) + 1)
+        if own.silent and given:
+            silent.append(cell)
+            return
+        cursor = given.get(cell)
+        while True:
+            found, cursor, fault = await own.read(partial(_stretch, after=cursor, limit=size, whole=bool(given)))
+            starts.setdefault(cell, cursor)
+            if fault:
+                starts[cell] = cursor
+                expired.append(fault)
+            yield [(cell, *one) for one in found]
+            if len(found) < size:
+                return
+            cursor, size = found[-1][0], limit
+
+    taken: list[tuple[int, Cursor, Happening]] = []
+    async with aclosing(interleaved(db, of_cell, lambda one: clock.to_wall(one[2].at))) as pages:
+        async for some in pages:
+            taken += some[: limit - len(taken)]
+            if len(taken) == limit:
+                break
+    if given.keys() - {0, *db.grid.cells}:
+        expired.append(ANOTHERS)
+    cursors = {cell: cursor for cell, cursor in given.items() if cell in db.grid.cells} | starts
+    if expired:
+        raise _expired(expired[0], cursors)
+    if silent and not taken:
+        raise not_answering(silent[0])
+    cursors.update((cell, cursor) for cell, cursor, _ in taken)
+    return Page([event for *_, event in taken], _spelt(cursors), len(taken) == limit or bool(silent))
 
 
 async def head(tx: Tx) -> Cursor:
@@ -44,27 +129,30 @@ async def head(tx: Tx) -> Cursor:
     return Cursor(epoch, oldest_running, 0)
 
 
-async def page(tx: Tx, after: Cursor | None, limit: int) -> tuple[list[Happening], Cursor]:
-    """The next events, and the cursor that follows them. With no cursor, it starts at the oldest that is kept.
+async def _stretch(
+    tx: Tx, after: Cursor | None, limit: int, *, whole: bool
+) -> tuple[list[tuple[Cursor, Happening]], Cursor, str | None]:
+    """The events, each with the cursor after it, and the cursor before them. Or else the oldest one, and why.
 
+    With `whole`, no event may have been trimmed even if there is no cursor.
     Invariant: nothing lies between the cursor and the first of them. Read it with a fence, so that no failover can
     take back an event, or give its transaction's id to another.
     """
     rows = await tx.rows(SQL.page, after and after.tx, after and after.id, limit)
     epoch, trimmed_tx, trimmed_id, unborn = rows[0][:4]
     oldest = Cursor(epoch, trimmed_tx, trimmed_id)
-    if after and (after.epoch != epoch or after.tx > unborn):
-        raise _expired("The catalogue was restored since this cursor was given, or it is another's.", oldest)
-    if after and after < oldest:
-        raise _expired("Events after this cursor are older than history.keep, and have been trimmed.", oldest)
-    if rows[0]["id"] is None:
-        return [], after or oldest
-    return await history.describe(tx, rows), Cursor(epoch, rows[-1]["tx"], rows[-1]["id"])
+    start = after or (Cursor(epoch, 0, 0) if whole else oldest)
+    if start.epoch != epoch or (after and after.tx > unborn):
+        return [], oldest, ANOTHERS
+    if start < oldest:
+        return [], oldest, TRIMMED
+    events = [] if rows[0]["id"] is None else await history.describe(tx, rows)
+    return [(Cursor(epoch, row["tx"], row["id"]), event) for row, event in zip(rows, events, strict=False)], start, None
 
 
-def _expired(cause: str, oldest: Cursor) -> CursorExpired:
+def _expired(cause: str, oldest: Mapping[int, Cursor]) -> CursorExpired:
     advice = "Read the state that you follow afresh, and go on from the oldest event that is kept."
-    return CursorExpired(f"{cause} {advice}", oldest=str(oldest))
+    return CursorExpired(f"{cause} {advice}", oldest=_spelt(oldest))
 
 
 async def begins_old(tx: Tx, age: timedelta) -> bool:

@@ -1,25 +1,32 @@
 """What happened to a file or collection, who did it, and why."""
 
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Sequence
 from datetime import datetime, timedelta
 from functools import partial
 
 import asyncpg
 import msgspec
 
-from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db.database import Database, side_by_side
+from kestrel.catalogue.db.interleaving import interleaved
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.names import homes, parts
+from kestrel.model.cells import home_of
 from kestrel.model.errors import DataIdentifierNotFound
 from kestrel.model.files import DidKind
 from kestrel.model.names import Did
 from kestrel.model.settings import AUDIT_GRACE
+from kestrel.net.clock import clock
 
 SQL = statements_beside(__file__)
 
 PAGE = 1000
 EVENTS_A_PAGE = 10_000
 FORGOTTEN_AT_ONCE = 20_000
+ID_BITS = (
+    52  # An event's id is shown with its cell above these. A restore takes the ids up to the time in microseconds.
+)
 
 Place = tuple[int, int]  # A file, and the last of its events that has been read.
 
@@ -41,7 +48,13 @@ async def describe(tx: Tx, rows: Sequence[asyncpg.Record]) -> list[Happening]:
     names = dict(map(tuple, await tx.rows(SQL.names, list({row["did"] for row in rows} - {None}))))
     return [
         Happening(
-            *(row["id"], row["at"], row["kind"], names.get(row["did"]), row["rule"] and row["rule"].hex),
+            *(
+                row["id"] + (tx.grid.cell << ID_BITS),
+                row["at"],
+                row["kind"],
+                names.get(row["did"]),
+                row["rule"] and row["rule"].hex,
+            ),
             *(_store_name(tx, row["store"]), row["actor"], row["detail"]),
         )
         for row in rows
@@ -56,22 +69,78 @@ def _store_name(tx: Tx, id_: int | None) -> str | None:
 
 async def pages(db: Database, did: Did, *, with_files: bool) -> AsyncIterator[list[Happening]]:
     """Its own events in order. For a collection, those of each collection and file now beneath it follow."""
-    if not (subject := await db.read(lambda tx: tx.row(SQL.subject, *did))):
+
+    async def look(tx: Tx, _: list[Did]) -> dict[Did, asyncpg.Record]:
+        return {did: row} if (row := await tx.row(SQL.subject, *did)) else {}
+
+    if not (subject := (await homes.read(db, [did], look)).get(did)):
         raise DataIdentifierNotFound(f"There is no file, dataset or container {did}, and none was erased.")
-    id_, kind = subject
-    for member in await db.read(lambda tx: tx.column(SQL.beneath, id_)) if with_files else [id_]:
-        statement, after = SQL.of_file if kind == DidKind.FILE else SQL.own, 0
-        while found := await db.read(partial(_page, statement=statement, did=member, after=after)):
-            yield found
-            after = found[-1].id
-        place: Place | None = (0, 0) if with_files and kind != DidKind.FILE else None
+    id_, kind, erased = subject
+    async for page in _of_file(db, id_) if kind == DidKind.FILE else _of_collection(db, id_, erased, with_files):
+        yield page
+
+
+async def _of_file(db: Database, file: int) -> AsyncIterator[list[Happening]]:
+    """A rule's events are at its home."""
+    own = db.cell(home_of(file))
+    above = await own.read(lambda tx: tx.rows(SQL.up + SQL.born_elsewhere, file)) if db.grid.cells else []
+    await db.know_of(cells := {home_of(file), *(home_of(id_) for id_, _, _ in above)})
+
+    async def rows(tx: Tx, after: int) -> list[asyncpg.Record]:
+        def here(moment: datetime | None) -> datetime | None:
+            return tx.grid.timeline.from_wall(clock.to_wall(moment)) if moment and moment.tzinfo else moment
+
+        told = [(id_, here(since), here(until)) for id_, since, until in above if home_of(id_) == tx.grid.cell]
+        return await tx.rows(SQL.up + SQL.of_file, file, after, PAGE, *(list(zip(*told, strict=True)) or [(), (), ()]))
+
+    async for page in _in_order(db, cells, rows):
+        yield page
+
+
+async def _of_collection(db: Database, top: int, erased: bool, with_files: bool) -> AsyncIterator[list[Happening]]:
+    """Each part has the events of its own members. Nobody knows any more where an erased one had parts."""
+    cells = list(db.grid.cells or [0]) if erased else await parts.cells_with(db, top)
+    members = {top: cells}
+    if with_files:
+        beneath = await side_by_side(db.cell(cell).read(lambda tx: tx.column(SQL.beneath, top)) for cell in cells)
+        for cell, ids in zip(cells, beneath, strict=True):
+            for id_ in ids[1:]:
+                members.setdefault(id_, []).append(cell)
+
+    async def rows(member: int, tx: Tx, after: int) -> list[asyncpg.Record]:
+        return await tx.rows(SQL.own, member, after, PAGE)
+
+    async def of_files(dataset: int, own: Database) -> AsyncIterator[list[Happening]]:
+        place: Place | None = (0, 0)
         while place is not None:
-            found, place = await db.read(partial(_page_of_files, dataset=member, after=place))
+            found, place = await own.read(partial(_page_of_files, dataset=dataset, after=place))
             yield found  # Even if it is empty, so that the reader can be told to wait.
 
+    for member, having in members.items():
+        async for page in _in_order(db, having, partial(rows, member)):
+            yield page
+        by_cell = interleaved(
+            db, partial(of_files, member), lambda one: one.id >> ID_BITS, having if with_files else ()
+        )
+        async for page in by_cell:
+            yield page
 
-async def _page(tx: Tx, statement: str, did: int, after: int) -> list[Happening]:
-    return await describe(tx, await tx.rows(statement, did, after, PAGE))
+
+def _in_order(
+    db: Database, cells: Collection[int], rows: Callable[[Tx, int], Awaitable[list[asyncpg.Record]]]
+) -> AsyncIterator[list[Happening]]:
+    """`rows` gives a cell's next events after an id."""
+
+    async def page(tx: Tx, after: int) -> list[Happening]:
+        return await describe(tx, await rows(tx, after))
+
+    async def of_cell(own: Database) -> AsyncIterator[list[Happening]]:
+        after = 0
+        while found := await own.read(partial(page, after=after)):
+            yield found
+            after = found[-1].id - (own.grid.cell << ID_BITS)
+
+    return interleaved(db, of_cell, lambda one: clock.to_wall(one.at), cells)
 
 
 async def _page_of_files(tx: Tx, dataset: int, after: Place) -> tuple[list[Happening], Place | None]:

@@ -1,6 +1,6 @@
 -- name: subject
 -- An erased name stays taken, and keeps its history.
-SELECT id, kind::text FROM dids WHERE scope = $1 AND name = $2 AND state <> 'abandoned';
+SELECT id, kind::text, state::text = 'erased' FROM dids WHERE scope = $1 AND name = $2 AND state <> 'abandoned';
 
 -- name: names
 -- A file that never arrived has no row, and the event of its end spells its name.
@@ -12,9 +12,8 @@ FROM unnest($1::bigint[]) named (id);
 -- name: own
 SELECT * FROM events_of($1) WHERE id > $2 ORDER BY id LIMIT $3;
 
--- name: of_file
--- With what happened to the rules above it, which is why it was copied and deleted: up to when it left them, and
--- unless they had ended before it joined them.
+-- name: up
+-- Opens the next two statements: the collections that the file has been in, and when.
 WITH RECURSIVE up (did, since, until) AS (
     SELECT $1::bigint, (SELECT created_at FROM dids WHERE id = $1), 'infinity'::timestamptz
     UNION
@@ -22,8 +21,18 @@ WITH RECURSIVE up (did, since, until) AS (
         SELECT dataset, joined_at, 'infinity'::timestamptz FROM contents WHERE file = up.did
         UNION ALL SELECT parent, joined_at, 'infinity' FROM links WHERE child = up.did
         UNION ALL SELECT parent, joined_at, until FROM former_parents WHERE child = up.did OFFSET 0)
-        p (parent, since, until)),
-spans AS (SELECT did, min(since) AS since, max(until) AS until FROM up WHERE did <> $1 GROUP BY did),
+        p (parent, since, until))
+
+-- name: born_elsewhere
+SELECT did, min(since), nullif(max(until), 'infinity') FROM up WHERE did >> 48 <> $1 >> 48 GROUP BY did;
+
+-- name: of_file
+-- With what happened to the rules above it, which is why it was copied and deleted: up to when it left them, and
+-- unless they had ended before it joined them. Another cell than the file's is told of its collections in $4 to $6.
+, spans AS (
+    SELECT did, min(since) AS since, max(until) AS until FROM up WHERE did <> $1 GROUP BY did
+    UNION ALL SELECT did, since, coalesce(until, 'infinity')
+    FROM unnest($4::bigint[], $5::timestamptz[], $6::timestamptz[]) told (did, since, until)),
 of_rules AS MATERIALIZED (
     SELECT e.* FROM spans a, events_of(a.did) e
     WHERE kind LIKE 'rule.%' AND kind NOT IN ('rule.ok', 'rule.stuck') AND at <= until),

@@ -21,9 +21,13 @@ SELECT DISTINCT cause, store, id FROM causes c
 WHERE id >> 48 <> $5::int OR EXISTS (SELECT FROM parts WHERE collection = (SELECT did FROM rules WHERE id = c.id) OFFSET 0);
 
 -- name: with_cause
-SELECT DISTINCT id FROM causes
-WHERE account = coalesce($5, account) AND id < $6 AND cause = coalesce($8, cause) AND ($9::int IS NULL OR store = $9)
-ORDER BY id DESC LIMIT $7;
+-- The cause may be in a part alone. $6 has an id to stay below for some of the homes.
+SELECT id, (SELECT created_at FROM rules WHERE id = ranked.id) FROM (
+    SELECT id, row_number() OVER (PARTITION BY id >> 48 ORDER BY id DESC) AS place FROM causes
+    WHERE account = coalesce($5, account) AND cause = coalesce($8, cause) AND ($9::int IS NULL OR store = $9)
+        AND NOT EXISTS (SELECT FROM unnest($6::bigint[]) shown WHERE shown >> 48 = id >> 48 AND shown <= id)
+    GROUP BY id) ranked
+WHERE place <= $7;
 
 -- name: lost
 SELECT (SELECT name FROM accounts WHERE id = subject), files, bytes FROM totals
@@ -38,7 +42,7 @@ SELECT count(*) FROM (
         AND NOT EXISTS (SELECT FROM replicas WHERE file = l.file AND state = 'available' OFFSET 0) LIMIT $2) lost;
 
 -- name: active
-SELECT r.id FROM (
+SELECT r.id, busy.files::bigint FROM (
     SELECT rule, sum(files) AS files FROM (
         SELECT rule, cardinality(files) AS files FROM tasks WHERE job = 'copy'
         UNION ALL SELECT rule, size FROM pending WHERE rule IS NOT NULL) work
@@ -47,14 +51,15 @@ JOIN rules r ON r.id = busy.rule
 WHERE r.ended IS NOT TRUE AND r.account = coalesce($1, r.account) ORDER BY busy.files DESC, busy.rule LIMIT $2;
 
 -- name: of_did
-WITH own AS MATERIALIZED (SELECT id, account FROM rules WHERE did = $4 AND NOT ended)
-SELECT id FROM own WHERE account = coalesce($1, account) AND id < $2 ORDER BY id DESC LIMIT $3;
+WITH own AS MATERIALIZED (SELECT id, account, created_at FROM rules WHERE did = $4 AND NOT ended)
+SELECT id, created_at FROM own WHERE account = coalesce($1, account) AND id < $2 ORDER BY id DESC LIMIT $3;
 
 -- name: of_account
-SELECT id FROM rules WHERE account = $1 AND id < $2 AND ended IS NOT TRUE ORDER BY account DESC, id DESC LIMIT $3;
+SELECT id, created_at FROM rules WHERE account = $1 AND id < $2 AND id >= $4 AND ended IS NOT TRUE
+ORDER BY account DESC, id DESC LIMIT $3;
 
 -- name: newest
-SELECT id FROM rules WHERE id < $1 AND ended IS NOT TRUE ORDER BY id DESC LIMIT $2;
+SELECT id, created_at FROM rules WHERE id < $1 AND id >= $3 AND ended IS NOT TRUE ORDER BY id DESC LIMIT $2;
 
 -- name: described
 SELECT r.*, (SELECT scope || ':' || name FROM dids WHERE id = r.did) AS did_name,
@@ -64,10 +69,11 @@ FROM unnest($1::bigint[]) WITH ORDINALITY wanted (id, n) JOIN rules r USING (id)
 -- name: collections
 -- A common pattern finds enough among the newest. A rare one costs as much as it has matches.
 WITH recent AS MATERIALIZED (
-    SELECT d.id FROM (SELECT id FROM collections ORDER BY id DESC LIMIT 10 * $3::int) c,
+    SELECT d.id FROM (SELECT id FROM collections WHERE id >= $4 AND id < $5 ORDER BY id DESC LIMIT 10 * $3::int) c,
         LATERAL (SELECT id, scope, name FROM names WHERE id = c.id OFFSET 0) d
     WHERE d.scope = coalesce($1, d.scope) AND d.name ILIKE $2 ORDER BY c.id DESC LIMIT $3)
-SELECT d.scope || ':' || d.name, d.kind::text, (SELECT name FROM accounts WHERE id = d.owner), total.files, total.bytes
+SELECT d.id, d.created_at, d.scope || ':' || d.name, d.kind::text, (SELECT name FROM accounts WHERE id = d.owner),
+    total.files, total.bytes
 FROM unnest(CASE (SELECT count(*) FROM recent) WHEN $3 THEN ARRAY(TABLE recent) ELSE ARRAY(SELECT collections_like($1, $2, $3)) END)
     found (id)
 JOIN dids d USING (id)
@@ -75,3 +81,7 @@ LEFT JOIN LATERAL (
     SELECT coalesce(sum(files), 0)::bigint AS files, coalesce(sum(bytes), 0)::bigint AS bytes
     FROM counters WHERE kind = 'content' AND subject = d.id) total ON d.kind = 'dataset'
 ORDER BY d.id DESC;
+
+-- name: contents
+SELECT subject, sum(files)::bigint, sum(bytes)::bigint FROM counters
+WHERE kind = 'content' AND subject = ANY($1::bigint[]) GROUP BY subject;

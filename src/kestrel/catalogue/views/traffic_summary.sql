@@ -33,3 +33,11 @@ SELECT s.name, d.name, (
 FROM (SELECT source, destination, sum(failed)::bigint AS failed, (array_agg(error ORDER BY bucket DESC))[1] AS error
       FROM recent WHERE failed > 0 GROUP BY 1, 2 ORDER BY 3 DESC, 1, 2 LIMIT $4) worst
 JOIN stores s ON s.id = source JOIN stores d ON d.id = destination ORDER BY failed DESC, source, destination;
+
+-- name: on_links
+SELECT * FROM (
+    SELECT (SELECT name FROM stores WHERE id = source) AS source, (SELECT name FROM stores WHERE id = destination) AS destination,
+        sum(files)::bigint AS files, sum(failed)::bigint AS failed
+    FROM recent WHERE source = ANY(ARRAY(SELECT id FROM stores WHERE name = ANY($4::text[])))
+    GROUP BY recent.source, recent.destination) links
+WHERE (source, destination) IN (SELECT * FROM unnest($4, $5::text[]));

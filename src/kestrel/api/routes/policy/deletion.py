@@ -9,6 +9,8 @@ from kestrel.api.call import Call
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import pausing
+from kestrel.model.sums import folded
+from kestrel.net.clock import clock
 
 
 class Pausing(Input):
@@ -21,7 +23,9 @@ class Paused(msgspec.Struct):
 
 @route("GET", "/v1/deletion", Who.ADMIN)
 async def show_deletion(call: Call) -> pausing.Deletion:
-    return await call.read(pausing.state)
+    """It is `paused` only if every cell is."""
+    due = dict.fromkeys(("expired_rules", "erasures", "replicas", "bytes", "dark_files"), sum)
+    return folded([await call.everywhere(pausing.state)], "", paused=all, **due)[0]
 
 
 @route("POST", "/v1/deletion/pause", Who.ADMIN)
@@ -29,12 +33,12 @@ async def pause_deletion(call: Call, body: Pausing) -> Paused:
     async def work(tx: Tx) -> Paused:
         return Paused(await pausing.pause(tx, body.reason))
 
-    return await call.write_once(work)
+    paused = await call.change_grid(call.once(work))
+    if call.grid.cells:  # Each went on deciding until it heard, which may be long after the first try.
+        return Paused(max(await call.everywhere(pausing.quiet_at), key=clock.to_wall))
+    return paused
 
 
 @route("POST", "/v1/deletion/resume", Who.ADMIN)
 async def resume_deletion(call: Call) -> None:
-    await call.write(pausing.resume)
-
-
-ONE_CELL_ONLY = True
+    await call.change_grid(pausing.resume)

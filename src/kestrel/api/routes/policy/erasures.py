@@ -7,10 +7,12 @@ from uuid import UUID
 
 from msgspec import Meta
 
+from kestrel.api import dates, rule_cells
 from kestrel.api.call import Call
-from kestrel.api.dry_runs import write_or_try
 from kestrel.api.table import Input, Who, nothing, route
 from kestrel.catalogue.db import tries
+from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db.interleaving import interleaved
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import erasures, held
 from kestrel.catalogue.erasure.erasures import Erasure, Undone
@@ -19,6 +21,8 @@ from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.people import accounts
 from kestrel.model.names import Did, parse_did
+from kestrel.model.sums import folded
+from kestrel.net.clock import clock
 
 PAGE = 1000
 
@@ -47,38 +51,48 @@ class HeldFilter(Input):
 async def erase(call: Call, scope: str, name: str, query: Erasing) -> Erasure:
     """Ends the owner's rules on it. It is erased once no other rule covers it and the undo window has passed."""
     work = partial(erasures.erase, did=Did(scope, name), author=call.author, request=query.id)
-    return await write_or_try(call, work, dry_run=query.dry_run)
+    return await rule_cells.change(call, Did(scope, name), work, dry_run=query.dry_run)
 
 
 @route("DELETE", "/v1/erasures/{scope}/{name}", Who.OWNER, unbounded=True)
 async def undo_erasure(call: Call, scope: str, name: str) -> Undone:
     """The rules that the erasure ended are stated again, under their old ids."""
     work = partial(erasures.undo, did=Did(scope, name), author=call.author)
-    return await call.write(tries.once(call.numbered_try, Undone, work))
+    return await rule_cells.change(call, Did(scope, name), tries.once(call.numbered_try, Undone, work))
 
 
 @route("GET", "/v1/erasures", Who.USER)
 async def list_erasures(call: Call, query: ErasureFilter) -> AsyncIterator[list[Erasure]]:
-    name = parse_did(query.did) if query.did else None
+    async def of_one(tx: Tx, entry: dids.Entry) -> list[Erasure]:
+        rows = await erasures.page(tx, did=entry.id, account=await _account(tx, query.account), after=0, size=PAGE)
+        return await erasures.describe(tx, rows) + await erasures.by_rules(tx, entry.id)
+
+    if query.did:
+        yield await rule_cells.about(call, parse_did(query.did), of_one)
+        return
 
     async def page(tx: Tx, after: int) -> tuple[list[Erasure], int]:
-        did = (await dids.find(tx, [name]))[name].id if name else None
-        rows = await erasures.page(tx, did=did, account=await _account(tx, query.account), after=after, size=PAGE)
-        foretold = await erasures.by_rules(tx, did) if did else []
-        return await erasures.describe(tx, rows) + foretold, rows[-1]["id"] if len(rows) == PAGE else 0
+        rows = await erasures.page(tx, did=None, account=await _account(tx, query.account), after=after, size=PAGE)
+        return await erasures.describe(tx, rows), rows[-1]["id"] if len(rows) == PAGE else 0
 
-    after = None
-    while after != 0:
-        found, after = await call.read(partial(page, after=after or 0))
-        yield found
+    async def ordered(db: Database) -> AsyncIterator[list[Erasure]]:
+        after = None
+        while after != 0:
+            found, after = await db.read(partial(page, after=after or 0))
+            yield found
 
     async def page_by_rules(tx: Tx, key: tuple[int, int]) -> tuple[list[Erasure], tuple[int, int] | None]:
         return await erasures.page_by_rules(tx, await _account(tx, query.account), key, PAGE)
 
-    key = None if name else (0, 0)
-    while key:
-        found, key = await call.read(partial(page_by_rules, key=key))
-        yield found
+    async def foretold(db: Database) -> AsyncIterator[list[Erasure]]:
+        key: tuple[int, int] | None = (0, 0)
+        while key:
+            found, key = await db.read(partial(page_by_rules, key=key))
+            yield found
+
+    for pages_of in ordered, foretold:
+        async for some in interleaved(call.context.db, pages_of):
+            yield some
 
 
 async def _account(tx: Tx, name: str | None) -> int | None:
@@ -92,13 +106,14 @@ async def total_held_copies(call: Call, query: Whose) -> list[HeldTotal]:
     async def work(tx: Tx) -> list[HeldTotal]:
         return await held.totals(tx, await _account(tx, query.account))
 
-    return await call.read(work)
+    totals = folded(await call.everywhere(work), "account store", files=sum, bytes=sum)
+    return sorted(totals, key=lambda one: (-one.bytes, one.account))
 
 
 @route("GET", "/v1/held/files", Who.USER)
 async def list_held_copies(call: Call, query: HeldFilter) -> AsyncIterator[list[HeldFile]]:
     selection = await _selection(call, query)
-    async for found in _pages(lambda after: call.read(lambda tx: held.page(tx, selection, after))):
+    async for found in _pages(call, lambda at, after: call.read(lambda tx: held.page(tx, selection, after), at=at)):
         yield found
 
 
@@ -121,13 +136,12 @@ async def _changed(
     selection = await _selection(call, wanted)
     call.caller.require_owner(selection.account, f"the files of {wanted.account}")
 
-    def page(after: int) -> Awaitable[HeldPage]:
+    async def page(at: int, after: int) -> HeldPage:
         """One that an earlier try has changed is only listed again, since that may have been taken back."""
-        return call.write(
-            tries.once(call.numbered_try, HeldPage, lambda tx: change(tx, selection, after, call.author), part=after)
-        )
+        work = tries.once(call.numbered_try, HeldPage, lambda tx: change(tx, selection, after, call.author), part=after)
+        return dates.of_cell(await call.write(work, at=at), at)
 
-    async for found in _pages(page):
+    async for found in _pages(call, page):
         yield found
 
 
@@ -137,11 +151,13 @@ async def _selection(call: Call, wanted: HeldFilter) -> Selection:
     return Selection(account.id, store, wanted.pattern)
 
 
-async def _pages(page: Callable[[int], Awaitable[HeldPage]]) -> AsyncIterator[list[HeldFile]]:
-    after: int | None = 0
-    while after is not None:
-        found, after = await page(after)
-        yield list(found.values())
+def _pages(call: Call, page: Callable[[int, int], Awaitable[HeldPage]]) -> AsyncIterator[list[HeldFile]]:
+    """`page` is given a cell, and the id to go on after."""
 
+    async def of_cell(db: Database) -> AsyncIterator[list[HeldFile]]:
+        after: int | None = 0
+        while after is not None:
+            found, after = await page(db.grid.cell, after)
+            yield list(found.values())
 
-ONE_CELL_ONLY = True
+    return interleaved(call.context.db, of_cell, lambda file: clock.to_wall(file.created_at))

@@ -18,4 +18,4 @@ class WholeId(msgspec.Struct):
 @route("GET", "/v1/rule-id", Who.USER)
 async def complete_rule_id(call: Call, query: Prefix) -> WholeId:
     """The id of the one rule that starts with these digits."""
-    return WholeId((await call.read(lambda tx: rule_ids.complete(tx, query.prefix))).hex)
+    return WholeId((await rule_ids.complete(call.context.db, query.prefix)).hex)

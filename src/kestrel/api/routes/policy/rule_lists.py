@@ -8,20 +8,21 @@ from uuid import UUID
 
 import msgspec
 
-from kestrel.api import sources
+from kestrel.api import rule_cells, rule_views, sources
 from kestrel.api.call import Call
 from kestrel.api.merging import Merged
-from kestrel.api.rule_views import RuleInfo, describe
+from kestrel.api.rule_views import RuleInfo, Seen, completed, describe, see
 from kestrel.api.subjects import ENTRIES
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.copies import lookups
-from kestrel.catalogue.db.read_ahead import read_ahead
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.names import homes
 from kestrel.catalogue.people import accounts
 from kestrel.catalogue.policy import rule_listings, rules
 from kestrel.decisions import lock_states
 from kestrel.decisions.lock_states import LockView
-from kestrel.model.errors import InvalidObject, KestrelError, RuleNotFound
+from kestrel.model.cells import home_of
+from kestrel.model.errors import InvalidObject
 from kestrel.model.names import Did
 from kestrel.model.rules import Rule, RuleState
 
@@ -66,36 +67,36 @@ _TYPES = ("FILE", "DATASET", "CONTAINER", "ARCHIVE", "F", "D", "C", "A")
 FEW_RULES = 10
 
 
-async def _shown(tx: Tx, ids: list[UUID]) -> list[tuple[Rule, RuleInfo] | KestrelError]:
-    found = await rules.get(tx, ids)
-    infos = {info.id: info for info in await describe(tx, list(found.values()))}
-    return [
-        (found[id_], infos[id_.hex]) if id_.hex in infos else RuleNotFound(f"There is no rule {id_.hex}.")
-        for id_ in ids
-    ]
+async def _shown(tx: Tx, calls: list[list[UUID]]) -> list[dict[UUID, Seen]]:
+    found = await rules.get(tx, [id_ for ids in calls for id_ in ids])
+    seen = {one.reading.rule.uuid: one for one in await see(tx, list(found.values()))}
+    return [{id_: seen[id_] for id_ in ids if id_ in seen} for ids in calls]
 
 
-_SHOWN: Merged[UUID, tuple[Rule, RuleInfo]] = Merged(_shown, writes=False)
+_SHOWN: Merged[list[UUID], dict[UUID, Seen]] = Merged(_shown, writes=False)
 
 
-async def _on_dids(tx: Tx, dids: list[int]) -> list[list[RuleInfo] | None]:
+async def _on_dids(tx: Tx, dids: list[int]) -> list[list[Seen] | None]:
     """None for a DID with too many rules to share a read."""
     found = await rule_listings.few_on(tx, dids, FEW_RULES)
-    infos = {info.id: info for info in await describe(tx, [rule for its in found.values() for rule in its])}
-    shown = {did: [infos[rule.uuid.hex] for rule in its if rule.uuid.hex in infos] for did, its in found.items()}
+    seen = {one.reading.rule.id: one for one in await see(tx, [rule for its in found.values() for rule in its])}
+    shown = {did: [seen[rule.id] for rule in its if rule.id in seen] for did, its in found.items()}
     return [shown.get(did) for did in dids]
 
 
-_ON_DIDS: Merged[int, list[RuleInfo] | None] = Merged(_on_dids, writes=False)
+_ON_DIDS: Merged[int, list[Seen] | None] = Merged(_on_dids, writes=False, cell_of=home_of)
 
 
-async def _described(call: Call, page: list[Rule]) -> list[RuleInfo]:
-    return await call.read(lambda tx: describe(tx, page))
+async def _one(call: Call, id_: UUID) -> tuple[Rule, RuleInfo]:
+    seen = await rule_cells.find(call, [id_], partial(_SHOWN.one, call))
+    for found in await completed(call, list(seen.values())):
+        return found
+    raise rule_cells.no_rule(id_)
 
 
 @route("GET", "/rules/{rule_id}", Who.USER)
 async def show_rule(call: Call, rule_id: UUID) -> RuleInfo:
-    return (await _SHOWN.one(call, rule_id))[1]
+    return (await _one(call, rule_id))[1]
 
 
 @route("GET", "/rules", Who.USER, unbounded=True)
@@ -110,13 +111,16 @@ async def list_rules(call: Call, query: RuleFilter) -> AsyncIterator[list[RuleIn
     did = await ENTRIES.one(call, Did(query.scope, query.name)) if query.scope and query.name else None
     owner = await call.read(lambda tx: accounts.named(tx, account)) if account else None
     if did and (few := await _ON_DIDS.one(call, did.id)) is not None:
-        yield query.sift(few)
+        yield query.sift([info for _, info in await completed(call, few)])
         return
-    pages = rule_listings.matching(
-        call.context.db, did=did.id if did else None, account=owner.id if owner else None, stuck=state in ("S", "STUCK")
+    pages_of = partial(
+        rule_listings.matching,
+        did=did.id if did else None,
+        account=owner.id if owner else None,
+        stuck=state in ("S", "STUCK"),
     )
-    async for page in read_ahead(pages):
-        yield query.sift(await _described(call, page))
+    async for page in rule_views.listed(call, pages_of, [home_of(did.id)] if did else None):
+        yield query.sift(page)
 
 
 @route("GET", "/accounts/{account}/rules", Who.USER, unbounded=True)
@@ -135,7 +139,7 @@ async def list_rules_on_did(call: Call, scope: str, name: str) -> AsyncIterator[
 async def list_covering_rules(call: Call, scope: str, name: str) -> AsyncIterator[list[RuleInfo]]:
     """The rules on the DID and on every collection above it."""
     async for page in rule_listings.covering(call.context.db, (await ENTRIES.one(call, Did(scope, name))).id):
-        yield await _described(call, page)
+        yield [info for _, info in await describe(call, page)]
 
 
 @route("GET", "/locks/{scope}/{name}", Who.USER)
@@ -148,9 +152,8 @@ async def list_dataset_locks(call: Call, scope: str, name: str, query: LockKind)
 
 async def _dataset_locks(call: Call, page: list[Rule], dataset: int, did: Did) -> list[LockInfo]:
     """If a rule is OK, so is each part of it. Otherwise only the dataset's own files tell."""
-    stores = await call.read(lambda tx: rule_listings.stores_for(tx, page, dataset))
-    ids = {rule.uuid.hex: rule.id for rule in page}
-    infos = {ids[info.id]: info for info in await _described(call, page)}
+    stores = await call.read(lambda tx: rule_listings.stores_for(tx, page, dataset), at=home_of(dataset))
+    infos = {rule.id: info for rule, info in await describe(call, page)}
     states = {(rule, store): RuleState.OK for rule in infos for store in stores[rule]}
     if unmet := [place for place in states if infos[place[0]].state != RuleState.OK]:
         async for files, locks in _locks_beneath(call, did, list({rule for rule, _ in unmet})):
@@ -164,7 +167,7 @@ async def _dataset_locks(call: Call, page: list[Rule], dataset: int, did: Did) -
 
 @route("GET", "/rules/{rule_id}/locks", Who.USER)
 async def list_locks(call: Call, rule_id: UUID) -> AsyncIterator[list[LockInfo]]:
-    rule, info = await _SHOWN.one(call, rule_id)
+    rule, info = await _one(call, rule_id)
     async for names, locks in _locks_beneath(call, Did(info.scope, info.name), [rule.id]):
         yield [
             LockInfo(*names[lock.file], call.grid.stores[lock.store].name, info.id, info.account, lock.state)
@@ -175,10 +178,12 @@ async def list_locks(call: Call, rule_id: UUID) -> AsyncIterator[list[LockInfo]]
 
 async def _locks_beneath(call: Call, did: Did, ids: list[int]) -> AsyncIterator[tuple[dict[int, Did], list[LockView]]]:
     """Each page of files, with the rules' locks on them."""
-    failing = await call.read(lambda tx: rule_listings.failing_copies(tx, ids))
+    failing: dict[int, rule_listings.Failing] = {}  # By cell.
     async for _, page in lookups.pages(call.context.db, await sources.find(call, [did]), with_replicas=False):
         names = {file.id: Did(file.scope, file.name) for file in page}
-        yield names, await call.read(partial(rule_listings.locks, ids=ids, files=list(names), failing=failing))
-
-
-ONE_CELL_ONLY = True
+        locks: list[LockView] = []
+        for cell, files in homes.by_cell({id_: home_of(id_) for id_ in names}).items():
+            if cell not in failing:
+                failing[cell] = await call.read(partial(rule_listings.failing_copies, ids=ids), at=cell)
+            locks += await call.read(partial(rule_listings.locks, ids=ids, files=files, failing=failing[cell]), at=cell)
+        yield names, locks

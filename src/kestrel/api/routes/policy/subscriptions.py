@@ -1,17 +1,18 @@
 """Subscriptions. As in Rucio, only administrators make them, since a filter runs on everyone's new data."""
 
 from collections.abc import AsyncIterator
-from functools import partial
 from typing import Any, Literal
 
 import msgspec
 
+from kestrel.api import rule_views
 from kestrel.api.call import Call
 from kestrel.api.inputs import refuse_options
 from kestrel.api.rucio_forms import rucio_date, rucio_id
-from kestrel.api.rule_views import RuleInfo, describe
+from kestrel.api.rule_views import RuleInfo
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.db import tries
+from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.people import accounts
 from kestrel.catalogue.policy import rule_listings, subscriptions
@@ -83,7 +84,7 @@ async def add_subscription(call: Call, account: str, name: str, body: Order) -> 
     async def work(tx: Tx) -> int:
         return await subscriptions.add(tx, (await accounts.named(tx, account)).id, name, **fields)
 
-    return text(201, rucio_id(await call.write(tries.once(call.numbered_try, int, work))))
+    return text(201, rucio_id(await call.change_grid(tries.once(call.numbered_try, int, work))))
 
 
 @route("PUT", "/subscriptions/{account}/{name}", Who.ADMIN, status=201)
@@ -94,7 +95,7 @@ async def change_subscription(call: Call, account: str, name: str, body: Order) 
         old = await subscriptions.take(tx, (await accounts.named(tx, account)).id, name)
         await subscriptions.change(tx, old, **fields)
 
-    await call.write(work)
+    await call.change_grid(work)
 
 
 @route("DELETE", "/subscriptions/{account}/{name}", Who.ADMIN)
@@ -104,14 +105,14 @@ async def remove_subscription(call: Call, account: str, name: str) -> None:
     async def work(tx: Tx) -> None:
         await subscriptions.remove(tx, await subscriptions.take(tx, (await accounts.named(tx, account)).id, name))
 
-    await call.write(work)
+    await call.change_grid(work)
 
 
 async def _find(call: Call, account: str | None, name: str | None) -> list[Standing]:
     async def work(tx: Tx) -> list[Standing]:
         return await subscriptions.listed(tx, (await accounts.named(tx, account)).id if account else None, name)
 
-    found = await call.read(work)
+    found = subscriptions.of_all(await call.everywhere(work))
     if name and not found:
         raise SubscriptionNotFound(f"There is no subscription {name[:100]!r}.")
     return found
@@ -164,9 +165,10 @@ async def show_subscription(call: Call, account: str, name: str) -> AsyncIterato
 @route("GET", "/subscriptions/{account}/{name}/rules", Who.USER, unbounded=True)
 async def list_rules_of_subscription(call: Call, account: str, name: str) -> AsyncIterator[list[RuleInfo]]:
     [(subscription, *_)] = await _find(call, account, name)
-    async for page in rule_listings.matching(call.context.db, account=subscription.account):
-        made = [rule for rule in page if rule.subscription == subscription.id]
-        yield await call.read(partial(describe, rules=made))
 
+    async def made(db: Database) -> rule_listings.Pages:
+        async for page in rule_listings.matching(db, account=subscription.account):
+            yield [rule for rule in page if rule.subscription == subscription.id]
 
-ONE_CELL_ONLY = True
+    async for page in rule_views.listed(call, made):
+        yield page

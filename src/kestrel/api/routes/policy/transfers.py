@@ -7,16 +7,19 @@ from uuid import UUID
 
 import msgspec
 
+from kestrel.api import rule_cells
 from kestrel.api.call import Call
 from kestrel.api.rucio_forms import rucio_adler32, rucio_date
 from kestrel.api.table import Input, Who, route
+from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db.interleaving import interleaved
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import dids
-from kestrel.catalogue.policy import explanation, progress, rules
+from kestrel.catalogue.policy import explanation, progress
 from kestrel.catalogue.policy.explanation import Request
 from kestrel.decisions.closures import closures
 from kestrel.decisions.explaining import Explanation
-from kestrel.model.errors import InvalidObject, RequestNotFound, RuleNotFound
+from kestrel.model.errors import InvalidObject, RequestNotFound
 from kestrel.model.grid import Grid
 from kestrel.model.names import Did
 from kestrel.model.rules import Rule
@@ -69,33 +72,25 @@ class Link(Input):
     request_states: str = "Q,S,W"
 
 
-async def _rule(tx: Tx, id_: UUID) -> Rule:
-    if rule := (await rules.get(tx, [id_])).get(id_):
-        return rule
-    raise RuleNotFound(f"There is no rule {id_.hex}.")
-
-
 @route("GET", "/v1/rules/{rule_id}/explanation", Who.USER, unbounded=True)
 async def explain_rule(call: Call, rule_id: UUID) -> Explanation:
     """The rule's unfinished copies by cause and store. The counts go by whole tasks, so they may be a little high."""
-
-    async def work(tx: Tx) -> Explanation:
-        return await explanation.of(tx, await _rule(tx, rule_id))
-
-    return await call.read(work)
+    each, whole = await rule_cells.in_each_part(call, rule_id, explanation.of)
+    return explanation.of_all(each, whole) if whole else each[0]
 
 
 @route("GET", "/rules/{rule_id}/analysis", Who.USER, unbounded=True)
 async def examine_rule(call: Call, rule_id: UUID) -> Analysis:
     """Lists up to 100 of the files that are failing or waiting for a store."""
 
-    async def work(tx: Tx) -> Analysis:
-        rule = await _rule(tx, rule_id)
-        errors = [each.error for each in (await progress.of(tx, [rule.id])).values() if each.error]
+    async def look(tx: Tx, rule: Rule) -> tuple[str | None, list[StuckTransfer]]:
+        now = (await progress.here(tx, [rule.id])).get(rule.id)
         stuck = (await explanation.stuck_requests(tx, rule.id))[:MOST_EXAMINED]
-        return Analysis(errors[0] if errors else "This rule is not stuck.", [_stuck(tx.grid, each) for each in stuck])
+        return now.error if now else None, [_stuck(tx.grid, each) for each in stuck]
 
-    return await call.read(work)
+    found, whole = await rule_cells.in_each_part(call, rule_id, look)
+    error = whole.error if whole else found[0][0]
+    return Analysis(error or "This rule is not stuck.", [one for _, stuck in found for one in stuck][:MOST_EXAMINED])
 
 
 def _hindrance(grid: Grid, request: Request) -> str | None:
@@ -149,21 +144,21 @@ async def list_requests(call: Call, query: Link) -> AsyncIterator[list[RequestIn
     async def page(tasks: list[int], tx: Tx) -> list[RequestInfo]:
         return [_info(tx.grid, request) for request in await explanation.requests_in(tx, tasks)]
 
-    for tasks in await call.read(lambda tx: explanation.tasks_on_link(tx, source.id, store.id)):
-        yield [info for info in await call.read(partial(page, tasks)) if info.state in wanted]
+    async def pages(db: Database) -> AsyncIterator[list[RequestInfo]]:
+        for tasks in await db.read(lambda tx: explanation.tasks_on_link(tx, source.id, store.id)):
+            yield await db.read(partial(page, tasks))
+
+    async for found in interleaved(call.context.db, pages):
+        yield [info for info in found if info.state in wanted]
 
 
 @route("GET", "/requests/{scope}/{name}/{rse}", Who.USER)
 async def show_request(call: Call, scope: str, name: str, rse: str) -> RequestInfo:
     did = Did(scope, name)
 
-    async def work(tx: Tx) -> RequestInfo:
-        file, store = (await dids.find(tx, [did]))[did], tx.grid.store_named(rse)
-        for request in await explanation.requests_for(tx, file.id, store.id):
+    async def look(tx: Tx, file: dids.Entry) -> RequestInfo:
+        for request in await explanation.requests_for(tx, file.id, tx.grid.store_named(rse).id):
             return _info(tx.grid, request)
         raise RequestNotFound(f"No copy of {did} is queued for {rse}.")
 
-    return await call.read(work)
-
-
-ONE_CELL_ONLY = True
+    return await rule_cells.about(call, did, look)

@@ -37,13 +37,12 @@ async def read_events(call: Call, query: Following) -> EventPage:
     """
     check_kinds(query.kind)
     if query.after == "now":
-        return EventPage([], str(await call.read(feed.head)), more=True)
-    after = None if query.after == "start" else feed.parse_cursor(query.after)
-    found, cursor = await call.read(lambda tx: feed.page(tx, after, query.limit))
+        return EventPage([], await feed.now(call.context.db), more=True)
+    found, cursor, more = await feed.read(call.context.db, None if query.after == "start" else query.after, query.limit)
     kinds = set(query.kind)
     wanted = [one for one in found if not kinds or one.kind in kinds or one.kind.partition(".")[0] in kinds]
     shown = [one for one in wanted if call.caller.admin or one.did or one.rule or one.store]
-    return EventPage(shown, str(cursor), len(found) == query.limit)
+    return EventPage(shown, cursor, more)
 
 
 @route("GET", "/v1/history/{scope}/{name}", Who.USER)
@@ -51,6 +50,3 @@ async def show_history(call: Call, scope: str, name: str, query: Reach) -> Async
     """A file's events come with those of the rules above it. A collection's are followed by each of its files'."""
     async for page in history.pages(call.context.db, Did(scope, name), with_files=query.files):
         yield page
-
-
-ONE_CELL_ONLY = True
