@@ -1,9 +1,14 @@
 """Clusters of several cells on one machine."""
 
+import asyncio
+from contextlib import closing
 from datetime import timedelta
 
 import pytest
 
+from kestrel.catalogue.cells import opening
+from kestrel.catalogue.db.database import Database
+from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.node import ALL_ROLES
 from tests.support.cluster import Cluster
 
@@ -50,3 +55,34 @@ def test_each_group_keeps_its_own_data_and_fails_over_by_itself(start_cluster):
     assert not cluster.processes()
     cluster.start()
     assert cluster.sql(written, cell=1)
+
+
+def births(cluster):
+    return [one["births"] for one in cluster.json("cell", "list")]
+
+
+def test_a_cell_is_closed_and_opened_but_the_last_stays_open(three):
+    three.cli("cell", "close", 0)
+    three.cli("cell", "close", 2)
+    assert "no other than 1 is open" in three.cli("cell", "close", 1, check=False).stderr
+    assert "no cell '3'" in three.cli("cell", "open", 3, check=False).stderr
+    assert births(three) == ["closed", "open", "closed"]
+    with three.held("cell2-mover-1"):
+        three.sql("DELETE FROM workers WHERE role = 'mover'", cell=2)
+        with pytest.raises(ServiceUnavailable, match="Cell 2 has no mover"):
+            asyncio.run(require_daemons(three, 2))
+    three.cli("cell", "open", 0)
+    three.cli("cell", "open", 2)
+    assert births(three) == ["open"] * 3
+
+
+async def require_daemons(cluster, cell):
+    with closing(Database(cluster.database_url)) as db:
+        await opening.require_daemons(db, cell)
+
+
+def test_a_silent_cell_is_listed_without_numbers(three):
+    with three.held("cell1-catalogue"):
+        assert [one["files"] for one in three.json("cell", "list")] == [0, None, 0]
+        assert "no answer" in three.cli("cell", "list").stdout
+    three.wait_until(lambda: all(one["answering"] for one in three.json("cell", "list")))

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Mapping
 from contextlib import closing, suppress
+from functools import partial
 from urllib.parse import urlsplit
 
 import asyncpg
@@ -92,7 +93,7 @@ async def fill(url: str, founding: Founding, changes: Contents) -> None:
 
     await migrate(url)
     with closing(Database(url, "launcher", size=1)) as database:
-        await grid_changes.make(database, work, long=True)
+        await database.run(partial(grid_changes.whole, work=work), long=True)
 
 
 def _refuse_to_displace(grid: GridFile, known: Mapping[str, Store]) -> None:
@@ -106,9 +107,13 @@ def _refuse_to_displace(grid: GridFile, known: Mapping[str, Store]) -> None:
 
 async def wait_until_founded(url: str) -> None:
     """For the machines that leave founding to the catalogue's."""
+    await wait_until(url, _FOUNDED)
+
+
+async def wait_until(url: str, condition: str, *arguments: object) -> None:
     while True:
         with suppress(asyncpg.PostgresError, asyncpg.InterfaceError, *CONNECTION_ERRORS):
             async with connected(url) as connection:
-                if await connection.fetchval(_FOUNDED, timeout=5):
+                if await connection.fetchval(condition, *arguments, timeout=5):
                     return
         await asyncio.sleep(0.5)

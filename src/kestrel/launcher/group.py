@@ -15,7 +15,7 @@ from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.ha.health import wait_until_redundant
 from kestrel.launcher.ha.node import Node
-from kestrel.launcher.ha.patroni import keep_wal, raise_connection_limit, share_patience
+from kestrel.launcher.ha.patroni import keep_wal, raise_limits, share_patience
 from kestrel.launcher.postgres import Sizing
 from kestrel.launcher.supervisor import Supervisor
 from kestrel.model.errors import ServiceUnavailable
@@ -60,8 +60,8 @@ class Group:
 
     def start(self, supervisor: Supervisor) -> None:
         for stage in self.catalogue.stages(self.directory, self.sizing):
-            supervisor.start(stage)
-        supervisor.before_these_stop(partial(self.catalogue.prepare_to_stop, self.directory))
+            supervisor.start(stage, self.cell)
+        supervisor.before_these_stop(partial(self.catalogue.prepare_to_stop, self.directory), self.cell)
 
     async def join(self) -> None:
         """For a machine that leaves founding to others."""
@@ -95,7 +95,7 @@ class Group:
         await wait_until_redundant(node, self.nodes)
         await share_patience(node)
         await keep_wal(node, self.sizing.kept_wal_size if backed_up else None)
-        if await raise_connection_limit(node, self.sizing.connections):
+        if await raise_limits(node, self.sizing.limits) and not self.sizing.crossings:  # Cells restart by themselves.
             log.warning("The catalogue needs more connections. On each of its machines, run: kestrel restart catalogue")
 
     async def _require_own(self) -> None:

@@ -53,8 +53,7 @@ def revise(previous: Plan | None, request: Request) -> tuple[Plan, Contents]:
             "backup.to needs a catalogue that Kestrel runs. Use your server's own backups, or `kestrel backup`."
         )
     _arrange_cells(plan, request.cells, new=not previous)
-    if plan.options["backup.to"] and plan.cells:
-        raise LaunchError("A catalogue of several cells cannot be backed up yet. Leave backup.to out.")
+    cells.refuse_backup(plan)
     if folder:  # A folder that fails later does not keep the cluster from starting.
         _require_writable(plan.options["backup.to"])
     changes = Contents(settings=settings)

@@ -5,17 +5,16 @@ import logging
 import shutil
 import signal
 from collections.abc import Callable
-from contextlib import suppress
-from functools import partial
+from contextlib import aclosing, suppress
 
 import psutil
 
-from kestrel.catalogue.db.migrate import migrate
-from kestrel.launcher import backing_up, belonging, cells, founding, programs, roster
+from kestrel.launcher import backing_up, belonging, founding, programs, roster
 from kestrel.launcher.contents import Contents
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.group import Group
+from kestrel.launcher.other_cells import OtherCells
 from kestrel.launcher.plan import Plan
 from kestrel.launcher.ports import require_free
 from kestrel.launcher.readiness import wait_until_serving
@@ -44,17 +43,21 @@ class Machine:
         for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
             asyncio.get_running_loop().add_signal_handler(number, stop.set)
         try:
-            async with Supervisor(self._directory) as supervisor:
+            async with (
+                Supervisor(self._directory) as supervisor,
+                aclosing(OtherCells(self._directory, self._plan, supervisor)) as others,
+            ):
                 stopped = asyncio.create_task(_until_stopped(stop, owner))
-                await self._start_or_fail(supervisor, stopped)
+                await self._start_or_fail(supervisor, others, stopped)
+                others.watch_plan()
                 supervisor.declare_ready()
                 on_ready()
                 await stopped
         finally:
             clear_leftovers(self._directory, self._plan)
 
-    async def _start_or_fail(self, supervisor: Supervisor, stopped: asyncio.Task[None]) -> None:
-        starting = asyncio.create_task(self._start(supervisor))
+    async def _start_or_fail(self, supervisor: Supervisor, others: OtherCells, stopped: asyncio.Task[None]) -> None:
+        starting = asyncio.create_task(self._start(supervisor, others))
         outcomes: list[asyncio.Future[object] | asyncio.Future[str] | asyncio.Task[None]] = [
             starting,
             stopped,
@@ -69,29 +72,26 @@ class Machine:
             )
         starting.result()
 
-    async def _start(self, supervisor: Supervisor) -> None:
+    async def _start(self, supervisor: Supervisor, others: OtherCells) -> None:
         plan, directory = self._plan, self._directory
         for group in self._groups:
             group.start(supervisor)
         supervisor.start(stores := programs.stores(plan, directory))
-        await self._migrate_others()
-        backed_up = [await self._prepare(group) for group in self._groups]
+        await others.migrate()
+        backed_up = [await self._prepare(first) for first in self._groups[:1]]
+        self._awaited = "the other cells"
+        await others.begin()
         supervisor.start(backing_up.programs(plan, directory))
         supervisor.start(services := programs.services(plan, directory))
         self._awaited = "the API, the daemons and the stores"
         await wait_until_serving(plan, directory, [program.name for program in stores + services])
         self._awaited = "the catalogue's standbys"
-        for group, expected in zip(self._groups, backed_up, strict=True):
-            await group.settle(backed_up=expected)
+        for first in self._groups[:1]:
+            await first.settle(backed_up=backed_up[0])
+        self._awaited = "the other cells"
+        await others.wait_until_ready()
         self._awaited = "the backup"
         await backing_up.wait_for_first_cut(plan, directory)
-
-    async def _migrate_others(self) -> None:
-        """Before cell 0 sends them changes. A migration may have to ask any cell how a crossing has ended."""
-        if len(self._groups) > 1:
-            for group in self._groups:
-                await founding.system_of(group.admin_url or group.url)
-            await asyncio.gather(*(group.prepare(partial(migrate, group.url)) for group in self._groups[1:]))
 
     async def _prepare(self, group: Group) -> bool:
         """Returns whether any machine backs it up."""
@@ -100,9 +100,6 @@ class Machine:
             return False
 
         async def fill() -> bool:
-            if group.cell:
-                await cells.join(self._groups[0], group, directory=group.cell in self._plan.directories)
-                return False
             await founding.fill(group.url, first, self._changes)
             return await backing_up.declare(self._plan, self._directory)
 

@@ -25,12 +25,15 @@ class Plan(msgspec.Struct, kw_only=True):
     catalogue: Single | Replicated | External | None  # None on a machine that has only stores.
     cells: list[Single | Replicated] = []  # The catalogues after the first, from cell 1 on.
     directories: list[int] = []  # The cells that hold the directory of names, if cell 0 does not.
+    added: list[int] = []  # The cells that came after the founding. They join closed for births.
     founding: Founding | None = None
     roles: list[str]
+    daemon_cells: list[int] | None = None  # The cells whose daemons run here, if not all.
     standins: dict[str, Standin] = {}
     given_options: dict[str, str] = {}
     deployed: bool = False  # Written from a cluster file, for one machine of several.
     processes_elsewhere: int = 0  # Those of other machines that use the catalogue.
+    daemons_per_cell: int = 0  # On all machines together, if there are several.
 
     @classmethod
     def load(cls, directory: Directory) -> "Plan":
@@ -65,7 +68,9 @@ class Plan(msgspec.Struct, kw_only=True):
     def processes_in(self, cell: int) -> dict[str, int]:
         """By role. The API's belong to cell 0, and reach the others from there."""
         daemons = [role for role in self.roles if role != "api"]
-        roles = [*(daemons if cell else self.roles), *[STEWARD] * bool(daemons and self.cells)]
+        roles = ["api"] if "api" in self.roles and not cell else []
+        if daemons and (self.daemon_cells is None or cell in self.daemon_cells):
+            roles += [*daemons, STEWARD] if self.cells else daemons
         return {role: self.options[f"processes.{role}"] for role in roles}
 
     @property
@@ -74,7 +79,8 @@ class Plan(msgspec.Struct, kw_only=True):
         connections = CONNECTIONS_PER_PROCESS * (sum(self.processes_in(0).values()) + self.processes_elsewhere)
         if self.cells:  # With room for more, since raising the limit takes a restart.
             others = max(4, 1 << len(self.cells).bit_length()) - 1
-            connections += CONNECTIONS_PER_VISITOR * others * sum(self.processes_in(1).values())
+            daemons = self.daemons_per_cell or sum(self.processes_in(1).values())
+            connections += CONNECTIONS_PER_VISITOR * others * daemons
         connections += options["catalogue.spare_connections"]
         return Sizing(
             options["catalogue.memory"],
@@ -83,6 +89,11 @@ class Plan(msgspec.Struct, kw_only=True):
             bool(options["backup.to"]),
             bool(self.cells),
         )
+
+    def with_cells_of(self, later: "Plan") -> "Plan":
+        """All else of a new plan waits for the machine's next start."""
+        fields = ("cells", "added", "daemon_cells", "processes_elsewhere", "daemons_per_cell")
+        return msgspec.structs.replace(self, **{name: getattr(later, name) for name in fields})
 
     def host_standin(self, name: str, entry: StoreEntry, port: int) -> None:
         """Gives the entry its URL. A store that is already here keeps its port, and its table if none is given."""

@@ -13,17 +13,18 @@ URGENT_ROLES = ("api", "evaluator", "mover")  # Somebody is waiting for these.
 
 
 def services(plan: Plan, directory: Directory) -> list[Program]:
+    """Those of the directory's cell."""
     return [
         Program(
             role,
-            directory.at(cell).program(role, str(number)),
+            directory.program(role, str(number)),
             kestrel_run(role),
-            plan.environment(directory.at(cell)),
+            plan.environment(directory),
             background=role not in URGENT_ROLES,
-            cell=cell,
+            outlasts_failures=plan.deployed and directory.cell > 0,
+            cell=directory.cell,
         )
-        for cell in plan.cell_numbers
-        for role, count in plan.processes_in(cell).items()
+        for role, count in plan.processes_in(directory.cell).items()
         for number in range(1, count + 1)
     ]
 

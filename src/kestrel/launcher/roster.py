@@ -74,6 +74,7 @@ class Roster(msgspec.Struct):
     supervisor: Running | None = None
     ready: bool = False
     entries: dict[str, Entry] = {}
+    cells: dict[int, str] = {}  # What each but the first is waiting for. It is empty for one that is ready.
 
     @classmethod
     def load(cls, directory: Directory) -> "Roster":

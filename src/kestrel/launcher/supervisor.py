@@ -50,13 +50,21 @@ def _give_way(pid: int) -> None:
         Path(f"/proc/{pid}/autogroup").write_text(str(_NICENESS))  # Linux may share time between sessions first.
 
 
+async def _cancel(tasks: list[asyncio.Task[None]]) -> None:
+    for task in tasks:
+        task.cancel()
+    await asyncio.gather(*tasks, return_exceptions=True)
+
+
 class Supervisor:
     def __init__(self, directory: Directory) -> None:
         self._directory = directory
         self._roster = Roster(Running.of(os.getpid()))
         self._changed = asyncio.Event()
-        self._stages: list[list[asyncio.Task[None]]] = []
-        self._preludes: dict[int, Callable[[], Awaitable[None]]] = {}  # By the number of stages that they precede.
+        self._programs: dict[str, Program] = {}
+        self._chains: dict[int | None, list[list[asyncio.Task[None]]]] = {}
+        # By their chain, and the number of its stages that they precede.
+        self._preludes: dict[tuple[int | None, int], Callable[[], Awaitable[None]]] = {}
         self.failure: asyncio.Future[str] = asyncio.get_running_loop().create_future()  # Set if a start is hopeless.
 
     async def __aenter__(self) -> "Supervisor":
@@ -68,22 +76,40 @@ class Supervisor:
         """Stops the stages in reverse order, so that nothing loses what it depends on."""
         self._roster.ready = False
         self._changed.set()
-        for number, stage in [*enumerate([[self._recorder], *self._stages])][::-1]:
-            if prelude := self._preludes.get(number):
+        await self._stop_chain(None)
+        await asyncio.gather(*(self._stop_chain(chain) for chain in self._chains if chain is not None))
+        await _cancel([self._recorder])
+
+    async def _stop_chain(self, chain: int | None) -> None:
+        for number, stage in [*enumerate(self._chains.get(chain, []), 1)][::-1]:
+            if prelude := self._preludes.get((chain, number)):
                 try:
                     await prelude()
                 except Exception:  # The rest must still stop in good order.
                     log.exception("Could not prepare to stop.")
-            for task in stage:
-                task.cancel()
-            await asyncio.gather(*stage, return_exceptions=True)
+            await _cancel(stage)
 
-    def start(self, programs: Iterable[Program]) -> None:
-        self._stages.append([asyncio.create_task(self._keep_running(program)) for program in programs])
+    def start(self, programs: Iterable[Program], chain: int | None = None) -> None:
+        """Each cell's servers are a `chain` of stages. The chains stop side by side, after all else.
 
-    def before_these_stop(self, prelude: Callable[[], Awaitable[None]]) -> None:
+        A program that is already supervised only gets its new description, for its next start.
+        """
+        described = {program.name: program for program in programs}
+        if new := [name for name in described if name not in self._programs]:
+            self._chains.setdefault(chain, []).append([asyncio.create_task(self._keep_running(name)) for name in new])
+        self._programs |= described
+
+    def before_these_stop(self, prelude: Callable[[], Awaitable[None]], chain: int | None = None) -> None:
         """It is awaited once later stages have stopped, while those that were started so far still run."""
-        self._preludes[len(self._stages)] = prelude
+        self._preludes[chain, len(self._chains.get(chain, []))] = prelude
+
+    async def restart(self, name: str) -> None:
+        """Returns when the old process is gone."""
+        await asyncio.to_thread(self._roster.entries[name].stop)
+
+    def note_cell(self, cell: int, awaited: str) -> None:
+        self._roster.cells[cell] = awaited
+        self._changed.set()
 
     def declare_ready(self) -> None:
         self._roster.ready = True
@@ -104,7 +130,8 @@ class Supervisor:
             self._changed.clear()
             await asyncio.sleep(0.01 if self._save() else 1)
 
-    async def _keep_running(self, program: Program) -> None:
+    async def _keep_running(self, name: str) -> None:
+        program = self._programs[name]
         entry = self._roster.entries[program.name] = Entry(
             program.role, program.name, program.stop_signal, program.patience, cell=program.cell
         )
@@ -112,7 +139,7 @@ class Supervisor:
         while True:
             while (self._directory.holds / program.name).exists():
                 await asyncio.sleep(0.05)
-            started = time.monotonic()
+            started, program = time.monotonic(), self._programs[name]
             try:
                 argv = await program.command(failures > 0)
                 if (self._directory.holds / program.name).exists():  # Since the command began to wait.

@@ -11,7 +11,7 @@ class Cell(NamedTuple):
     servers: str  # As in a URL: HOST:PORT, with commas.
     database: str
     system: str = ""  # If given, a server with another system identifier is not used.
-    births: bool = False  # Whether new names may be born here.
+    births: bool | None = False  # Whether new names may be born here. None until an added cell is first opened.
     directory: bool = False  # Whether it holds a share of the directory of names.
 
     @classmethod

@@ -10,7 +10,7 @@ from kestrel.model.spelling import suggestion
 _BY_NOUN = {
     "account": "added changed retired",
     "catalogue": "restored",
-    "cell": "added",
+    "cell": "added opened closed",
     "container": "created opened closed erased",
     "content": "detached",
     "dark": "held approved adopted deleted",

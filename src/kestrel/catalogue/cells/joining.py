@@ -2,7 +2,6 @@
 
 import asyncio
 import time
-from contextlib import closing
 from functools import partial
 from typing import Any, NamedTuple
 
@@ -61,14 +60,6 @@ async def join(db: Database, first: Cell, new: Cell) -> None:
     await grid_changes.spread(db)
 
 
-async def has_joined(db: Database, new: Cell) -> bool:
-    """It asks no third cell, so that one which is away keeps no other from starting."""
-    if new.id not in (listed := await db.read(_listed)):
-        return False
-    with closing(db.beside(new)) as other:
-        return await other.read(partial(_is_filled, first=listed[0], new=new))
-
-
 async def _migrations(tx: Tx) -> list[str]:
     return await tx.column(SQL.migrations)
 
@@ -93,9 +84,10 @@ async def _admit(tx: Tx, new: Cell) -> dict[int, Cell]:
 
 async def _is_filled(tx: Tx, first: Cell, new: Cell) -> bool:
     """By an earlier try. Otherwise it must be empty."""
+    used = await tx.value(SQL.is_used)  # First, since another machine may be filling it.
     if await tx.value(SQL.which) == new.id and _place((await _listed(tx))[0]) == _place(first):
         return True
-    if await tx.value(SQL.is_used):
+    if used:
         raise Conflict(f"The database {new.database} is in use, and a new cell needs an empty one.")
     return False
 

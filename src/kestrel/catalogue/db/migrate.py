@@ -18,7 +18,7 @@ from kestrel.catalogue.db import verdicts
 from kestrel.catalogue.db.fences import drop_if_unreplicated
 from kestrel.catalogue.db.primary import connect_to_primary
 from kestrel.model.cells import Cell
-from kestrel.model.errors import KestrelError
+from kestrel.model.errors import KestrelError, ServiceUnavailable
 
 MIGRATIONS = sorted((Path(__file__).parents[1] / "migrations").glob("[0-9]*"))
 ATTEMPTS = 15
@@ -99,7 +99,7 @@ async def _settle_crossings(url: str, connection: asyncpg.Connection) -> None:
         try:
             await verdicts.settle(reach, branch)
         except (OSError, asyncpg.PostgresError) as error:
-            raise KestrelError(
+            raise ServiceUnavailable(
                 f"The migration must first finish a change that cell {branch.leader} has led: {error}. "
                 "Start that cell, and try again. Nothing was changed."
             ) from error

@@ -6,7 +6,7 @@ CREATE TABLE cells (
     servers   text NOT NULL,  -- As in a URL: HOST:PORT, with commas.
     database  text NOT NULL,
     system    text NOT NULL DEFAULT '',  -- PostgreSQL's system identifier.
-    births    boolean NOT NULL DEFAULT false,  -- Whether new names may be born there.
+    births    boolean DEFAULT false,  -- Whether new names may be born there. NULL until an added cell is first opened.
     directory boolean NOT NULL DEFAULT false  -- Whether it holds a share of the directory of names.
 );
 CREATE TRIGGER changed BEFORE INSERT OR UPDATE OR DELETE ON cells EXECUTE FUNCTION raise_grid_version();

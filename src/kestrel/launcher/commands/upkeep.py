@@ -75,7 +75,7 @@ def start(directory: Directory, which: tuple[str, ...]) -> None:
 @directory_option
 def migrate(directory: Directory) -> None:
     """Bring the catalogue's schema up to this version of Kestrel. `kestrel up` does so too."""
-    from kestrel.catalogue.db.migrate import migrate
+    from kestrel.launcher.cells import migrate_all
 
-    applied = in_catalogue(migrate(node_config(directory).database_url))
+    applied = in_catalogue(migrate_all(node_config(directory).database_url))
     output.show(applied, f"Applied {', '.join(applied)}." if applied else "The schema is up to date.")

@@ -72,12 +72,16 @@ async def keep_wal(node: Node, size: str | None) -> None:
     )
 
 
-async def raise_connection_limit(node: Node, wanted: int) -> bool:
-    """The limit is shared through etcd, and takes effect at each node's next start. Returns whether it was too low."""
+async def raise_limits(node: Node, wanted: Mapping[str, int]) -> bool:
+    """They are shared through etcd, and take effect at each node's next start. Returns whether any was too low."""
+    return any([await _raise_limit(node, name, least) for name, least in wanted.items()])
+
+
+async def _raise_limit(node: Node, name: str, least: int) -> bool:
     return await _share(
         node,
-        {"postgresql": {"parameters": {"max_connections": wanted}}},
-        lambda shared: shared.get("postgresql", {}).get("parameters", {}).get("max_connections", wanted) >= wanted,
+        {"postgresql": {"parameters": {name: least}}},
+        lambda shared: "postgresql" not in shared or shared["postgresql"].get("parameters", {}).get(name, 0) >= least,
     )
 
 

@@ -1,0 +1,1 @@
+ALTER TABLE cells ALTER births DROP NOT NULL;

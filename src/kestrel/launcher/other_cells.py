@@ -1,0 +1,133 @@
+"""A machine's part in the cells after the first: those that its plan has at the start, and those that it gains.
+
+On one machine of several, each cell is attended to by itself, so that one which is away holds up nothing else.
+"""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from functools import partial
+
+from kestrel.catalogue.db.database import side_by_side
+from kestrel.catalogue.db.migrate import migrate
+from kestrel.launcher import cells, programs
+from kestrel.launcher.directory import Directory
+from kestrel.launcher.enlarging import enlarge
+from kestrel.launcher.errors import LaunchError
+from kestrel.launcher.group import Group
+from kestrel.launcher.plan import Plan
+from kestrel.launcher.ports import require_free
+from kestrel.launcher.readiness import wait_until_serving
+from kestrel.launcher.supervisor import Supervisor
+
+log = logging.getLogger(__name__)
+
+
+class OtherCells:
+    def __init__(self, directory: Directory, plan: Plan, supervisor: Supervisor) -> None:
+        self._directory, self._plan, self._supervisor = directory, plan, supervisor
+        self._groups = plan.groups(directory)
+        self._started = {group.cell for group in self._groups}
+        self._tasks: dict[int, asyncio.Task[None]] = {}  # By cell. That of cell 0 makes room in all.
+        self._watching: list[asyncio.Task[None]] = []
+
+    async def migrate(self) -> None:
+        """Before a change to cell 0's grid needs them."""
+        if not self._plan.deployed:
+            await side_by_side(group.prepare(partial(migrate, group.url)) for group in self._groups[1:])
+
+    async def begin(self) -> None:
+        """Returns when the API may start, which is once the directory has its cells."""
+        if not self._plan.cells:
+            return
+        self._spawn(0, self._make_room)
+        if not self._plan.deployed:
+            for group in self._groups[1:]:
+                await self._admit(group)
+            await cells.spread(self._groups[0])
+        for group in self._groups[1:]:
+            self._spawn(group.cell, partial(self._attend, group))
+        await cells.wait_until_listed(self._groups[0], self._plan.directories)
+
+    async def wait_until_ready(self) -> None:
+        """For the cells that have a node here."""
+        await asyncio.gather(*(self._tasks[group.cell] for group in self._groups[1:] if group.admin_url))
+
+    def watch_plan(self) -> None:
+        self._watching.append(asyncio.create_task(self._watch()))
+
+    async def aclose(self) -> None:
+        for task in (tasks := [*self._watching, *self._tasks.values()]):
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+    async def _watch(self) -> None:
+        seen = None
+        while True:
+            with suppress(OSError, LaunchError):  # It may be half copied.
+                if (changed := self._directory.plan.stat().st_ctime_ns) != seen:
+                    if len((later := Plan.load(self._directory)).cells) > len(self._plan.cells):
+                        self._grow(self._plan.with_cells_of(later))
+                    seen = changed
+            await asyncio.sleep(0.5)
+
+    def _grow(self, plan: Plan) -> None:
+        known, self._plan, self._groups = len(self._groups), plan, plan.groups(self._directory)
+        self._spawn(0, partial(self._make_room, after=self._tasks.get(0)))
+        for group in self._groups[known:]:
+            self._spawn(group.cell, partial(self._attend, group))
+
+    def _spawn(self, cell: int, work: Callable[[], Awaitable[None]]) -> None:
+        async def persist() -> None:
+            while True:
+                try:
+                    return await work()
+                except Exception as error:
+                    log.warning("Cell %d is not ready, and is tried again: %s", cell, error)
+                    self._supervisor.note_cell(cell, f"another try, after this: {error}")
+                    await asyncio.sleep(3)
+
+        self._tasks[cell] = asyncio.create_task(persist())
+
+    async def _make_room(self, after: asyncio.Task[None] | None = None) -> None:
+        if after:
+            await after
+        for group in self._groups:
+            if group.cell in self._started:
+                group.start(self._supervisor)
+                await enlarge(group, self._supervisor)
+
+    async def _attend(self, group: Group) -> None:
+        plan, awaiting = self._plan, partial(self._supervisor.note_cell, group.cell)
+        if group.cell not in self._started:
+            group.check()
+            require_free(plan.bind, group.catalogue.ports())
+            group.start(self._supervisor)
+            self._started.add(group.cell)
+        await self._admit(group)
+        awaiting("its daemons")
+        self._supervisor.start(daemons := programs.services(plan, group.directory))
+        await wait_until_serving(plan, self._directory, [program.name for program in daemons])
+        awaiting("its standbys")
+        await group.settle(backed_up=False)
+        if group.cell in plan.added and not plan.deployed:
+            await cells.open_if_new(self._groups[0], group.cell)
+        awaiting("")
+
+    async def _admit(self, group: Group) -> None:
+        first, awaiting = self._groups[0], partial(self._supervisor.note_cell, group.cell)
+        awaiting("the new cell's PostgreSQL")
+        if not group.admin_url:
+            return await cells.wait_until_joined(group)
+
+        async def fill() -> None:
+            await migrate(group.url)
+            if not await cells.has_joined(group):
+                awaiting("the other cells to restart with higher limits, for which each needs all its nodes")
+                await self._tasks[0]
+                await cells.wait_until_it_can_cross(first)
+                awaiting("its copy of the grid")
+                await cells.join(first, group, self._plan)
+
+        await group.prepare(fill)
