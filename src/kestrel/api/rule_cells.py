@@ -10,14 +10,14 @@ from uuid import UUID
 from kestrel.api.call import Call
 from kestrel.api.dry_runs import write_or_try
 from kestrel.api.merging import MOST_MERGED, Merged
-from kestrel.catalogue.db import database
-from kestrel.catalogue.db.database import Work, side_by_side
+from kestrel.catalogue.db.database import CELL_PATIENCE, Work, side_by_side
 from kestrel.catalogue.db.directory import N
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.lifecycle import uploads
 from kestrel.catalogue.names import dids, homes
 from kestrel.catalogue.names.claims import Elsewhere
-from kestrel.catalogue.policy import progress, readings, rule_homes, rules
+from kestrel.catalogue.policy import readings, rule_homes, rules
+from kestrel.catalogue.policy.progress import NOT_THERE, summed
 from kestrel.catalogue.policy.readings import Reading
 from kestrel.model.cells import home_of
 from kestrel.model.directory import Name, mark_of
@@ -31,6 +31,8 @@ from kestrel.runner.pace import PROMPT
 T = TypeVar("T")
 Ask = Callable[[list[UUID], int], Awaitable[Mapping[UUID, T]]]  # What a cell has, as their home, of these rules.
 
+PATIENCE = CELL_PATIENCE  # For a change that is being committed.
+UNFINISHED = "A change to several cells is unfinished in cell {}. It is safe to try again."
 GAINED_A_CELL = "The catalogue has gained a cell. It is safe to try again."
 
 
@@ -149,30 +151,25 @@ async def read(call: Call, ids: list[UUID]) -> dict[UUID, Reading]:
 async def whole(call: Call, at_homes: Iterable[Reading]) -> dict[UUID, Reading]:
     """Adds the progress of their parts. A rule that has ended meanwhile is left out."""
     found = {one.rule.uuid: one for one in at_homes}
-    wanted = [one for one in found.values() if one.parts or not one.sure]
-    doubted: dict[UUID, object] = {}  # What each asked for when a part last had it otherwise.
-    give_up = time.monotonic() + database.CELL_PATIENCE
+    wanted: Mapping[UUID, Reading] = {id_: one for id_, one in found.items() if one.parts or not one.sure}
+    differed: dict[UUID, object] = {}  # What each asked for when a part last had it otherwise.
+    give_up = time.monotonic() + PATIENCE
     while wanted:
-        states, again = await _in_parts(call, wanted), {}
-        for one in wanted:
-            id_, wish = one.rule.uuid, readings.wish_of(one.rule)
-            each = {home_of(one.rule.id): one.progress if one.sure else None} | states[id_]
-            # A part that differs from a home which has not changed is really behind, as after a restore.
-            unsure = (None,) if doubted.get(id_) == wish else (None, progress.NOT_THERE)
-            if cells := [cell for cell, state in each.items() if any(state is it for it in unsure)]:
-                again[id_], doubted[id_] = cells[0], None if None in each.values() else wish
-            else:
-                found[id_] = one._replace(progress=progress.summed(*filter(None, each.values())))
-        if not again:
-            break
-        if time.monotonic() > give_up:
-            cell = min(again.values())
-            raise ServiceUnavailable(f"A change is unfinished in cell {cell}. It is safe to try again.", cell=cell)
-        call.require_caller()
-        anew = await find(call, list(again), partial(_AT_HOME.one, call))
-        for id_ in again.keys() - anew.keys():
+        states = await _in_parts(call, wanted.values())
+        for id_, one in wanted.items():
             del found[id_]
-        wanted = list(anew.values())
+            each = {home_of(one.rule.id): one.progress if one.sure else None} | states[id_]
+            if shut := [cell for cell, state in each.items() if not state]:
+                if time.monotonic() > give_up:
+                    raise ServiceUnavailable(UNFINISHED.format(shut[0]), cell=shut[0])
+            elif any(it is NOT_THERE for it in each.values()) and differed.get(id_) != readings.wish_of(one.rule):
+                differed[id_] = readings.wish_of(one.rule)  # If the home has not changed, the part is really behind.
+            else:
+                found[id_] = one._replace(progress=summed(*filter(None, each.values())))
+        if not (again := [id_ for id_ in wanted if id_ not in found]):
+            break
+        call.require_caller()
+        found |= (wanted := await find(call, again, partial(_AT_HOME.one, call)))
     return found
 
 

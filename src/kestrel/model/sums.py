@@ -1,8 +1,11 @@
 """Adds up what several cells say of the same things."""
 
+import dataclasses
 from collections.abc import Callable, Hashable, Iterable, Mapping
 from operator import attrgetter
 from typing import Any, TypeVar
+
+import msgspec
 
 T = TypeVar("T")
 Key = TypeVar("Key", bound=Hashable)
@@ -15,14 +18,14 @@ def folded(lists: Iterable[Iterable[T]], key: str, **ways: Callable[[list[Any]],
         for one in records:
             alike.setdefault(tuple(attrgetter(name)(one) for name in key.split()), []).append(one)
 
-    def value(name: str, records: list[Any]) -> object:
-        values = [getattr(one, name) for one in records]
-        return ways[name](values) if name in ways else values[0]
+    def as_one(records: list[Any]) -> Any:
+        first = records[0]
+        changes = {name: way([getattr(one, name) for one in records]) for name, way in ways.items()}
+        if isinstance(first, msgspec.Struct):
+            return msgspec.structs.replace(first, **changes)
+        return first._replace(**changes) if hasattr(first, "_replace") else dataclasses.replace(first, **changes)
 
-    def as_one(first: Any, *others: Any) -> Any:
-        return type(first)(*(value(name, [first, *others]) for name in first.__match_args__)) if others else first
-
-    return [as_one(*records) for records in alike.values()]
+    return [as_one(records) if len(records) > 1 else records[0] for records in alike.values()]
 
 
 def added(figures: Iterable[T]) -> T:
