@@ -4,7 +4,7 @@ from dataclasses import replace
 from datetime import timedelta
 from functools import partial
 
-from kestrel.catalogue.cells import checking
+from kestrel.catalogue.cells import checking, lending
 from kestrel.catalogue.erasure import erasing, erasures
 from kestrel.catalogue.lifecycle import collections, spread_collections, uploads
 from kestrel.catalogue.names import dids, homes
@@ -187,8 +187,9 @@ class World:
                     pass
 
     async def differences(self):
-        """Between any part and its home."""
-        return [found for rig in self.rigs for found in await comparison.compare(rig.db)]
+        """Between any part and its home, and between allowances and what they are of."""
+        of_parts = [found for rig in self.rigs for found in await comparison.compare(rig.db)]
+        return of_parts + await lending.differences(self.db)
 
     async def breaches(self):
         return [outcome for outcome in await checking.everything(self.db) if outcome.breaches]

@@ -6,6 +6,7 @@ from dataclasses import dataclass, replace
 from typing import Any
 
 from kestrel.model.errors import InsufficientAccountLimit
+from kestrel.model.funds import Uncounted
 from kestrel.model.stores import Store
 from kestrel.model.units import exact_size, format_size
 
@@ -44,12 +45,20 @@ class Budget:
     def __init__(self, account: str, limits: Iterable[Limit], usage: Mapping[int, int] | None = None) -> None:
         self.account = account
         self.limits = list(limits)
+        self.uncounted: int | None = None  # The account's id, if this has its use in only one of several cells.
         self._covering: dict[int, list[Limit]] = {}
         for store, size in (usage or {}).items():
             self.charge(store, size)
 
     def copy(self) -> "Budget":
-        return Budget(self.account, [replace(limit) for limit in self.limits])
+        twin = Budget(self.account, [replace(limit) for limit in self.limits])
+        twin.uncounted = self.uncounted
+        return twin
+
+    def require_whole(self) -> None:
+        """One cell's use will do for a charge that fits, since its commit is judged. It will not for a refusal."""
+        if self.uncounted is not None:
+            raise Uncounted(self.uncounted)
 
     def covering(self, store: int) -> list[Limit]:
         if store not in self._covering:
@@ -106,6 +115,8 @@ class Budget:
         return self._refusal([*uncovered, *short]) if uncovered or short else None
 
     def _refusal(self, short: Sequence[tuple[Charges, Limit | None]]) -> InsufficientAccountLimit:
+        if any(limit for _, limit in short):
+            self.require_whole()
         sentences, details = [], list[dict[str, Any]]()
         for charges, limit in short:
             size, names = _total(charges), sorted(store.name for store, _ in charges)

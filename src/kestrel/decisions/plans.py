@@ -1,8 +1,9 @@
 """A plan: the stores for every part of a rule, and the quota that guarantees them."""
 
 import math
+from bisect import bisect_right
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple
@@ -10,6 +11,7 @@ from typing import NamedTuple
 from kestrel.decisions import tight_fits
 from kestrel.decisions.budget import Budget
 from kestrel.decisions.placement import Placer, Stores, Unit
+from kestrel.decisions.reservations import Piece
 from kestrel.model.errors import InsufficientAccountLimit, InsufficientTargetRSEs
 from kestrel.model.files import DidKind
 from kestrel.model.rules import Grouping, Moves
@@ -34,6 +36,7 @@ class Plan:
     shortfall: str | None = None  # Why some parts have too few stores.
     moves: Moves = ()
     may_share: bool = False  # It is of several datasets, so its figures may count a file twice.
+    pieces: Mapping[int, Piece] = field(default_factory=dict)  # By cell, if its files lie in several.
 
     def add(self, unit: Unit, stores: Stores) -> Stores:
         self.files += unit.files
@@ -55,6 +58,7 @@ class Group(NamedTuple):
     bytes: int
     counted: str | None = None
     unmet: Sequence[int] = ()  # Those of `held` that have no bytes yet. Such a lock goes as soon as its rule moves.
+    piece: tuple[int, str | None] | None = None  # If the rule is spread: their cell, and its `counted`.
 
 
 def unit_of(kind: DidKind, grouping: Grouping) -> Grouping:
@@ -247,6 +251,27 @@ def merged(units: list[Unit]) -> Unit:
     clashed = {store for unit in units for store in unit.clashed}
     kept_off = taken, partial, shared, contested, barred, clashed
     return Unit(first, files, size, present, current, paid, None, awaited, *kept_off)
+
+
+def pieces_of(made: Plan, units: Iterable[Unit], groups: Collection[Group], *, alone: bool) -> dict[int, Piece]:
+    """Where the bytes lie that the plan must pay for. With `alone`, its placements are runs of files."""
+    found: dict[int, Piece] = {}
+    runs = sorted(made.placements) if alone else []
+
+    def stores(key: int) -> Stores:
+        return made.stores or made.placements.get(runs[max(0, bisect_right(runs, key) - 1)] if runs else key, ())
+
+    for group in groups:
+        if group.piece:
+            unpaid = {store for key in group.keys for store in stores(key)}.difference(group.held)
+            piece = found.setdefault(group.piece[0], Piece(group.piece[1], Counter(), Counter()))
+            piece.unpaid.update(dict.fromkeys(unpaid, group.bytes))
+    for unit in units:
+        for cell, counted, size in unit.pieces:
+            piece = found.setdefault(cell, Piece(counted, Counter(), Counter()))
+            piece.placed.update(dict.fromkeys(made.cost if alone else stores(unit.id), size))
+            piece.unpaid.update({store: size for store in stores(unit.id) if unit.cost(store) and not groups})
+    return found
 
 
 def counted_once(made: Plan, groups: Iterable[tuple[Sequence[int], Collection[int], int, int]], *, alone: bool) -> Plan:

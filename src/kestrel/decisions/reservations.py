@@ -3,8 +3,8 @@
 A file or dataset that joins later pays from what the account has left, so it cannot take an earlier file's place.
 """
 
-from collections import defaultdict
-from collections.abc import Iterable
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 
@@ -17,6 +17,27 @@ class Counted(NamedTuple):
 
     def saw(self, writer: int) -> bool:
         return writer == self.own or (writer < self.upto and writer not in self.running)
+
+
+class Piece(NamedTuple):
+    """What one cell has of a spread rule's files, in bytes by store."""
+
+    counted: str | None  # That cell's snapshot.
+    unpaid: Counter[int]
+    placed: Counter[int]
+
+
+def apportion(cost: Mapping[int, int], pieces: Mapping[int, Piece], home: int) -> dict[int, Counter[int]]:
+    """Each cell's part of the cost, by store. They add up to it exactly."""
+    shares: dict[int, Counter[int]] = defaultdict(Counter)
+    for store, size in cost.items():
+        weights = +Counter({cell: piece.unpaid[store] for cell, piece in pieces.items()})
+        weights = weights or +Counter({cell: piece.placed[store] for cell, piece in pieces.items()}) or Counter([home])
+        left, total = size, weights.total()
+        for cell, weight in weights.items():
+            shares[cell][store] = share = left * weight // total
+            left, total = left - share, total - weight
+    return shares
 
 
 class Joinings:

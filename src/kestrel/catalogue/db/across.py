@@ -31,6 +31,8 @@ class Crossing:
         self.leader, self._begin, self.directory = leader, begin, directory
         self.others: dict[int, Tx] = {}
         self.subjects: set[int] = set()  # Its collections and calls: see `Database.finish_crossings`.
+        self.counted: set[int] = set()  # The accounts whose use it reads in all cells: see `Uncounted`.
+        self._has_grown = False
         self._id = uuid4()
         self._prepared: set[int] = set()
         leader.crossing = self
@@ -47,7 +49,8 @@ class Crossing:
         if cell == self.leader.grid.cell:
             return self.leader
         if cell not in self.others:
-            if not self.others:
+            if not self._has_grown:
+                self._has_grown = True
                 await self.leader.connection.execute(CROSSING)
             self.others[cell] = tx = await self._begin(cell)
             tx.crossing = self

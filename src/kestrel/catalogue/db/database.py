@@ -10,22 +10,25 @@ import random
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from contextlib import AsyncExitStack, asynccontextmanager, nullcontext, suppress
+from dataclasses import dataclass, field
 from functools import cache, partial
-from typing import TypeVar, cast
+from typing import TypeVar
 from weakref import WeakSet
 
 import asyncpg
 
-from kestrel.catalogue.db import timekeeping, verdicts
+from kestrel.catalogue.db import allowances, timekeeping, verdicts
 from kestrel.catalogue.db.across import CROSSING, Crossing
 from kestrel.catalogue.db.connections import BORROWER, Pool, for_everyone
 from kestrel.catalogue.db.directory import Directory
 from kestrel.catalogue.db.fences import FENCE, require_replicated
 from kestrel.catalogue.db.tally import Tally
 from kestrel.catalogue.db.transaction import Away, Retry, Tx
+from kestrel.catalogue.db.transaction import side_by_side as side_by_side
 from kestrel.catalogue.db.verdicts import Verdict
 from kestrel.model.cells import Cell
 from kestrel.model.errors import KestrelError, ServiceUnavailable
+from kestrel.model.funds import Uncounted
 from kestrel.model.grid import Grid, KeyRecord
 from kestrel.model.stores import Store
 from kestrel.net.clock import CellClock, clock, steady
@@ -36,6 +39,7 @@ Work = Callable[[Tx], Awaitable[T]]
 DEADLINE = 25.0
 LONG_DEADLINE = 3600.0
 FENCE_DEADLINE = 3.0  # After a partition, a new connection is quicker than the old one's next retransmission.
+GLANCE_DEADLINE = 2.5  # Less than the transaction that waits for it may be idle.
 PATIENCE = 30.0  # How long a call waits for a catalogue that is away.
 CELL_PATIENCE = 10.0  # How long it waits for another cell, which may be failing over.
 SILENT_AFTER = 1.0  # Seconds without a commit.
@@ -49,7 +53,18 @@ UNPINNED = """SET transaction_timeout = 0; BEGIN {}; SET LOCAL idle_in_transacti
 CONFLICTS = (Retry, asyncpg.DeadlockDetectedError, asyncpg.SerializationError, asyncpg.LockNotAvailableError)
 # The SQLSTATE 09000, with which a cell refuses to commit a change that other cells have yet to be sent.
 UNSENT = asyncpg.TriggeredActionError
+SHORT = asyncpg.WithCheckOptionViolationError  # With this it refuses to commit beyond an allowance.
+CHEAP_TO_REPEAT = 0.25  # Seconds. Longer work sees to its allowances before it tries to commit.
 LOCK_WAIT = "15s"  # Less than a transaction may take, so that waiting for another is not taken for too much work.
+
+
+@dataclass(slots=True)
+class _Hindsight:
+    """What the earlier tries of some work have shown that it needs from other cells."""
+
+    sending: bool = False
+    borrowing: bool = False
+    counted: set[int] = field(default_factory=set)
 
 
 class _Reading(Tx):
@@ -157,11 +172,24 @@ class Database:
 
         A KestrelError rolls it back. `long` lifts the time limit and the pinned plans.
         """
-        return await self._persist(lambda: self._transact(work, actor or self.name, long))
+        needs = _Hindsight()
+        return await self._persist(lambda: self._transact(work, actor or self.name, long, needs))
 
     async def read(self, work: Work[T]) -> T:
         """Runs statements that change nothing, each on its own snapshot, and then the fence."""
         return await self._persist(lambda: self._read(work))
+
+    async def glance(self, cell: int, work: Work[T]) -> T:
+        """Reads another cell for work that has a connection here. So it waits for no turn, and not for a failover."""
+        other = self.cell(cell)
+        with suppress(ConnectionError, TimeoutError), for_everyone(queue=False):
+            async with asyncio.timeout(GLANCE_DEADLINE):
+                while not other.silent:
+                    if not isinstance(outcome := await other._read(work), Exception):
+                        return outcome
+                    if not isinstance(outcome, Retry):
+                        raise outcome
+        raise Away(cell)
 
     async def insist(self, ask: Callable[[], Awaitable[T]]) -> T:
         """Repeats what finds a cell `Away`, for as long as `run` would."""
@@ -180,7 +208,7 @@ class Database:
         For hints, claims and heartbeats: nothing may be promised on the result, and no work given up.
         """
         async with self._reaching(DEADLINE) as connection:
-            result = await work(tx := Tx(connection, self.grid, self.name))
+            result = await work(tx := Tx(connection, self.grid, self.name, self.glance))
             await tx.flush()
             return result
 
@@ -193,7 +221,7 @@ class Database:
         shared = f"; SET TRANSACTION SNAPSHOT '{same_as}'" if same_as else ""
         async with self._reaching(math.inf) as connection:
             await self._begin(connection, UNPINNED.format(f"ISOLATION LEVEL REPEATABLE READ{shared}"))
-            yield Tx(connection, self.grid, self.name)
+            yield Tx(connection, self.grid, self.name, self.glance)
             await connection.execute(f"{FENCE}; COMMIT; RESET transaction_timeout")
 
     async def await_fence(self) -> None:
@@ -268,7 +296,7 @@ class Database:
                 return await asyncio.wait_for(other.await_fence(), CELL_PATIENCE)
         raise not_answering(away.cell) from away
 
-    async def _transact(self, work: Work[T], actor: str, long: bool, *, sending: bool = False) -> T | Exception:
+    async def _transact(self, work: Work[T], actor: str, long: bool, needs: _Hindsight) -> T | Exception:
         """Refusals and conflicts are returned, not raised, so that their connection goes back to the pool."""
         committing = committed = whole = False
         crossing: Crossing | None = None
@@ -281,20 +309,23 @@ class Database:
                 await self._begin(
                     connection, UNPINNED.format("") if long else f"BEGIN; SET LOCAL lock_timeout = '{LOCK_WAIT}'"
                 )
-                tx = Tx(connection, self.grid, actor)
+                tx = Tx(connection, self.grid, actor, self.glance)
                 async with AsyncExitStack() if tx.grid.cells else nullcontext() as others:
                     if others is not None:
                         crossing = Crossing(tx, partial(self._join, others, actor, long), self.directory)
+                        crossing.counted, began = needs.counted, time.monotonic()
                     try:
                         outcome = await work(tx)
-                        if crossing and (sending or crossing.others):
+                        if crossing and (needs.sending or crossing.others):
                             await self.send(tx)
+                        if crossing and (needs.borrowing or time.monotonic() - began > CHEAP_TO_REPEAT):
+                            await allowances.cover(tx)
                         await tx.flush()
                         if crossing and crossing.others:
                             await crossing.prepare()
                         committing = True
                         await connection.execute(f"{tx.last_checks()}; EXECUTE fence; COMMIT{reset}")
-                    except (KestrelError, UNSENT, *CONFLICTS) as refusal:
+                    except (KestrelError, UNSENT, SHORT, Uncounted, *CONFLICTS) as refusal:
                         committing, outcome = False, refusal
                         await connection.execute(f"ROLLBACK; EXECUTE fence{reset}")
                         if crossing:
@@ -315,9 +346,13 @@ class Database:
         if committed and crossing and not whole:
             await self._finish(crossing.verdict)
         if isinstance(outcome, UNSENT):
-            if sending:
+            if needs.sending:
                 raise outcome
-            return await self._transact(work, actor, long, sending=True)
+            needs.sending = True
+            return await self._transact(work, actor, long, needs)
+        if isinstance(outcome, SHORT | Uncounted):
+            needs.borrowing = True
+            needs.counted.update(outcome.accounts if isinstance(outcome, Uncounted) else ())
         return outcome
 
     async def _join(self, loans: AsyncExitStack, actor: str, long: bool, cell: int) -> Tx:
@@ -335,7 +370,7 @@ class Database:
                 loans.push_async_exit(loan.pop_all())
         except (ConnectionError, TimeoutError) as error:
             raise Away(cell) from error
-        return Tx(connection, db.grid, actor)
+        return Tx(connection, db.grid, actor, db.glance)
 
     async def _finish(self, verdict: Verdict) -> None:
         give_up = time.monotonic() + CELL_PATIENCE
@@ -352,7 +387,7 @@ class Database:
 
     async def _read(self, work: Work[T]) -> T | Exception:
         async with self.pool.borrow(DEADLINE, repeatable=lambda: True) as connection:
-            tx = _Reading(connection, self.grid, self.name)
+            tx = _Reading(connection, self.grid, self.name, self.glance)
             outcome: T | Exception
             try:
                 outcome = await work(tx)
@@ -391,16 +426,6 @@ class Database:
 
 def not_answering(cell: int) -> ServiceUnavailable:
     return ServiceUnavailable(f"Cell {cell} is not answering. It is safe to try again.", cell=cell)
-
-
-async def side_by_side(steps: Iterable[Awaitable[T]]) -> list[T]:
-    """Like `gather`, but none is left running when one fails."""
-    if len(all_steps := list(steps)) == 1:
-        return [await all_steps[0]]
-    outcomes = await asyncio.gather(*all_steps, return_exceptions=True)
-    if failure := next((one for one in outcomes if isinstance(one, BaseException)), None):
-        raise failure
-    return cast(list[T], outcomes)
 
 
 async def _nothing(tx: Tx) -> None:

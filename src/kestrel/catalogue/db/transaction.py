@@ -1,21 +1,24 @@
 """One unit of work on the catalogue, and the bookkeeping that commits with it."""
 
+import asyncio
 from collections import defaultdict
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from contextlib import asynccontextmanager
 from datetime import datetime
 from enum import IntEnum
-from typing import TYPE_CHECKING, Any, Protocol, TypeVar
+from functools import cached_property
+from typing import TYPE_CHECKING, Any, Protocol, TypeVar, cast
 
 import asyncpg
 import msgspec
 
 from kestrel.catalogue.db import event_batches
 from kestrel.catalogue.db.statements import array_text, as_one, statements_beside
-from kestrel.model.counts import PAID_FOR, CounterKey
+from kestrel.model.counts import PAID_FOR, Counter, CounterKey, Occupancy
 from kestrel.model.directory import Name
 from kestrel.model.events import Event
 from kestrel.model.files import File
+from kestrel.model.funds import Spending
 from kestrel.model.grid import Grid
 from kestrel.model.timeline import WallTime
 from kestrel.net.pacing import paced
@@ -64,11 +67,28 @@ def _keys(ids: Iterable[int]) -> list[int]:
     return sorted({id_ & 0x7FFFFFFF for id_ in ids})
 
 
+async def side_by_side(steps: Iterable[Awaitable[T]]) -> list[T]:
+    """Like `gather`, but none is left running when one fails."""
+    if len(all_steps := list(steps)) == 1:
+        return [await all_steps[0]]
+    outcomes = await asyncio.gather(*all_steps, return_exceptions=True)
+    if failure := next((one for one in outcomes if isinstance(one, BaseException)), None):
+        raise failure
+    return cast(list[T], outcomes)
+
+
+class Glance(Protocol):
+    """`Database.glance`."""
+
+    async def __call__(self, cell: int, work: Callable[["Tx"], Awaitable[T]]) -> T: ...
+
+
 class Across(Protocol):
     """What work sees of an `across.Crossing`."""
 
     subjects: set[int]
     directory: "Directory"
+    counted: set[int]
 
     @property
     def members(self) -> list["Tx"]: ...
@@ -77,7 +97,8 @@ class Across(Protocol):
 
 
 class Tx:
-    def __init__(self, connection: asyncpg.Connection, grid: Grid, actor: str) -> None:
+    def __init__(self, connection: asyncpg.Connection, grid: Grid, actor: str, glance: Glance | None = None) -> None:
+        self._glance = glance
         self.connection = connection
         self.grid = grid
         self.actor = actor  # Recorded with events that name nobody else.
@@ -92,6 +113,11 @@ class Tx:
         self.claimed: dict[Name, int] = {}  # What the directory has answered for this work: see `claims`.
         self._deferred: dict[str, list[tuple[object, ...]]] = {}
 
+    @cached_property
+    def spending(self) -> Spending:
+        """Only with several cells."""
+        return Spending()
+
     async def at(self, cell: int) -> "Tx":
         """This transaction in that cell. All commit or none. Only `Database.run` can reach another cell."""
         if cell == self.grid.cell:
@@ -102,7 +128,29 @@ class Tx:
 
     async def everywhere(self) -> list["Tx"]:
         """This transaction in each cell, in their order."""
-        return [await self.at(cell) for cell in self.grid.cells] or [self]
+        return await self.at_each(self.grid.cells) or [self]
+
+    async def at_each(self, cells: Iterable[int]) -> list["Tx"]:
+        return await side_by_side(map(self.at, cells)) if self.grid.cells else []
+
+    async def elsewhere(
+        self, work: Callable[["Tx"], Awaitable[T]], *, leaving_out_silent: bool = False
+    ) -> dict[int, T]:
+        """What `work` reads in each other cell. None joins this transaction, but those that have show its writes."""
+        members = {one.grid.cell: one for one in self.crossing.members} if self.crossing else {}
+        answers: dict[int, T] = {}
+
+        async def ask(cell: int) -> None:
+            assert self._glance
+            try:
+                answers[cell] = await (work(members[cell]) if cell in members else self._glance(cell, work))
+            except Away:
+                if not leaving_out_silent:
+                    raise
+
+        if self.grid.cells:
+            await side_by_side(ask(cell) for cell in self.grid.cells if cell != self.grid.cell)
+        return answers
 
     @asynccontextmanager
     async def impatient(self) -> AsyncIterator[None]:
@@ -193,6 +241,11 @@ class Tx:
         for (kind, account, _), (_, size) in self.counts.items():
             if size > 0 and kind in PAID_FOR:
                 self.added[account] += size
+        for (kind, subject, part), (_, size) in self.counts.items() if self.grid.cells else ():
+            if kind in PAID_FOR:
+                self.spending.gains[subject][part] += size
+            elif kind is Counter.STORED and part != Occupancy.UNPAID:
+                self.spending.gains[-subject][subject] += size
         if self.stirred:
             self.wakes.add("stirred")
         if self._deferred:
@@ -203,6 +256,10 @@ class Tx:
 
     def last_checks(self) -> str:
         """SQL that is sent with the commit, and so can have no parameters. As hexadecimal, users' text stays text."""
+        if self.grid.cells and (grown := self.spending.grown()):
+            facts = (msgspec.json.encode(one).hex() for one in (grown, self.spending.claimed(), self.spending.limits))
+            decoded = (f"convert_from(decode('{one}', 'hex'), 'UTF8')::jsonb" for one in facts)
+            return f"SELECT confirm_allowances({', '.join(decoded)})"
         if not self.charges:
             return ""
         spelt = msgspec.json.encode([one | {"added": self.added[one["account"]]} for one in self.charges]).hex()

@@ -56,7 +56,8 @@ async def note_sizes(tx: Tx, sizes: Mapping[Unregistered, int]) -> None:
     """Ends the paths whose bytes pass their account's quota, the largest first. They could not be registered."""
     await tx.for_all(SQL.note_sizes, [(one.file, one.incarnation, size) for one, size in sizes.items()])
     accounts, now = {one.account for one in sizes}, await tx.now()
-    budgets, written = await quotas.budgets(tx, accounts, with_held=True), await _written(tx, accounts)
+    written = await _written(tx, accounts)
+    budgets = await quotas.budgets_for(tx, {(one.account, one.store): written[one.account, one.store] for one in sizes})
     for one in sorted(sizes, key=sizes.__getitem__, reverse=True):
         if one.store in tx.grid.stores and written[one.account, one.store] > budgets[one.account].room(one.store):
             written[one.account, one.store] -= sizes[one]
@@ -67,8 +68,8 @@ async def note_sizes(tx: Tx, sizes: Mapping[Unregistered, int]) -> None:
 async def reserve(tx: Tx, did: Did, store: Store, author: Author) -> str:
     """A new path each time, since the client cannot write where an earlier try has left bytes."""
     dids.check_scope(await dids.scope_owners(tx, [did.scope]), did.scope, author)
-    budget = (await quotas.budgets(tx, [author.account], with_held=True))[author.account]
     written = (await _written(tx, [author.account]))[author.account, store.id]
+    budget = (await quotas.budgets_for(tx, {(author.account, store.id): written + 1}))[author.account]
     if budget.room(store.id) <= written:
         raise budget.refusal(store, written + 1)
     await tx.execute(SQL.forget_expired)

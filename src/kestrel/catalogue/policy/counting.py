@@ -1,13 +1,13 @@
 """Reads the files beneath a rule, for a plan that the totals cannot settle."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
 import asyncpg
 
 from kestrel.catalogue.db.statements import statements_beside
-from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.db.transaction import Tx, side_by_side
 from kestrel.decisions.planner import Held
 
 SQL = statements_beside(__file__)
@@ -38,6 +38,32 @@ async def held_beside(tx: Tx, account: int, did: int, seconds: float) -> Counter
 
 
 class Holdings:
+    """`_InCell`, summed over all cells."""
+
+    def __init__(self, account: int) -> None:
+        self._account = account
+        self._accepted: list[int] = []
+        self._cells: dict[Tx, _InCell] = {}
+
+    def accept(self, did: int) -> None:
+        self._accepted.append(did)
+
+    async def beside(self, tx: Tx, did: int, seconds: float) -> Held:
+        """For a rule on the DID."""
+        self._cells = self._cells or {there: _InCell(self._account) for there in await tx.everywhere()}
+        accepted, self._accepted = self._accepted, []
+        each = await side_by_side(own.beside(there, did, accepted, seconds) for there, own in self._cells.items())
+        known = [one.totals for one in each if one.totals]
+        totals = _summed(held for held, _ in known), _summed(spare for _, spare in known)
+        taken, claimed = _summed(one.taken for one in each), _summed(one.claimed for one in each)
+        return Held(totals if len(known) == len(each) else None, taken, claimed, all(one.counted for one in each))
+
+
+def _summed(each: Iterable[Mapping[int, int]]) -> Counter[int]:
+    return sum(map(Counter, each), Counter[int]())
+
+
+class _InCell:
     """Which of an account's held bytes its rules are about to take over, as one transaction plans them.
 
     Until a rule has its locks, those bytes are both held and reserved. They must count once, and make room only once.
@@ -49,19 +75,14 @@ class Holdings:
         self._spare: dict[int, int] = {}  # Of that, what counts against no rule.
         self._claimed: Counter[int] = Counter()  # Of the rest, what lies beneath the DIDs in `_counted`.
         self._counted: list[int] = []
-        self._accepted: list[int] = []
 
-    def accept(self, did: int) -> None:
-        self._accepted.append(did)
-
-    async def beside(self, tx: Tx, did: int, seconds: float) -> Held:
-        """For a rule on the DID."""
+    async def beside(self, tx: Tx, did: int, accepted: list[int], seconds: float) -> Held:
+        """Rules on the `accepted` DIDs have been planned since the last call."""
         if self._held is None:
-            self._accepted += await tx.column(SQL.being_locked, self._account)
-        if self._accepted and (others := await self._count(tx, self._accepted, seconds / 2)):
+            accepted = accepted + await tx.column(SQL.being_locked, self._account)
+        if accepted and (others := await self._count(tx, accepted, seconds / 2)):
             self._claimed += others[0] + others[1]
-            self._counted += self._accepted
-        self._accepted = []
+            self._counted += accepted
         own = await self._count(tx, [did], seconds)
         taken, locked = own or (Counter(), Counter())
         totals = None if self._held is None else (self._held, self._spare)

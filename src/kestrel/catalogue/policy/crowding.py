@@ -84,7 +84,8 @@ async def must_divide(tx: Tx, rule: Rule) -> bool:
         return False
     if (unit := plans.merged((await planning.units_beneath(tx, [rule.did]))[rule.did])).files < 2:
         return False
-    budget, (free, evictable) = (await quotas.budgets(tx, [rule.account]))[rule.account], await room.for_rule(tx, rule)
+    budget = (await quotas.budgets(tx, [rule.account], whole=True))[rule.account]
+    free, evictable = await room.for_rule(tx, rule)
     placer = planning.placer_for(rule, tx.grid, free)
     placer.evictable = evictable
     usable = [

@@ -63,7 +63,7 @@ async def _decide(tx: Tx, ids: list[int]) -> None:
 async def refusals(tx: Tx, accounts: Collection[int]) -> dict[int, InsufficientAccountLimit]:
     """For those accounts that may take no more of others' files, since they cannot pay for those that they keep."""
     owing = await tx.rows(SQL.kept_at, list(accounts)) if accounts else []
-    budgets = await quotas.budgets(tx, (account for account, _ in owing), with_held=True)
+    budgets = await quotas.budgets_for(tx, dict.fromkeys(map(tuple, owing), 0))
     return {
         account: InsufficientAccountLimit(
             f"Account {budgets[account].account!r} keeps files that their owners have let go, and has not enough quota "

@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
@@ -40,6 +41,18 @@ async def of(tx: Tx, ids: Sequence[int]) -> dict[int, dict[str, int | None]]:
 
 
 async def standings(tx: Tx, ids: Sequence[int]) -> dict[int, Standing]:
+    """Over all cells."""
+    found = await standings_here(tx, ids)
+    for other in (await tx.elsewhere(partial(standings_here, ids=ids))).values():
+        for account, own in found.items():
+            own.files.update(other[account].files)
+            own.bytes.update(other[account].bytes)
+            own.held.update(other[account].held)
+            own.spare.update(other[account].spare)
+    return found
+
+
+async def standings_here(tx: Tx, ids: Sequence[int]) -> dict[int, Standing]:
     found = {account: Standing(own) for account, own in (await of(tx, ids)).items()}
     for account, store, files, size, held, spare in await tx.rows(SQL.usage, ids):
         found[account].files[store], found[account].bytes[store], found[account].held[store] = files, size, held

@@ -59,16 +59,18 @@ class _OfAllParts(Question[dict[int, list[Unit]]]):
         return self._summed().__await__()
 
     async def _summed(self) -> dict[int, list[Unit]]:
-        pieces: dict[tuple[int, int], list[Unit]] = defaultdict(list)
-        counted = None  # Quota is reserved in this cell, and no other's snapshot means anything here.
+        pieces: dict[tuple[int, int], dict[int, Unit]] = defaultdict(dict)
+        counted = None  # No other cell's snapshot means anything here.
         for part, ids in (await parts.of_each(self.tx, self._dids)).items():
             for top, units in _units(await part.rows(self.statement, ids)).items():
                 counted = counted or (units[0].counted if part is self.tx else None)
                 for unit in units:
-                    pieces[top, unit.id].append(unit)
+                    pieces[top, unit.id][part.grid.cell] = unit
         found: dict[int, list[Unit]] = defaultdict(list)
+        spread = {top for (top, _), own in pieces.items() if own.keys() != {self.tx.grid.cell}}
         for (top, _), own in pieces.items():
-            found[top].append(replace(plans.merged(own), counted=counted))
+            each = [(cell, unit.counted, unit.bytes) for cell, unit in own.items()] if top in spread else ()
+            found[top].append(replace(plans.merged(list(own.values())), counted=counted, pieces=each))
         return found
 
 
@@ -142,9 +144,11 @@ async def keep_grid(tx: Tx) -> None:
 async def count(tx: Tx, subject: Subject, *, any_account: bool = False, at_leisure: bool = False) -> list[Group] | None:
     """None if it takes too long. As for the evaluator, every lock of the rule's account pays, leaving or not."""
     found: list[Group] = []
-    for part in await parts.of(tx, subject.did):
+    for part in (cells := await parts.of(tx, subject.did)):
         if (groups := await _count(part, subject, any_account, at_leisure)) is None:
             return None
+        if len(cells) > 1:
+            groups = [group._replace(piece=(part.grid.cell, group.counted)) for group in groups]
         found = groups + found if part is tx else found + [group._replace(counted=None) for group in groups]
     return found
 
@@ -182,17 +186,26 @@ async def plan(
     while True:
         try:
             if len(snapshot.units) <= MANY_UNITS and not snapshot.groups:
-                return planner.plan(snapshot)
+                return _planned(snapshot)
             # Long planning must neither stall the process's other calls, nor be taken for a frozen client.
             await tx.execute("SET LOCAL idle_in_transaction_session_timeout = '15s'")
-            return await asyncio.to_thread(planner.plan, snapshot)
+            return await asyncio.to_thread(_planned, snapshot)
         except Lacking as lacking:
             if briefly:
                 raise Lengthy("Its files must be counted.") from None
             if lacking.need is Need.HELD and holdings:
+                snapshot.budget.require_whole()
                 snapshot = replace(snapshot, held=await holdings.beside(tx, did, COUNTING_TIME))
             else:
                 snapshot = await counted(tx, snapshot, Subject(did, snapshot.grouping, snapshot.units, rule))
+
+
+def _planned(snapshot: Snapshot) -> Plan:
+    made = planner.plan(snapshot)
+    if snapshot.units and snapshot.units[0].pieces:
+        alone = snapshot.grouping is Grouping.NONE
+        made.pieces = plans.pieces_of(made, snapshot.units, snapshot.groups or (), alone=alone)
+    return made
 
 
 async def runs_of(tx: Tx, rules: Collection[int]) -> dict[int, list[tuple[int, Stores]]]:

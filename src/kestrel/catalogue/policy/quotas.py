@@ -2,23 +2,32 @@
 
 A transaction plans on a reading that it takes without a lock. Only as it commits, and only if it made a new
 charge under a finite limit, is the account locked and read again.
+
+With several cells it plans on its own cell's use, and its commit is judged by that cell's allowance. Only if the
+charge may not fit is the work repeated on the use in all cells: see `db.allowances`.
 """
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable, Mapping, Sequence
-from typing import Any
+from collections.abc import Collection, Generator, Iterable, Mapping, Sequence
+from functools import partial
+from itertools import product
+from typing import Any, NamedTuple
 
+from kestrel.catalogue.db import allowances
 from kestrel.catalogue.db.questions import Question
-from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.statements import array_text, statements_beside
 from kestrel.catalogue.db.transaction import Retry, Tx
-from kestrel.catalogue.policy import planning
+from kestrel.catalogue.names import parts
+from kestrel.catalogue.policy import placements, planning
+from kestrel.catalogue.policy.limits import standings_here
 from kestrel.decisions.budget import Budget, Limit
 from kestrel.decisions.locking import Purse
 from kestrel.decisions.plans import Plan
-from kestrel.decisions.reservations import Counted, Joinings
+from kestrel.decisions.reservations import Counted, Joinings, Piece, apportion
 from kestrel.model import counts
 from kestrel.model.files import File
+from kestrel.model.funds import Claim, Fund
 from kestrel.model.rules import Rule
 
 SQL = statements_beside(__file__)
@@ -26,24 +35,97 @@ SQL = statements_beside(__file__)
 ROOMY = 0.75  # Of a limit. The catalogue lets charges share a lock up to 0.875, so they are seldom planned again.
 
 
-def budgets(tx: Tx, accounts: Iterable[int], *, with_held: bool = False) -> Question[dict[int, Budget]]:
+def budgets(
+    tx: Tx, accounts: Iterable[int], *, with_held: bool = False, whole: bool = False
+) -> Question[dict[int, Budget]]:
     """`with_held` also counts the uploads and last copies that no lock pays for, as uploads must.
 
     Otherwise those are only noted, since a rule may take them over: see `Budget.weigh`.
+    With `whole`, and outside `Database.run`, they have the use in all cells. That is for work that charges nothing.
     """
+    arguments = list(set(accounts)), with_held, next(iter(tx.grid.stores), 0)
+    kind = Question if not tx.grid.cells else _OfAllCells if whole or not tx.crossing else _OfCells
+    return kind(tx, partial(_budgets, tx), SQL.budgets, *arguments)
 
-    def answer(rows: Sequence[Any]) -> dict[int, Budget]:
-        found = {}
-        for account, name, limits, usage, held, spare in rows:
-            covering = [
-                Limit(expression, tx.grid.index.matching(expression), math.inf if size is None else size)
-                for expression, size in limits
-            ]
-            found[account] = Budget(name, covering, dict(usage))
-            found[account].set_held(dict(held), dict(spare))
+
+def _budgets(tx: Tx, rows: Sequence[Any]) -> dict[int, Budget]:
+    found = {}
+    for account, name, limits, usage, held, spare in rows:
+        covering = [
+            Limit(expression, tx.grid.index.matching(expression), math.inf if size is None else size)
+            for expression, size in limits
+        ]
+        found[account] = Budget(name, covering, dict(usage))
+        found[account].set_held(dict(held), dict(spare))
+    return found
+
+
+class _OfCells(Question[dict[int, Budget]]):
+    def __await__(self) -> Generator[Any, None, dict[int, Budget]]:
+        found = yield from super().__await__()
+        for account, budget in found.items():
+            if any(limit.bytes < math.inf for limit in budget.limits):
+                budget.uncounted = account
+        wanted = [budget for account, budget in found.items() if self._counts(account)]
+        yield from complete(self.tx, wanted, with_held=bool(self.arguments[1])).__await__()
         return found
 
-    return Question(tx, answer, SQL.budgets, list(set(accounts)), with_held, next(iter(tx.grid.stores), 0))
+    def _counts(self, account: int) -> bool:
+        return bool(self.tx.crossing and account in self.tx.crossing.counted)
+
+
+class _OfAllCells(_OfCells):
+    def _counts(self, account: int) -> bool:
+        return True
+
+
+async def complete(tx: Tx, found: Iterable[Budget], *, with_held: bool = False, at_best: bool = False) -> None:
+    """Adds the other cells' use to budgets that were read in this one. `at_best` takes a silent cell to have none."""
+    if not (lacking := [(budget.uncounted, budget) for budget in set(found) if budget.uncounted is not None]):
+        return
+    ids = list({account for account, _ in lacking})
+    others = await tx.elsewhere(partial(standings_here, ids=ids), leaving_out_silent=at_best)
+    for account, budget in lacking:
+        budget.uncounted = None
+        for standing, limit in product([own[account] for own in others.values()], budget.limits):
+            limit.used += limit.under(standing.bytes + standing.held if with_held else standing.bytes)
+            if not with_held:
+                limit.held += limit.under(standing.held)
+                limit.spare += limit.under(standing.spare)
+
+
+async def budgets_at_best(tx: Tx, accounts: Iterable[int]) -> dict[int, Budget]:
+    """By the cells that answer. Nothing may be refused or promised on them."""
+    asked = budgets(tx, accounts)
+    found = await (_OfCells(tx, partial(_budgets, tx), asked.statement, *asked.arguments) if tx.grid.cells else asked)
+    await complete(tx, found.values(), at_best=True)
+    return found
+
+
+async def budgets_for(tx: Tx, sizes: Mapping[tuple[int, int], int]) -> dict[int, Budget]:
+    """With held bytes. They tell rightly whether so many bytes would fit, by account and store, but maybe no more.
+
+    It is for work that asks that and charges nothing. Other cells are read only if this one's allowance is too small.
+    """
+    found = await budgets(tx, (account for account, _ in sizes), with_held=True)
+    needs = [
+        (_fund(tx, account, limit), size)
+        for (account, store), size in sizes.items()
+        for limit in found[account].covering(store)
+        if found[account].uncounted is not None and limit.bytes < math.inf
+    ]
+    own = await allowances.balances(tx, {fund for fund, _ in needs})
+    in_doubt = [found[fund.payer] for fund, size in needs if own[fund].allowance is None or own[fund].unused < size]
+    await complete(tx, in_doubt, with_held=True)
+    return found
+
+
+def _fund(tx: Tx, account: int, limit: Limit) -> Fund:
+    return Fund.of_limit(tx.grid, account, limit.expression, _size(limit))
+
+
+def _size(limit: Limit) -> int | None:
+    return None if limit.bytes == math.inf else int(limit.bytes)
 
 
 async def confirm(
@@ -75,6 +157,9 @@ async def confirm(
         for limit in budget.covering(store):
             foreseen = limit.used + (limit.held + limit.under(gained[account]) if beside_held else 0)
             excess = int(max(0, foreseen - limit.bytes)) if beside_held else 0
+            if tx.grid.cells:
+                _claim(tx, account, budget, limit, Claim(excess if with_held or beside_held else math.inf))
+                continue
             check = relied_on[account, limit.expression, False] = {
                 "account": account,
                 "expression": limit.expression,
@@ -89,9 +174,44 @@ async def confirm(
     tx.charges += relied_on.values()
 
 
-async def reserve(tx: Tx, rule: int, account: int, plan: Plan) -> None:
-    tx.added[account] += sum(plan.cost.values())
-    tx.defer(SQL.reserve, ((rule, store, account, size, plan.counted) for store, size in plan.cost.items() if size))
+def _claim(tx: Tx, account: int, budget: Budget, limit: Limit, claim: Claim) -> None:
+    if 0 < claim.excess < math.inf:
+        budget.require_whole()
+    if account not in tx.spending.limits:
+        tx.spending.limits[account] = {one.expression: _size(one) for one in budget.limits}
+    fund = _fund(tx, account, limit)
+    tx.spending.claims[fund] = Claim(min(claim.excess, tx.spending.claims.get(fund, claim).excess))
+
+
+class Cancelled(NamedTuple):
+    """What a rule still had reserved."""
+
+    sizes: Counter[int]  # By store.
+    pieces: dict[int, Piece]  # By cell.
+
+
+async def reserve(
+    tx: Tx, rule: int, account: int, plan: Plan, *, alone: bool, earlier: Cancelled | None = None
+) -> None:
+    """In each cell, for the files that it has. A rule that places each file `alone` also needs its runs there."""
+    home = tx.grid.cell
+    pieces = dict(plan.pieces)
+    pieces[home] = pieces.get(home, Piece(None, Counter(), Counter()))._replace(counted=plan.counted)
+    for cell, old in earlier.pieces.items() if earlier and plan.carries_over else ():
+        new = pieces.get(cell, old)
+        pieces[cell] = Piece(old.counted, new.unpaid | old.unpaid, new.placed)  # Nothing for files that came since.
+    for cell, cost in (apportion(plan.cost, pieces, home) if len(pieces) > 1 else {home: plan.cost}).items():
+        there, counted = await tx.at(cell), pieces[cell].counted
+        there.added[account] += sum(cost.values())
+        there.defer(SQL.reserve, ((rule, store, account, size, counted) for store, size in cost.items() if size))
+        if tx.grid.cells:
+            there.spending.gains[account].update(cost)
+        if there is not tx:
+            there.stirred.add(rule)  # So that it is refunded even if nothing there is to be walked.
+            if alone:
+                await there.execute(SQL.drop_runs, rule)
+                runs = ((rule, first, array_text(stores)) for first, stores in plan.placements.items())
+                await there.for_all(placements.SQL.put, runs)
 
 
 async def purse(tx: Tx, rules: Collection[Rule], held: Mapping[int, File]) -> Purse:
@@ -118,14 +238,26 @@ async def purse(tx: Tx, rules: Collection[Rule], held: Mapping[int, File]) -> Pu
 
 async def draw(tx: Tx, drawn: Mapping[tuple[int, int], int]) -> None:
     """Turns reservations, by rule and store, into the locks that this transaction made."""
-    if len(await tx.for_all(SQL.draw, sorted((*key, size) for key, size in drawn.items()))) < len(drawn):
+    if len(rows := await tx.for_all(SQL.draw, sorted((*key, size) for key, size in drawn.items()))) < len(drawn):
         raise Retry("a reservation was used up meanwhile")
+    for account, store, size in rows if tx.grid.cells else ():
+        tx.spending.gains[account][store] -= size
 
 
-async def cancel_reservations(tx: Tx, rules: Collection[int]) -> tuple[dict[int, int], str | None]:
-    """Returns, for one rule, the bytes that were still reserved at each store, and its plan's `counted`."""
-    rows = await tx.rows(SQL.cancel, list(rules))
-    return {store: size for store, size, _ in rows}, rows[0]["counted"] if rows else None
+async def cancel_reservations(tx: Tx, rules: Collection[int]) -> None:
+    """In this cell."""
+    await tx.execute(SQL.cancel, list(rules))
+
+
+async def cancel_in_all_parts(tx: Tx, rule: Rule) -> Cancelled:
+    pieces = {}
+    for part in await parts.of(tx, rule.did):
+        if part is not tx:
+            await part.execute(placements.SQL.take_rule, rule.id)
+        if rows := await part.rows(SQL.cancel, [rule.id]):
+            sizes = Counter({store: size for store, size, _ in rows})
+            pieces[part.grid.cell] = Piece(rows[0]["counted"], sizes, sizes)
+    return Cancelled(sum((piece.unpaid for piece in pieces.values()), Counter()), pieces)
 
 
 async def count_anew(tx: Tx) -> None:

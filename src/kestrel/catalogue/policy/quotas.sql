@@ -41,10 +41,13 @@ SELECT ARRAY(SELECT (rule, store, bytes) FROM own),
 -- name: draw
 UPDATE reservations r SET bytes = r.bytes - drawn.bytes
 FROM unnest($1::bigint[], $2::int[], $3::bigint[]) drawn (rule, store, bytes)
-WHERE (r.rule, r.store) = (drawn.rule, drawn.store) AND r.bytes >= drawn.bytes RETURNING r.rule;
+WHERE (r.rule, r.store) = (drawn.rule, drawn.store) AND r.bytes >= drawn.bytes RETURNING r.account, r.store, drawn.bytes;
 
 -- name: cancel
 DELETE FROM reservations WHERE rule = ANY($1::bigint[]) RETURNING store, bytes, counted::text;
+
+-- name: drop_runs
+DELETE FROM placements WHERE rule = $1 AND NOT EXISTS (SELECT FROM collections WHERE id = dataset);
 
 -- name: count_anew
 UPDATE reservations SET counted = pg_current_snapshot(), made_by = pg_current_xact_id() WHERE counted IS NOT NULL;

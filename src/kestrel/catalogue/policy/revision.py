@@ -157,7 +157,7 @@ async def replace(tx: Tx, id_: int, avoid: Collection[int] = (), counter: planni
     new = changed(rule, moves=moving.resumed(record, rule.terms, tx.grid))
     if avoid and await crowding.must_divide(tx, new):
         await _set_terms(tx, rule, new := changed(new, terms=changed(rule.terms, grouping=Grouping.NONE)), None)
-        await quotas.cancel_reservations(tx, [rule.id])
+        await quotas.cancel_in_all_parts(tx, rule)
     return await _place_again(tx, rule, new, Task.FOLLOW, counter=counter) is not None
 
 
@@ -221,7 +221,7 @@ async def _place_again(
     if new.avoid:
         await moves.take_turn(tx)
     free, evictable = await room.for_rule(tx, new)
-    reserved, counted = await quotas.cancel_reservations(tx, [old.id])
+    reserved = await quotas.cancel_in_all_parts(tx, old)
     budget = (await quotas.budgets(tx, [new.account]))[new.account]
     snapshot = planning.snapshot_of(
         *(task, new, tx.grid, grouping, units, budget),
@@ -237,7 +237,7 @@ async def _place_again(
         snapshot = changed(snapshot, now=await tx.now())
     subject = planning.Subject(old.did, grouping, units, new)
     if new.account == old.account and Grouping.NONE not in (was, grouping):
-        snapshot = await _with_what_is_paid(tx, snapshot, subject, old, reserved, counter)
+        snapshot = await _with_what_is_paid(tx, snapshot, subject, old, reserved.sizes, counter)
     elif stays and grouping is Grouping.NONE and any(budget.room(id_) < math.inf for id_ in snapshot.placer().stores):
         snapshot = changed(snapshot, groups=await planning.count(tx, subject, any_account=True))
     if following and snapshot.files > planner.MOST_COUNTED_UNASKED:
@@ -249,9 +249,8 @@ async def _place_again(
     )
     forced = inherited or (following and drained)
     plan = await planning.plan(tx, snapshot, old.did, new, None if forced else Holdings(new.account))
-    if plan.carries_over:
-        plan.counted = counted  # That has nothing for the files that came since.
     walks = await _write(tx, old, new, plan, placed, following=following)
+    await quotas.reserve(tx, old.id, new.account, plan, alone=grouping is Grouping.NONE, earlier=reserved)
     charged = [(new.account, store) for store, size in plan.cost.items() if size > snapshot.reserved.get(store, 0)]
     await quotas.confirm(tx, {new.account: plan.budget}, charged, beside_held=not forced)
     return plan if walks else None
@@ -278,7 +277,6 @@ async def _write(tx: Tx, old: Rule, new: Rule, plan: Plan, placed: dict[int, Sto
     await placements.drop(tx, old, placed.keys() - kept)
     rows = ((old.id, id_, stores) for id_, stores in plan.placements.items() if id_ not in kept)
     await placements.put(tx, rows, runs=[old.id] if new.terms.grouping is Grouping.NONE else [])
-    await quotas.reserve(tx, old.id, new.account, plan)
     record = moving.without(plan.moves, Reason.REVIEW)
     if not (moved or old.shortfall or not following or old.due):
         if (record := moving.avoiding(record, old.avoid, clock.now())) != old.moves:

@@ -137,7 +137,7 @@ async def add(
     too_many = set() if anyhow else _beyond(widths, too_wide, BRIEFLY_IN_ALL if briefly else MOST_IN_ALL)
     earlier = Question(tx, list, SQL.earlier, *zip(*keys, strict=True))
     beneath = planning.units_beneath(tx, {entry.id for entry in targets.values()} - too_wide - too_many)
-    allowed = quotas.budgets(tx, (request.account for request in requests))
+    allowed = quotas.budgets(tx, (request.account for request in requests), whole=dry_run)
     # Beside others, the units of containers would cost the catalogue kilobytes each until the last had been read.
     await ask_together(earlier, allowed, *([] if containers else [beneath]))
     found = [(key, row[0], row[1]) for key, row in zip(keys, await earlier, strict=True) if row[0]]
@@ -334,7 +334,9 @@ async def _store(tx: Tx, accepted: Sequence[tuple[RuleRequest, Entry, Plan]]) ->
         runs={ids[request.uuid] for request, _, _ in accepted if request.terms.grouping is Grouping.NONE},
     )
     for request, _, plan in accepted:
-        await quotas.reserve(tx, ids[request.uuid], request.account, plan)
+        await quotas.reserve(
+            tx, ids[request.uuid], request.account, plan, alone=request.terms.grouping is Grouping.NONE
+        )
     await pending.add_walks(tx, (pending.Walk(target.id, ids[request.uuid]) for request, target, _ in accepted))
     for request, target, plan in accepted:
         detail = f"{request.terms.wish} for {plan.budget.account}"

@@ -260,10 +260,8 @@ async def remove_protocol(call: Call, rse: str, scheme: str, hostname: str = "",
 @route("GET", "/rses/{rse}/usage", Who.USER)
 async def show_rse_usage(call: Call, rse: str, query: UsageFilter) -> AsyncIterator[list[RseUsage]]:
     store = await call.store(rse)
-    files, _, used = (await call.read(lambda tx: measures.stored(tx, [store.id])))[store.id]
+    each = [own[store.id] for own in await call.everywhere(lambda tx: measures.stored(tx, [store.id]))]
+    files, _, used = map(sum, zip(*each, strict=True))
     free = None if store.limit is None else store.limit - used
     usage = RseUsage(rse, "rucio", files, used, free, store.limit or used, rucio_date(clock.now()))
     yield [usage] if query.source == usage.source else []
-
-
-ONE_CELL_ONLY = ["show_rse_usage"]

@@ -64,6 +64,16 @@ async def _standing(call: Call, account: str) -> tuple[Standing, Grid]:
     return await call.read(work)
 
 
+async def _limits(call: Call, account: str) -> tuple[Standing, Grid]:
+    """With no usage, so it needs only cell 0."""
+
+    async def work(tx: Tx) -> tuple[Standing, Grid]:
+        id_ = (await accounts.named(tx, account)).id
+        return Standing((await limits.of(tx, [id_]))[id_]), tx.grid
+
+    return await call.read(work)
+
+
 def _room(standing: Standing, grid: Grid) -> dict[str, float]:
     counting = standing.bytes + (standing.held - standing.spare)
     return {
@@ -154,14 +164,14 @@ async def show_usage_of_expression(call: Call, account: str, expression: str) ->
 
 @route("GET", "/accounts/{account}/limits/local", Who.USER)
 async def list_limits_by_store(call: Call, account: str) -> dict[str, Amount]:
-    standing, grid = await _standing(call, account)
+    standing, grid = await _limits(call, account)
     wider = _global(standing, grid)
     return {name: _amount(size) for name, size in standing.limits.items() if name not in wider}
 
 
 @route("GET", "/accounts/{account}/limits/global", Who.USER)
 async def list_limits_by_expression(call: Call, account: str) -> dict[str, GlobalLimit]:
-    standing, grid = await _standing(call, account)
+    standing, grid = await _limits(call, account)
     return {
         expression: GlobalLimit(
             sorted(grid.stores[id_].name for id_ in grid.index.matching(expression)),
@@ -174,20 +184,19 @@ async def list_limits_by_expression(call: Call, account: str) -> dict[str, Globa
 @route("GET", "/accounts/{account}/limits/local/{expression}", Who.USER)
 @route("GET", "/accounts/{account}/limits/global/{expression}", Who.USER)
 async def show_limit(call: Call, account: str, expression: str) -> dict[str, Amount]:
-    standing, _ = await _standing(call, account)
+    standing, _ = await _limits(call, account)
     return {expression: _amount(standing.limits[expression]) if expression in standing.limits else None}
 
 
 @route("POST", "/accounts/{account}/limits/local/{expression}", Who.ADMIN, status=201)
 @route("POST", "/accounts/{account}/limits/global/{expression}", Who.ADMIN, status=201)
 async def set_limit(call: Call, account: str, expression: str, body: Limit) -> None:
-    await call.write(lambda tx: limits.set_limits(tx, {(account, expression): None if body.bytes < 0 else body.bytes}))
+    await call.change_grid(
+        lambda tx: limits.set_limits(tx, {(account, expression): None if body.bytes < 0 else body.bytes})
+    )
 
 
 @route("DELETE", "/accounts/{account}/limits/local/{expression}", Who.ADMIN)
 @route("DELETE", "/accounts/{account}/limits/global/{expression}", Who.ADMIN)
 async def remove_limit(call: Call, account: str, expression: str) -> None:
-    await call.write(lambda tx: limits.remove(tx, account, expression))
-
-
-ONE_CELL_ONLY = True
+    await call.change_grid(lambda tx: limits.remove(tx, account, expression))

@@ -1,0 +1,136 @@
+"""Keeps several cells to one limit or capacity. See docs/cells.md.
+
+Invariant: a fund's allowances add up to no more than it, and no cell commits with more drawn than its own.
+Whoever moves allowance locks the payer in cell 0 first, and then in each cell that gives or takes.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Mapping
+from functools import partial
+from typing import Any
+
+import msgspec
+
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Retry, Tx, side_by_side
+from kestrel.model.funds import Balance, Claim, Fund, Key, Uncounted
+
+SQL = statements_beside(__file__)
+
+Balances = dict[Fund, dict[Tx, Balance]]
+
+
+async def balances(tx: Tx, funds: Collection[Fund]) -> dict[Fund, Balance]:
+    rows = await tx.rows(SQL.balances, list(funds)) if funds else []
+    return {fund: Balance(*row) for fund, row in zip(funds, rows, strict=True)}
+
+
+async def present(tx: Tx, keys: Collection[Key]) -> list[Fund]:
+    """Those funds as they are now."""
+    sizes = {(row[0], row[1]): row[2] for row in await tx.rows(SQL.limits, {payer for payer, _ in keys})}
+    found = {key: Fund.of_limit(tx.grid, *key, sizes[key]) for key in keys if key in sizes}
+    found |= {key: Fund.of_store(tx.grid.stores[-key[0]]) for key in keys if -key[0] in tx.grid.stores}
+    return [found.get(key) or Fund(*key) for key in keys]
+
+
+async def cover(tx: Tx) -> None:
+    """Borrows whatever the finished work lacks, in any of its cells, from as few others as will do."""
+    assert tx.crossing
+    keys, payers, short = set[Key](), set[int](), set[int]()
+    for member in tx.crossing.members:
+        await member.flush()
+        if grown := member.spending.grown():
+            payers.update(one["payer"] for one in grown)
+            if lacking := await member.rows(SQL.lacking, grown, member.spending.claimed()):
+                keys.update(map(tuple, lacking))
+                short.add(member.grid.cell)
+    if not keys:
+        return
+    claims = {fund: one.spending.claims[fund] for one in tx.crossing.members for fund in one.spending.claimed()}
+    claimed = {fund.key: fund for fund in claims}
+    funds = [claimed.get(fund.key, fund) for fund in await present(tx, keys)]
+    if wanting := await _pool(await _take(tx, {0, *short}, payers, funds)):
+        lenders = await _lenders(tx, wanting)
+        wanting = await _pool(await _take(tx, {0, *short, *lenders}, payers, wanting)) if lenders else wanting
+    if wanting:
+        everywhere = await _take(tx, tx.grid.cells, payers, wanting)
+        if passed := [one for one in wanting if one in claims and not _holds(one, claims[one], everywhere[one], short)]:
+            accounts = [fund.payer for fund in passed if fund.payer > 0]
+            raise Uncounted(*accounts) if accounts else Retry("another cell took the room first")
+        await _lend_anew(everywhere)
+        for member in tx.crossing.members:  # They have been judged, under locks that last until the commit.
+            member.spending.claims = {one: claim for one, claim in member.spending.claims.items() if one not in wanting}
+
+
+async def renew(tx: Tx, keys: Collection[Key]) -> None:
+    """Lends these funds anew, by what each cell has drawn."""
+    await _lend_anew(await _take(tx, tx.grid.cells, {payer for payer, _ in keys}, await present(tx, keys)))
+
+
+async def _take(tx: Tx, cells: Iterable[int], payers: Collection[int], funds: Collection[Fund]) -> Balances:
+    async def take(cell: int) -> tuple[Tx, dict[Fund, Balance]]:
+        there = await tx.at(cell)
+        await there.execute(SQL.lock, sorted(payers))
+        return there, await balances(there, funds)
+
+    await tx.at_each(cells)  # So a cell that is away is found before anything is locked.
+    found = dict([await take(0), *await side_by_side(take(cell) for cell in cells if cell)])
+    return {fund: {there: own[fund] for there, own in found.items()} for fund in funds}
+
+
+def _unused(held: Iterable[Balance]) -> int | None:
+    """None if the allowances have lapsed."""
+    each = list(held)
+    return None if any(one.allowance is None for one in each) else sum(one.unused for one in each)
+
+
+async def _pool(taken: Balances) -> Balances:
+    """Shares out what these cells have left between them. Returns the funds of which that is too little."""
+    left = {fund: _unused(held.values()) for fund, held in taken.items()}
+    enough = {fund: size for fund, size in left.items() if size is not None and size >= 0}
+    await _share_out(taken, enough, anew=False)
+    return {fund: held for fund, held in taken.items() if fund not in enough}
+
+
+async def _lenders(tx: Tx, wanting: Balances) -> set[int]:
+    """The further cells that have most left, by a look without locks. One that is silent is passed over."""
+    lacks = {fund: -size for fund, held in wanting.items() if (size := _unused(held.values())) is not None}
+    seen = await tx.elsewhere(partial(balances, funds=list(lacks)), leaving_out_silent=True) if lacks else {}
+    chosen = set()
+    for fund, lack in lacks.items():
+        asked = {there.grid.cell for there in wanting[fund]}
+        for size, cell in sorted(((own[fund].unused, cell) for cell, own in seen.items()), reverse=True):
+            if lack > 0 and size > 0 and cell not in asked:
+                chosen.add(cell)
+                lack -= size
+    return chosen
+
+
+def _holds(fund: Fund, claim: Claim, held: Mapping[Tx, Balance], own: Collection[int]) -> bool:
+    drawn, locked = sum(one.drawn for one in held.values()), sum(one.locked for one in held.values())
+    if fund.whole is None or (locked <= fund.whole and drawn <= fund.whole + claim.excess):
+        return True
+    others = sum(one.drawn for there, one in held.items() if there.grid.cell not in own)
+    return claim.others_had is not None and others <= claim.others_had
+
+
+async def _lend_anew(everywhere: Balances) -> None:
+    """A fund that is overdrawn has no allowances, so each charge to it is judged by all cells."""
+    drawn = {fund: sum(one.drawn for one in held.values()) for fund, held in everywhere.items()}
+    left = {fund: fund.whole - size for fund, size in drawn.items() if fund.whole is not None and size <= fund.whole}
+    await _share_out(everywhere, left, anew=True)
+    for fund in everywhere.keys() - left.keys():
+        for there in everywhere[fund]:
+            there.defer(SQL.drop, [fund.key])
+
+
+async def _share_out(taken: Balances, left: Mapping[Fund, int], *, anew: bool) -> None:
+    """Cell 0 keeps at least half, so that it alone can meet most needs."""
+    rows: dict[Tx, list[dict[str, Any]]] = defaultdict(list)
+    for fund, size in left.items():
+        for there, balance in taken[fund].items():
+            share = size // (2 * (cells := len(there.grid.cells)))
+            own = share if there.grid.cell else size - share * (len(taken[fund]) - 1)
+            amounts = {"cells": cells, "bytes": balance.drawn + own, "margin": own // 8}
+            rows[there].append(msgspec.structs.asdict(fund) | amounts)
+    await side_by_side(there.execute(SQL.put, own, anew) for there, own in rows.items())

@@ -1,0 +1,61 @@
+-- How several cells keep to one amount: an account's limit, or a store's capacity.
+
+-- What this cell may have in all without asking another. Either every cell has such a row, and they add up to `whole`,
+-- or none has. A row binds for its own stores even once the limit has others, or has gone, so it is never wrong.
+CREATE TABLE allowances (
+    payer      integer NOT NULL,  -- An account, or minus a store.
+    expression text NOT NULL,  -- Empty for a store.
+    stores     integer[],  -- In order. NULL for all.
+    cells      integer NOT NULL,  -- How many there were.
+    whole      bigint NOT NULL,
+    bytes      bigint NOT NULL,
+    margin     bigint NOT NULL,  -- What charges must leave free if they only share the payer's lock.
+    PRIMARY KEY (payer, expression)
+) WITH (fillfactor = 70);
+
+-- All that counts against an allowance. At a store, that is all but `Occupancy.UNPAID`.
+CREATE FUNCTION drawn_by(payer integer, stores integer[], with_held boolean) RETURNS bigint LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    IF payer < 0 THEN
+        RETURN (SELECT coalesce(sum(bytes), 0) FROM counters WHERE kind = 'stored' AND subject = -payer AND part <> 3);
+    END IF;
+    RETURN (SELECT coalesce(sum(bytes), 0) FROM charges_of(payer, stores IS NULL, with_held)
+            WHERE stores IS NULL OR store = ANY(stores));
+END $$;
+
+-- Where this cell cannot commit by itself. `grown` has each payer's stores at which it has gained bytes, for any reason.
+-- Each of the `claims` also needs an allowance that has not lapsed. The `sharing` payers must leave their margins.
+CREATE FUNCTION lacking_allowances(grown jsonb, claims jsonb, sharing integer[], parts bigint)
+RETURNS TABLE (payer integer, expression text) LANGUAGE sql STABLE AS $$
+    SELECT a.payer, a.expression FROM jsonb_to_recordset(grown) g (payer integer, stores integer[], added bigint),
+        LATERAL (SELECT * FROM allowances a WHERE a.payer = g.payer AND coalesce(a.stores && g.stores, true) OFFSET 0) a
+    WHERE a.payer = ANY(sharing) AND added > margin / parts
+        OR drawn_by(a.payer, a.stores, true) > bytes - CASE WHEN a.payer = ANY(sharing) THEN margin ELSE 0 END
+    UNION ALL
+    SELECT c.payer, c.expression FROM jsonb_to_recordset(claims) c (payer integer, expression text, stores integer[], whole bigint)
+    WHERE c.whole IS NOT NULL AND NOT EXISTS (
+        SELECT FROM allowances a WHERE (a.payer, a.expression) = (c.payer, c.expression) AND a.whole <= c.whole
+            AND a.stores IS NOT DISTINCT FROM c.stores AND a.cells = (SELECT count(*) FROM cells) OFFSET 0)
+$$;
+
+-- With several cells it stands in for `confirm_charges`, and lets small charges share a lock for the same reason.
+-- `planned_on` has all the limits of the accounts that are charged.
+CREATE FUNCTION confirm_allowances(grown jsonb, claims jsonb, planned_on jsonb) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    parts bigint := current_setting('max_connections')::bigint + current_setting('max_prepared_transactions')::bigint;
+    sharing integer[];
+BEGIN
+    SELECT coalesce(array_agg(payer) FILTER (WHERE small), '{}') INTO sharing FROM (
+        SELECT payer, small, CASE WHEN small THEN pg_advisory_xact_lock_shared(4, payer) ELSE pg_advisory_xact_lock(4, payer) END
+        FROM (SELECT g.payer, NOT EXISTS (
+                  SELECT FROM (SELECT * FROM allowances a WHERE a.payer = g.payer AND coalesce(a.stores && g.stores, true) OFFSET 0) a
+                  WHERE added > margin / parts OR drawn_by(a.payer, a.stores, true) > bytes - 2 * margin) AS small
+              FROM jsonb_to_recordset(grown) g (payer integer, stores integer[], added bigint)
+              ORDER BY 1 OFFSET 0) sorted OFFSET 0) locked;
+    IF EXISTS (SELECT FROM jsonb_each(planned_on) seen
+               WHERE value IS DISTINCT FROM (SELECT jsonb_object_agg(expression, bytes) FROM limits WHERE account = key::int)) THEN
+        RAISE serialization_failure USING MESSAGE = 'a limit was changed meanwhile';
+    ELSIF EXISTS (SELECT FROM lacking_allowances(grown, claims, sharing, parts)) THEN
+        RAISE with_check_option_violation USING MESSAGE = 'this cell must borrow quota or room';
+    END IF;
+END $$;
