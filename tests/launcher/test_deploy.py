@@ -219,4 +219,4 @@ def test_any_two_machines_are_enough_after_stops_that_overlap(tmp_path):
 
 def test_the_example_is_a_valid_cluster_file(tmp_path):
     machines = deploy(Path(__file__).parents[2] / "deploy" / "cluster.toml", Directory(tmp_path))
-    assert Plan.load(machines[-1]).processes["api"] == 4
+    assert Plan.load(machines[-1]).processes_in(0)["api"] == 4

@@ -1,4 +1,4 @@
-"""The three ways to have a catalogue: one server, three replicated nodes, or a server that someone else runs."""
+"""The ways to have a catalogue: one server, three replicated nodes, or a server that someone else runs."""
 
 import asyncio
 import signal
@@ -63,7 +63,7 @@ class Single(Catalogue):
     def url(self, directory: Directory) -> str:
         return self._server(directory).url(OWNER)
 
-    def admin_url(self, directory: Directory) -> str:
+    def admin_url(self, directory: Directory) -> str | None:
         return self._server(directory).url()
 
     def names(self) -> list[str]:
@@ -94,6 +94,40 @@ class Single(Catalogue):
 
     def _server(self, directory: Directory) -> postgres.Server:
         return postgres.Server(directory.postgres_data("catalogue"), self.port, self.password)
+
+
+class Lone(Single):
+    """A deployed cell of one node."""
+
+    host: str
+    admin_password: str = ""  # Known only to that machine.
+    bind: str = "127.0.0.1"
+
+    def url(self, directory: Directory) -> str:
+        return self._url(OWNER, self.password, directory)
+
+    def admin_url(self, directory: Directory) -> str | None:
+        return self._url(ADMIN, self.admin_password, directory) if self.admin_password else None
+
+    def names(self) -> list[str]:
+        return super().names() if self.admin_password else []
+
+    def ports(self) -> list[int]:
+        return super().ports() if self.admin_password else []
+
+    def check(self, directory: Directory) -> None:
+        if self.admin_password:
+            super().check(directory)
+
+    def stages(self, directory: Directory, sizing: Sizing) -> list[list[Program]]:
+        return super().stages(directory, sizing) if self.admin_password else []
+
+    def _url(self, user: str, password: str, directory: Directory) -> str:
+        return tls_url(user, password, [Address("catalogue", self.host, self.port, 0, 0, 0)], directory)
+
+    def _server(self, directory: Directory) -> postgres.Server:
+        data = directory.postgres_data("catalogue")
+        return postgres.Server(data, self.port, self.admin_password, self.bind, directory.identity)
 
 
 class Replicated(Catalogue):

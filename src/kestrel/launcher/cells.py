@@ -41,6 +41,17 @@ async def has_joined(group: Group) -> bool:
         return bool(await connection.fetchval(_JOINED, group.cell, timeout=5))
 
 
+async def require_same_servers(group: Group) -> None:
+    """The other cells know it by the addresses with which it joined."""
+    async with connected(group.url) as connection:
+        listed = await connection.fetchval("SELECT servers FROM cells WHERE id = $1", group.cell, timeout=5)
+    if listed not in (None, planned := Cell.at(group.cell, group.url).servers):
+        raise LaunchError(
+            f"Cell {group.cell} has joined as {listed}, but this machine's plan has it at {planned}. "
+            "Deploy it with the same names and ports."
+        )
+
+
 async def wait_until_joined(group: Group) -> None:
     await founding.wait_until(group.url, _JOINED, group.cell)
     await group.join()

@@ -1,12 +1,14 @@
 """From a cluster file to one folder for each machine, holding its plan and only the secrets that it needs."""
 
 import ipaddress
+from collections import Counter
 from pathlib import Path
 
 import msgspec
 
 from kestrel.client.private_files import write_private
-from kestrel.launcher.catalogues import Replicated
+from kestrel.launcher import cells
+from kestrel.launcher.catalogues import Lone, Replicated
 from kestrel.launcher.cluster_file import ClusterFile, Group, read_cluster_file
 from kestrel.launcher.contents import Contents, Founding
 from kestrel.launcher.credentials import issue_certificates, new_password, write_client_config
@@ -35,15 +37,21 @@ def deploy(cluster_file: Path, home: Directory) -> list[Directory]:
     grid = parse_grid_file((cluster_file.parent / cluster.grid).read_bytes())
     saved = home.root / "passwords.json"
     passwords = msgspec.json.decode(saved.read_bytes(), type=Passwords) if saved.exists() else Passwords()
-    nodes = _name_nodes(cluster, home)
+    directories, added = _sort_cells(cluster, earlier := _latest_plan(home))
+    nodes = [_name_nodes(cluster, cell, earlier) for cell in cluster.cell_numbers]
+    if len(nodes) > 1:
+        cells.require_switch()
     plans = {host: _plan(cluster, group, host, nodes, passwords) for group in cluster.machines for host in group.hosts}
     _place_standins(cluster, grid, plans, home)
     api_urls = next(iter(plans.values())).api_urls
     settings = {TOKEN_ISSUER.key: api_urls[0]} | sort_settings(dict(flattened(cluster.settings)))[1]
-    processes = sum(sum(plan.processes.values()) for plan in plans.values())
-    for host in cluster.hosts("catalogue"):
+    for host in cluster.hosts_in(0, "catalogue"):
         plans[host].founding = Founding(passwords.root, Contents(grid, settings))
-        plans[host].processes_elsewhere = processes - sum(plans[host].processes.values())
+    _count_processes(cluster, plans)
+    for plan in plans.values():
+        plan.directories, plan.added = directories, added
+        _check_ports(plan)
+        cells.refuse_backup(plan)
 
     write_private(saved, msgspec.json.encode(passwords))
     for host, plan in plans.items():
@@ -53,39 +61,82 @@ def deploy(cluster_file: Path, home: Directory) -> list[Directory]:
     return [home.machine(host) for host in plans]
 
 
-def _name_nodes(cluster: ClusterFile, home: Directory) -> list[Address]:
+def _latest_plan(home: Directory) -> Plan | None:
+    machines = sorted(home.machines(), key=lambda machine: machine.plan.stat().st_mtime_ns)
+    return next((plan for plan in map(Plan.load, reversed(machines)) if plan.catalogue), None)
+
+
+def _sort_cells(cluster: ClusterFile, earlier: Plan | None) -> tuple[list[int], list[int]]:
+    """Those of the directory, and those that came after the first deployment."""
+    numbers = cluster.cell_numbers
+    if not earlier:
+        return list(numbers[cluster.cells :]), []
+    if cluster.directories != len(earlier.directories):
+        raise InvalidObject(
+            f"cells.directories was {len(earlier.directories)} when this cluster was made, and stays so."
+        )
+    if len(numbers) < (before := len(earlier.cell_numbers)):
+        raise InvalidObject(f"This cluster has had cells = {before - cluster.directories}, and no cell can be removed.")
+    return earlier.directories, [*earlier.added, *numbers[before:]]
+
+
+def _name_nodes(cluster: ClusterFile, cell: int, earlier: Plan | None) -> list[Address]:
     """A node's disk goes by its name, so a host keeps the name that it was last given."""
-    hosts, ports = cluster.hosts("catalogue"), cluster.ports
-    named: dict[str, str] = {}
-    for machine in sorted(home.machines(), key=lambda machine: machine.plan.stat().st_mtime_ns):
-        if isinstance(earlier := Plan.load(machine).catalogue, Replicated):
-            named = {node.name: node.host for node in earlier.group if node.host in hosts}
+    hosts, ports = cluster.hosts_in(cell, "catalogue"), cluster.ports
+    before = (earlier.catalogue, *earlier.cells)[cell] if earlier and cell in earlier.cell_numbers else None
+    if before and isinstance(before, Lone) != (len(hosts) == 1):
+        raise InvalidObject(f"Cell {cell} was made with another number of nodes than {len(hosts)}, and keeps it.")
+    named = (
+        {node.name: node.host for node in before.group if node.host in hosts} if isinstance(before, Replicated) else {}
+    )
     newcomers = (host for host in hosts if host not in named.values())
-    return [
-        Address(name, named.get(name) or next(newcomers), ports.postgres, ports.patroni, ports.etcd, ports.etcd_peer)
-        for name in NODE_NAMES
-    ]
+    shift = 2 * cell * any(set(hosts) & set(cluster.hosts_in(lower, "catalogue")) for lower in range(cell))
+    own = [port + shift for port in (ports.postgres, ports.patroni, ports.etcd, ports.etcd_peer)]
+    return [Address(name, named.get(name) or next(newcomers), *own) for name in NODE_NAMES[: len(hosts)]]
 
 
-def _plan(cluster: ClusterFile, group: Group, host: str, nodes: list[Address], passwords: Passwords) -> Plan:
+def _catalogue(host: str, nodes: list[Address], passwords: Passwords) -> Lone | Replicated:
+    hosted = [node.name for node in nodes if node.host == host]
+    password, admin, bind = passwords.database, passwords.admin if hosted else "", _bind(host)
+    if len(nodes) == 1:
+        return Lone(host=nodes[0].host, port=nodes[0].postgres, password=password, admin_password=admin, bind=bind)
+    return Replicated(group=nodes, password=password, hosted=hosted, admin_password=admin, bind=bind)
+
+
+def _count_processes(cluster: ClusterFile, plans: dict[str, Plan]) -> None:
+    """Every cell is sized like the one with the most daemons."""
+    apis = sum(plan.processes_in(0).get("api", 0) for plan in plans.values())
+    daemons = max(
+        sum(count for plan in plans.values() for role, count in plan.processes_in(cell).items() if role != "api")
+        for cell in cluster.cell_numbers
+    )
+    for plan in (plans[host] for host in cluster.hosts("catalogue")):
+        plan.processes_elsewhere = apis + daemons - sum(plan.processes_in(0).values())
+        plan.daemons_per_cell = daemons
+
+
+def _check_ports(plan: Plan) -> None:
+    for port, uses in Counter(plan.ports()).items():
+        if uses > 1 or port > 65535:
+            raise InvalidObject(f"{plan.host} cannot have port {port} for all that needs it. Spread the [ports] out.")
+
+
+def _plan(cluster: ClusterFile, group: Group, host: str, nodes: list[list[Address]], passwords: Passwords) -> Plan:
     ports = cluster.ports
     own, shared = sort_settings(dict(flattened(group.settings)))
     if shared:
         raise InvalidObject(f"{min(shared)} is a setting of the whole cluster: move it to the top-level [settings].")
-    hosted = [node.name for node in nodes if node.host == host]
-    catalogue = Replicated(
-        group=nodes,
-        password=passwords.database,
-        hosted=hosted,
-        admin_password=passwords.admin if hosted else "",
-        bind=_bind(host),
-    )
+    if "cells.directories" in own:
+        raise InvalidObject("cells.directories is a setting of the whole cluster: move it to the top-level [settings].")
+    catalogues = [_catalogue(host, each, passwords) for each in nodes if group.roles or "catalogue" in group.runs]
     return Plan(
         host=host,
         bind=_bind(host),
         api_urls=[f"https://{name}:{ports.api}" for name in (cluster.api_name, *cluster.hosts("api")) if name],
         api_port=ports.api,
-        catalogue=catalogue if hosted or group.roles else None,
+        catalogue=catalogues[0] if catalogues else None,
+        cells=[*catalogues[1:]],
+        daemon_cells=[cell for cell in range(len(nodes)) if host in cluster.hosts_in(cell, "daemons")],
         roles=group.roles,
         given_options=sort_settings(dict(flattened(cluster.settings)))[0] | own,
         deployed=True,

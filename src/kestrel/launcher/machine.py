@@ -9,7 +9,7 @@ from contextlib import aclosing, suppress
 
 import psutil
 
-from kestrel.launcher import backing_up, belonging, founding, programs, roster
+from kestrel.launcher import backing_up, belonging, cells, founding, programs, roster
 from kestrel.launcher.contents import Contents
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
@@ -101,6 +101,7 @@ class Machine:
 
         async def fill() -> bool:
             await founding.fill(group.url, first, self._changes)
+            await cells.require_same_servers(group)
             return await backing_up.declare(self._plan, self._directory)
 
         return await group.prepare(fill)

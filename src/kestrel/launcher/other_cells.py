@@ -123,6 +123,7 @@ class OtherCells:
 
         async def fill() -> None:
             await migrate(group.url)
+            await cells.require_same_servers(group)
             if not await cells.has_joined(group):
                 awaiting("the other cells to restart with higher limits, for which each needs all its nodes")
                 await self._tasks[0]

@@ -4,7 +4,7 @@ import msgspec
 
 from kestrel.client.private_files import write_private
 from kestrel.launcher import belonging
-from kestrel.launcher.catalogues import External, Replicated, Single
+from kestrel.launcher.catalogues import External, Lone, Replicated, Single
 from kestrel.launcher.contents import Founding
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
@@ -22,8 +22,8 @@ class Plan(msgspec.Struct, kw_only=True):
     bind: str = "127.0.0.1"
     api_urls: list[str]  # The first is the issuer of our tokens.
     api_port: int
-    catalogue: Single | Replicated | External | None  # None on a machine that has only stores.
-    cells: list[Single | Replicated] = []  # The catalogues after the first, from cell 1 on.
+    catalogue: Single | Lone | Replicated | External | None  # None on a machine that has only stores.
+    cells: list[Single | Lone | Replicated] = []  # The catalogues after the first, from cell 1 on.
     directories: list[int] = []  # The cells that hold the directory of names, if cell 0 does not.
     added: list[int] = []  # The cells that came after the founding. They join closed for births.
     founding: Founding | None = None
@@ -56,10 +56,6 @@ class Plan(msgspec.Struct, kw_only=True):
     @property
     def options(self) -> Options:
         return Options(self.given_options)
-
-    @property
-    def processes(self) -> dict[str, int]:
-        return {role: self.options[f"processes.{role}"] for role in self.roles}
 
     @property
     def cell_numbers(self) -> range:

@@ -143,7 +143,7 @@ def _configuration(node: Node, sizing: postgres.Sizing) -> dict[str, Any]:
             "pre_promote": _catch_up_command(node),
             "basebackup": [{"checkpoint": "fast"}],
             "parameters": {**parameters, **_REPLICATION, **own_parameters},
-            "pg_hba": [f"hostssl {database} all all scram-sha-256" for database in ("all", "replication")],
+            "pg_hba": postgres.ONLY_TLS,
         },
         "watchdog": {"mode": "off"},
     }
