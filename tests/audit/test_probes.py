@@ -44,10 +44,10 @@ async def test_a_list_of_reports_that_is_too_long_is_refused_and_not_cut(rig, mo
     for store in "AB":
         await rig.upload("f", store)
         await rig.db.run(partial(reports.suspect, reports=[reports.Report(did("f"), store, rig.author)]))
-    listing = partial(reports.suspicions, since=datetime(2000, 1, 1, tzinfo=UTC), least=1)
-    assert len(await rig.db.read(partial(listing, stores=[rig.store("A").id]))) == 1
+    listing = partial(reports.suspicions, rig.db, since=datetime(2000, 1, 1, tzinfo=UTC), least=1)
+    assert len(await listing(stores=[rig.store("A").id])) == 1
     with pytest.raises(InvalidObject, match="fewer stores"):
-        await rig.db.read(partial(listing, stores=rig.db.grid.stores))
+        await listing(stores=rig.db.grid.stores)
 
 
 async def test_a_slow_scratch_copy_is_deleted_only_when_it_has_ended(database_url, tmp_path, monkeypatch):

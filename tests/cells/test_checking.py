@@ -5,12 +5,12 @@ import asyncio
 import pytest
 
 from kestrel.catalogue.cells import checking, following
-from kestrel.catalogue.db import database
 from kestrel.catalogue.erasure import erasing
 from kestrel.catalogue.grid import settings
 from kestrel.model.errors import ServiceUnavailable
+from tests.cells.audits import silent
 from tests.support import crossings
-from tests.support.cells import away, change_grid
+from tests.support.cells import change_grid
 from tests.support.world import World
 
 UNGUARDED = "SET LOCAL kestrel.following = on; "
@@ -87,8 +87,7 @@ async def test_an_order_that_only_its_home_has_yet_to_review_is_no_breach(spread
     assert not await spread.breaches()
 
 
-async def test_a_silent_cell_fails_it(world, postgres_server, monkeypatch):
-    monkeypatch.setattr(database, "PATIENCE", 0)
-    async with away(postgres_server, world.rig(2)):
+async def test_a_silent_cell_fails_it(world, postgres_server):
+    async with silent(postgres_server, world, 2):
         with pytest.raises(ServiceUnavailable, match="Cell 2"):
             await world.breaches()

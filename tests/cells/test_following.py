@@ -20,8 +20,7 @@ from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.people import accounts, scopes
 from kestrel.catalogue.policy import limits, planning, subscriptions
 from kestrel.catalogue.queues import health
-from kestrel.daemons import auditor, evaluator, steward
-from kestrel.daemons.auditor.chores import Chore
+from kestrel.daemons import evaluator, steward
 from kestrel.model.errors import Conflict, InsufficientAccountLimit, ServiceUnavailable, UnsupportedOperation
 from kestrel.model.settings import ERASURE_WINDOW
 from kestrel.model.stores import FreeSpace
@@ -162,28 +161,6 @@ async def test_a_marker_that_any_cell_makes_is_noted_in_cell_0(postgres_server, 
     async with away(postgres_server, cells[1]):
         await mark_new_stores(cells[2].context)
     assert cells[2].store("A").marker == await value(cells[0], "SELECT marker FROM stores WHERE name = 'A'") is not None
-
-
-async def test_no_cell_audits_a_store_alone(cells):
-    audited = []
-
-    async def judge(context, store):
-        audited.append(store)
-
-    async def due(tx):
-        return [1]
-
-    running = [asyncio.create_task(Chore(rig.context, due, judge, at_once=1).run()) for rig in cells]
-    try:
-        error = await eventually(lambda: value(cells[0], "SELECT error FROM set_aside"), 10)
-    finally:
-        for task in running:
-            task.cancel()
-        await asyncio.gather(*running, return_exceptions=True)
-    assert "several cells" in error and not audited
-    async with cells[1].running(auditor):
-        await asyncio.sleep(1)
-    assert await value(cells[1], "SELECT count(*) FROM set_aside") == 0
 
 
 async def test_a_cell_that_is_away_is_named_and_its_steward_catches_it_up(postgres_server, cells, impatient):

@@ -28,6 +28,7 @@ OF_DOOMING = "unit/test_dooming.py::test_"
 NAMES_GUARD, OF_DIRECTORY = "catalogue/migrations/0620_directory.sql", "cells/test_directory.py::test_"
 ACROSS, OF_ACROSS = "catalogue/db/across.py", "cells/test_across.py::test_"
 OF_PARTS, OF_RACES = "cells/test_parts.py::test_", "cells/test_parts_races.py::test_"
+OF_PATHS, OF_AUDITS = "cells/test_paths.py::test_", "cells/test_audits.py::test_"
 OF_PLACING = "cells/test_placing_parts.py::test_"
 CONNECTIONS, DATABASE = "catalogue/db/connections.py", "catalogue/db/database.py"
 STANDBY = "catalogue/test_standby_away.py::test_an_answer_waits_for_the_standby_even_if_the_wait_is_cancelled"
@@ -745,7 +746,58 @@ MUTATIONS = {
         f"{OF_FOLLOWING}a_store_stays_if_a_cell_registers_there_as_it_is_removed",
     ),
     "no-audit-alone": Mutation(
-        "daemons/auditor/chores.py", "if db.grid.cells:", "if False:", f"{OF_FOLLOWING}no_cell_audits_a_store_alone"
+        "daemons/auditor/judging.py",
+        "self._db.everywhere(partial(self._export, folder))",
+        "self._export(folder, self._db)",
+        f"{OF_AUDITS}only_what_no_cell_lists_is_dark",
+    ),
+    "cells-claim-apart": Mutation(
+        "catalogue/copies/path_cells.py",
+        "cells |= dict.fromkeys(taken, there.grid.cell)",
+        "pass",
+        f"{OF_PATHS}two_cells_cannot_both_adopt_one_path",
+    ),
+    "cells-prepared-claim": Mutation(
+        "catalogue/copies/path_cells.py",
+        "(_claimed_long_ago if cell is None else _claimed)",
+        "_claimed_long_ago",
+        f"{OF_PATHS}a_claim_that_is_still_prepared_in_its_cell_has_won",
+    ),
+    "cells-old-claim": Mutation(
+        "catalogue/copies/path_cells.py",
+        "if (cell or 0) != wishes[key]:",
+        "if cell not in (None, wishes[key]):",
+        f"{OF_PATHS}a_claim_from_before_there_were_cells_stands",
+    ),
+    "cells-writer-unasked": Mutation(
+        "catalogue/copies/paths.py",
+        "if not cell or cell in tx.grid.cells}",
+        "if cell == tx.grid.cell}",
+        f"{OF_PATHS}a_path_that_another_cell_wrote_cannot_be_adopted",
+    ),
+    "cells-unknown-writer": Mutation(
+        "catalogue/copies/paths.py",
+        " | of_unknown_cells(tx.grid, paths).keys()",
+        "",
+        f"{OF_AUDITS}a_path_of_an_unknown_cell_is_never_dark",
+    ),
+    "cells-own-twins": Mutation(
+        "runner/batcher.py",
+        "lambda cell: cell.read(",
+        "lambda cell: db.read(",
+        f"{OF_PATHS}a_spare_copy_stays_if_another_cells_replica_may_be_a_link_to_it",
+    ),
+    "cells-verdict-alone": Mutation(
+        "catalogue/audit/dark_verdicts.py",
+        "await tx.everywhere()",
+        "[tx]",
+        f"{OF_AUDITS}a_dark_file_that_is_the_only_copy_of_another_cells_file_brings_it_back",
+    ),
+    "cells-probes-unawaited": Mutation(
+        "catalogue/audit/dark.py",
+        "(await tx.everywhere())[1:]",
+        "[]",
+        f"{OF_AUDITS}what_a_dump_lacks_is_probed_in_its_cell_and_dark_files_wait_for_that",
     ),
     "aside-in-an-outage": Mutation(
         "catalogue/queues/steps.py",
@@ -935,8 +987,8 @@ MUTATIONS = {
     ),
     "dark-then-lost": Mutation(
         "catalogue/audit/dark.py",
-        "await tx.execute(SQL.sight_again, lost)",
-        "pass",
+        "await tx.rows(SQL.names_and_sizes, lost)",
+        "[]",
         "audit/test_dark_then_lost.py::test_a_dark_file_is_looked_at_again_when_its_original_is_lost",
     ),
     "upload-confirmed-under-lock": Mutation(

@@ -76,7 +76,7 @@ class Audit:
         return dict(await self.sql("SELECT path, state FROM dark_files"))
 
     async def overview(self, store):
-        return only(await self.db.read(lambda tx: findings.overview(tx, [self.rig.store(store)])))
+        return only(await findings.of_all(self.db, [self.rig.store(store)]))
 
     async def until_probed(self):
         async def probed():
@@ -96,4 +96,4 @@ class Audit:
 
     async def register(self, name, store, path, data, dataset=None):
         wanted = [self.existing(name, store, path, data, dataset)]
-        return only(await adopt(self.rig.context, self.rig.store(store), wanted, self.db.run))
+        return only(await adopt(self.rig.context, self.rig.store(store), wanted))

@@ -214,7 +214,7 @@ class _Recovery:
 
     async def _adopt(self, store: str, wanted: list[Existing]) -> dict[str, bool | KestrelError]:
         try:
-            outcomes = await adopt(self._context, self._db.grid.store_named(store), wanted, self._db.run)
+            outcomes = await adopt(self._context, self._db.grid.store_named(store), wanted)
         except KestrelError as refusal:
             outcomes = [refusal] * len(wanted)
         return {one.path: outcome for one, outcome in zip(wanted, outcomes, strict=True)}

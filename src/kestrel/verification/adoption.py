@@ -6,11 +6,12 @@ from contextlib import suppress
 from functools import partial
 
 from kestrel.catalogue.audit import dark
-from kestrel.catalogue.db.database import Work
+from kestrel.catalogue.db.database import Work, side_by_side
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import space_reports, stores
 from kestrel.catalogue.lifecycle import adoption
 from kestrel.catalogue.lifecycle.adoption import Existing
+from kestrel.catalogue.names import claims, homes
 from kestrel.decisions.store_kinds import trust_in
 from kestrel.model.audit import is_data_path
 from kestrel.model.errors import (
@@ -31,63 +32,92 @@ from kestrel.verification.checks import MISSING, difference
 from kestrel.verification.overlaps import Place, one_copy
 
 Outcomes = list[bool | KestrelError]
+Write = Callable[..., Awaitable[Outcomes]]  # Runs a transaction in cell 0, or `at` another.
 
 
-async def adopt(
-    context: Context, store: Store, wanted: list[Existing], write: Callable[[Work[Outcomes]], Awaitable[Outcomes]]
-) -> Outcomes:
+async def adopt(context: Context, store: Store, wanted: list[Existing], write: Write | None = None) -> Outcomes:
     """Returns, for each, whether its replica is new. Each succeeds or is refused by itself."""
-    listed, others = await context.db.read(partial(_foresee, store, wanted))
+
+    def plainly(work: Work[Outcomes], at: int = 0) -> Awaitable[Outcomes]:
+        return context.db.cell(at).run(work)
+
+    try:
+        listed = await adoption.foresee(context.db, store, wanted)
+        refusals = await _refusals(context, store, wanted, listed)
+        checked = [one for index, one in enumerate(wanted) if index not in refusals]
+        known = {one.path for one, outcome in zip(wanted, listed, strict=True) if outcome is True}
+        outcomes = iter(await _register(context, store, checked, known, write or plainly, refused=bool(refusals)))
+    except ServiceUnavailable as error:
+        if error.details.get("cell"):  # Cell 0 is there, and goes on judging dumps.
+            await note_refusal(context, store)
+        raise
+    return [refusals.get(index) or next(outcomes) for index in range(len(wanted))]
+
+
+async def _refusals(
+    context: Context, store: Store, wanted: list[Existing], listed: Outcomes
+) -> dict[int, KestrelError]:
     refusals = {index: outcome for index, outcome in enumerate(listed) if isinstance(outcome, KestrelError)}
     new = {index: one for index, one in enumerate(wanted) if listed[index] is False}
+    others = (
+        await homes.read(context.db, {one.upload.did for one in new.values()}, adoption.other_places) if new else {}
+    )
     faults = await asyncio.gather(
         *(_fault_of(context, store, one, others.get(one.upload.did, [])) for one in new.values())
     )
     refusals |= {index: fault for index, fault in zip(new, faults, strict=True) if fault}
     if store.tape:
         refusals |= await _not_on_tape(context, store, {i: one for i, one in new.items() if i not in refusals})
-    checked = [one for index, one in enumerate(wanted) if index not in refusals]
-    known = {one.path for one, outcome in zip(wanted, listed, strict=True) if outcome is True}
+    return refusals
 
-    async def register(tx: Tx) -> Outcomes:
-        await stores.keep(tx, store)
-        made = await adoption.register(tx, store, checked, known) if checked else []
-        if refusals or any(isinstance(outcome, KestrelError) for outcome in made):
-            await dark.note_refusal(tx, store.id)
-        return made
 
-    async def noting_refusal(tx: Tx) -> Outcomes:
+async def _register(
+    context: Context, store: Store, checked: list[Existing], known: set[str], write: Write, *, refused: bool
+) -> Outcomes:
+    """In a transaction for each cell. `refused` says that others of the call were."""
+    alone = not context.db.grid.cells
+    cells, unfit = await adoption.cells_for(context.db, checked)
+    outcomes: dict[int, bool | KestrelError] = {
+        index: unfit[name] for index, one in enumerate(checked) if (name := one.upload.dataset) and name in unfit
+    }
+    refused_whole: list[KestrelError] = []
+
+    async def register(tx: Tx, own: list[Existing]) -> Outcomes:
         try:
-            return await register(tx)
+            if alone and tx.grid.cells:
+                raise claims.Elsewhere("The catalogue has gained a cell. It is safe to try again.")
+            claims.present(tx, cells)
+            await stores.keep(tx, store)
+            made = await adoption.register(tx, store, own, known) if own else []
         except KestrelError as refusal:
             refused_whole.append(refusal)
             raise
+        if refused or unfit or any(isinstance(outcome, KestrelError) for outcome in made):
+            await dark.note_refusal(tx, store.id)
+        return made
 
-    refused_whole: list[KestrelError] = []
+    async def in_cell(cell: int, indexes: list[int]) -> None:
+        work = partial(register, own=[checked[index] for index in indexes])
+        outcomes.update(zip(indexes, await (write(work, at=cell) if cell else write(work)), strict=True))
+
+    groups = homes.by_cell({index: cells[one.upload.did] for index, one in enumerate(checked) if index not in outcomes})
     reported = context.db.grid.stores.get(store.id)
     try:
-        made = await write(noting_refusal)
+        await side_by_side(in_cell(*group) for group in (groups or {0: []}).items())
     except KestrelError as error:
         if error in refused_whole:  # Otherwise the catalogue is away.
             await note_refusal(context, store)
         raise
-    size = sum(one.upload.bytes for one, outcome in zip(checked, made, strict=True) if outcome is True)
+    size = sum(checked[index].upload.bytes for index, outcome in outcomes.items() if outcome is True)
     if size and reported and reported.reported_capacity is not None:
         with suppress(ServiceUnavailable):  # The files are registered, and the next report mends the figure.
             await context.db.run(partial(space_reports.add_adopted, store=reported, size=size))
-    outcomes = iter(made)
-    return [refusals.get(index) or next(outcomes) for index in range(len(wanted))]
+    return [outcomes[index] for index in range(len(checked))]
 
 
 async def note_refusal(context: Context, store: Store) -> None:
     """For files that were meant to be registered there, and did not get as far as a verdict of their own."""
     await context.db.run(lambda tx: dark.note_refusal(tx, store.id))
-
-
-async def _foresee(store: Store, wanted: list[Existing], tx: Tx) -> tuple[Outcomes, dict[Did, list[Place]]]:
-    listed = await adoption.foresee(tx, store, wanted)
-    new = [one.upload.did for one, outcome in zip(wanted, listed, strict=True) if outcome is False]
-    return listed, await adoption.other_places(tx, new) if new else {}
 
 
 async def _fault_of(context: Context, store: Store, one: Existing, others: list[Place]) -> KestrelError | None:

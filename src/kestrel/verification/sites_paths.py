@@ -3,7 +3,7 @@
 from kestrel.catalogue.copies import twins
 from kestrel.model.files import File, Replica
 from kestrel.model.stores import Store
-from kestrel.runner.batcher import batched_reads
+from kestrel.runner.batcher import batched_reads_everywhere
 from kestrel.runner.context import Context
 from kestrel.storage.driver import Driver
 from kestrel.verification.checks import facts_of, fault_in, size_of
@@ -18,7 +18,7 @@ async def known_apart(driver: Driver, store: Store, doomed: str, kept: str) -> b
 class SitesPaths:
     def __init__(self, context: Context) -> None:
         self._context = context
-        self._twins = batched_reads(context.db, twins.of)
+        self._twins = batched_reads_everywhere(context.db, twins.of)
 
     async def reason_to_leave(self, file: File, doomed: Replica) -> str | None:
         """Why what lies at its path must be left to the audit, as a dark file."""
@@ -32,7 +32,7 @@ class SitesPaths:
                 return f"the store has {size} bytes, not {file.bytes} bytes"
             if (facts := await facts_of(context, file, doomed, from_disk=False)) and (fault := fault_in(file, facts)):
                 return fault
-        listed = await self._twins(twins.Doomed(doomed.store, path, file.bytes, file.adler32))
+        listed = twins.joined(await self._twins(twins.Doomed(doomed.store, path, file.bytes, file.adler32)))
         if not listed.whole:
             return "too many adopted files there have its content to tell it from them all"
         for twin in listed.paths:

@@ -43,7 +43,7 @@ async def note(tx: Tx, taken: Mapping[str, str]) -> None:
 
 async def describe(tx: Tx, theirs: Mapping[Did, Description], author: Author) -> list[Refusal]:
     """Takes a key only if its value here is still what an import last took. Names that are not here are passed over."""
-    found = await dids.find(tx, theirs)
+    found = await dids.find_part(tx, theirs)
     ids = [entry.id for entry in found.values()]
     ours, taken = await metadata.of(tx, ids), {row[0]: row[1] for row in await tx.rows(TAKEN, ids)}
     changes: dict[int, dict[str, str]] = {id_: {} for id_ in ids}

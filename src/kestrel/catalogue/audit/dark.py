@@ -5,8 +5,9 @@ from datetime import datetime
 from typing import NamedTuple
 from uuid import UUID
 
+from kestrel.catalogue.db.database import side_by_side
 from kestrel.catalogue.db.statements import statements_beside
-from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.db.transaction import Retry, Tx
 from kestrel.catalogue.queues.aside import WHOLE, Share
 from kestrel.model.audit import DarkState, Dump
 from kestrel.model.events import Event
@@ -58,7 +59,7 @@ async def reset_unseen(tx: Tx, dump: Dump) -> None:
 
 
 async def forget_registered(tx: Tx, store: int, paths: list[str]) -> None:
-    await tx.execute(SQL.forget_registered, store, paths)
+    await (await tx.at(0)).execute(SQL.forget_registered, store, paths)
 
 
 async def note_refusal(tx: Tx, store: int) -> None:
@@ -82,7 +83,7 @@ async def seek_lost_files(tx: Tx, share: Share = WHOLE) -> bool:
     A cleaner that holds one of them may not have seen the loss, so those that are only sighted are waited for too.
     """
     if lost := [file for (file,) in await share.take(tx, SQL.take_unsought, PAGE)]:
-        await tx.execute(SQL.sight_again, lost)
+        await (await tx.at(0)).for_all(SQL.sight_again, map(tuple, await tx.rows(SQL.names_and_sizes, lost)))
     return len(lost) == PAGE
 
 
@@ -90,6 +91,11 @@ async def stores_to_clean(tx: Tx) -> list[int]:
     """A store waits until its dump's missing replicas are probed, since a dark file may be one of them, moved."""
     stores = await tx.column(SQL.stores_to_clean, tx.grid[DELETION_PAUSED])
     return stores and await tx.column(SQL.not_probing, stores)  # In this order: a dump's probes precede its end.
+
+
+async def is_probed(tx: Tx, store: int) -> bool:
+    """Whether this cell has dealt with all that dumps had it suspect there."""
+    return bool(await tx.column(SQL.not_probing, [store]))
 
 
 async def page(tx: Tx, store: int, state: DarkState, after: UUID) -> list[DarkFile]:
@@ -115,7 +121,14 @@ async def review(tx: Tx, store: int) -> None:
     """Condemns the confirmed files, or holds them for an operator if they are too many or may rest on one list."""
     share = tx.grid[AUDIT_DARK_SHARE]
     too_many = f"over {share * 100:g}% of the store is dark"
-    for note, held in await tx.rows(SQL.review, store, share, FEW, too_many, ONE_LIST):
+    others = (await tx.everywhere())[1:]
+    if not all(await side_by_side(is_probed(cell, store) for cell in others)):
+        return
+    theirs = sum(await side_by_side(cell.value(SQL.available, store) for cell in others))
+    reviewed = await tx.rows(SQL.review, store, share, FEW, too_many, ONE_LIST, theirs)
+    if not all(await side_by_side(is_probed(cell, store) for cell in others)):
+        raise Retry("a dump was judged meanwhile")
+    for note, held in reviewed:
         tx.events.append(Event("dark.held", store=store, detail=f"{held:,} files wait for an operator: {note}."))
 
 

@@ -49,11 +49,14 @@ UPDATE losses SET sought = true WHERE id = ANY(ARRAY(
     ORDER BY id LIMIT $1 FOR UPDATE SKIP LOCKED))
 RETURNING file;
 
+-- name: names_and_sizes
+SELECT name, bytes FROM dids WHERE id = ANY($1::bigint[]);
+
 -- name: sight_again
 WITH alike AS MATERIALIZED (
-    SELECT d.store, d.key FROM dids f JOIN dark_files d
+    SELECT d.store, d.key FROM unnest($1::text[], $2::bigint[]) f (name, bytes) JOIN dark_files d
         ON name_in_path(d.path) = ANY(ARRAY[name_in_path(f.name), replace(left(f.name, 200), '/', '~')])
-    WHERE f.id = ANY($1::bigint[]) AND d.state < 'deleting' AND coalesce(d.bytes, f.bytes) = f.bytes
+    WHERE d.state < 'deleting' AND coalesce(d.bytes, f.bytes) = f.bytes
     ORDER BY d.store, d.key FOR UPDATE OF d)
 UPDATE dark_files d SET state = 'sighted' FROM alike WHERE (d.store, d.key) = (alike.store, alike.key);
 
@@ -84,12 +87,15 @@ UPDATE dark_files d SET state = new.state, bytes = coalesce(new.bytes, d.bytes),
 FROM unnest($1::int[], $2::uuid[], $3::dark_state[], $4::bigint[], $5::text[]) new (store, key, state, bytes, note)
 WHERE (d.store, d.key) = (new.store, new.key) AND d.store = ANY($1) AND d.key = ANY($2);
 
+-- name: available
+SELECT coalesce(sum(files), 0)::bigint FROM counters WHERE kind = 'stored' AND subject = $1::int AND part = 0;
+
 -- name: review
--- One statement, so that it sees each dump whole or not at all.
+-- One statement, so that it sees each dump whole or not at all. The other cells have $6 replicas there.
 WITH survey AS (
     SELECT count(*) FILTER (WHERE state = 'sighted') AS unprobed,
         count(*) FILTER (WHERE approved_at IS NULL) > greatest($3::bigint, $2::float8 * (
-            SELECT sum(files) FROM counters WHERE kind = 'stored' AND subject = $1::int AND part = 0)) AS too_many
+            SELECT coalesce(sum(files), 0) + $6::bigint FROM counters WHERE kind = 'stored' AND subject = $1::int AND part = 0)) AS too_many
     FROM dark_files WHERE store = $1 AND state < 'deleted'),
 reviewed AS (
     UPDATE dark_files SET state = CASE WHEN too_many OR one_list THEN 'held' ELSE 'condemned' END::dark_state,

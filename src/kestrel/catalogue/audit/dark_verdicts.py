@@ -1,6 +1,7 @@
 """The last look at the catalogue before a dark file is suspected, adopted or handed to deletion."""
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
+from contextlib import AsyncExitStack
 from datetime import datetime, timedelta
 from typing import NamedTuple
 
@@ -8,8 +9,10 @@ from kestrel.catalogue.audit import dark
 from kestrel.catalogue.audit.dark import Change, DarkFile
 from kestrel.catalogue.copies import files, paths, twins
 from kestrel.catalogue.copies.paths import Claim, Standing
+from kestrel.catalogue.db.database import side_by_side
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.names import parts
 from kestrel.catalogue.queues import tasks
 from kestrel.decisions import transitions
 from kestrel.decisions.store_kinds import trust_in
@@ -45,6 +48,7 @@ class Original(NamedTuple):
     id: int
     name: str
     lost: bool
+    signs: list[bool]  # The path has its id, was registered for it, has its name.
 
 
 class Warrant(NamedTuple):
@@ -63,6 +67,18 @@ async def originals(tx: Tx, sightings: Iterable[Sighting]) -> dict[str, Original
     return {path: Original(*rest) for path, *rest in await tx.for_all(SQL.originals, rows)}
 
 
+def likeliest(of_cells: Iterable[dict[str, Original]]) -> dict[str, Original]:
+    """Of each cell's `originals`."""
+    pairs = (pair for found in of_cells for pair in found.items())
+    return dict(sorted(pairs, key=lambda pair: (pair[1].lost, pair[1].signs)))
+
+
+def all_twins(of_cells: Collection[dict[str, twins.Twins]]) -> dict[str, twins.Twins]:
+    """Of each cell's `twins_of`."""
+    twinned = {path for found in of_cells for path in found}
+    return {path: twins.joined([found[path] for found in of_cells if path in found]) for path in twinned}
+
+
 async def twins_of(tx: Tx, store: int, sightings: Iterable[Sighting]) -> dict[str, twins.Twins]:
     """By path that is due for deletion: those of the listed replicas for which it may be only another name."""
     due = [
@@ -77,14 +93,16 @@ async def decide(tx: Tx, store: int, sightings: list[Sighting]) -> Warrant:
     """Invariant: hands to deletion only a condemned path that no replica has and that can never be registered.
 
     A copy of a registered file becomes a leftover of that file instead. The verifier then recovers it if the file is
-    lost, and the reaper deletes it only once a witness has passed.
+    lost, and the reaper deletes it only once a witness has passed. It runs in cell 0, and asks every cell.
     """
     now = await tx.now()
     unchanged = await dark.hold(tx, store, [one.file for one in sightings])
     sightings = [one for one in sightings if one.file in unchanged]
-    in_use = await paths.in_use(tx, store, [one.file.path for one in sightings])
-    found = await originals(tx, (one for one in sightings if one.bytes is not None))
-    listed = await twins_of(tx, store, sightings)
+    cells, present = await tx.everywhere(), [one for one in sightings if one.bytes is not None]
+    asked = [one.file.path for one in sightings]
+    in_use = set[str]().union(*await side_by_side(paths.in_use(cell, store, asked) for cell in cells))
+    found = likeliest(await side_by_side(originals(cell, present) for cell in cells))
+    listed = all_twins(await side_by_side(twins_of(cell, store, sightings) for cell in cells))
     unsure = await dark.unsure_before(tx, store)
     changes: list[Change] = []
     claiming: list[Sighting] = []
@@ -174,20 +192,24 @@ def _predates(one: Sighting, moment: datetime | None, margin: timedelta, grid: G
 async def _claim(tx: Tx, store: int, sightings: list[Sighting], found: dict[str, Original]) -> list[Change]:
     ids = {path: found[path].id for one in sightings if (path := one.file.path) in found}
     changes = []
-    async with files.hold(tx, ids.values()) as held:
+    cells, held = await parts.by_home(tx, ids.values(), int), dict[int, File]()
+    async with AsyncExitStack() as holds:
+        for there, own in cells.items():
+            held |= await holds.enter_async_context(files.hold(there, own))
         standings = await paths.claim(tx, store, [Claim(one.file.path, ids.get(one.file.path)) for one in sightings])
         for one in sightings:
             path = one.file.path
             if standings[path] is Standing.IN_USE:
                 changes.append(Change(one.file, None))
             elif path in ids:
-                changes.append(_adopt(tx, held[ids[path]], store, one, standings[path]))
+                changes.append(_adopt(await parts.home(tx, ids[path]), held[ids[path]], store, one, standings[path]))
             else:
                 changes.append(Change(one.file, DarkState.DELETING, one.bytes))
     await paths.reassign(tx, store, [Claim(*pair) for pair in ids.items() if standings[pair[0]] is Standing.SPENT])
     # The task that the file already has may not be due for an hour.
-    if lost := {file.id: file.bytes for file in held.values() if file.lost}:
-        await tasks.enqueue(tx, {Queue(Job.RESCUE, store): lost})
+    for there, own in cells.items():
+        if lost := {id_: held[id_].bytes for id_ in own if held[id_].lost}:
+            await tasks.enqueue(there, {Queue(Job.RESCUE, store): lost})
     return changes
 
 

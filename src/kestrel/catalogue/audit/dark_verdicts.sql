@@ -1,11 +1,12 @@
 -- name: originals
 -- An unknown checksum matches any.
-SELECT d.path, f.id, f.name, f.lost
+SELECT d.path, f.*
 FROM unnest($1::text[], $2::bigint[], $3::bigint[], $4::bigint[], $5::text[], $6::text[], $7::text[])
     d (path, bytes, adler32, id, scope, name, basename),
 LATERAL (SELECT files_at_like_paths(d.path) AS files OFFSET 0) registered,
 LATERAL (
-    SELECT f.id, f.name, NOT EXISTS (SELECT FROM replicas WHERE file = f.id AND state = 'available') AS lost
+    SELECT f.id, f.name, NOT EXISTS (SELECT FROM replicas WHERE file = f.id AND state = 'available') AS lost,
+        ARRAY[f.id IS NOT DISTINCT FROM d.id, f.id = ANY(registered.files) IS TRUE, f.name IN (d.name, d.basename)] AS signs
     FROM dids f
     WHERE f.id = ANY(d.id || registered.files || ARRAY(
             SELECT id FROM dids WHERE scope = d.scope AND name IN (d.name, d.basename) AND state <> 'abandoned'
@@ -19,5 +20,4 @@ LATERAL (
                     AND w.adler32 BETWEEN coalesce(d.adler32, 0) AND coalesce(d.adler32, 4294967295)
                 LIMIT 10)))
         AND f.state::text = 'registered' AND f.bytes = d.bytes AND f.adler32 = coalesce(d.adler32, f.adler32)
-    ORDER BY lost DESC, f.id IS NOT DISTINCT FROM d.id DESC, f.id = ANY(registered.files) IS TRUE DESC,
-        f.name IN (d.name, d.basename) DESC LIMIT 1) f;
+    ORDER BY lost DESC, signs DESC LIMIT 1) f;

@@ -13,6 +13,7 @@ from kestrel.model.audit import Dump, DumpState
 from kestrel.model.errors import InvalidObject, NotFound, UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.settings import AUDIT_EVERY, AUDIT_GRACE
+from kestrel.model.timeline import WallTime
 
 SQL = statements_beside(__file__)
 
@@ -100,9 +101,9 @@ async def note_failure(tx: Tx, dump: Dump, error: str, *, its_own: bool) -> None
         await refuse(tx, dump, f"It failed {MOST_FAILURES} times: {error}".replace("\0", ""))
 
 
-async def note_newest(tx: Tx, dump: Dump, digest: str, shown: datetime | None) -> None:
+async def note_newest(tx: Tx, dump: Dump, digest: str, shown: WallTime | None) -> None:
     """Records the newest replica that it shows. An earlier dump's very bytes show nothing newer than they did."""
-    await tx.execute(SQL.note_newest, dump.id, dump.store, digest, shown and tx.grid.timeline.to_wall(shown))
+    await tx.execute(SQL.note_newest, dump.id, dump.store, digest, shown)
 
 
 async def stores_to_judge(tx: Tx) -> list[int]:

@@ -1,9 +1,10 @@
 """Reads what the audit has found."""
 
-from collections import defaultdict
+from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 from datetime import timedelta
-from typing import TypeVar
+from functools import partial
+from typing import NamedTuple, TypeVar
 from uuid import UUID
 
 import asyncpg
@@ -27,7 +28,33 @@ Item = TypeVar("Item")
 PAGE = 2000
 
 
-async def overview(tx: Tx, stores: Collection[Store]) -> list[StoreAudit]:
+class Share(NamedTuple):
+    """What one cell has found of its own replicas."""
+
+    losses: list[asyncpg.Record]
+    obstacles: list[tuple[int, int, int, str | None]]  # A store, its suspects, those that fail, and what stops probes.
+
+
+async def _share(tx: Tx, ids: list[int]) -> Share:
+    share = Share(await tx.rows(SQL.loss_totals, ids), [])
+    for id_, suspected, failing, error in await tx.rows(SQL.obstacles, ids):
+        down = suspected and id_ in tx.grid.down
+        share.obstacles.append((id_, suspected, failing, tx.grid.stores[id_].sickness if down else error))
+    return share
+
+
+async def of_all(db: Database, stores: Collection[Store]) -> list[StoreAudit]:
+    """The `overview` of the whole catalogue."""
+    if not db.grid.cells:
+        alone = await db.read(partial(overview, stores=stores))
+        if not db.grid.cells:  # The read has brought the grid up to date.
+            return alone
+    ids = [store.id for store in stores]
+    shares = await db.everywhere(lambda cell: cell.read(partial(_share, ids=ids if cell.grid.cell else [])))
+    return await db.cell(0).read(partial(overview, stores=stores, others=shares.values()))
+
+
+async def overview(tx: Tx, stores: Collection[Store], others: Collection[Share] = ()) -> list[StoreAudit]:
     ids = [store.id for store in stores]
     audits = {store.id: StoreAudit(store.name, None, None, 0, {}, {}, 0, []) for store in stores}
     for dump in map(dumps.from_row, await tx.rows(SQL.last_dumps, ids)):
@@ -37,20 +64,20 @@ async def overview(tx: Tx, stores: Collection[Store]) -> list[StoreAudit]:
     for id_, state, count, size in await tx.rows(SQL.dark_totals, ids):
         audits[id_].dark[DarkState(state)] = count
         audits[id_].dark_bytes += 0 if state in (DarkState.DELETED, DarkState.ADOPTED) else size
-    for id_, outcome, count in await tx.rows(SQL.loss_totals, ids):
-        audits[id_].losses[LossOutcome(outcome)] = count
-    obstacles = defaultdict(list)
-    for id_, suspected, *problems in await tx.rows(SQL.obstacles, ids):
-        audits[id_].suspected, obstacles[id_] = suspected, problems
-    for id_, *problems in await tx.rows(SQL.obstacles_to_dumps, ids):
-        obstacles[id_] += problems
+    failing: Counter[int] = Counter()
+    errors: dict[int, str | None] = {}
+    for share in await _share(tx, ids), *others:
+        for id_, outcome, count in share.losses:
+            audits[id_].losses[LossOutcome(outcome)] = audits[id_].losses.get(outcome, 0) + count
+        for id_, suspected, count, error in share.obstacles:
+            audits[id_].suspected += suspected
+            failing[id_] += count
+            errors[id_] = errors.get(id_) or error
+    to_dumps = {id_: problems for id_, *problems in await tx.rows(SQL.obstacles_to_dumps, ids)}
     for store in stores:
-        failing, probing, *others = obstacles[store.id]
-        if store.down and audits[store.id].suspected:
-            probing = store.sickness
-        audits[store.id].waiting = _for_an_operator(audits[store.id], probing, *others)
-        if failing:
-            audits[store.id].waiting.append(_failing(store, failing, tx.grid[PATIENCE]))
+        audits[store.id].waiting = _for_an_operator(audits[store.id], errors[store.id], *to_dumps[store.id])
+        if failing[store.id]:
+            audits[store.id].waiting.append(_failing(store, failing[store.id], tx.grid[PATIENCE]))
     return sorted(audits.values(), key=lambda audit: audit.store)
 
 
@@ -98,6 +125,18 @@ async def pages(
     while items := await db.read(read):
         yield list(items.values())
         start = next(reversed(items))
+
+
+async def pages_of_all(
+    db: Database, page: Callable[..., Awaitable[dict[int, Item]]], *filters: object
+) -> AsyncIterator[list[Item]]:
+    """Like `pages`, for what each cell has its own of. All have answered before anything is given."""
+    starts = await db.everywhere(lambda cell: cell.read(lambda tx: page(tx, *filters, 0)))
+    for cell, items in starts.items():
+        if items:
+            yield list(items.values())
+            async for more in pages(db.cell(cell), page, next(reversed(items)), *filters):
+                yield more
 
 
 async def dark_page(tx: Tx, store: int, state: DarkState, after: UUID) -> dict[UUID, DarkFinding]:

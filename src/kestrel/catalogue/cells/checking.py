@@ -7,6 +7,7 @@ from functools import partial
 from kestrel.catalogue.audit import check
 from kestrel.catalogue.audit.check import SAMPLES, Outcome
 from kestrel.catalogue.cells import comparison
+from kestrel.catalogue.copies import path_cells
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.directory import Directory
 from kestrel.catalogue.db.transaction import Tx
@@ -64,8 +65,17 @@ async def _strays(db: Database) -> tuple[int, list[str]]:
     return count, samples
 
 
+async def _stray_paths(db: Database) -> tuple[int, list[str]]:
+    count, samples = 0, list[str]()
+    async for keys in path_cells.astray(db):
+        told = (f"cell {db.grid.cell} has the path with the MD5 {key.path.hex} at store {key.store}" for key in keys)
+        count, samples = count + len(keys), _few([*samples, *told])
+    return count, samples
+
+
 BETWEEN_CELLS: dict[str, Callable[[Database], Awaitable[tuple[int, list[str]]]]] = {
     "every cell has the grid of cell 0": partial(_counted, comparison.once_level),
     "every part is like its home": partial(_counted, parts.compare),
     "the directory leads to every name": _strays,
+    "the directory leads to every claimed path": _stray_paths,
 }

@@ -19,7 +19,7 @@ from kestrel.model.events import Event
 
 SQL = statements_beside(__file__)
 
-LAST_CELL = 32767
+LAST_CELL = 4095  # A path's suffix has room for 15 hexadecimal digits of a file's id.
 
 
 class Export(NamedTuple):

@@ -24,12 +24,6 @@ won AS (
     ON CONFLICT DO NOTHING RETURNING key)
 SELECT path FROM new WHERE (key IN (SELECT key FROM won)) IS TRUE;
 
--- name: reassign
-UPDATE claimed_paths c SET file = new.file, (bytes, adler32) = (SELECT bytes, adler32 FROM dids WHERE id = new.file),
-    own_suffix = suffix_if_own(new.path, (SELECT name FROM dids WHERE id = new.file))
-FROM unnest($1::int[], $2::text[], $3::bigint[]) new (store, path, file)
-WHERE (c.store, c.key) = (new.store, md5(new.path)::uuid);
-
 -- name: alike
 SELECT files_at_like_paths(path) FROM unnest($1::text[]) WITH ORDINALITY wanted (path, place) ORDER BY place;
 

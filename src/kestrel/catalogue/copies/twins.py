@@ -32,7 +32,12 @@ class Twins(NamedTuple):
     whole: bool = True  # Otherwise there may be more, so the path cannot be told from them all.
 
 
+def joined(of_cells: Sequence[Twins]) -> Twins:
+    return Twins({path for one in of_cells for path in one.paths}, all(one.whole for one in of_cells))
+
+
 async def of(tx: Tx, doomed: Sequence[Doomed]) -> list[Twins]:
+    """Among this cell's replicas."""
     wanted = [(*one[:4], _suffix(one.path), MOST) for one in doomed]
     alike = [row[0] for row in await tx.for_all(SQL.same_content, wanted)]
     complete = [len(ids) < MOST for ids in alike]

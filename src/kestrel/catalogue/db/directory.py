@@ -50,7 +50,7 @@ class Directory:
         found: Answer[N] = Answer()
         storable = (name for name in wishes if str(name).isprintable())
         for some in in_statements(storable):
-            cells = self._cells or await self._fix_cells(any(wish is not None for wish in wishes.values()))
+            cells = await self.cells(claiming=any(wish is not None for wish in wishes.values()))
             shares: dict[int, list[tuple[N, int, int | None]]] = defaultdict(list)
             for name in some:
                 key = key_of(name)
@@ -71,8 +71,10 @@ class Directory:
         homes = await self._fenced(cell, "ask_directory($1, $2, $3, $4)", keys, scopes, own, wishes)
         return {name: home for name, home in zip(names, homes, strict=True) if home is not None}
 
-    async def _fix_cells(self, claiming: bool) -> list[int]:
+    async def cells(self, *, claiming: bool) -> list[int]:
         """Not from the grid, which may be older than the first claim. Until that, only cell 0 has names."""
+        if self._cells:
+            return self._cells
         if fixed := await self._fenced(0, "fix_directory_cells($1)", claiming):
             with for_everyone(queue=False):  # The one who asks may hold the last connection.
                 await self._know_of(fixed)

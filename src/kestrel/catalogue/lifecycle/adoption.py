@@ -7,21 +7,32 @@ would be deleted, and these bytes are not Kestrel's to delete.
 import math
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
+from functools import partial
 from typing import NamedTuple
 
 from kestrel.catalogue.audit import dark
 from kestrel.catalogue.copies import files, paths
 from kestrel.catalogue.copies.paths import Claim, Standing
+from kestrel.catalogue.db.database import Database, side_by_side
 from kestrel.catalogue.db.transaction import Retry, Tx
 from kestrel.catalogue.grid import settings
-from kestrel.catalogue.lifecycle import collections, uploads, write_offs
+from kestrel.catalogue.lifecycle import collections, spread_collections, uploads, write_offs
 from kestrel.catalogue.lifecycle.uploads import Upload
-from kestrel.catalogue.names import dids, md5s
+from kestrel.catalogue.names import dids, homes, md5s
 from kestrel.catalogue.names.dids import Entries
+from kestrel.catalogue.parts import spreading
 from kestrel.catalogue.policy import pending, quotas, rules, windows
 from kestrel.decisions import ending, transitions
+from kestrel.decisions.births import Birth
 from kestrel.decisions.payers import Room, unlocked
-from kestrel.model.errors import Duplicate, KestrelError, ServiceUnavailable, UnsupportedOperation
+from kestrel.model.errors import (
+    AccessDenied,
+    DataIdentifierNotFound,
+    Duplicate,
+    KestrelError,
+    ServiceUnavailable,
+    UnsupportedOperation,
+)
 from kestrel.model.events import Event
 from kestrel.model.files import File, Lock, Replica, ReplicaState
 from kestrel.model.grid import Grid
@@ -40,19 +51,39 @@ class Existing(NamedTuple):
         return bool(upload.md5) and upload.afresh and not store.tape and upload.bytes <= grid[READ_DIRECTLY]
 
 
-async def foresee(tx: Tx, store: Store, wanted: list[Existing]) -> list[bool | KestrelError]:
+async def foresee(db: Database, store: Store, wanted: list[Existing]) -> list[bool | KestrelError]:
     """For each, whether it is registered at that path already. This must come before the check at the store.
 
     Otherwise the reaper could delete a replica and forget it between that check and `register`.
     """
-    listed = await paths.listed(tx, store.id, [one.path for one in wanted])
+    listed = await paths.find(db, store.id, [one.path for one in wanted])
     return [_as_listed(one, store, *listed[one.path]) if one.path in listed else False for one in wanted]
 
 
 async def other_places(tx: Tx, names: Iterable[Did]) -> dict[Did, list[tuple[Store, str]]]:
     """Where the files that are known already are available."""
-    found = await files.look(tx, (entry.id for entry in (await dids.find(tx, names)).values()))
+    found = await files.look(tx, (entry.id for entry in (await dids.find_part(tx, names)).values()))
     return {file.did: [(tx.grid.stores[r.store], file.path(r)) for r in file.available] for file in found.values()}
+
+
+async def cells_for(db: Database, checked: list[Existing]) -> tuple[dict[Did, int], dict[Did, KestrelError]]:
+    """Claims the files' names, and gives their datasets parts there. Also returns why some can be no dataset."""
+    cells = await homes.claim(db, [Birth(one.upload.did, one.upload.dataset) for one in checked])
+    refusals: dict[Did, KestrelError] = {}
+    needs = {(cells[upload.did], upload.dataset): upload for upload, _ in checked if upload.dataset}
+    datasets = await homes.read(db, {name for _, name in needs}, dids.find_part) if db.grid.cells else {}
+
+    async def provide(cell: int) -> None:
+        names = [name for there, name in needs if there == cell and name in datasets]
+        for name in set(names) - (await db.cell(cell).read(partial(dids.find_part, names=names))).keys():
+            try:
+                uploads.check_dataset(needs[cell, name], dataset := datasets[name])
+                await spread_collections.change(db, dataset.id, partial(spreading.spread, ids=[dataset.id], cell=cell))
+            except (AccessDenied, DataIdentifierNotFound, UnsupportedOperation) as refusal:
+                refusals[name] = refusal
+
+    await side_by_side(map(provide, {cell for cell, name in needs if name in datasets}))
+    return cells, refusals
 
 
 def _as_listed(one: Existing, store: Store, file: File, replica: Replica) -> bool | KestrelError:
@@ -74,7 +105,10 @@ async def register(
     created = await uploads.register(tx, {one.upload.did: one.upload for one in checked if one.upload.did not in known})
     stated = (one.upload.did for one in checked if one.upload.md5 and not one.checks_md5(store, tx.grid))
     md5s.note_unchecked(tx, {created[did].id for did in stated if did in created})
-    writers = await paths.writers(tx, (one.path for one in checked))
+    writers: dict[str, paths.Writer] = {}
+    for there, written in (await paths.by_writer(tx, (one.path for one in checked))).items():
+        writers |= await paths.writers(there, written)
+    strangers = paths.of_unknown_cells(tx.grid, {one.path for one in checked} - set(listed))
     payers = {one.upload.author.account for one in checked if one.upload.afresh}
     payers |= {one.owner for one in known.values() if payers}
     room = Room(await quotas.budgets(tx, payers, with_held=True), {})
@@ -96,6 +130,11 @@ async def register(
                 _check(tx, file, upload, datasets)
                 if path in writers and writers[path].file != file.id:
                     raise Duplicate(f"{path} ends like a replica of another file, and may be its bytes. Rename it.")
+                if path in strangers:
+                    raise Duplicate(
+                        f"{path} ends like a replica of cell {strangers[path]}, which this catalogue lacks. "
+                        "Restore that cell, or rename it."
+                    )
                 if path in listed and not file.at(store.id, ReplicaState.AVAILABLE):
                     raise UnsupportedOperation(f"{path} at {store.name} was unlisted meanwhile. Try again.")
                 if upload.afresh:
@@ -169,8 +208,9 @@ async def _admit(
             f"Deletions from before the last restore or import may land for another {left:.0f} s. Try again then."
         )
     standings = await paths.claim(tx, store.id, claims.values())
-    if doomed := await paths.just_deleted(tx, store.id, claimed):
-        raise ServiceUnavailable(f"A deletion of {doomed[0]} at {store.name} may yet land. Try again shortly.")
+    for writer, written in (await paths.by_writer(tx, claimed)).items():
+        if doomed := await paths.just_deleted(writer, store.id, written):
+            raise ServiceUnavailable(f"A deletion of {doomed[0]} at {store.name} may yet land. Try again shortly.")
     outcomes: dict[int, bool | KestrelError] = {}
     for index, file in fit.items():
         upload, path = checked[index]

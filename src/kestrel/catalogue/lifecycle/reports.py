@@ -3,10 +3,14 @@
 from collections import defaultdict
 from collections.abc import Collection, Sequence
 from datetime import datetime, timedelta
+from operator import itemgetter
 from typing import NamedTuple
+
+import asyncpg
 
 from kestrel.catalogue.audit import probes
 from kestrel.catalogue.copies import files
+from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.lifecycle import replicas
@@ -69,7 +73,7 @@ def _locate(
 
 
 async def _look(tx: Tx, reports: Sequence[Report], *, owners_only: bool) -> list[Located | KestrelError]:
-    entries = await dids.find(tx, (report.did for report in reports))
+    entries = await dids.find_part(tx, (report.did for report in reports))
     found = await files.look(tx, (entry.id for entry in entries.values()))
     return _locate(tx, reports, found, entries, owners_only=owners_only)
 
@@ -84,7 +88,9 @@ async def suspect(tx: Tx, reports: list[Report]) -> list[KestrelError | None]:
     An account that reports many waits behind the others, and has only so many bytes of large files read.
     """
     outcomes = await _look(tx, reports, owners_only=False)
-    rows = await tx.rows(SQL.hold_allowances, list({report.author.account for report in reports}))
+    first = await tx.at(0)  # An account has one allowance, however many cells there are.
+    now = None if first is tx else await first.now()
+    rows = await first.rows(SQL.hold_allowances, list({report.author.account for report in reports}))
     allowances = {account: Allowance(*times) for account, *times in rows}
     looks: dict[Look, set[tuple[int, int]]] = defaultdict(set)
     events = []
@@ -92,10 +98,10 @@ async def suspect(tx: Tx, reports: list[Report]) -> list[KestrelError | None]:
         if isinstance(outcome, tuple):
             file, store = outcome[0], outcome[1].store
             copied = file.bytes if file.bytes > tx.grid[READ_DIRECTLY] and not tx.grid.stores[store].tape else 0
-            look = allowances[report.author.account].spend(file.seen_at, copied, tx.grid[REPORTED_BYTES])
+            look = allowances[report.author.account].spend(now or file.seen_at, copied, tx.grid[REPORTED_BYTES])
             looks[look].add((file.id, store))
             events.append(Event("replica.suspected", file.id, None, store, report.reason, report.author.person))
-    tx.defer(SQL.save_allowances, [(account, one.urgent_at, one.reading_at) for account, one in allowances.items()])
+    first.defer(SQL.save_allowances, [(account, one.urgent_at, one.reading_at) for account, one in allowances.items()])
     for look in sorted(looks, key=lambda look: (look.job is Job.CHECK, look.urgency)):
         await probes.ask(tx, looks[look], *look, afresh=look.job is Job.PROBE)
     pairs = set().union(*looks.values())
@@ -107,13 +113,19 @@ async def suspect(tx: Tx, reports: list[Report]) -> list[KestrelError | None]:
 
 
 async def suspicions(
-    tx: Tx, since: datetime, least: int, stores: Collection[int]
+    db: Database, since: WallTime, least: int, stores: Collection[int]
 ) -> list[tuple[str, str, int, int, datetime]]:
-    """Scope, name, store, the number of reports and the time of the first."""
-    rows = await tx.rows(SQL.suspicions, since, least, list(stores), MOST_SUSPICIONS + 1)
-    if len(rows) > MOST_SUSPICIONS:
+    """Scope, name, store, the number of reports and the time of the first. The last one reported comes first."""
+
+    async def read(tx: Tx) -> list[tuple[WallTime, asyncpg.Record]]:
+        timeline = tx.grid.timeline
+        rows = await tx.rows(SQL.suspicions, timeline.from_wall(since), least, list(stores), MOST_SUSPICIONS + 1)
+        return [(timeline.to_wall(row["last_at"]), row) for row in rows]
+
+    found = [pair for own in (await db.everywhere(lambda cell: cell.read(read))).values() for pair in own]
+    if len(found) > MOST_SUSPICIONS:
         raise InvalidObject(f"Over {MOST_SUSPICIONS:,} replicas match. Ask for fewer stores, or a shorter time.")
-    return [tuple(row) for row in rows]
+    return [row[:5] for _, row in sorted(found, key=itemgetter(0), reverse=True)]
 
 
 async def declare_bad(tx: Tx, reports: list[Report]) -> list[KestrelError | None]:
@@ -149,7 +161,7 @@ async def hide(tx: Tx, reports: list[Report], until: WallTime) -> list[KestrelEr
 
 async def release(tx: Tx, reports: list[Report]) -> None:
     """Ends the wait of unlocked replicas, all or none. The reaper then deletes them as it does any spare copy."""
-    entries = await dids.find(tx, (report.did for report in reports))
+    entries = await dids.find_part(tx, (report.did for report in reports))
     async with files.hold(tx, (entry.id for entry in entries.values())) as held:
         for outcome in _locate(tx, reports, held, entries, owners_only=True):
             if isinstance(outcome, KestrelError):

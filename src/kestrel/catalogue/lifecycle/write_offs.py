@@ -30,7 +30,7 @@ MOST_NAMED = 10
 
 async def write_off(tx: Tx, names: Sequence[Did], author: Author) -> list[KestrelError | None]:
     """Invariant: takes only a file that has no available replica while it is held. A repeat succeeds."""
-    found = await dids.find(tx, names)
+    found = await dids.find_part(tx, names)
     erased = {Did(*row) for row in await tx.for_all(SQL.erased, set(names) - found.keys())}
     outcomes: dict[Did, KestrelError | None] = dict.fromkeys(erased)
     taken: list[File] = []

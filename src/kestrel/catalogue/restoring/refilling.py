@@ -37,7 +37,7 @@ async def refill(
 
 async def detached(tx: Tx, dataset: Did, files: Collection[Did]) -> set[Did]:
     """Those that were taken out of the dataset, and are not in it again."""
-    found = await dids.find(tx, [dataset, *files])
+    found = await dids.find_part(tx, [dataset, *files])
     if dataset not in found:
         return set()
     names = {found[file].id: file for file in files if file in found}

@@ -10,6 +10,10 @@ CREATE UNIQUE INDEX directory_cells_once ON directory_cells ((true));
 -- Cell 0's own rows stand for its claims. So a name whose row goes is noted here, and stays cell 0's.
 CREATE TABLE vacant_names (name text PRIMARY KEY);
 
+-- In the directory's cells: the only cell that can have a path's row in `claimed_paths`. With no row, that is cell 0.
+CREATE TABLE path_cells (key uuid NOT NULL, store integer NOT NULL, cell integer NOT NULL, PRIMARY KEY (key, store));
+CREATE INDEX path_cells_at ON path_cells (store) WHERE store > 0;
+
 -- A rule's id comes as a name with no scope.
 CREATE FUNCTION is_of_cell_0(of_scope text, own_name text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN

@@ -12,7 +12,7 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.queues import aside, steps, workers
 from kestrel.catalogue.queues.aside import Share
 from kestrel.catalogue.queues.steps import Step
-from kestrel.model.errors import KestrelError, ServiceUnavailable, UnsupportedOperation
+from kestrel.model.errors import KestrelError, ServiceUnavailable
 from kestrel.model.stores import Store
 from kestrel.runner.context import Context
 from kestrel.runner.process import together
@@ -80,8 +80,6 @@ class Chore:
                 return False
             if not (store := db.grid.stores.get(share.item[0])):
                 return False
-            if db.grid.cells:  # It would take the other cells' files for dark ones.
-                raise UnsupportedOperation("Stores cannot be audited yet in a catalogue of several cells.")
             try:
                 await self._work(self._context, store)
             except ServiceUnavailable:

@@ -8,6 +8,7 @@ from uuid import UUID
 from kestrel.catalogue.audit import dark, dark_verdicts
 from kestrel.catalogue.audit.dark import Change, DarkFile
 from kestrel.catalogue.audit.dark_verdicts import Sighting, Warrant
+from kestrel.catalogue.db.database import T, Work
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import stores
 from kestrel.model.audit import DarkState
@@ -18,11 +19,15 @@ from kestrel.runner.context import Context
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.verification.sites_paths import known_apart
 
+PROBING_REST = 1.0  # Seconds. Another cell's last probe does not wake this one's auditors.
+
 
 async def clean(context: Context, store: Store) -> None:
     if store.in_downtime(await context.db.read(Tx.now)):
         raise UnsupportedOperation(f"{store.name} is in downtime.")
     cleaner = Cleaner(context, store)
+    if context.db.grid.cells and not all(await cleaner.ask_cells(partial(dark.is_probed, store=store.id))):
+        return await asyncio.sleep(PROBING_REST)
     await cleaner.go_through(DarkState.SIGHTED)
     await context.db.run(lambda tx: dark.review(tx, store.id), long=True)
     if store.can_delete and not context.db.grid[DELETION_PAUSED]:
@@ -36,6 +41,9 @@ class Cleaner:
     def __init__(self, context: Context, store: Store) -> None:
         self._db, self._driver, self._store = context.db, context.driver, store
         self.failure: StorageError | None = None
+
+    async def ask_cells(self, work: Work[T]) -> list[T]:
+        return list((await self._db.everywhere(lambda cell: cell.read(work))).values())
 
     async def go_through(self, state: DarkState) -> None:
         """A file that the store refuses holds up no other. A store that does not answer ends the pass."""
@@ -53,7 +61,8 @@ class Cleaner:
             sightings = [one for one in sightings if one.bytes is not None or one.error]
             sightings += await asyncio.gather(*(self._noting_failure(file, self._look_again(file)) for file in unfound))
         present = [one for one in sightings if one.bytes is not None]
-        alike = {*await self._db.read(lambda tx: dark_verdicts.originals(tx, present)), *await self._twins(present)}
+        originals = await self.ask_cells(lambda tx: dark_verdicts.originals(tx, present))
+        alike = set(await self._twins(present)).union(*originals)
         summed = await asyncio.gather(
             *(self._noting_failure(one.file, self._sum(one)) for one in present if one.file.path in alike)
         )
@@ -85,8 +94,8 @@ class Cleaner:
     async def _twins(self, sightings: list[Sighting]) -> dict[str, set[str]]:
         if not sightings:
             return {}
-        found = await self._db.read(lambda tx: dark_verdicts.twins_of(tx, self._store.id, sightings))
-        return {path: listed.paths for path, listed in found.items()}
+        found = await self.ask_cells(lambda tx: dark_verdicts.twins_of(tx, self._store.id, sightings))
+        return {path: listed.paths for path, listed in dark_verdicts.all_twins(found).items()}
 
     async def _tell_apart(self, sighting: Sighting, twins: Iterable[str]) -> Sighting:
         apart = [twin for twin in twins if await known_apart(self._driver, self._store, sighting.file.path, twin)]

@@ -18,6 +18,7 @@ import duckdb
 
 from kestrel.catalogue.audit.export import COLUMNS
 from kestrel.daemons.auditor.reading import DumpReader
+from kestrel.model.cells import ID_BITS
 from kestrel.model.errors import InvalidObject
 
 CHUNK = 32 << 20  # Bytes of text that are parsed at once, while the next are being fetched.
@@ -169,10 +170,10 @@ class Comparison:
             f"SELECT DISTINCT file FROM odd WHERE (other_size AND {size}) OR (other_checksum AND {checksum})"
         )
 
-    def newest_shown(self) -> datetime | None:
-        """When the newest replica was verified that the dump lists and that Kestrel wrote."""
-        [(seconds,)] = self._rows("SELECT max(written) FROM dump JOIN replicas USING (key)")
-        return None if seconds is None else datetime.fromtimestamp(seconds, UTC)
+    def newest_shown(self) -> dict[int, datetime]:
+        """By cell and its clock: when the newest replica was verified that the dump lists and that Kestrel wrote."""
+        rows = self._rows(f"SELECT file >> {ID_BITS}, max(written) FROM dump JOIN replicas USING (key) GROUP BY 1")
+        return {cell: datetime.fromtimestamp(seconds, UTC) for cell, seconds in rows if seconds is not None}
 
     def unlisted(self) -> Iterator[list[str]]:
         return self._pages("SELECT DISTINCT path FROM dump WHERE key IN (SELECT key FROM odd WHERE file IS NULL)")

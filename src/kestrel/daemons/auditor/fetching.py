@@ -29,6 +29,8 @@ async def fetch_dump(db: Database, dump: Dump, file: Path, *, enough: int | None
 
 
 class ReplicaExport:
+    """Of one cell."""
+
     def __init__(self, db: Database, dump: Dump, comparison: Comparison, folder: Path) -> None:
         self._db, self._dump, self._comparison, self._folder = db, dump, comparison, folder
         self._next = 0
@@ -37,7 +39,7 @@ class ReplicaExport:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
             for number in range(EXPORTERS):
-                group.create_task(self._export(self._folder / f"replicas-{number}.csv"))
+                group.create_task(self._export(self._folder / f"replicas-{self._db.grid.cell}-{number}.csv"))
 
     async def _export(self, csv: Path) -> None:
         while True:

@@ -46,8 +46,8 @@ def _read_start(folder: Path) -> tuple[str, list[str]]:
 async def _prefix_of(context: Context, store: Store, dump: Dump, lines: list[str]) -> str:
     """What stands before the store's root: the prefix without which most paths are replicas, or else files there."""
     sample = _spread([line for line in lines if "\0" not in line], LOOKED_UP)
-    written = await context.db.read(lambda tx: paths.writers(tx, sample))
-    writers = Counter(one.store for one in written.values())
+    written = await context.db.everywhere(lambda cell: cell.read(lambda tx: paths.writers(tx, sample)))
+    writers = Counter(one.store for own in written.values() for one in own.values())
     for writer, count in writers.most_common(1):
         if count > 1 and not writers[store.id] and dump.prefix is None:
             other = context.db.grid.stores[writer].name
@@ -58,7 +58,7 @@ async def _prefix_of(context: Context, store: Store, dump: Dump, lines: list[str
     if not lines:
         return own
     readings = _readings(sample)
-    listed = await context.db.read(lambda tx: paths.listed(tx, store.id, {path for _, path in readings}))
+    listed = await paths.find(context.db, store.id, {path for _, path in readings})
     fitting = [prefix for prefix, path in readings if path in listed]
     if not fitting:
         readings = _readings(_spread(sample, PROBED))

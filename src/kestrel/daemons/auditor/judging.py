@@ -7,6 +7,7 @@ so another auditor simply starts again.
 """
 
 import asyncio
+from collections import Counter
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import closing
 from functools import partial
@@ -16,7 +17,10 @@ from typing import TypeVar
 from kestrel.catalogue.audit import dark, dumps, probes
 from kestrel.catalogue.audit.dumps import Tally
 from kestrel.catalogue.copies import files
+from kestrel.catalogue.copies.paths import of_unknown_cells
+from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.names import parts
 from kestrel.daemons.auditor.comparing import Comparison, Counts
 from kestrel.daemons.auditor.fetching import ReplicaExport, fetch_dump
 from kestrel.daemons.auditor.reading import DumpReader
@@ -34,6 +38,7 @@ T = TypeVar("T")
 
 MANY_MISSING = 10_000  # With more, and over a twentieth of the store, a sample is probed first.
 SAMPLE = 300
+CELLS_AT_ONCE = 3  # More would only wait for the comparison, and take its memory.
 MANY_DIFFERING = 100  # With more, and over half of the lines, the column is something else.
 
 
@@ -53,11 +58,12 @@ class Judgement:
         self._context, self._db = context, context.db
         self._store, self._dump, self._comparison = store, dump, comparison
         self._notes = [dump.note] if dump.note else []
+        self._exporting = asyncio.Semaphore(CELLS_AT_ONCE)
 
     async def make(self, folder: Path) -> None:
         async with asyncio.TaskGroup() as group:
             reading = group.create_task(self._read_dump(folder / "dump"))
-            group.create_task(ReplicaExport(self._db, self._dump, self._comparison, folder).run())
+            group.create_task(self._db.everywhere(partial(self._export, folder)))
         digest, first_paths = reading.result()
         counts = await asyncio.to_thread(self._comparison.compare)
         if first_paths and not counts.files:
@@ -71,6 +77,10 @@ class Judgement:
             return await self._db.run(lambda tx: dumps.note_search(tx, self._dump, tally, self._notes))
         await self._sight_unlisted(tally, digest)
         await self._db.run(lambda tx: dumps.conclude(tx, self._dump, digest, tally, self._notes), long=True)
+
+    async def _export(self, folder: Path, cell: Database) -> None:
+        async with self._exporting:
+            await ReplicaExport(cell, self._dump, self._comparison, folder).run()
 
     async def _read_dump(self, file: Path) -> tuple[str, list[str]]:
         digest = await fetch_dump(self._db, self._dump, file)
@@ -90,7 +100,8 @@ class Judgement:
 
     async def _sample_shows_loss(self) -> bool:
         ids = await asyncio.to_thread(next, self._comparison.missing(SAMPLE))
-        sample = (await self._db.read(lambda tx: files.look(tx, ids))).values()
+        found = await self._db.everywhere(lambda cell: cell.read(lambda tx: files.look(tx, ids)))
+        sample = (file for own in found.values() for file in own.values())
         replicas = ((file, replica) for file in sample for replica in file.at(self._store.id, ReplicaState.AVAILABLE))
         return any(await asyncio.gather(*(fault_of(self._context, *pair) for pair in replicas), return_exceptions=True))
 
@@ -105,14 +116,16 @@ class Judgement:
         dump = self._dump
 
         async def add(tx: Tx, ids: list[int]) -> None:
-            pairs = [(id_, dump.store) for id_ in ids]
-            await probes.add(tx, pairs, job, Urgency.ORDINARY, f"dump {dump.id} {finding}", dump.id)
+            for there, own in (await parts.by_home(tx, ids, int)).items():
+                pairs = [(id_, dump.store) for id_ in own]
+                await probes.add(there, pairs, job, Urgency.ORDINARY, f"dump {dump.id} {finding}", dump.id)
 
         return await self._record(pages, add)
 
     async def _sight_unlisted(self, tally: Tally, digest: str) -> None:
         dump = self._dump
-        shown = await asyncio.to_thread(self._comparison.newest_shown)
+        moments = await asyncio.to_thread(self._comparison.newest_shown)
+        shown = max((self._db.cell(cell).grid.timeline.to_wall(at) for cell, at in moments.items()), default=None)
         await self._db.run(lambda tx: dumps.note_newest(tx, dump, digest, shown))
         twin = await self._db.read(lambda tx: dumps.twin_of(tx, dump, digest))
         # A quiet store really does give the same list twice. This one has gained replicas that the list does not show.
@@ -120,10 +133,21 @@ class Judgement:
             self._notes.append(f"{dumps.REPEATED} {twin.id} again, so it says nothing new about dark files.")
             return
         newest = await self._db.read(lambda tx: dumps.is_newest(tx, dump))
-        pages = (list(filter(is_data_path, page)) for page in self._comparison.unlisted())
-        await self._record(pages, lambda tx, paths: dark.sight(tx, dump, paths, newest=newest))
+        await self._record(self._dark_paths(), lambda tx, paths: dark.sight(tx, dump, paths, newest=newest))
         if newest:
             await self._db.run(partial(self._while_judging, partial(dark.reset_unseen, dump=dump)), long=True)
+
+    def _dark_paths(self) -> Iterator[list[str]]:
+        unknown: Counter[int] = Counter()
+        for page in self._comparison.unlisted():
+            strangers = of_unknown_cells(self._db.grid, page)
+            unknown.update(strangers.values())
+            yield [path for path in page if is_data_path(path) and path not in strangers]
+        if unknown:
+            self._notes.append(
+                f"Files of cells that this catalogue lacks, such as cell {min(unknown)}, "
+                f"are left alone: {unknown.total():,}."
+            )
 
     async def _record(self, pages: Iterator[list[T]], save: Callable[[Tx, list[T]], Awaitable[None]]) -> int:
         count = 0

@@ -18,7 +18,7 @@ from kestrel.catalogue.copies.files import MOST_HELD
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.lifecycle.adoption import Existing
 from kestrel.catalogue.lifecycle.uploads import Upload
-from kestrel.catalogue.names import dids, md5s
+from kestrel.catalogue.names import dids, homes, md5s
 from kestrel.catalogue.people import accounts
 from kestrel.decisions.store_kinds import trust_in
 from kestrel.model.audit import DarkState, did_in_path
@@ -96,11 +96,10 @@ class Md5Standing(msgspec.Struct):
 async def md5_standing(call: Call, scope: str, name: str) -> Md5Standing:
     """Whether the file's MD5 was only stated at its registration. Bytes that differ from it may then be right."""
 
-    async def work(tx: Tx) -> Md5Standing:
-        entry = (await dids.find(tx, [did := Did(scope, name)])).get(did)
-        return Md5Standing(entry is not None and await md5s.is_unchecked(tx, entry.id))
+    async def look(tx: Tx, names: list[Did]) -> dict[Did, bool]:
+        return {did: await md5s.is_unchecked(tx, entry.id) for did, entry in (await dids.find_part(tx, names)).items()}
 
-    return await call.read(work)
+    return Md5Standing(any((await homes.read(call.context.db, [Did(scope, name)], look)).values()))
 
 
 @route("GET", "/v1/audit/{store}/manifest", Who.ADMIN)
@@ -141,6 +140,3 @@ async def _unlisted(call: Call, store: Store, path: str) -> Unlisted | None:
         return None
     did = did_in_path(path, facts.bytes, facts.adler32)
     return Unlisted(str(did) if did else None, path, facts.bytes, f"{facts.adler32:08x}")
-
-
-ONE_CELL_ONLY = True

@@ -3,10 +3,13 @@
 from collections import defaultdict
 from collections.abc import Sequence
 from datetime import UTC, datetime, timedelta
+from functools import partial
+from operator import attrgetter
 from typing import Annotated, Any, Literal
 
 import msgspec
 
+from kestrel.api.by_name import by_name
 from kestrel.api.call import Call
 from kestrel.api.inputs import MANY
 from kestrel.api.merging import Merged, attempt, for_each, refusal_or_result, without_refusals
@@ -18,9 +21,11 @@ from kestrel.catalogue.db import tries
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.lifecycle import reports
 from kestrel.catalogue.lifecycle.reports import Report
+from kestrel.catalogue.names import homes
 from kestrel.model.errors import InvalidObject, KestrelError
 from kestrel.model.names import parse_did
 from kestrel.net.clock import clock
+from kestrel.net.pacing import paced
 
 Reason = Annotated[str, msgspec.Meta(max_length=1000)] | None
 Refused = dict[str, list[str]]  # By store: what was named, and why it was not accepted.
@@ -110,6 +115,15 @@ async def _reports(call: Call, named: Sequence[str | NamedReplica], reason: Reas
     return await for_each(call, report, named)
 
 
+async def _suspect(call: Call, given: list[Report | KestrelError]) -> list[KestrelError | None]:
+    if not call.grid.cells:
+        outcomes = await _SUSPECTS.each(call, given)
+        if not call.grid.cells:  # The write has brought the grid up to date.
+            return outcomes
+    cells = await homes.locate(call.context.db, (one.did for one in given if isinstance(one, Report)))
+    return await _SUSPECTS.each(call, given, lambda report: cells.get(report.did, 0))
+
+
 def _refused(named: Sequence[str | NamedReplica], outcomes: Sequence[KestrelError | None]) -> Refused:
     refused = defaultdict(list)
     for one, outcome in zip(named, outcomes, strict=True):
@@ -126,7 +140,7 @@ async def report_suspects(call: Call, body: Suspects) -> list[Noted]:
     def report(one: Suspect) -> Report:
         return Report(parse_did(one.did), one.store, call.author, body.reason)
 
-    outcomes = await _SUSPECTS.each(call, (attempt(report, one) for one in body.replicas))
+    outcomes = await _suspect(call, [attempt(report, one) async for one in paced(body.replicas)])
     return [
         Noted(one.did, one.store, Failure.of(outcome) if outcome else None)
         for one, outcome in zip(body.replicas, outcomes, strict=True)
@@ -135,7 +149,7 @@ async def report_suspects(call: Call, body: Suspects) -> list[Noted]:
 
 @route("POST", "/replicas/suspicious", Who.USER, status=201)
 async def report_suspect_urls(call: Call, body: Pfns) -> Refused:
-    return _refused(body.pfns, await _SUSPECTS.each(call, await _reports(call, body.pfns, body.reason)))
+    return _refused(body.pfns, await _suspect(call, await _reports(call, body.pfns, body.reason)))
 
 
 @route("GET", "/replicas/suspicious", Who.USER, unbounded=True)
@@ -143,8 +157,8 @@ async def list_suspicions(call: Call, query: SuspicionFilter) -> list[Suspicion]
     """What readers have reported, whatever the probe then found."""
     grid = await call.current_grid()
     stores = grid.index.checked(query.rse_expression) if query.rse_expression else grid.stores
-    since = grid.timeline.from_wall(_utc(query.younger_than or clock.wall() - timedelta(days=10)))
-    found = await call.read(lambda tx: reports.suspicions(tx, since, query.nattempts, stores))
+    since = _utc(query.younger_than or clock.wall() - timedelta(days=10))
+    found = await reports.suspicions(call.context.db, since, query.nattempts, stores)
     return [
         Suspicion(scope, name, grid.stores[id_].name, count, rucio_date(at)) for scope, name, id_, count, at in found
     ]
@@ -154,12 +168,13 @@ async def list_suspicions(call: Call, query: SuspicionFilter) -> list[Suspicion]
 async def declare_bad(call: Call, body: BadReplicas) -> Refused:
     """Unlists the replicas at once. Their bytes go only after another copy has been checked."""
     found = await _reports(call, body.replicas, body.reason)
+    named = await by_name(call, [one for one in found if isinstance(one, Report)], attrgetter("did"))
 
     async def work(tx: Tx) -> Refused:
-        outcomes = iter(await reports.declare_bad(tx, [one for one in found if isinstance(one, Report)]))
+        outcomes = iter(await named.each(tx, reports.declare_bad))
         return _refused(body.replicas, [one if isinstance(one, KestrelError) else next(outcomes) for one in found])
 
-    return await call.write(tries.once(call.numbered_try, Refused, work))
+    return await call.write(tries.once(call.numbered_try, Refused, work), at=named.leader)
 
 
 @route("POST", "/replicas/bad/dids", Who.OWNER, status=201, adds=nothing)
@@ -174,18 +189,20 @@ async def declare_states(call: Call, body: PfnStates) -> None:
     found, until = without_refusals(await _reports(call, body.pfns, body.reason)), body.expires_at
     if (until is None) == (body.state == "TEMPORARY_UNAVAILABLE"):
         raise InvalidObject("The state TEMPORARY_UNAVAILABLE, and no other, goes with expires_at.")
+    named = await by_name(call, found, attrgetter("did"))
 
     async def work(tx: Tx) -> None:
         record = reports.declare_bad if body.state == "BAD" else reports.suspect
-        without_refusals(await (reports.hide(tx, found, _utc(until)) if until else record(tx, found)))
+        without_refusals(await named.each(tx, partial(reports.hide, until=_utc(until)) if until else record))
 
-    await call.write(work)
+    await call.write(work, at=named.leader)
 
 
 @route("POST", "/replicas/tombstone", Who.OWNER, status=201, adds=nothing)
 async def release_replicas(call: Call, body: Tombstones) -> None:
     """Lets the reaper have these replicas now. A locked replica or a last copy is refused."""
-    await call.write(lambda tx: reports.release(tx, [Report(one.did, one.rse, call.author) for one in body.replicas]))
+    named = await by_name(call, [Report(one.did, one.rse, call.author) for one in body.replicas], attrgetter("did"))
+    await call.write(lambda tx: named.each(tx, reports.release), at=named.leader)
 
 
 @route("DELETE", "/replicas", Who.OWNER)
@@ -196,6 +213,3 @@ async def release_replicas_at_store(call: Call, body: Unwanted) -> None:
 @route("POST", "/traces", Who.PUBLIC, status=201)
 async def ignore_trace(call: Call, body: Any) -> None:
     """Rucio's client sends traces with no token, so they are not believed."""
-
-
-ONE_CELL_ONLY = True

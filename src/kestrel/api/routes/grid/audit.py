@@ -2,12 +2,14 @@
 
 from collections.abc import AsyncIterator
 from datetime import datetime
+from functools import partial
 from typing import Annotated
 from uuid import UUID
 
 import msgspec
 from msgspec import Meta
 
+from kestrel.api.by_name import by_name
 from kestrel.api.call import Call
 from kestrel.api.replies import Failure
 from kestrel.api.table import Input, Who, nothing, route
@@ -17,6 +19,7 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.lifecycle import lost_files, write_offs
 from kestrel.catalogue.people import accounts
 from kestrel.model.audit import DarkState, LossOutcome
+from kestrel.model.cells import home_of
 from kestrel.model.errors import Conflict, InvalidObject
 from kestrel.model.findings import DarkFinding, Declaration, Loss, SoleCopy, StoreAudit
 from kestrel.model.names import parse_did
@@ -67,7 +70,7 @@ class WrittenOff(msgspec.Struct):
 async def show_audit(call: Call, query: OneStore) -> list[StoreAudit]:
     grid = await call.current_grid()
     stores = [grid.store_named(query.store)] if query.store else grid.stores.values()
-    return await call.read(lambda tx: findings.overview(tx, stores))
+    return await findings.of_all(call.context.db, stores)
 
 
 @route("GET", "/v1/audit/{store}/dark", Who.USER)
@@ -82,7 +85,7 @@ async def list_dark_files(call: Call, store: str, query: DarkFilter) -> AsyncIte
 async def list_losses(call: Call, store: str, query: LossFilter) -> AsyncIterator[list[Loss]]:
     id_ = (await call.store(store)).id
     for outcome in query.outcome or LossOutcome:
-        async for page in findings.pages(call.context.db, findings.losses_page, 0, id_, outcome):
+        async for page in findings.pages_of_all(call.context.db, findings.losses_page, id_, outcome):
             yield page
 
 
@@ -92,20 +95,20 @@ async def list_lost_files(call: Call, query: LostFilter) -> AsyncIterator[list[L
     store = (await call.store(query.store)).id if query.store else None
     if name := query.account:
         await call.read(lambda tx: accounts.named(tx, name))
-    async for page in findings.pages(call.context.db, findings.lost_page, 0, query.account, store, query.written_off):
+    async for page in findings.pages_of_all(call.context.db, findings.lost_page, name, store, query.written_off):
         yield page
 
 
 @route("POST", "/v1/lost/write-off", Who.OWNER, adds=nothing)
 async def write_off(call: Call, body: WritingOff) -> list[WrittenOff]:
     """Takes lost files out of their datasets, so that their rules can be satisfied. They return if their bytes do."""
-    names = [parse_did(did) for did in body.dids]
+    named = await by_name(call, [parse_did(did) for did in body.dids], lambda did: did)
 
     async def work(tx: Tx) -> list[WrittenOff]:
-        outcomes = zip(body.dids, await write_offs.write_off(tx, names, call.author), strict=True)
+        outcomes = zip(body.dids, await named.each(tx, partial(write_offs.write_off, author=call.author)), strict=True)
         return [WrittenOff(did, Failure.of(error) if error else None) for did, error in outcomes]
 
-    return await call.write_once(work)
+    return await call.write_once(work, at=named.leader)
 
 
 @route("POST", "/v1/audit/{store}/approve", Who.ADMIN)
@@ -124,7 +127,7 @@ async def approve_dark_files(call: Call, store: str, body: Approval) -> None:
 @route("POST", "/v1/audit/{store}/accept", Who.ADMIN)
 async def accept_store(call: Call, store: str) -> None:
     """For a store that has lost its marker folder with everything else: believes again what it says is missing."""
-    await call.write(lambda tx: lost_files.accept_as_it_is(tx, tx.grid.store_named(store)))
+    await call.change_grid(lambda tx: lost_files.accept_as_it_is(tx, tx.grid.store_named(store)))
 
 
 @route("POST", "/v1/audit/{store}/declare-lost", Who.ADMIN)
@@ -149,7 +152,4 @@ async def declare_lost(call: Call, store: str, body: Declaring) -> Declaration:
         copies = [SoleCopy(str(file.did), owners[file.owner], file.bytes) for file in sole]
         return Declaration(len(gone), sum(file.bytes for file in gone), copies, unknown, following, before)
 
-    return await call.write_once(work)
-
-
-ONE_CELL_ONLY = True
+    return await call.write_once(work, at=home_of((body.after or 0) + 1))

@@ -60,6 +60,3 @@ async def list_dumps(call: Call, store: str) -> list[Dump]:
 async def collect_dump(call: Call, store: str) -> None:
     """Has an auditor fetch the store's newest dump now."""
     await call.write(lambda tx: dumps.want_collection(tx, tx.grid.store_named(store).id))
-
-
-ONE_CELL_ONLY = True

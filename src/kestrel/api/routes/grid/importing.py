@@ -2,13 +2,15 @@
 
 from collections.abc import AsyncIterator
 from functools import partial
+from itertools import chain
 from typing import Annotated, Any, Literal
 
 import msgspec
 
+from kestrel.api.by_name import ByName, by_name
 from kestrel.api.call import Call
 from kestrel.api.dry_runs import write_or_try
-from kestrel.api.merging import without_refusals
+from kestrel.api.merging import attempt, without_refusals
 from kestrel.api.replies import Failure
 from kestrel.api.routes.copies.adoption import Adopted
 from kestrel.api.table import Input, Who, route
@@ -17,12 +19,13 @@ from kestrel.catalogue.copies.files import MOST_HELD
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import restore
 from kestrel.catalogue.lifecycle import collections
-from kestrel.catalogue.names import dids
+from kestrel.catalogue.names import claims, dids, homes
 from kestrel.catalogue.people import accounts
 from kestrel.catalogue.restoring import refilling
+from kestrel.decisions.births import Birth
 from kestrel.model.errors import DataIdentifierAlreadyExists, KestrelError
 from kestrel.model.files import DidKind
-from kestrel.model.names import parse_did
+from kestrel.model.names import Did, parse_did
 from kestrel.model.timeline import WallTime
 
 
@@ -70,14 +73,22 @@ async def note_imported_values(call: Call, body: Annotated[list[Taken], msgspec.
 @route("GET", "/v1/import/moves", Who.ADMIN)
 async def list_moves_of_dates(call: Call) -> list[float]:
     """The seconds by which a date to come has moved since each outage or jump of the clock. No person changed it so."""
-    return [move.total_seconds() for move in (await call.current_grid()).timeline.moves()]
+
+    async def moves(tx: Tx) -> list[float]:
+        return [move.total_seconds() for move in tx.grid.timeline.moves()]
+
+    return list(chain(*await call.everywhere(moves)))
 
 
 @route("POST", "/v1/import/detached", Who.ADMIN)
 async def list_detached(call: Call, body: Members) -> list[str]:
     """Those of the members that were detached from the parent here, as far as the history goes back."""
     parent, members = parse_did(body.parent), list(map(parse_did, body.members))
-    return sorted(map(str, await call.read(lambda tx: refilling.detached(tx, parent, members))))
+
+    async def look(tx: Tx, names: list[Did]) -> dict[Did, None]:
+        return dict.fromkeys(await refilling.detached(tx, parent, names))
+
+    return sorted(map(str, await homes.read(call.context.db, members, look)))
 
 
 @route("POST", "/v1/import/collections", Who.ADMIN)
@@ -92,7 +103,7 @@ async def import_collections(
     async def create(tx: Tx, one: ImportedCollection) -> bool:
         did, kind = parse_did(one.did), DidKind(one.kind)
         author = call.author._replace(account=(await accounts.named(tx, one.account)).id)
-        if entry := (await dids.find(tx, [did])).get(did):
+        if entry := (await dids.find_part(tx, [did])).get(did):
             if entry.kind is not kind:
                 raise DataIdentifierAlreadyExists(f"The name {did} is taken by a {entry.kind}.")
             if entry.owner != author.account:
@@ -104,16 +115,20 @@ async def import_collections(
         without_refusals(await collections.create_each(tx, [new]))
         return True
 
-    async def work(tx: Tx) -> list[Adopted]:
+    async def work(tx: Tx, own: list[ImportedCollection]) -> list[Adopted]:
+        claims.present(tx, cells)
         outcomes = []
-        for one in body:
+        for one in own:
             try:
                 outcomes.append(Adopted(one.did, await create(tx, one), None))
             except KestrelError as refusal:
                 outcomes.append(Adopted(one.did, False, Failure.of(refusal)))
         return outcomes
 
-    return await call.write(work)
+    valid = {one.did: did for one in body if isinstance(did := attempt(parse_did, one.did), Did)}
+    cells = await homes.claim(call.context.db, [Birth(did) for did in valid.values()])
+    named = ByName(call, body, [valid.get(one.did, Did("", "")) for one in body], cells)
+    return await call.write(partial(named.each, work=work), at=named.leader)
 
 
 class Described(Input):
@@ -131,7 +146,15 @@ class Descriptions(Input):
 async def import_descriptions(call: Call, body: Descriptions) -> list[imported.Refusal]:
     """Gives DIDs their metadata and their dates. A key that was changed here since an import took it is refused."""
     wanted = {parse_did(one.did): imported.Description(one.metadata, one.created_at) for one in body.dids}
-    return await write_or_try(call, lambda tx: imported.describe(tx, wanted, call.author), dry_run=body.dry_run)
+    named = await by_name(call, list(wanted), lambda did: did)
 
+    async def work(tx: Tx) -> list[imported.Refusal]:
+        refusals: list[imported.Refusal] = []
 
-ONE_CELL_ONLY = ["list_detached", "import_collections", "import_descriptions", "list_moves_of_dates"]
+        async def describe(there: Tx, own: list[Did]) -> None:
+            refusals.extend(await imported.describe(there, {did: wanted[did] for did in own}, call.author))
+
+        await named.each(tx, describe)
+        return refusals
+
+    return await write_or_try(call, work, dry_run=body.dry_run, at=named.leader)
