@@ -185,10 +185,7 @@ async def test_failure_21_a_store_stops_being_complete_with_the_bad_file(rig):
     [(top,)] = await sql(rig, "SELECT id FROM dids WHERE name = 'top'")
 
     async def holdings():
-        return [
-            (h.store, h.complete, h.complete_datasets)
-            for h in await rig.db.read(partial(completeness.of, collection=top))
-        ]
+        return [(h.store, h.complete, h.complete_datasets) for h in await completeness.of(rig.db, top)]
 
     assert await holdings() == [("A", True, 2), ("B", False, 1)]
     await rig.db.run(lambda tx: replicas.declare_bad(tx, [(file.id, rig.store("A").id)], "test", None))

@@ -94,7 +94,7 @@ class World:
         request = collections.Attachment(did(parent), [did(child) for child in children], self.author)
 
         async def work(tx):
-            await spread_collections.attach(tx, request, await homes.locate(self.db, request.children))
+            await spread_collections.attach(tx, [request])
 
         return work
 
@@ -103,8 +103,8 @@ class World:
         await self.change(parent, self.attaching(parent, *children))
 
     async def detach(self, parent, *children):
-        cells = await homes.locate(self.db, names := [did(child) for child in children])
-        await self.change(parent, lambda tx: spread_collections.detach(tx, did(parent), names, self.author, cells))
+        names = [did(child) for child in children]
+        await self.change(parent, lambda tx: spread_collections.detach(tx, did(parent), names, self.author))
 
     async def close(self, name, open=False, **status):
         await self.change(name, lambda tx: collections.set_status(tx, did(name), self.author, open=open, **status))

@@ -7,7 +7,8 @@ from urllib.parse import unquote
 from kestrel.api.call import Call
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.lifecycle import signed_uploads
-from kestrel.catalogue.names import dids
+from kestrel.catalogue.names import dids, homes
+from kestrel.model.cells import home_of
 from kestrel.model.errors import DataIdentifierNotFound
 from kestrel.model.names import Did
 
@@ -41,19 +42,29 @@ async def hide_unfinished(call: Call, id_: int, did: Did) -> None:
     listed = kept and unquote(call.request.follows[0]).rstrip("/") == f"/accounts/{call.caller.account}/scopes"
     surely = listed or _is_upload_command(call)
 
-    async def is_unfinished(tx: Tx) -> bool:
-        from_upload = surely or await signed_uploads.has_listed(tx, _client(call))
-        return from_upload and await signed_uploads.lacks_rule(tx, id_, call.caller.id)
+    if kept and not surely:
+        return
+    has_listed, cell = partial(signed_uploads.has_listed, client=_client(call)), home_of(id_)
 
-    if (surely or not kept) and await call.read(is_unfinished):
+    async def is_unfinished(tx: Tx) -> bool:
+        return bool(surely or cell or await has_listed(tx)) and await signed_uploads.lacks_rule(tx, id_, call.caller.id)
+
+    # Listings are noted in cell 0, which is asked last if the file is another's.
+    if await call.read(is_unfinished, at=cell) and (surely or not cell or await call.read(has_listed)):
         raise DataIdentifierNotFound(f"The upload of {did} was never finished, so it is to be registered again.")
 
 
 async def repeats_uploads_attachment(call: Call, dataset: Did, members: list[Did]) -> bool:
     """The client sends it again if its answer is lost, and in each repeat. A refusal would fail a sound upload."""
 
-    async def look(tx: Tx) -> bool:
-        found = await dids.find(tx, [dataset, *members])
-        return await signed_uploads.may_be_for(tx, found[members[0]].id, call.caller.id, found[dataset].id)
+    async def look(tx: Tx, names: list[Did]) -> dict[Did, bool]:
+        found = await dids.find_part(tx, [dataset, *names])
+        return {
+            name: await signed_uploads.may_be_for(tx, found[name].id, call.caller.id, found[dataset].id)
+            for name in names
+            if name in found and dataset in found
+        }
 
-    return len(members) == 1 and not call.numbered_try and await call.read(look)
+    if len(members) != 1 or call.numbered_try:
+        return False
+    return any((await homes.read(call.context.db, members, look)).values())

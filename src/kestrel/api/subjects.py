@@ -1,12 +1,19 @@
 """The merged reads by which routes find the file or collection that a call is about."""
 
-from kestrel.api.merging import Merged, attempt
+from collections.abc import Iterable
+
+from kestrel.api.call import Call
+from kestrel.api.merging import Merged
+from kestrel.api.name_cells import MergedByName
 from kestrel.api.rucio_forms import rucio_date, rucio_wall_date
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import dids, listings
+from kestrel.catalogue.names.listings import Description
+from kestrel.model.cells import home_of
 from kestrel.model.errors import KestrelError
 from kestrel.model.files import File
+from kestrel.model.grid import Grid
 from kestrel.model.names import Did
 
 
@@ -15,22 +22,32 @@ async def files_by_id(tx: Tx, ids: list[int]) -> list[File | None]:
     return [found.get(id_) for id_ in ids]
 
 
-async def _entries(tx: Tx, names: list[Did]) -> list[dids.Entry | KestrelError]:
-    found = await dids.find(tx, names)
-    return [attempt(found.__getitem__, name) for name in names]
+async def _entries(tx: Tx, names: list[Did]) -> list[dids.Entry | None]:
+    return list(map((await dids.find_part(tx, names)).get, names))
 
 
-async def _descriptions(tx: Tx, names: list[Did]) -> list[listings.Description | KestrelError]:
-    found = await dids.find(tx, names)
-    described = await listings.describe(tx, [entry.id for entry in found.values()])
-    still = dids.Entries((name, entry) for name, entry in found.items() if entry.id in described)
-    return [attempt(lambda name: described[still[name].id], name) for name in names]
+async def _descriptions(tx: Tx, names: list[Did]) -> list[Description | None]:
+    found = await dids.find_part(tx, names)
+    described = await listings.describe_at_home(tx, [entry.id for entry in found.values()])
+    return [described.get(found[name].id) if name in found else None for name in names]
 
 
-def date_made(one: listings.Description) -> str | None:
+class _Descriptions(MergedByName[Description]):
+    async def each(self, call: Call, names: Iterable[Did]) -> list[Description | KestrelError]:
+        found = await super().each(call, names)
+        whole = await listings.summed(call.context.db, (one for one in found if isinstance(one, Description)))
+        return [whole[one.id] if isinstance(one, Description) else one for one in found]
+
+
+def grid_of(call: Call, file: File) -> Grid:
+    """Like `call.grid`, with the clock of the file's cell, and the stores' health as that has found it."""
+    return call.context.db.cell(home_of(file.id)).grid
+
+
+def date_made(one: Description) -> str | None:
     return rucio_wall_date(one.created_in_rucio) if one.created_in_rucio else rucio_date(one.created_at)
 
 
-FILES: Merged[int, File | None] = Merged(files_by_id, writes=False)
-ENTRIES: Merged[Did, dids.Entry] = Merged(_entries, writes=False)
-DESCRIPTIONS: Merged[Did, listings.Description] = Merged(_descriptions, writes=False)
+FILES: Merged[int, File | None] = Merged(files_by_id, writes=False, cell_of=home_of)
+ENTRIES: MergedByName[dids.Entry] = MergedByName(_entries)
+DESCRIPTIONS = _Descriptions(_descriptions)

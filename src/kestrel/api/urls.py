@@ -7,9 +7,11 @@ from kestrel.api.call import Call
 from kestrel.api.merging import Merged
 from kestrel.catalogue.copies import paths
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.model.cells import home_of
 from kestrel.model.errors import ReplicaNotFound
 from kestrel.model.files import File, Replica
 from kestrel.model.grid import Grid
+from kestrel.model.names import incarnation_of
 from kestrel.model.stores import Store
 from kestrel.model.urls import Place, place_of
 
@@ -45,6 +47,12 @@ _LISTED: Merged[tuple[int, str], tuple[File, Replica] | None] = Merged(_listed, 
 
 async def replica_at(call: Call, url: str) -> tuple[Store, File, Replica]:
     store, path = store_and_path(await call.current_grid(), url)
-    if listed := await _LISTED.one(call, (store.id, path)):
+    suffix = incarnation_of(path) if call.grid.cells else None
+    listed = await _LISTED.one(call, (store.id, path), home_of(suffix[0]) if suffix else 0)
+    if not listed and call.grid.cells and "\0" not in path:  # Any cell may have adopted it.
+        listed = next(
+            (one[0] for one in await call.everywhere(lambda tx: _listed(tx, [(store.id, path)])) if one[0]), None
+        )
+    if listed:
         return store, *listed
     raise ReplicaNotFound(f"{store.name} has no replica at this URL.")

@@ -76,9 +76,9 @@ def may_change_keeper(before: File, file: File) -> bool:
 class CacheFull(UnsupportedOperation):
     """The refusal of an upload for which room may be made. `api.routes.copies.caches` turns it into the answer."""
 
-    def __init__(self, message: str, store: Store, size: int) -> None:
+    def __init__(self, message: str, store: Store, size: int, did: Did) -> None:
         super().__init__(message)
-        self.store, self.size = store, size
+        self.store, self.size, self.did = store, size, did
 
 
 class Room:
@@ -118,7 +118,9 @@ class Room:
                 why = ": an upload is copied within its store before the first copy goes" * copied
                 message = f"{store.name} has {left} free, and {did} needs {format_size(needed)}{why}."
                 evictable = store.cache and needed <= (store.limit or 0)
-                raise CacheFull(message, store, needed) if evictable else UnsupportedOperation(message, no_room=True)
+                raise (
+                    CacheFull(message, store, needed, did) if evictable else UnsupportedOperation(message, no_room=True)
+                )
             self._free[store.id] -= needed
             least += self._taken[store.id]
             self.counted_on[store.id] = max(least, self.counted_on.get(store.id, least))

@@ -11,10 +11,12 @@ from uuid import UUID
 from msgspec import Struct, structs
 
 from kestrel.catalogue.copies import packing
-from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db import paging
+from kestrel.catalogue.db.database import Database, side_by_side
 from kestrel.catalogue.db.read_ahead import read_ahead
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Retry, Tx
+from kestrel.model.cells import home_of
 from kestrel.model.files import ReplicaState
 from kestrel.model.grid import Grid
 from kestrel.model.names import Did
@@ -53,6 +55,7 @@ class Found(NamedTuple):
     grid: Grid
     files: list[Listed]
     collections: dict[int, Did]
+    parts: Mapping[int, Sequence[int]] | None = None  # Each cell's collections, if there are several cells.
 
 
 async def by_name(tx: Tx, calls: list[list[Did]]) -> list[Found]:
@@ -94,15 +97,25 @@ async def pages(db: Database, found: Found, *, with_replicas: bool) -> AsyncIter
     Invariant: a file that is beneath them throughout is listed, even if it moves from one dataset to another. The walk
     goes by file id, and reads the members of all datasets for a range of ids in one statement.
     """
+    parts = found.parts or {db.grid.cell: list(found.collections)}
     if found.files and found.collections:
-        named = {file.id: file for file in found.files}
-        for id_, top in await db.read(lambda tx: tx.rows(SQL.tops_of, list(named), list(found.collections))):
-            named[id_].parents = [*named[id_].parents, found.collections[top]]
+        await side_by_side(_give_parents(db.cell(cell), found, tops) for cell, tops in parts.items())
     if found.files or not found.collections:
         yield found.grid, found.files
+
+    def listing(there: Database) -> AsyncIterator[tuple[Grid, list[Listed]]]:
+        own = {id_: found.collections[id_] for id_ in parts[there.grid.cell]}
+        return _pages_beneath(there, found._replace(collections=own), with_replicas)
+
     if found.collections:
-        async for page in read_ahead(_pages_beneath(db, found, with_replicas)):
+        async for page in read_ahead(paging.in_turn(db, parts, listing)):
             yield page
+
+
+async def _give_parents(db: Database, found: Found, tops: Sequence[int]) -> None:
+    if named := {file.id: file for file in found.files if home_of(file.id) == db.grid.cell}:
+        for id_, top in await db.read(lambda tx: tx.rows(SQL.tops_of, list(named), tops)):
+            named[id_].parents = [*named[id_].parents, found.collections[top]]
 
 
 async def without_replicas(tx: Tx, calls: list[list[int]]) -> list[list[Listed]]:

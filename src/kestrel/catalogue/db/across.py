@@ -54,6 +54,7 @@ class Crossing:
                 await self.leader.connection.execute(CROSSING)
             self.others[cell] = tx = await self._begin(cell)
             tx.crossing = self
+            tx.claimed = self.leader.claimed
             if tx.grid.revision != self.leader.grid.revision:
                 raise Retry(f"cell {cell} has other stores, settings or accounts than cell {self.leader.grid.cell}")
         return self.others[cell]

@@ -181,17 +181,15 @@ async def detach(tx: Tx, did: Did, names: Sequence[Did], author: Author) -> None
     tx.events += [Event("content.detached", id_, detail=f"from {did}", actor=author.person) for id_ in ids]
 
 
-async def sample(tx: Tx, source: Did, target: Did, count: int, author: Author) -> None:
-    """Makes a dataset of `count` verified files drawn at random from beneath `source`, or of all that there are."""
+async def draw(tx: Tx, source: Did, count: int) -> list[Did]:
+    """That many verified files at random from beneath `source`, which this cell has, or all that there are."""
     if count > MOST_CHILDREN:
         raise RequestTooLarge(f"A sample may have {MOST_CHILDREN:,} files, not {count:,}.")
-    entry = (await dids.find(tx, [source]))[source]
+    entry = (await dids.find_part(tx, [source]))[source]
     if entry.kind is DidKind.FILE:
         raise UnsupportedOperation(f"{source} is a file, so it has no members.")
-    await create(tx, target, DidKind.DATASET, author)
-    drawn = [Did(*row) for row in await tx.rows(SQL.sample, entry.id, count)]
-    if refusal := (await attach(tx, [Attachment(target, drawn, author)]))[0]:
-        raise refusal
+    lots = [tuple(row) for part in await parts.of(tx, entry.id) for row in await part.rows(SQL.sample, entry.id, count)]
+    return [Did(scope, name) for _, scope, name in sorted(lots)[:count]]
 
 
 def check_open(parent: Entry) -> None:

@@ -35,9 +35,10 @@ INSERT INTO links (parent, child) SELECT $1, unnest($2::bigint[]);
 DELETE FROM links WHERE parent = $1 AND child = ANY($2::bigint[]) RETURNING child;
 
 -- name: sample
--- Only as many files are looked up as it takes.
-SELECT f.scope, f.name
-FROM (SELECT file FROM (SELECT DISTINCT file FROM beneath($1) b JOIN contents c ON c.dataset = b.did) c ORDER BY random()) c,
+-- Only as many files are looked up as it takes. The lowest lots of all parts win.
+SELECT c.lot, f.scope, f.name
+FROM (SELECT file, random() AS lot FROM (SELECT DISTINCT file FROM beneath($1) b JOIN contents c ON c.dataset = b.did) c
+      ORDER BY lot) c,
     LATERAL (SELECT scope, name FROM dids WHERE id = c.file AND state::text = 'registered' OFFSET 0) f
 LIMIT $2;
 

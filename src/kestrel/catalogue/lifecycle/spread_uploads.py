@@ -1,7 +1,7 @@
 """Opens uploads, each in its file's cell. With one cell it does what `uploads.start` does."""
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 
 from kestrel.catalogue.db.database import Database
@@ -13,15 +13,21 @@ from kestrel.catalogue.parts import spreading
 from kestrel.decisions.births import Birth
 from kestrel.model.errors import DataIdentifierNotFound, KestrelError
 
+Make = Callable[[Sequence[Upload]], Awaitable[list[Opening | KestrelError]]]
 
-async def start(db: Database, wanted: Sequence[Upload]) -> list[Opening | KestrelError]:
-    """A dataset that a file's cell lacks is looked for at its home, and gets a part if the upload may use it."""
-    outcomes = await homes.make(db, wanted, _birth, uploads.start)
+
+async def start(db: Database, wanted: Sequence[Upload], make: Make | None = None) -> list[Opening | KestrelError]:
+    """A dataset that a file's cell lacks is looked for at its home, and gets a part if the upload may use it.
+
+    `make` stands in for `homes.make`.
+    """
+    make = make or partial(homes.make, db, birth_of=birth, work=uploads.start)
+    outcomes = await make(wanted)
     missed = {n: wanted[n] for n, outcome in enumerate(outcomes) if isinstance(outcome, DataIdentifierNotFound)}
     if not (db.grid.cells and missed):
         return outcomes
     datasets = Entries(await homes.read(db, {one.dataset for one in missed.values() if one.dataset}, dids.find_part))
-    cells = await homes.claim(db, list(map(_birth, missed.values())))
+    cells = await homes.claim(db, list(map(birth, missed.values())))
     parts: dict[tuple[int, int], list[int]] = defaultdict(list)
     for index, one in missed.items():
         try:
@@ -38,11 +44,11 @@ async def start(db: Database, wanted: Sequence[Upload]) -> list[Opening | Kestre
         except KestrelError as failure:
             for index in indexes:
                 outcomes[index] = failure
-    second = await homes.make(db, [wanted[index] for index in again], _birth, uploads.start)
+    second = await make([wanted[index] for index in again]) if again else []
     for index, outcome in zip(again, second, strict=True):
         outcomes[index] = outcome
     return outcomes
 
 
-def _birth(upload: Upload) -> Birth:
+def birth(upload: Upload) -> Birth:
     return Birth(upload.did, upload.dataset)

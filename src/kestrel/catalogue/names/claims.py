@@ -19,6 +19,13 @@ def present(tx: Tx, claimed: Mapping[Did, int]) -> None:
         tx.claimed.update(claimed.items())
 
 
+def rely_on(tx: Tx, located: Mapping[Did, int]) -> None:
+    """Like `present`, for work that was begun in this cell because of that answer."""
+    if tx.grid.cells and not isinstance(located, Answer):
+        raise Elsewhere("The catalogue has gained a cell. It is safe to try again.")
+    present(tx, located)
+
+
 async def require(tx: Tx, names: Iterable[Did]) -> None:
     """Lets the next statement make these names. Those that nobody has claimed become this cell's."""
     if not tx.grid.cells or not (homes := await ask(tx, names)):

@@ -39,9 +39,13 @@ class Entry(NamedTuple):
             raise AccessDenied(f"Only the owner of {self.did} or an administrator may change it.")
 
 
+def missing(did: Did) -> DataIdentifierNotFound:
+    return DataIdentifierNotFound(f"There is no file, dataset or container {did}.")
+
+
 class Entries(dict[Did, Entry]):
     def __missing__(self, did: Did) -> Entry:
-        raise DataIdentifierNotFound(f"There is no file, dataset or container {did}.")
+        raise missing(did)
 
 
 async def find(tx: Tx, names: Iterable[Did]) -> Entries:

@@ -9,7 +9,7 @@ from typing import TypeVar
 
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.directory import N
-from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.db.transaction import Retry, Tx
 from kestrel.catalogue.names import claims
 from kestrel.catalogue.names.claims import Elsewhere
 from kestrel.decisions import births
@@ -21,6 +21,7 @@ from kestrel.model.settings import BIRTHS
 T = TypeVar("T")
 Item = TypeVar("Item")
 Look = Callable[[Tx, list[N]], Awaitable[Mapping[N, T]]]  # Gives what it finds of these names in one cell.
+Ask = Callable[[Mapping[N, int | None]], Awaitable[dict[N, int]]]  # Stands in for `ask`.
 
 
 def by_cell(homes: Mapping[T, int]) -> dict[int, list[T]]:
@@ -32,22 +33,25 @@ def by_cell(homes: Mapping[T, int]) -> dict[int, list[T]]:
 
 async def locate(db: Database, names: Iterable[N]) -> dict[N, int]:
     """The only cell that can have each name. One that is left out does not exist."""
-    return await _ask(db, dict.fromkeys(names))
+    return await ask(db, dict.fromkeys(names))
 
 
-async def claim(db: Database, wanted: Sequence[Birth], load: Mapping[int, float] | None = None) -> dict[Did, int]:
+async def claim(
+    db: Database, wanted: Sequence[Birth], load: Mapping[int, float] | None = None, asking: Ask[Did] | None = None
+) -> dict[Did, int]:
     """The cell of each name, for good. `load` is as in `births.needed`."""
     if not db.grid.cells:
         return {birth.did: 0 for birth in wanted}
+    asking = asking or partial(ask, db)
     if db.grid[BIRTHS] == "random":
-        return await _ask(db, births.scatter(wanted, db.grid.cells.values(), Random()))
+        return await asking(births.scatter(wanted, db.grid.cells.values(), Random()))
     beside = {birth.beside for birth in wanted if birth.beside}
     homes = db.directory.hints(beside)
-    homes |= await locate(db, beside - homes.keys())
-    return await _ask(db, births.choose(wanted, homes, db.grid.cells.values(), load or {}))
+    homes |= await asking(dict.fromkeys(beside - homes.keys()))
+    return await asking(births.choose(wanted, homes, db.grid.cells.values(), load or {}))
 
 
-async def _ask(db: Database, wishes: Mapping[N, int | None]) -> dict[N, int]:
+async def ask(db: Database, wishes: Mapping[N, int | None]) -> dict[N, int]:
     if not db.grid.cells:
         return dict.fromkeys(wishes, 0)
     homes = await db.insist(partial(db.directory.ask, wishes))
@@ -55,19 +59,46 @@ async def _ask(db: Database, wishes: Mapping[N, int | None]) -> dict[N, int]:
     return homes
 
 
+async def split(tx: Tx, items: Iterable[Item], name_of: Callable[[Item], Did]) -> dict[Tx, list[Item]]:
+    """The transaction in each of the items' cells, with its items. A name that has no cell is missed in this one."""
+    listed = list(items)
+    if not tx.grid.cells:
+        return {tx: listed} if listed else {}
+    homes = await claims.ask(tx, map(name_of, listed), claiming=False)
+    groups = by_cell({place: homes.get(name_of(item), tx.grid.cell) for place, item in enumerate(listed)})
+    if groups.keys() - tx.grid.cells.keys():
+        raise Retry("a cell has joined meanwhile")
+    return {await tx.at(cell): [listed[place] for place in groups[cell]] for cell in sorted(groups)}
+
+
+async def of(tx: Tx, did: Did) -> Tx:
+    [there] = await split(tx, [did], lambda name: name)
+    return there
+
+
 async def read(db: Database, names: Collection[N], look: Look[N, T]) -> dict[N, T]:
     """What `look` finds, each name in its own cell. What is left out is certainly not there."""
+    return await seek(db, names, partial(read_at, db, look=look), partial(ask, db))
+
+
+async def seek(
+    db: Database, names: Collection[N], look: Callable[[Mapping[N, int]], Awaitable[dict[N, T]]], asking: Ask[N]
+) -> dict[N, T]:
+    """Like `read`, for a `look` that goes to the cells by itself."""
     if not db.grid.cells:
-        found = await db.read(lambda tx: look(tx, list(names)))
+        found = await look(dict.fromkeys(names, 0))
         if not db.grid.cells:  # The read has brought the grid up to date.
-            return dict(found)
+            return found
     hinted = {name: cell for name, cell in db.directory.hints(names).items() if cell in db.grid.cells}
     try:
-        found = await read_at(db, hinted, look)
+        found = await look(hinted) if hinted else {}
     except ServiceUnavailable:
         db.directory.forget(hinted)
         raise
-    return found | await read_at(db, await locate(db, (name for name in names if name not in found)), look)
+    rest = [name for name in names if name not in found]
+    if rest and (located := await asking(dict.fromkeys(rest))):
+        found |= await look(located)
+    return found
 
 
 async def read_at(db: Database, homes: Mapping[N, int], look: Look[N, T]) -> dict[N, T]:
@@ -95,9 +126,7 @@ async def make(
 
     async def in_one(cell: int, indexes: list[int]) -> None:
         async def claimed(tx: Tx) -> Sequence[T | KestrelError]:
-            if alone and tx.grid.cells:
-                raise Elsewhere("The catalogue has gained a cell. It is safe to try again.")
-            claims.present(tx, homes)
+            claims.rely_on(tx, homes)
             return await work(tx, [items[index] for index in indexes])
 
         try:

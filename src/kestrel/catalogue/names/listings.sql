@@ -13,8 +13,10 @@ FROM (SELECT file FROM contents WHERE dataset = $1 AND file > $2 ORDER BY file L
 JOIN dids d ON d.id = c.file ORDER BY d.id;
 
 -- name: children
+-- Those that were born in cell $2.
 SELECT d.id, d.scope, d.name, upper(d.kind::text), d.bytes, d.adler32, d.md5
-FROM (SELECT child FROM links WHERE parent = $1 AND child > $2 ORDER BY child LIMIT $3) l
+FROM (SELECT child FROM links WHERE parent = $1 AND child > greatest($3, ($2::bigint << 48) - 1) AND child < ($2 + 1) << 48
+      ORDER BY child LIMIT $4) l
 JOIN dids d ON d.id = l.child ORDER BY d.id;
 
 -- name: parents
@@ -24,9 +26,11 @@ JOIN dids d USING (id) ORDER BY d.id;
 
 -- name: presence
 -- One statement, so that a dataset is never shown complete on totals from two moments.
+-- One that is at no store has a row with none, since its other parts may be at some.
 SELECT d.id, d.scope, d.name, here.part, here.files, here.bytes, whole.files, whole.bytes
-FROM (SELECT DISTINCT b.did FROM unnest($1::bigint[]) top, beneath(top) b) wanted JOIN dids d ON d.id = wanted.did,
-    LATERAL (SELECT part, files, bytes FROM totals WHERE kind = 'present' AND subject = d.id AND files > 0 OFFSET 0) here,
+FROM (SELECT DISTINCT b.did FROM unnest($1::bigint[]) top, beneath(top) b) wanted JOIN dids d ON d.id = wanted.did
+    LEFT JOIN LATERAL (
+        SELECT part, files, bytes FROM totals WHERE kind = 'present' AND subject = d.id AND files > 0 OFFSET 0) here ON true,
     LATERAL (SELECT files, bytes FROM totals WHERE kind = 'content' AND subject = d.id OFFSET 0) whole
 ORDER BY d.id, here.part;
 

@@ -2,10 +2,14 @@
 
 from collections import defaultdict
 from collections.abc import Collection, Mapping
+from decimal import Decimal
+from itertools import chain
 from typing import Any
 
+from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.names import parts
 from kestrel.catalogue.names.dids import Author, Entry
 from kestrel.model.errors import KeyNotFound, RequestTooLarge
 from kestrel.model.events import Event
@@ -35,6 +39,18 @@ async def events_in(tx: Tx, ids: list[int]) -> list[int | None]:
     rows = await tx.rows(f"SELECT id, {EVENTS} FROM dids d WHERE id = ANY($1::bigint[])", ids)
     totals = {id_: int(total) for id_, total in rows if total is not None}
     return list(map(totals.get, ids))
+
+
+async def events_in_parts(db: Database, ids: Collection[int]) -> dict[int, Decimal]:
+    """Like `events_in`, for collections that may be spread. Those with no count are left out."""
+    own = "(SELECT number FROM metadata WHERE did = d.id AND key || '' = 'events')"
+    statement = f"SELECT id, {own}, {EVENTS} FROM dids d WHERE id = ANY($1::bigint[])"
+    rows = list(chain(*await parts.read_each(db, ids, lambda tx, some: tx.rows(statement, some))))
+    totals: dict[int, Decimal] = {}
+    for id_, _, count in rows:
+        if count is not None:
+            totals[id_] = totals.get(id_, 0) + count
+    return totals | {id_: stated for id_, stated, _ in rows if stated is not None}
 
 
 async def keys_in_use(tx: Tx, keys: Collection[str]) -> set[str]:

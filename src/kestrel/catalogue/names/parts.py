@@ -5,10 +5,12 @@ another cell files already. With one cell, nothing here sends a statement.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping
+from functools import partial
+from itertools import starmap
 from typing import TypeVar
 
-from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db.database import Database, side_by_side
 from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.model.cells import home_of
 
@@ -57,15 +59,44 @@ async def spread_among(tx: Tx, ids: Collection[int]) -> set[int]:
     return {*ids} - own | (await listed(tx, own)).keys()
 
 
+async def where(db: Database, ids: Collection[int]) -> dict[int, list[int]]:
+    """Like `of_each`, by cell, for a reader. Each has by then what had been decided about them in any other."""
+    if not db.grid.cells:
+        return {0: list(ids)} if ids else {}
+    born = _by_cell(ids, {})
+    lists = await side_by_side(db.cell(cell).read(partial(listed, ids=own)) for cell, own in born.items())
+    others = {id_: cells for found in lists for id_, cells in found.items()}
+    await db.know_of(spread := _by_cell(others, others))
+    await side_by_side(db.cell(cell).read(partial(_settled, ids=own)) for cell, own in spread.items())
+    return _by_cell(ids, others)
+
+
+async def _settled(tx: Tx, ids: list[int]) -> None:
+    await tx.lock(Gate.FOLLOWING, ids, shared=True)
+
+
+async def read_each(db: Database, ids: Collection[int], work: Callable[[Tx, list[int]], Awaitable[T]]) -> list[T]:
+    """What the work reads in each cell that has any of these DIDs, of those that it has."""
+
+    async def read(cell: int, own: list[int]) -> T:
+        return await db.cell(cell).read(lambda tx: work(tx, own))
+
+    return await side_by_side(starmap(read, (await where(db, ids)).items()))
+
+
+def _by_cell(ids: Iterable[int], others: Mapping[int, list[int]]) -> dict[int, list[int]]:
+    found = defaultdict(list)
+    for id_ in ids:
+        for cell in home_of(id_), *others.get(id_, ()):
+            found[cell].append(id_)
+    return dict(sorted(found.items()))
+
+
 async def of_each(tx: Tx, ids: Collection[int]) -> dict[Tx, list[int]]:
     """The transaction in each cell that has any of these DIDs, as home or part, with those that it has."""
     if not tx.grid.cells:
         return {tx: list(ids)} if ids else {}
-    others, found = await listed(tx, ids), defaultdict(list)
-    for id_ in ids:
-        for cell in home_of(id_), *others.get(id_, ()):
-            found[cell].append(id_)
-    return {await tx.at(cell): found[cell] for cell in sorted(found)}
+    return {await tx.at(cell): own for cell, own in _by_cell(ids, await listed(tx, ids)).items()}
 
 
 async def of(tx: Tx, id_: int) -> list[Tx]:

@@ -1,28 +1,31 @@
 """Finds DIDs by name and metadata. Users' text reaches the statement only as parameters."""
 
 import re
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
 from datetime import UTC, datetime
 from decimal import Decimal
 from email.utils import parsedate_to_datetime
 from functools import partial
+from operator import eq, ge, gt, itemgetter, le, lt, ne
 from typing import NamedTuple
 from uuid import UUID
 
 import asyncpg
 from msgspec import Struct
 
-from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db import paging
+from kestrel.catalogue.db.database import Database, side_by_side
 from kestrel.catalogue.db.read_ahead import read_ahead
 from kestrel.catalogue.db.statements import like_pattern
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.names import listings, metadata
+from kestrel.catalogue.names import homes, listings, metadata
+from kestrel.model.cells import ID_BITS, home_of
 from kestrel.model.errors import InvalidObject, RequestTooLarge
+from kestrel.model.grid import Grid
 from kestrel.model.metadata import MOST_CONDITIONS, Condition
-from kestrel.model.names import parse_adler32
+from kestrel.model.names import Did, parse_adler32
 from kestrel.model.timeline import WallTime
 from kestrel.model.units import parse_flag
-from kestrel.net.clock import clock
 
 PAGE = 2000
 PATIENCE = 20  # Seconds for one page.
@@ -42,6 +45,8 @@ _BENEATH = """d.id IN (
     SELECT member FROM names top, beneath(top.id) b,
         LATERAL (SELECT b.did UNION ALL SELECT file FROM contents WHERE dataset = b.did AND {files}) m (member)
     WHERE top.scope = {scope} AND {named})"""
+_SPREAD = "(SELECT true FROM parts WHERE collection = d.id LIMIT 1)"
+_RELATIONS = {"=": eq, "<>": ne, "<": lt, "<=": le, ">": gt, ">=": ge}
 
 
 def _number(text: str) -> Decimal:
@@ -55,17 +60,13 @@ def _date(text: str) -> WallTime:
     return date if date.tzinfo else date.replace(tzinfo=UTC)
 
 
-def _moment(text: str) -> datetime:
-    return clock.timeline.from_wall(_date(text))
-
-
 _COLUMNS: dict[str, tuple[str, Callable[[str], object]]] = {
     "bytes": (f"coalesce(d.bytes, {_TOTAL.format('bytes')})", _number),
     "length": (f"CASE d.kind WHEN 'file' THEN 1 ELSE {_TOTAL.format('files')} END", _number),
     "adler32": ("d.adler32", parse_adler32),
     "md5": ("d.md5", bytes.fromhex),
     "guid": ("d.guid", UUID),
-    "created_at": ("d.created_at", _moment),
+    "created_at": ("d.created_at", _date),
     "is_open": ("(SELECT open FROM collections WHERE id = d.id)", parse_flag),
     "monotonic": ("(SELECT monotonic FROM collections WHERE id = d.id)", parse_flag),
 }
@@ -76,6 +77,12 @@ class Search(NamedTuple):
     kind: str  # Unless an alternative has a condition on `type`.
     alternatives: Sequence[Sequence[Condition]]  # A DID must meet every condition of any one.
     recursive: bool = False  # Names then pick the collections to look beneath.
+
+    @property
+    def only_names(self) -> list[Did]:
+        """All that can match, if each alternative spells out a name."""
+        names = [next((one.value for one in conditions if _is_a_name(one)), None) for conditions in self.alternatives]
+        return [] if self.recursive or None in names else [Did(self.scope, name or "") for name in names]
 
 
 class Hit(Struct, gc=False):
@@ -89,17 +96,20 @@ class Hit(Struct, gc=False):
 class _Statement:
     """$1 and $2 are the scope and name to start after."""
 
-    def __init__(self, search: Search) -> None:
+    def __init__(self, search: Search, grid: Grid) -> None:
         if sum(len(conditions) + 1 for conditions in search.alternatives) > MOST_CONDITIONS:
             raise RequestTooLarge(f"A search may have {MOST_CONDITIONS} conditions.")
-        self._search = search
+        self._search, self._grid = search, grid
         self.arguments: list[object] = []
-        order = f"ORDER BY scope, name LIMIT {PAGE}"
-        branches = (
-            f"(SELECT id, scope, name, bytes FROM names d WHERE {self._all(conditions)} {order})"
-            for conditions in search.alternatives or [()]
-        )
-        self.text = f"SELECT * FROM ({' UNION '.join(branches)}) found {order}"
+        order, columns = f"ORDER BY scope, name LIMIT {PAGE}", "id, scope, name, bytes"
+        tests = list(map(self._all, search.alternatives or [()]))
+        if any(_SPREAD in test for test in tests):
+            branches = (f"(SELECT {columns}, {n} AS n FROM names d WHERE {one} {order})" for n, one in enumerate(tests))
+            self.text = f"""SELECT {columns}, CASE WHEN {_SPREAD} THEN array_agg(n) END AS but_for_totals
+                FROM ({" UNION ALL ".join(branches)}) d GROUP BY {columns} {order}"""
+        else:
+            branches = (f"(SELECT {columns} FROM names d WHERE {one} {order})" for one in tests)
+            self.text = f"SELECT * FROM ({' UNION '.join(branches)}) found {order}"
 
     def _given(self, value: object) -> str:
         self.arguments.append(value)
@@ -109,7 +119,9 @@ class _Statement:
         kinds = [self._kind(one) for one in conditions if one.key == "type"]
         kinds = kinds or [self._kind(Condition("type", "=", self._search.kind))]
         only_files = _KINDS["file"] in kinds
-        tests = [self._test(one, only_files) for one in conditions if one.key not in ("type", "name")]
+        tests = [self._here(one, only_files) for one in conditions if one.key not in ("type", "name")]
+        if self._grid.cells and not only_files:  # No part is listed. Put so, the planner expects nearly all to pass.
+            tests.append(f"sign(abs((d.id >> {ID_BITS}) - {self._grid.cell:d})) <> 1")
         top = "top" if self._search.recursive else "d"
         named = " AND ".join([self._text(f"{top}.name", one) for one in conditions if one.key == "name"] or ["true"])
         if self._search.recursive:
@@ -124,6 +136,11 @@ class _Statement:
             raise InvalidObject(f"A type must equal one of {', '.join(_KINDS)}.")
         return _KINDS[one.value.lower()]
 
+    def _here(self, one: Condition, only_files: bool) -> str:
+        """No one cell can judge the totals of a spread collection."""
+        test = self._test(one, only_files)
+        return f"({_SPREAD} OR {test})" if self._grid.cells and not only_files and _is_on_totals(one) else test
+
     def _test(self, one: Condition, only_files: bool) -> str:
         if one.key == "events" and not only_files and _NUMBER.fullmatch(one.value):
             return f"{metadata.EVENTS} {one.relation} {self._given(_number(one.value))}"
@@ -132,12 +149,14 @@ class _Statement:
         if one.key in _COLUMNS:
             column, parse = _COLUMNS[one.key]
             try:
-                test = f"{column} {one.relation} {self._given(parse(one.value))}"
+                value = parse(one.value)
+                given = self._given(self._grid.timeline.from_wall(value) if isinstance(value, datetime) else value)
             except (ValueError, ArithmeticError):
                 raise InvalidObject(f"{one.value[:100]!r} cannot be a value of {one.key}.") from None
+            test = f"{column} {one.relation} {given}"
             if one.key != "created_at":
                 return test
-            in_rucio = f"created_at {one.relation} {self._given(_date(one.value))}"
+            in_rucio = f"created_at {one.relation} {self._given(value)}"
             return f"coalesce((SELECT {in_rucio} FROM imported_dids WHERE did = d.id), {test})"
         return f"d.id IN (SELECT did FROM metadata m WHERE m.key = {self._given(one.key)} AND {self._value(one)})"
 
@@ -161,51 +180,83 @@ class _Statement:
         return f"{column} {'NOT ' * (one.relation == '<>')}LIKE {self._given(like_pattern(one.value))}"
 
 
-async def pages(db: Database, search: Search) -> AsyncIterator[list[Hit]]:
-    """In order of name. Collections are described under pinned plans, since a free planner would read every counter."""
-    async for matches in read_ahead(_matches(db, search)):
-        collections = [id_ for id_, _, _, size in matches if size is None]
-        described = await db.read(partial(listings.describe, ids=collections)) if collections else {}
+async def pages(db: Database, search: Search, cells: Iterable[int] | None = None) -> AsyncIterator[list[Hit]]:
+    """In order of name. Collections are described under pinned plans, since a free planner would read every counter.
+
+    All cells are asked, unless `cells` has those of the search's `only_names`.
+    """
+    async for matches in read_ahead(_matches(db, search, cells)):
+        described = await _described(db, [match["id"] for match in matches if match["bytes"] is None])
         totals = {id_: (one.type, one.length, one.bytes) for id_, one in described.items()}
         yield [
             Hit(scope, name, *totals[id_]) if size is None else Hit(scope, name, "FILE", 1, size)
-            for id_, scope, name, size in matches
+            for id_, scope, name, size, *_ in matches
             if size is not None or id_ in totals
         ]
 
 
-async def names(db: Database, search: Search) -> AsyncIterator[list[str]]:
-    async for matches in read_ahead(_matches(db, search)):
+async def names(db: Database, search: Search, cells: Iterable[int] | None = None) -> AsyncIterator[list[str]]:
+    async for matches in read_ahead(_matches(db, search, cells)):
         yield [match["name"] for match in matches]
 
 
-async def _matches(db: Database, search: Search) -> AsyncIterator[list[asyncpg.Record]]:
+async def _described(db: Database, ids: Iterable[int]) -> dict[int, listings.Description]:
+    born = homes.by_cell({id_: home_of(id_) for id_ in ids})
+    found = await side_by_side(db.cell(at).read(partial(listings.describe_at_home, ids=born[at])) for at in born)
+    return await listings.summed(db, (one for some in found for one in some.values()))
+
+
+async def _matches(db: Database, search: Search, cells: Iterable[int] | None) -> AsyncIterator[list[asyncpg.Record]]:
+    _Statement(search, db.grid)  # A faulty search is refused even if no cell is asked.
+    async for page in paging.in_order(db, cells, partial(_born_at, search=search), itemgetter("scope", "name")):
+        doubtful = {row["id"]: met for row in page if (met := row.get("but_for_totals"))} if db.grid.cells else {}
+        failed = await _failing(db, search, doubtful) if doubtful else ()
+        yield [row for row in page if row["id"] not in failed] if failed else page
+
+
+async def _failing(db: Database, search: Search, doubtful: Mapping[int, list[int]]) -> set[int]:
+    """Those spread collections whose totals fit none of the alternatives that they meet otherwise."""
+    tests = [list(filter(_is_on_totals, conditions)) for conditions in search.alternatives]
+    counted = [id_ for id_, met in doubtful.items() if any(one.key == "events" for n in met for one in tests[n])]
+    described, events = await _described(db, doubtful), await metadata.events_in_parts(db, counted)
+
+    def meets(id_: int, one: Condition) -> bool:
+        total = events.get(id_) if one.key == "events" else getattr(described.get(id_), one.key, None)
+        return total is not None and bool(_RELATIONS[one.relation](total, _number(one.value)))
+
+    return {id_ for id_, met in doubtful.items() if not any(all(meets(id_, one) for one in tests[n]) for n in met)}
+
+
+async def _born_at(db: Database, search: Search) -> AsyncIterator[list[asyncpg.Record]]:
     """Each page is a read of its own."""
-    statement = _Statement(search)
     after = ("" if search.recursive else search.scope, "")
 
-    async def page(tx: Tx) -> list[asyncpg.Record]:
+    async def page(tx: Tx, *, pinned: bool = True) -> list[asyncpg.Record]:
+        statement = _Statement(search, tx.grid)
+        # Where most links have one parent, it would read them all for each member.
+        if not pinned and "beneath(" in statement.text:
+            await tx.execute("SET LOCAL enable_seqscan = off")
         try:
             return await tx.rows(statement.text, *after, *statement.arguments)
         except asyncpg.QueryCanceledError:
             raise RequestTooLarge(f"The search took over {PATIENCE} s. Narrow it by the start of the name.") from None
 
-    if not search.recursive and search.alternatives and all(map(_names_one, search.alternatives)):
+    if search.only_names:
         yield await db.read(page)
         return
     while True:
         async with db.snapshot() as tx:  # Only the planner can tell which index suits these values.
             await tx.execute(f"SET LOCAL statement_timeout = '{PATIENCE}s'")
-            if (
-                "beneath(" in statement.text
-            ):  # Where most links have one parent, it would read them all for each member.
-                await tx.execute("SET LOCAL enable_seqscan = off")
-            found = await page(tx)
+            found = await page(tx, pinned=False)
         yield found
         if len(found) < PAGE:
             return
         after = found[-1]["scope"], found[-1]["name"]
 
 
-def _names_one(conditions: Sequence[Condition]) -> bool:
-    return any(key == "name" and relation == "=" and "*" not in value for key, relation, value, _ in conditions)
+def _is_a_name(one: Condition) -> bool:
+    return one.key == "name" and one.relation == "=" and "*" not in one.value
+
+
+def _is_on_totals(one: Condition) -> bool:
+    return one.key in ("bytes", "length") or (one.key == "events" and bool(_NUMBER.fullmatch(one.value)))

@@ -6,10 +6,13 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Sequence
 from contextlib import asynccontextmanager
 from functools import partial
+from itertools import chain, starmap
 from typing import TypeVar
 
+from kestrel.api import name_cells
 from kestrel.api.call import Call
 from kestrel.catalogue.copies import space
+from kestrel.catalogue.db.database import side_by_side
 from kestrel.decisions.payers import CacheFull
 from kestrel.model.errors import KestrelError, ServiceUnavailable, UnsupportedOperation
 
@@ -28,7 +31,7 @@ async def each_with_room(
         hopeful = await _make_room(call, refused.values())
         for index, refusal in refused.items():
             outcomes[index] = _answer(refusal, hopeful)
-        again = [index for index, one in refused.items() if one.size in hopeful[one.store.id]]
+        again = [index for index, one in refused.items() if one in hopeful]
         if again and time.monotonic() < give_up:
             await asyncio.sleep(LOOK_EVERY)
             for index, outcome in zip(again, await start([wanted[index] for index in again]), strict=True):
@@ -45,19 +48,22 @@ async def making_room(call: Call) -> AsyncIterator[None]:
         raise _answer(refusal, await _make_room(call, [refusal])) from None
 
 
-async def _make_room(call: Call, refusals: Collection[CacheFull]) -> dict[int, set[int]]:
-    """Returns the sizes for which room is on its way, by store."""
-    wanted: dict[int, list[int]] = defaultdict(list)
+async def _make_room(call: Call, refusals: Collection[CacheFull]) -> set[CacheFull]:
+    """Returns those for which room is on its way."""
+    cells = await name_cells.locate(call, (one.did for one in refusals))
+    wanted: dict[tuple[int, int], list[CacheFull]] = defaultdict(list)
     for refusal in refusals:
-        wanted[refusal.store.id].append(refusal.size)
-    run = call.context.db.run
-    return {store: await run(partial(space.make_room, store=store, sizes=sizes)) for store, sizes in wanted.items()}
+        wanted[cells[refusal.did], refusal.store.id].append(refusal)
+
+    async def make(cell: int, store: int) -> list[CacheFull]:
+        sizes = [one.size for one in wanted[cell, store]]
+        fitting = await call.context.db.cell(cell).run(partial(space.make_room, store=store, sizes=sizes))
+        return [one for one in wanted[cell, store] if one.size in fitting]
+
+    return set(chain(*await side_by_side(starmap(make, wanted))))
 
 
-def _answer(refusal: CacheFull, hopeful: dict[int, set[int]]) -> KestrelError:
-    if refusal.size in hopeful[refusal.store.id]:
+def _answer(refusal: CacheFull, hopeful: set[CacheFull]) -> KestrelError:
+    if refusal in hopeful:
         return ServiceUnavailable(f"{refusal.store.name} is making room. Try again shortly.")
     return UnsupportedOperation(refusal.message)
-
-
-ONE_CELL_ONLY = True

@@ -1,11 +1,15 @@
 """Samples of collections, and the stores that hold them whole."""
 
+from functools import partial
+
+from kestrel.api import name_cells
 from kestrel.api.call import Call
 from kestrel.api.subjects import ENTRIES
 from kestrel.api.table import Input, Who, route
-from kestrel.catalogue.lifecycle import collections
+from kestrel.catalogue.lifecycle import collections, spread_collections
 from kestrel.catalogue.names import completeness
 from kestrel.catalogue.names.completeness import Holding
+from kestrel.decisions.births import Birth
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.files import DidKind
 from kestrel.model.names import Did, checked_did
@@ -35,7 +39,12 @@ class Sample(Input):
 async def make_sample(call: Call, body: Sample) -> None:
     """A new dataset of that many random files, or of all if there are fewer."""
     source, target = Did(body.input_scope, body.input_name), checked_did(body.output_scope, body.output_name)
-    await call.write(lambda tx: collections.sample(tx, source, target, body.count, call.author))
+    work = partial(spread_collections.sample, source=source, target=target, count=body.count, author=call.author)
+
+    async def act() -> None:
+        await name_cells.write_at(call, target, await name_cells.claim(call, [Birth(target, source)]), work)
+
+    await name_cells.directed(act)
 
 
 @route("GET", "/v1/collections/{scope}/{name}/stores", Who.USER, unbounded=True)
@@ -44,7 +53,4 @@ async def list_holdings(call: Call, scope: str, name: str) -> list[Holding]:
     entry = await ENTRIES.one(call, Did(scope, name))
     if entry.kind is DidKind.FILE:
         raise UnsupportedOperation(f"{entry.did} is a file. To see its stores: kestrel replica list {entry.did}")
-    return await call.read(lambda tx: completeness.of(tx, entry.id))
-
-
-ONE_CELL_ONLY = True
+    return await completeness.of(call.context.db, entry.id)

@@ -10,7 +10,7 @@ import msgspec
 
 from kestrel.api import sources
 from kestrel.api.call import Call
-from kestrel.api.merging import MOST_MERGED, Merged
+from kestrel.api.merging import MOST_MERGED, Merged, without_refusals
 from kestrel.api.replies import lines_reply
 from kestrel.api.rucio_forms import Named, Names, rucio_adler32, rucio_date, rucio_id
 from kestrel.api.subjects import DESCRIPTIONS, ENTRIES, date_made
@@ -18,10 +18,10 @@ from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.copies import lookups
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import erasures
-from kestrel.catalogue.names import dids, listings, sharing
+from kestrel.catalogue.names import listings, parts, sharing
 from kestrel.catalogue.names.listings import Presence, Relative
+from kestrel.model.cells import home_of
 from kestrel.model.files import DidKind
-from kestrel.model.grid import Grid
 from kestrel.model.names import Did
 from kestrel.net.server import Response
 
@@ -125,10 +125,10 @@ def _file_columns(file: lookups.Listed) -> tuple[str, str, int, str, str | None,
     )
 
 
-def _dataset_replicas(grid: Grid, found: Iterable[Presence]) -> list[DatasetReplica]:
+def _dataset_replicas(found: Iterable[Presence]) -> list[DatasetReplica]:
     return [
         DatasetReplica(
-            *(one.scope, one.name, grid.stores[one.store].name, rucio_id(one.store)),
+            *(one.scope, one.name, one.store_name, rucio_id(one.store)),
             "AVAILABLE" if one.available_length == one.length else "UNAVAILABLE",
             *(one.available_length, one.available_bytes, one.length, one.bytes),
         )
@@ -140,18 +140,27 @@ def _dataset_replicas(grid: Grid, found: Iterable[Presence]) -> list[DatasetRepl
 async def show_did(call: Call, scope: str, name: str, query: Depth) -> DidInfo | Response:
     """As in Rucio, /dids/GUID/guid lists the datasets that hold the file with that GUID. No scope is so long."""
     if name == "guid" and _GUID.fullmatch(scope):
-        holders = await call.read(lambda tx: listings.datasets_with(tx, UUID(scope)))
+        holders = await listings.datasets_with(call.context.db, UUID(scope))
         return lines_reply([Named(*did) for did in holders])
     one = await DESCRIPTIONS.one(call, Did(scope, name))
-    expiry = await call.read(lambda tx: erasures.expiry_of(tx, [one.id]))
-    groups = await call.read(lambda tx: sharing.files_beneath(tx, one.id)) if one.type == "CONTAINER" else []
-    if groups:
-        one = one._replace(length=sum(group.files for group in groups), bytes=sum(group.bytes for group in groups))
+    expiry = await call.read(lambda tx: erasures.expiry_of(tx, [one.id]), at=home_of(one.id))
+    counts = await parts.read_each(call.context.db, [one.id], _each_file_once) if one.type == "CONTAINER" else []
+    if None not in counts and (groups := [group for some in counts for group in some or ()]):
+        one = one._replace(length=sum(files for files, _ in groups), bytes=sum(size for _, size in groups))
     return DidInfo(
         *(scope, name, one.type, one.account, one.open, one.monotonic, one.length, one.bytes),
         *(rucio_adler32(one.adler32), _hex(one.md5), date_made(one), rucio_date(expiry.get(one.id))),
-        at_most=groups is None,
+        at_most=None in counts,
     )
+
+
+async def _each_file_once(tx: Tx, container: list[int]) -> list[tuple[int, int]] | None:
+    """Counts of files and bytes that add up to this cell's. Nothing if it is the only one, and its totals are exact."""
+    if (groups := await sharing.files_beneath(tx, container[0])) is None:
+        return None
+    if groups or not tx.grid.cells:
+        return [(group.files, group.bytes) for group in groups]
+    return [(one.length, one.bytes) for one in (await listings.describe(tx, container)).values()]
 
 
 @route("GET", "/dids/{scope}/{name}/dids", Who.USER)
@@ -164,7 +173,7 @@ async def list_members(call: Call, scope: str, name: str) -> AsyncIterator[list[
 @route("GET", "/dids/{scope}/{name}/parents", Who.USER)
 async def list_parents(call: Call, scope: str, name: str) -> AsyncIterator[list[Member]]:
     entry = await ENTRIES.one(call, Did(scope, name))
-    yield [Member.of(one) for one in await call.read(lambda tx: listings.parents(tx, entry))]
+    yield [Member.of(one) for one in await call.read(lambda tx: listings.parents(tx, entry), at=home_of(entry.id))]
 
 
 @route("GET", "/dids/{scope}", Who.USER)
@@ -183,7 +192,7 @@ async def list_tree(call: Call, scope: str, query: TreeQuery) -> AsyncIterator[l
 
 
 _FEW_FILES: Merged[int, list[lookups.Listed] | None] = Merged(
-    partial(lookups.few_beneath, most=MOST_MERGED), writes=False
+    partial(lookups.few_beneath, most=MOST_MERGED), writes=False, cell_of=home_of
 )
 
 
@@ -193,7 +202,7 @@ _NAMED_FILES: Merged[list[int], list[lookups.Listed]] = Merged(lookups.without_r
 async def _find(call: Call, names: Iterable[Did]) -> lookups.Found:
     """The files that are named get their counts of events too. Each is the caller's own, to give parents to."""
     found = await sources.find(call, names)
-    files = await _NAMED_FILES.one(call, [file.id for file in found.files]) if found.files else []
+    files = await sources.at_their_cells(found.files, lambda own, at: _NAMED_FILES.one(call, [f.id for f in own], at))
     return found._replace(files=list(map(msgspec.structs.replace, files)))
 
 
@@ -201,7 +210,8 @@ async def _find(call: Call, names: Iterable[Did]) -> lookups.Found:
 async def list_files(call: Call, scope: str, name: str, query: Long) -> AsyncIterator[list[FileInfo]]:
     """Every file beneath the DID, once."""
     found = await _find(call, [Did(scope, name)])
-    if found.collections and (few := await _FEW_FILES.one(call, *found.collections)) is not None:
+    whole = next(iter(found.collections), None) if len(found.parts or ()) <= 1 else None
+    if whole is not None and (few := await _FEW_FILES.one(call, whole)) is not None:
         yield [FileInfo(*_file_columns(file)) for file in few]
         return
     async for _, page in lookups.pages(call.context.db, found, with_replicas=False):
@@ -231,18 +241,12 @@ async def list_replicas_of_datasets(call: Call, body: Names) -> AsyncIterator[li
 
 
 async def _presence(call: Call, names: list[Did]) -> list[DatasetReplica]:
-    async def work(tx: Tx) -> list[DatasetReplica]:
-        entries = await dids.find(tx, names)
-        return _dataset_replicas(tx.grid, await listings.presence(tx, [entries[name].id for name in names]))
-
-    return await call.read(work)
+    ids = {entry.id for entry in without_refusals(await ENTRIES.each(call, names))}
+    return _dataset_replicas(await listings.presence(call.context.db, ids))
 
 
 @route("GET", "/replicas/rse/{rse}", Who.USER)
 async def list_datasets_at_store(call: Call, rse: str) -> AsyncIterator[list[DatasetReplica]]:
     grid = await call.current_grid()
     async for page in listings.presence_at(call.context.db, grid.store_named(rse).id):
-        yield _dataset_replicas(grid, page)
-
-
-ONE_CELL_ONLY = True
+        yield _dataset_replicas(page)

@@ -2,11 +2,11 @@
 
 from collections.abc import AsyncIterator
 from datetime import datetime
-from functools import partial
 from typing import Annotated, Any, Literal
 
 import msgspec
 
+from kestrel.api import name_cells
 from kestrel.api.call import Call
 from kestrel.api.inputs import refuse_options
 from kestrel.api.merging import Merged, without_refusals
@@ -16,8 +16,9 @@ from kestrel.api.subjects import DESCRIPTIONS, date_made
 from kestrel.api.table import Input, Who, nothing, route
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import erasures
-from kestrel.catalogue.names import dids, listings, metadata
+from kestrel.catalogue.names import dids, homes, listings, metadata
 from kestrel.catalogue.names.dids import Author
+from kestrel.model.cells import home_of
 from kestrel.model.errors import DataIdentifierNotFound, InvalidObject
 from kestrel.model.metadata import as_text
 from kestrel.model.names import Did
@@ -86,19 +87,20 @@ async def _own(tx: Tx, ids: list[int]) -> list[tuple[Metadata, datetime | None]]
     return [(values[id_], expiry.get(id_)) for id_ in ids]
 
 
-_OWN: Merged[int, tuple[Metadata, datetime | None]] = Merged(_own, writes=False)
+_OWN: Merged[int, tuple[Metadata, datetime | None]] = Merged(_own, writes=False, cell_of=home_of)
 
 
-_EVENTS: Merged[int, int | None] = Merged(metadata.events_in, writes=False)
+_EVENTS: Merged[int, int | None] = Merged(metadata.events_in, writes=False, cell_of=home_of)
 
 
 async def _events_in(call: Call, described: list[listings.Description]) -> dict[int, int | None]:
-    """A large collection is added up in a read of its own, and a vast one not at all."""
+    """A large or spread collection is added up in a read of its own, and a vast one not at all."""
     wanted = [one for one in described if one.type != "FILE" and 0 < one.length <= metadata.MOST_ADDED_UP]
-    small = [one.id for one in wanted if one.length <= FEW_FILES]
+    small = [one.id for one in wanted if one.length <= FEW_FILES and not one.spread]
     totals = dict(zip(small, await _EVENTS.together(call, small), strict=True)) if small else {}
-    for id_ in (one.id for one in wanted if one.length > FEW_FILES):
-        [totals[id_]] = await call.read(partial(metadata.events_in, ids=[id_]))
+    for id_ in [one.id for one in wanted if one.id not in totals]:
+        count = (await metadata.events_in_parts(call.context.db, [id_])).get(id_)
+        totals[id_] = None if count is None else int(count)
     return totals
 
 
@@ -143,7 +145,8 @@ async def change_metadata(tx: Tx, did: Did, values: Metadata, author: Author) ->
     """Two of Rucio's keys are orders: `lifetime` schedules an erasure, and `is_new` wakes the subscriptions."""
     own = {key: values[key] for key in values.keys() - {"lifetime", "is_new"}}
     metadata.check_count(sum(value is not None for value in own.values()))
-    entry = (await dids.find(tx, [did]))[did]
+    tx = await homes.of(tx, did)
+    entry = (await dids.find_part(tx, [did]))[did]
     await metadata.put(tx, entry, own, author)
     if _is_set(values.get("is_new")):
         await metadata.offer_anew(tx, entry, author)
@@ -173,16 +176,14 @@ async def set_metadata_of_many(call: Call, body: ManyValues) -> None:
         for one in sorted(body.dids, key=lambda one: (one.scope, one.name)):
             await change_metadata(tx, Did(one.scope, one.name), one.meta, call.author)
 
-    await call.write(work)
+    await name_cells.write(call, [Did(one.scope, one.name) for one in body.dids], work)
 
 
 @route("DELETE", "/dids/{scope}/{name}/meta", Who.OWNER)
 async def remove_metadata_key(call: Call, scope: str, name: str, query: Key) -> None:
+    did = Did(scope, name)
+
     async def work(tx: Tx) -> None:
-        did = Did(scope, name)
-        await metadata.remove(tx, (await dids.find(tx, [did]))[did], query.key, call.author)
+        await metadata.remove(tx, (await dids.find_part(tx, [did]))[did], query.key, call.author)
 
-    await call.write(work)
-
-
-ONE_CELL_ONLY = True
+    await name_cells.write(call, [did], work)

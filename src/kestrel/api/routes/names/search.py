@@ -5,6 +5,7 @@ from collections.abc import AsyncIterator
 
 import msgspec
 
+from kestrel.api import name_cells
 from kestrel.api.call import Call
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.names import metadata, search
@@ -27,13 +28,15 @@ async def search_dids(call: Call, scope: str, query: SearchQuery) -> AsyncIterat
     """
     wanted = search.Search(scope, query.type, _alternatives(query.filters), query.recursive)
     columns = {one.key for conditions in wanted.alternatives for one in conditions} & KEPT_BY_RUCIO
-    if unknown := columns and columns - set(await call.read(lambda tx: metadata.keys_in_use(tx, columns))):
+    if unknown := columns and columns.difference(*await call.everywhere(lambda tx: metadata.keys_in_use(tx, columns))):
         raise UnsupportedOperation(f"Kestrel does not keep {min(unknown)!r} as Rucio does, and no data has that key.")
+    named = call.grid.cells and wanted.only_names
+    cells = set((await name_cells.locate(call, wanted.only_names)).values()) if named else None
     if query.long:
-        async for page in search.pages(call.context.db, wanted):
+        async for page in search.pages(call.context.db, wanted, cells):
             yield page
     else:
-        async for names in search.names(call.context.db, wanted):
+        async for names in search.names(call.context.db, wanted, cells):
             yield names
 
 
@@ -43,6 +46,3 @@ def _alternatives(text: str) -> list[list[Condition]]:
     except (ValueError, TypeError, SyntaxError, RecursionError, MemoryError, msgspec.ValidationError):
         raise InvalidObject("`filters` must be a list of dictionaries, such as [{'name': 'run*'}].") from None
     return [[condition(*pair) for pair in one.items()] for one in filters]
-
-
-ONE_CELL_ONLY = True

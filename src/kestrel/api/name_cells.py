@@ -1,0 +1,121 @@
+"""Takes a call to the cells of its names. Calls that arrive together share their questions to the directory."""
+
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+from contextlib import suppress
+from functools import partial
+from typing import Generic, TypeVar
+
+from kestrel.api.call import Call
+from kestrel.api.merging import MOST_MERGED, Merged
+from kestrel.catalogue.db.database import Work
+from kestrel.catalogue.db.directory import Answer
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.lifecycle import spread_collections
+from kestrel.catalogue.names import claims, dids, homes
+from kestrel.catalogue.names.claims import Elsewhere
+from kestrel.decisions.births import Birth
+from kestrel.model.directory import key_of
+from kestrel.model.errors import KestrelError
+from kestrel.model.names import Did
+from kestrel.runner.batcher import Batcher, BatchWork
+from kestrel.runner.context import Context
+from kestrel.runner.pace import PROMPT
+
+T = TypeVar("T")
+Item = TypeVar("Item")
+Cells = Mapping[Did, int]
+Wishes = Mapping[Did, int | None]
+
+
+def _asker(context: Context) -> Batcher[Wishes, dict[Did, int]]:
+    async def ask(calls: list[Wishes]) -> list[dict[Did, int]]:
+        found = await homes.ask(context.db, {did: wish for one in reversed(calls) for did, wish in one.items()})
+        return [Answer((did, found[did]) for did in one if did in found) for one in calls]
+
+    return Batcher(ask, PROMPT)
+
+
+_READER, _CLAIMER = partial(_asker), partial(_asker)  # Two, since a claim may wait for another.
+
+
+async def _ask(call: Call, wishes: Wishes) -> dict[Did, int]:
+    if not (call.grid.cells and 0 < len(wishes) <= MOST_MERGED):
+        return await homes.ask(call.context.db, wishes)
+    return await call.shared(_READER if None in wishes.values() else _CLAIMER)(wishes)
+
+
+async def locate(call: Call, names: Iterable[Did]) -> dict[Did, int]:
+    """The only cell that can have each name. One that is left out does not exist."""
+    return await _ask(call, dict.fromkeys(names))
+
+
+async def claim(call: Call, births: Sequence[Birth]) -> dict[Did, int]:
+    return await homes.claim(call.context.db, births, asking=partial(_ask, call))
+
+
+async def seek(call: Call, names: Iterable[Did], look: Callable[[Cells], Awaitable[dict[Did, T]]]) -> dict[Did, T]:
+    """What `look` finds of the names, each in the cell that it is given. What is left out is certainly not there."""
+    return await homes.seek(call.context.db, list(names), look, partial(_ask, call))
+
+
+class MergedByName(Generic[T]):
+    """Like `Merged`, for a read that gives None for a name which its cell lacks."""
+
+    def __init__(self, work: BatchWork[Did, T | None]) -> None:
+        self._merged = Merged(work, writes=False)
+
+    async def one(self, call: Call, name: Did) -> T:
+        [outcome] = await self.each(call, [name])
+        if isinstance(outcome, KestrelError):
+            raise outcome
+        return outcome
+
+    async def each(self, call: Call, names: Iterable[Did]) -> list[T | KestrelError]:
+        async def look(cells: Cells) -> dict[Did, T | KestrelError]:
+            outcomes = await self._merged.each(call, [*cells], cells.__getitem__)
+            return {name: one for name, one in zip(cells, outcomes, strict=True) if one is not None}
+
+        found = await seek(call, wanted := list(names), look)
+        return [found[name] if name in found else dids.missing(name) for name in wanted]
+
+
+def presenting(work: BatchWork[Item, T]) -> BatchWork[tuple[Item, Cells], T]:
+    """For a merged write whose items each come with the answer that led them to their cell."""
+
+    async def presented(tx: Tx, pairs: list[tuple[Item, Cells]]) -> Sequence[T | Exception]:
+        for cells in {id(cells): cells for _, cells in pairs}.values() if tx.grid.cells else ():
+            claims.rely_on(tx, cells)
+        return await work(tx, [item for item, _ in pairs])
+
+    return presented
+
+
+async def directed(act: Callable[[], Awaitable[T]]) -> T:
+    """For an act that asks the directory and then writes. It begins again if that answer was outdated meanwhile."""
+    with suppress(Elsewhere):
+        return await act()
+    return await act()
+
+
+async def write(call: Call, names: Sequence[Did], work: Work[T]) -> T:
+    """Like `call.write`, in the first name's cell. The work finds the others with `homes.split`."""
+
+    async def act() -> T:
+        return await write_at(call, names[0], await locate(call, names), work)
+
+    return await (directed(act) if names else call.write(work))
+
+
+async def write_at(call: Call, leader: Did, cells: Cells, work: Work[T]) -> T:
+    """Invariant: the call commits only in the leading name's cell. That never changes, so all its tries meet there."""
+    call.refused_early |= leader not in cells
+
+    async def presented(tx: Tx) -> T:
+        claims.rely_on(tx, cells)
+        outcome = await work(tx)
+        if leader not in cells and await claims.ask(tx, [leader], claiming=False):
+            raise Elsewhere(f"{leader} has been made meanwhile. It is safe to try again.")
+        return outcome
+
+    at, subject = cells.get(leader, 0), -1 - abs(key_of(leader)) // 2 if call.grid.cells and leader in cells else 0
+    return await spread_collections.finished(call.context.db.cell(at), subject, presented, partial(call.write, at=at))
