@@ -1,5 +1,6 @@
 import pytest
 
+from tests.cells.asking import asking
 from tests.cells.spread import FILES
 from tests.support.cells import running_cells
 from tests.support.rule_steps import sql
@@ -32,3 +33,9 @@ async def spread(world):
         await world.upload(name, "A", dataset="d", cell=cell)
     await world.evaluate()
     return world
+
+
+@pytest.fixture
+async def api(world, tmp_path):
+    async with asking(world, tmp_path / "api") as asker:
+        yield asker

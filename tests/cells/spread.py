@@ -5,6 +5,8 @@ from contextlib import asynccontextmanager
 from datetime import timedelta
 
 from kestrel.model.settings import ERASURE_WINDOW
+from tests.support.crossings import after
+from tests.support.rig import only
 
 FILES = "f0", "f1", "f2"
 
@@ -41,3 +43,15 @@ async def uncommitted(db, work):
     finally:
         go_on.set()
         await task
+
+
+async def half_committed(change, meanwhile):
+    """Runs `meanwhile` when only the leader of the change has committed, and returns what it does."""
+    outcomes = []
+
+    async def act():
+        outcomes.append(await meanwhile())
+
+    with after("leader committed", act):
+        await change
+    return only(outcomes)

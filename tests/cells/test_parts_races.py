@@ -12,9 +12,9 @@ from kestrel.catalogue.queues import steps
 from kestrel.daemons import expirer
 from kestrel.model.errors import DataIdentifierNotFound, RuleNotFound, ServiceUnavailable, UnsupportedOperation
 from kestrel.model.settings import ERASURE_WINDOW
-from tests.cells.spread import FILES, locks, pass_window, uncommitted
+from tests.cells.spread import FILES, half_committed, locks, pass_window, uncommitted
 from tests.support.cells import away
-from tests.support.crossings import after, left
+from tests.support.crossings import left
 from tests.support.rig import did, only
 
 CHANGES = "rule added", "rule removed", "rule extended", "rule expired", "linked", "closed", "erased", "erasure final"
@@ -26,18 +26,6 @@ async def held_up(step):
     await asyncio.wait([task], timeout=0.6)
     assert not task.done(), task
     return task
-
-
-async def half_committed(change, meanwhile):
-    """Runs `meanwhile` when only the leader of the change has committed, and returns what it does."""
-    outcomes = []
-
-    async def act():
-        outcomes.append(await meanwhile())
-
-    with after("leader committed", act):
-        await change
-    return only(outcomes)
 
 
 def changes(world, rule):

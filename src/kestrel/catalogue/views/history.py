@@ -98,13 +98,13 @@ async def _of_file(db: Database, file: int) -> AsyncIterator[list[Happening]]:
 
 
 async def _of_collection(db: Database, top: int, erased: bool, with_files: bool) -> AsyncIterator[list[Happening]]:
-    """Each part has the events of its own members. Nobody knows any more where an erased one had parts."""
-    cells = list(db.grid.cells or [0]) if erased else await parts.cells_with(db, top)
-    members = {top: cells}
+    """A collection's own events are at its home. Nobody knows any more where an erased one had parts."""
+    members: dict[int, list[int]] = {top: []}  # With the cells that may have files of each.
     if with_files:
+        cells = list(db.grid.cells or [0]) if erased else await parts.cells_with(db, top)
         beneath = await side_by_side(db.cell(cell).read(lambda tx: tx.column(SQL.beneath, top)) for cell in cells)
         for cell, ids in zip(cells, beneath, strict=True):
-            for id_ in ids[1:]:
+            for id_ in ids:
                 members.setdefault(id_, []).append(cell)
 
     async def rows(member: int, tx: Tx, after: int) -> list[asyncpg.Record]:
@@ -117,12 +117,9 @@ async def _of_collection(db: Database, top: int, erased: bool, with_files: bool)
             yield found  # Even if it is empty, so that the reader can be told to wait.
 
     for member, having in members.items():
-        async for page in _in_order(db, having, partial(rows, member)):
+        async for page in _in_order(db, [home_of(member)], partial(rows, member)):
             yield page
-        by_cell = interleaved(
-            db, partial(of_files, member), lambda one: one.id >> ID_BITS, having if with_files else ()
-        )
-        async for page in by_cell:
+        async for page in interleaved(db, partial(of_files, member), lambda one: one.id >> ID_BITS, having):
             yield page
 
 
