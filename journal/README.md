@@ -30,6 +30,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [The schema's text, and a catalogue's servers as a unit](groundwork.md)
 - [The cells follow the grid](following-the-grid.md)
 - [Which cell has a name](directory.md)
+- [Reading rules, totals and events from several cells](reading-cells.md)
 - [The home decides, and parts follow](parts.md)
 - [Fewer and cheaper transactions](cheap-transactions.md)
 - [Pauses that follow the whole cluster's load](pressure.md)

@@ -29,6 +29,7 @@ NAMES_GUARD, OF_DIRECTORY = "catalogue/migrations/0620_directory.sql", "cells/te
 ACROSS, OF_ACROSS = "catalogue/db/across.py", "cells/test_across.py::test_"
 OF_PARTS, OF_RACES = "cells/test_parts.py::test_", "cells/test_parts_races.py::test_"
 OF_PATHS, OF_AUDITS = "cells/test_paths.py::test_", "cells/test_audits.py::test_"
+OF_RULE_ROUTES = "cells/test_rule_routes.py::test_"
 OF_PLACING = "cells/test_placing_parts.py::test_"
 CONNECTIONS, DATABASE = "catalogue/db/connections.py", "catalogue/db/database.py"
 STANDBY = "catalogue/test_standby_away.py::test_an_answer_waits_for_the_standby_even_if_the_wait_is_cancelled"
@@ -677,6 +678,46 @@ MUTATIONS = {
         "await _settle_crossings(url, connection)",
         "pass",
         f"{OF_ACROSS}a_migration_settles_what_is_prepared",
+    ),
+    # Reading several cells.
+    "poll-passes-homes-gates": Mutation(
+        "catalogue/policy/readings.py",
+        "rule.did not in shut",
+        "True",
+        OF_RULE_ROUTES + "a_poll_misses_no_part_whose_spreading_is_only_prepared_at_the_home",
+    ),
+    "poll-passes-parts-gates": skipping(
+        "catalogue/policy/readings.py",
+        "rule.did in shut",
+        OF_RULE_ROUTES + "a_poll_finds_no_rule_ok_between_two_parts_commits",
+    ),
+    "poll-compares-terms": Mutation(
+        "catalogue/policy/readings.py",
+        " and wish_of(own[rule.uuid]) == wish_of(rule)",
+        "",
+        OF_RULE_ROUTES + "a_part_that_has_met_other_terms_does_not_make_a_rule_ok",
+    ),
+    "duplicate-finishes-crossing": Mutation(
+        "api/routes/policy/rules.py",
+        "repeated + twins",
+        "repeated",
+        OF_RULE_ROUTES + "a_duplicate_is_refused_only_once_every_part_has_the_rule",
+    ),
+    "paused-in-every-cell": Mutation(
+        "api/routes/policy/deletion.py",
+        "paused=all",
+        "paused=any",
+        OF_RULE_ROUTES + "a_pause_holds_only_once_every_cell_has_it",
+    ),
+    "quiet-in-every-cell": skipping(
+        "api/routes/policy/deletion.py",
+        "call.grid.cells",
+        OF_RULE_ROUTES + "a_pause_names_the_time_at_which_the_last_cell_is_quiet",
+    ),
+    "new-cells-feed-is-whole": skipping(
+        "catalogue/views/feed.py",
+        "bool(given)",
+        "cells/test_views.py::test_a_reader_is_told_of_events_that_one_cell_has_trimmed",
     ),
     # Setting work aside.
     "grid-copied-elsewhere": Mutation(

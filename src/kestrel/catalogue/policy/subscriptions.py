@@ -4,6 +4,8 @@ import re
 from collections.abc import Sequence
 from dataclasses import replace
 from datetime import datetime, timedelta
+from functools import partial
+from itertools import chain
 from typing import Any, NamedTuple
 
 import asyncpg
@@ -113,7 +115,7 @@ async def change(
     if "filter" in fields or retroactive:
         keys = Filter(new.filter).metadata_keys
         if unused := set(keys) - old.filter.keys() - await metadata.keys_in_use(tx, keys):
-            check_spelling(unused, await metadata.some_keys(tx, KEYS_COMPARED))
+            await _check_spelling(tx, unused)
     # While its filter could not be run, it saw none of the new collections.
     mended = "filter" in fields and bool(fault_of(old.filter))
     start = 0 if retroactive else old.first_did if mended else None
@@ -128,6 +130,13 @@ async def change(
     await tx.execute(SQL.change, new.id, *texts[:2], new.comment, new.priority, new.active, lifetime, start, texts[2])
     tx.events.append(Event("subscription.changed", detail=f"{new.name}: {texts[0]} -> {texts[1]}"[:1000]))
     return new.id
+
+
+async def _check_spelling(tx: Tx, unused_here: set[str]) -> None:
+    used = await tx.elsewhere(partial(metadata.keys_in_use, keys=unused_here))
+    if unused := unused_here.difference(*used.values()):
+        some = partial(metadata.some_keys, most=KEYS_COMPARED)
+        check_spelling(unused, list(dict.fromkeys(chain(await some(tx), *(await tx.elsewhere(some)).values()))))
 
 
 def _read(templates: list[Template], old: Subscription, grid: Grid, now: datetime) -> list[Reading]:
