@@ -3,12 +3,12 @@
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
-from typing import Generic, TypeVar
+from typing import Any, Generic, TypeVar
 
 from kestrel.api.call import Call
 from kestrel.api.merging import MOST_MERGED, Merged
 from kestrel.catalogue.db.database import Work
-from kestrel.catalogue.db.directory import Answer
+from kestrel.catalogue.db.directory import Answer, N
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.lifecycle import spread_collections
 from kestrel.catalogue.names import claims, dids, homes
@@ -24,11 +24,11 @@ from kestrel.runner.pace import PROMPT
 T = TypeVar("T")
 Item = TypeVar("Item")
 Cells = Mapping[Did, int]
-Wishes = Mapping[Did, int | None]
+Wishes = Mapping[N, int | None]
 
 
-def _asker(context: Context) -> Batcher[Wishes, dict[Did, int]]:
-    async def ask(calls: list[Wishes]) -> list[dict[Did, int]]:
+def _asker(context: Context) -> Batcher[Wishes[Any], dict[Any, int]]:
+    async def ask(calls: list[Wishes[N]]) -> list[dict[N, int]]:
         found = await homes.ask(context.db, {did: wish for one in reversed(calls) for did, wish in one.items()})
         return [Answer((did, found[did]) for did in one if did in found) for one in calls]
 
@@ -38,13 +38,13 @@ def _asker(context: Context) -> Batcher[Wishes, dict[Did, int]]:
 _READER, _CLAIMER = partial(_asker), partial(_asker)  # Two, since a claim may wait for another.
 
 
-async def _ask(call: Call, wishes: Wishes) -> dict[Did, int]:
+async def _ask(call: Call, wishes: Wishes[N]) -> dict[N, int]:
     if not (call.grid.cells and 0 < len(wishes) <= MOST_MERGED):
         return await homes.ask(call.context.db, wishes)
     return await call.shared(_READER if None in wishes.values() else _CLAIMER)(wishes)
 
 
-async def locate(call: Call, names: Iterable[Did]) -> dict[Did, int]:
+async def locate(call: Call, names: Iterable[N]) -> dict[N, int]:
     """The only cell that can have each name. One that is left out does not exist."""
     return await _ask(call, dict.fromkeys(names))
 

@@ -52,5 +52,7 @@ def placed(grid: Grid, id_: UUID, plan: Plan | None, held: Mapping[int, int] | N
     limits = (limit for store in stores for limit in plan.budget.covering(store))
     rooms = {one.expression: one.left - (one.held - one.spare if held is None else one.under(held)) for one in limits}
     left = {expression: None if room == math.inf else max(0, int(room)) for expression, room in rooms.items()}
+    if plan.budget.uncounted is not None:  # A cell is silent.
+        left = {expression: room for expression, room in left.items() if room is None}
     names = sorted(grid.stores[store].name for store in stores)
     return Placed(id_.hex, names, plan.files, plan.bytes, sum(plan.to_move.values()), left, at_most=plan.may_share)

@@ -7,11 +7,11 @@ from functools import partial
 from typing import TypeVar
 from uuid import UUID
 
+from kestrel.api import name_cells
 from kestrel.api.call import Call
 from kestrel.api.dry_runs import write_or_try
-from kestrel.api.merging import MOST_MERGED, Merged
+from kestrel.api.merging import Merged
 from kestrel.catalogue.db.database import CELL_PATIENCE, Work, side_by_side
-from kestrel.catalogue.db.directory import N
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.lifecycle import uploads
 from kestrel.catalogue.names import dids, homes
@@ -20,13 +20,10 @@ from kestrel.catalogue.policy import readings, rule_homes, rules
 from kestrel.catalogue.policy.progress import NOT_THERE, summed
 from kestrel.catalogue.policy.readings import Reading
 from kestrel.model.cells import home_of
-from kestrel.model.directory import Name, mark_of
-from kestrel.model.errors import DataIdentifierNotFound, RuleNotFound, ServiceUnavailable
+from kestrel.model.directory import mark_of
+from kestrel.model.errors import RuleNotFound, ServiceUnavailable
 from kestrel.model.names import Did
 from kestrel.model.rules import Progress, Rule
-from kestrel.runner.batcher import Batcher
-from kestrel.runner.context import Context
-from kestrel.runner.pace import PROMPT
 
 T = TypeVar("T")
 Ask = Callable[[list[UUID], int], Awaitable[Mapping[UUID, T]]]  # What a cell has, as their home, of these rules.
@@ -38,25 +35,6 @@ GAINED_A_CELL = "The catalogue has gained a cell. It is safe to try again."
 
 def no_rule(id_: UUID) -> RuleNotFound:
     return RuleNotFound(f"There is no rule {id_.hex}.")
-
-
-def _missing(did: Did) -> DataIdentifierNotFound:
-    return DataIdentifierNotFound(f"There is no file, dataset or container {did}.")
-
-
-def _directory(context: Context) -> Batcher[Collection[Name], Mapping[Name, int]]:
-    async def ask(calls: list[Collection[Name]]) -> list[Mapping[Name, int]]:
-        return [await homes.locate(context.db, (name for names in calls for name in names))] * len(calls)
-
-    return Batcher(ask, PROMPT)
-
-
-async def locate(call: Call, names: Collection[N]) -> dict[N, int]:
-    """Like `homes.locate`, together with other calls."""
-    if not call.grid.cells or not 0 < len(names) <= MOST_MERGED:
-        return await homes.locate(call.context.db, names)
-    found = await call.shared(_directory)(names)
-    return {name: found[name] for name in names if name in found}
 
 
 async def find(call: Call, ids: list[UUID], ask: Ask[T]) -> Mapping[UUID, T]:
@@ -72,7 +50,7 @@ async def find(call: Call, ids: list[UUID], ask: Ask[T]) -> Mapping[UUID, T]:
 
     db = call.context.db
     likely = {id_: cell for id_ in ids if (cell := mark_of(id_)) is not None} | db.directory.hints(ids)
-    found = await at(likely | await locate(call, {*ids} - likely.keys()))
+    found = await at(likely | await name_cells.locate(call, {*ids} - likely.keys()))
     if missed := {*ids} - found.keys():
         found |= await at(await rule_homes.locate(db, missed))
     return found
@@ -86,7 +64,7 @@ async def about(call: Call, did: Did, look: Callable[[Tx, dids.Entry], Awaitable
 
     for found in (await homes.read(call.context.db, [did], there)).values():
         return found
-    raise _missing(did)
+    raise dids.missing(did)
 
 
 async def change(call: Call, name: Did | UUID, work: Work[T], *, dry_run: bool = False) -> T:
@@ -117,7 +95,7 @@ async def _subject(call: Call, name: Did | UUID) -> int:
     found = await (rule_homes.subjects(db, [name]) if isinstance(name, UUID) else homes.read(db, [name], taken))
     for id_ in found.values():
         return id_
-    raise no_rule(name) if isinstance(name, UUID) else _missing(name)
+    raise no_rule(name) if isinstance(name, UUID) else dids.missing(name)
 
 
 async def finish_stating(call: Call, ids: Collection[UUID]) -> None:

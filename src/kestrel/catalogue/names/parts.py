@@ -44,15 +44,6 @@ async def listed(tx: Tx, ids: Iterable[int]) -> dict[int, list[int]]:
     return dict(found)
 
 
-async def cells_with(db: Database, id_: int) -> list[int]:
-    """The home, and each cell that had a part before this was called."""
-    if not db.grid.cells:
-        return [0]
-    others = (await db.cell(home_of(id_)).read(lambda tx: listed(tx, [id_]))).get(id_, [])
-    await db.know_of(others)
-    return [home_of(id_), *others]
-
-
 async def spread_among(tx: Tx, ids: Collection[int]) -> set[int]:
     """It needs no other cell."""
     own = {id_ for id_ in ids if is_home(tx, id_)}

@@ -101,7 +101,7 @@ async def _of_collection(db: Database, top: int, erased: bool, with_files: bool)
     """A collection's own events are at its home. Nobody knows any more where an erased one had parts."""
     members: dict[int, list[int]] = {top: []}  # With the cells that may have files of each.
     if with_files:
-        cells = list(db.grid.cells or [0]) if erased else await parts.cells_with(db, top)
+        cells = list((db.grid.cells or [0]) if erased else await parts.where(db, [top]))
         beneath = await side_by_side(db.cell(cell).read(lambda tx: tx.column(SQL.beneath, top)) for cell in cells)
         for cell, ids in zip(cells, beneath, strict=True):
             for id_ in ids:

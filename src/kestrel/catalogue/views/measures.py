@@ -95,7 +95,7 @@ async def survey(tx: Tx) -> Survey:
 
 async def survey_all(db: Database) -> Survey:
     """What can be read only from all cells together."""
-    audits = await db.read(lambda tx: findings.overview(tx, tx.grid.stores.values()))
+    audits = await findings.of_all(db, db.grid.stores.values())
     return Survey(quotas=await db.read(_quotas), audits=audits)
 
 

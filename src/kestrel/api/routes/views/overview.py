@@ -134,9 +134,10 @@ async def find_collections(call: Call, query: NameSearch) -> list[overview.Colle
 async def count_lost_files(call: Call, query: OneCollection) -> LostFiles:
     """Those beneath a dataset or container that have no good copy left."""
     entry = await ENTRIES.one(call, parse_did(query.did))
-    count = partial(overview.lost_beneath, collection=entry.id, most=MOST_COUNTED + 1)
-    cells = await parts.cells_with(call.context.db, entry.id)
-    files = sum(await side_by_side(call.read(count, at=cell) for cell in cells))
+    each = await parts.read_each(
+        call.context.db, [entry.id], lambda tx, _: overview.lost_beneath(tx, entry.id, MOST_COUNTED + 1)
+    )
+    files = sum(each)
     return LostFiles(min(files, MOST_COUNTED), files > MOST_COUNTED)
 
 
