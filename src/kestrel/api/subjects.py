@@ -23,7 +23,7 @@ async def files_by_id(tx: Tx, ids: list[int]) -> list[File | None]:
 
 
 async def _entries(tx: Tx, names: list[Did]) -> list[dids.Entry | None]:
-    return list(map((await dids.find_part(tx, names)).get, names))
+    return list(map((await dids.find_last(tx, set(names))).get, names))
 
 
 async def _descriptions(tx: Tx, names: list[Did]) -> list[Description | None]:

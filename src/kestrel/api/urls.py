@@ -50,9 +50,7 @@ async def replica_at(call: Call, url: str) -> tuple[Store, File, Replica]:
     suffix = incarnation_of(path) if call.grid.cells else None
     listed = await _LISTED.one(call, (store.id, path), home_of(suffix[0]) if suffix else 0)
     if not listed and call.grid.cells and "\0" not in path:  # Any cell may have adopted it.
-        listed = next(
-            (one[0] for one in await call.everywhere(lambda tx: _listed(tx, [(store.id, path)])) if one[0]), None
-        )
+        listed = (await paths.find(call.context.db, store.id, [path])).get(path)
     if listed:
         return store, *listed
     raise ReplicaNotFound(f"{store.name} has no replica at this URL.")

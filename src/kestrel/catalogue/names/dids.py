@@ -1,6 +1,6 @@
 """Finds files and collections by name, and says who may change them."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from contextlib import nullcontext
 from typing import NamedTuple
 
@@ -61,6 +61,11 @@ async def find(tx: Tx, names: Iterable[Did]) -> Entries:
 async def find_part(tx: Tx, names: Iterable[Did]) -> Entries:
     """For a caller that needs only the entry, which each part has from its home, or that goes to all the parts."""
     return _entries(await tx.for_all(SQL.find, set(names)))
+
+
+async def find_last(tx: Tx, names: Collection[Did]) -> Entries:
+    """Like `find_part`, as the last statement of a read."""
+    return _entries(await tx.last_rows(SQL.find, [did.scope for did in names], [did.name for did in names]))
 
 
 def _entries(rows: Iterable[asyncpg.Record]) -> Entries:
