@@ -93,7 +93,7 @@ async def remove_store(db):
 async def retire(db):
     """The steps that look for what the account has. It is its own heir, so that this can be repeated."""
     await db.run(lambda tx: tx.rows(handover.SQL.inventory, 2), long=True)
-    return await db.run(lambda tx: tx.value(handover.SQL.collections, 2, 2), long=True)
+    return await db.run(lambda tx: tx.value(handover.SQL.collections, 2, 2, None, None), long=True)
 
 
 async def on_dashboard(scope, pattern, db):

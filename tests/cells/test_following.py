@@ -30,7 +30,7 @@ from tests.support.cells import away, change_grid
 from tests.support.crossings import after, writing
 from tests.support.orders import erase, under_way
 from tests.support.rig import did, eventually
-from tests.support.rule_steps import change_store, expire, locked_at, new_account, pass_time, retire, sql
+from tests.support.rule_steps import change_store, expire, locked_at, new_account, pass_time, sql
 from tests.support.rule_steps import settle as evaluate_all
 from tests.support.world import World
 
@@ -360,12 +360,6 @@ async def test_a_new_url_is_in_all_cells_or_in_none(postgres_server, cells, impa
     async with cells[2].running(steward):
         await cells[0].db.run(partial(grid_changes.whole, work=moved))
     assert [await value(rig, urls) for rig in cells] == [1, 1, 1]
-
-
-async def test_a_handover_is_refused(cells):
-    await new_account(cells[0], "bob", {})
-    with pytest.raises(UnsupportedOperation, match="several cells"):
-        await retire(cells[0], "ada", "bob")
 
 
 async def test_a_store_that_any_cell_uses_stays_as_it_is(cells):

@@ -840,6 +840,24 @@ MUTATIONS = {
         "[]",
         f"{OF_AUDITS}what_a_dump_lacks_is_probed_in_its_cell_and_dark_files_wait_for_that",
     ),
+    "cells-stale-marker": Mutation(
+        "runner/new_markers.py",
+        "if self._db.grid.cell:",
+        "if False:",
+        "cells/test_chores.py::test_a_cell_that_is_behind_makes_no_marker_on_a_bare_mount_point",
+    ),
+    "cells-drained-alone": Mutation(
+        "catalogue/admin/drain_reports.py",
+        "done=all",
+        "done=any",
+        "cells/test_chores.py::test_a_drain_is_done_and_announced_once_the_last_cell_has_finished",
+    ),
+    "cells-early-inheritance": Mutation(
+        "catalogue/admin/handover.py",
+        "if not (tx.crossing and ids):",
+        "if True:",
+        "cells/test_chores.py::test_an_inheritance_is_later_than_what_any_cell_has_ordered_meanwhile",
+    ),
     "aside-in-an-outage": Mutation(
         "catalogue/queues/steps.py",
         "await db.commits_promptly() and lookout.outages == outages",

@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 from datetime import timedelta
+from functools import partial
 
 from kestrel.catalogue.admin import handover
 from kestrel.catalogue.cells import grid_changes
@@ -98,8 +99,13 @@ UPDATE erasures SET due = catalogue_now(), window_from = window_from - interval 
 async def retire(rig, leaver, heir):
     """Returns what was done."""
     who = await rig.db.read(lambda tx: handover.parties(tx, leaver, heir))
-    await rig.db.run(lambda tx: handover.shut_out(tx, who))
-    return [item async for items in handover.hand_over(rig.db, who, rig.db.run) for item in items]
+    change_grid = partial(grid_changes.make, rig.db)
+
+    def write(work, at=0, long=False):
+        return rig.db.cell(at).run(work, long=long)
+
+    await change_grid(lambda tx: handover.shut_out(tx, who))
+    return [item async for items in handover.hand_over(rig.db, who, write, None, change_grid) for item in items]
 
 
 async def locked_at(rig, name, *, leaving=False):

@@ -372,6 +372,20 @@ def _patience(task: Task, file: File, longest: float = LONGEST_RETRY) -> float:
     return min(longest, max(0.2, (file.seen_at - task.since).total_seconds() / 4))
 
 
+async def _look_after_stores(context: Context) -> None:
+    """What these find goes into the grid. Other cells would only load the stores to find the same."""
+    if context.db.grid.cell:
+        return
+    await together(
+        context.repeat(partial(mark_new_stores, context), every=1),
+        context.repeat(RollCall(context).step, every=1),
+        context.repeat(Renewal(context).step, every=2),
+        context.repeat(Survey(context).step, every=1),
+        context.repeat(Search(context).step, every=1),
+        context.repeat(Trials(context).step, every=1),
+    )
+
+
 async def main(context: Context) -> None:
     verifier = Verifier(context)
     checker = UploadChecker(context, verifier.recalls)
@@ -381,15 +395,10 @@ async def main(context: Context) -> None:
         Worker(context, Job.CHECK, verifier.probe, room=1000).run(),
         Worker(context, Job.PROBE, verifier.probe, room=100).run(),
         Worker(context, Job.RESCUE, verifier.rescue, room=100).run(),
-        context.repeat(partial(mark_new_stores, context), every=1),
         context.repeat(verifier.recalls.end_needless, every=1),
         context.repeat(verifier.recalls.stagings.sweep, every=SWEEP_EVERY),
         context.repeat(partial(early_bytes.measure, context), every=2, dozes=True),
-        context.repeat(RollCall(context).step, every=1),
-        context.repeat(Renewal(context).step, every=2),
-        context.repeat(Survey(context).step, every=1),
-        context.repeat(Search(context).step, every=1),
-        context.repeat(Trials(context).step, every=1),
+        _look_after_stores(context),
         context.repeat(SpaceWatch(context).step, every=1),
         context.repeat(partial(context.db.run, scrubbing.step), every=2),
     )

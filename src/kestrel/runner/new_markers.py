@@ -5,7 +5,7 @@ from collections import defaultdict
 from dataclasses import replace
 from functools import partial
 
-from kestrel.catalogue.cells import grid_changes
+from kestrel.catalogue.cells import following, grid_changes
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import markers
@@ -40,13 +40,19 @@ class NewMarkers:
 
     async def _marked(self, driver: Driver, store: Store) -> Store:
         if not self._latest(store).marker:
-            await self._db.refresh_grid()  # Made again, it could land on a mount point that is bare by now.
+            await self._hear_latest()  # Made again, it could land on a mount point that is bare by now.
         if not (store := self._latest(store)).marker:
             await self._look(driver, store)
             await self._db.refresh_grid()
         if not (store := self._latest(store)).marker:
             raise OffMarker(what_to_make(store), store=store.id, kind=Failure.OTHER)
         return store
+
+    async def _hear_latest(self) -> None:
+        if self._db.grid.cell:
+            first = self._db.cell(0)
+            await following.catch_up(self._db, first, await first.read(following.revision))
+        await self._db.refresh_grid()
 
     async def _look(self, driver: Driver, store: Store) -> None:
         awaited = replace(store, marker=store.next_marker)

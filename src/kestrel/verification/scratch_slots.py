@@ -1,4 +1,4 @@
-"""Keeps the copies within a store, of all verifiers and reapers together, to the slots that the movers leave them."""
+"""Keeps the copies within a store, of all cells' verifiers and reapers, to the slots that the movers leave them."""
 
 import asyncio
 import contextvars
@@ -57,7 +57,7 @@ class ScratchSlots:
         while loan.wanted:
             asked, held = time.monotonic(), max(loan.slots, loan.running)
             with suppress(KestrelError):  # The loan then runs out, and no further copy begins.
-                loan.slots = await self._db.run(
+                loan.slots = await self._db.cell(0).run(
                     partial(scratch_loans.renew, store=store, holder=self._holder, held=held)
                 )
                 loan.until = asked + scratch_loans.LIFE.total_seconds() / 2
@@ -66,4 +66,4 @@ class ScratchSlots:
             if not loan.wanted:
                 loan.slots = 0
                 with suppress(KestrelError):
-                    await self._db.run(partial(scratch_loans.repay, store=store, holder=self._holder))
+                    await self._db.cell(0).run(partial(scratch_loans.repay, store=store, holder=self._holder))

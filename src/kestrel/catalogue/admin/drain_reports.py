@@ -1,17 +1,21 @@
 """What is left at a store that is being drained, and why."""
 
 from datetime import datetime
+from functools import partial
+from itertools import chain
 
 import msgspec
 
+from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import stores
 from kestrel.catalogue.policy import progress
 from kestrel.decisions.draining import Cause
-from kestrel.model.errors import NotFound
+from kestrel.model.errors import NotFound, ServiceUnavailable
 from kestrel.model.settings import DELETION_PAUSED
 from kestrel.model.stores import Store
+from kestrel.model.sums import folded
 from kestrel.net.clock import clock
 
 SQL = statements_beside(__file__)
@@ -56,7 +60,37 @@ class Report(msgspec.Struct):
     more_groups: bool
 
 
+async def of_all(db: Database, name: str) -> Report:
+    """A drain is done only once it is in every cell."""
+
+    async def of_cell(cell: Database) -> Report | None:
+        try:
+            return await cell.read(partial(report, name=name))
+        except NotFound:
+            if not cell.grid.cell:
+                raise
+        return None
+
+    answers = await db.everywhere(of_cell)
+    if behind := [cell for cell, answer in answers.items() if not answer]:
+        raise ServiceUnavailable(
+            f"Cell {behind[0]} has not heard of the drain. It is safe to try again.", cell=behind[0]
+        )
+    reports = list(filter(None, answers.values()))
+    [whole] = folded([reports], "store", done=all, files=sum, bytes=sum, groups=_joined, more_groups=any)
+    more = whole.more_groups or len(whole.groups) > MOST_GROUPS
+    return msgspec.structs.replace(whole, groups=whole.groups[:MOST_GROUPS], more_groups=more)
+
+
+def _joined(of_cells: list[list[Group]]) -> list[Group]:
+    """A group speaks as a cell does that has files of it, and if possible as one in which it is blocked."""
+    ranked = sorted(chain(*of_cells), key=lambda one: (not one.files, not one.blocked))
+    groups = folded([ranked], "cause rule", files=sum, bytes=sum)
+    return sorted(groups, key=lambda one: (one.rule is not None, not one.blocked, -one.files))
+
+
 async def report(tx: Tx, name: str) -> Report:
+    """Of this cell."""
     store = tx.grid.store_named(name)
     if not (drain := await tx.row(SQL.drain, store.id)):
         raise NotFound(f"{name} is not being drained. To start: kestrel store drain {name}")
@@ -84,6 +118,6 @@ async def report(tx: Tx, name: str) -> Report:
 def _closed_to_deletion(tx: Tx, store: Store) -> str | None:
     if tx.grid[DELETION_PAUSED]:
         return "All deletion is paused."
-    if not store.open_for_deletion(clock.now()):
+    if not store.open_for_deletion(clock.of(tx.grid.cell).now()):
         return f"{store.name} is not open for deletion."
     return store.sickness if store.down else None

@@ -130,7 +130,7 @@ async def _step(tx: Tx, store: int, share: Share) -> Step | None:
         )
         done = empty and not (needing or await tx.value(SQL.drifting, store, drift.STEP))
         await tx.execute(SQL.end_pass, store, drain.pass_number, done)
-        if done and not row["emptied"]:
+        if done and not row["emptied"] and await _is_last_to_finish(tx, store):
             tx.events.append(Event("store.drained", store=store))
         return Step(drain, [])
     if not row["after_file"]:
@@ -146,6 +146,13 @@ async def _step(tx: Tx, store: int, share: Share) -> Step | None:
         ),
     )
     return Step(drain, last_copies)
+
+
+async def _is_last_to_finish(tx: Tx, store: int) -> bool:
+    """Cells that finish together take turns, on cell 0's row."""
+    if tx.grid.cell:
+        await (await tx.at(0)).execute(SQL.get, store)
+    return all((await tx.elsewhere(lambda cell: cell.value(SQL.is_emptied, store))).values())
 
 
 async def _step_again(tx: Tx, item: Item) -> Step | None:

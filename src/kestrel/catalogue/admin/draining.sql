@@ -35,6 +35,9 @@ SELECT * FROM drains WHERE store = $1 AND pass_from <= catalogue_now() FOR UPDAT
 -- name: get
 SELECT * FROM drains WHERE store = $1 FOR UPDATE;
 
+-- name: is_emptied
+SELECT emptied FROM drains WHERE store = $1;
+
 -- name: advance
 UPDATE drains SET after_file = $2 WHERE store = $1;
 

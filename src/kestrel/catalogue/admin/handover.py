@@ -5,7 +5,8 @@ Each step commits by itself and moves only what the leaver still has, so an inte
 
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from functools import partial
-from typing import Literal, NamedTuple, Protocol
+from itertools import chain
+from typing import Any, Literal, NamedTuple, cast
 
 import msgspec
 
@@ -13,13 +14,15 @@ from kestrel.catalogue.copies import files
 from kestrel.catalogue.db import tries
 from kestrel.catalogue.db.database import Database, T, Work
 from kestrel.catalogue.db.statements import statements_beside
-from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.db.transaction import Tx, side_by_side
 from kestrel.catalogue.erasure import erasures
 from kestrel.catalogue.erasure.held import files_of
+from kestrel.catalogue.names import parts
 from kestrel.catalogue.people import access, accounts, scopes
 from kestrel.catalogue.policy import limits, revision
 from kestrel.decisions.inheritance import joined
 from kestrel.model.accounts import ROOT, Account
+from kestrel.model.cells import ID_BITS
 from kestrel.model.errors import Conflict, InvalidObject, UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.units import format_size
@@ -27,6 +30,7 @@ from kestrel.model.units import format_size
 SQL = statements_beside(__file__)
 
 RULES_A_PAGE = 50
+COLLECTIONS_A_PAGE = 200  # With several cells, where each takes a few locks.
 
 
 class Item(msgspec.Struct):
@@ -42,8 +46,7 @@ class Parties(NamedTuple):
     heir: Account
 
 
-class Write(Protocol):
-    async def __call__(self, work: Work[T], *, long: bool = False) -> T: ...
+Write = Callable[..., Awaitable[Any]]  # Like `Database.run`. It does so in cell 0, or `at` another.
 
 
 async def _leaver(tx: Tx, name: str) -> Account:
@@ -52,8 +55,6 @@ async def _leaver(tx: Tx, name: str) -> Account:
 
 
 async def parties(tx: Tx, leaver: str, heir: str) -> Parties:
-    if tx.grid.cells:
-        raise UnsupportedOperation("An account cannot be handed over yet in a catalogue of several cells.")
     known = {leaver: await _leaver(tx, leaver), heir: await accounts.named(tx, heir)}
     if leaver in (heir, ROOT):
         raise UnsupportedOperation(f"{leaver} cannot be handed over{' to itself' * (leaver == heir)}.")
@@ -63,7 +64,8 @@ async def parties(tx: Tx, leaver: str, heir: str) -> Parties:
 
 
 async def preview(tx: Tx, who: Parties) -> list[Item]:
-    [(rules, collections, file_count, subscriptions, orders)] = await tx.rows(SQL.inventory, who.leaver.id)
+    counts = await side_by_side(cell.rows(SQL.inventory, who.leaver.id) for cell in await tx.everywhere())
+    rules, collections, file_count, subscriptions, orders = map(sum, zip(*chain(*counts), strict=True))
     return [
         *(Item("membership", detail=f"{identity} in {name}") for identity, name in await _memberships(tx, who.leaver)),
         *(_quota_item(expression, size) for expression, size in (await _new_limits(tx, who)).items()),
@@ -74,54 +76,69 @@ async def preview(tx: Tx, who: Parties) -> list[Item]:
 
 
 async def hand_over(
-    db: Database, who: Parties, write: Write, this_try: tries.Try | None = None
+    db: Database, who: Parties, write: Write, this_try: tries.Try | None = None, change_grid: Write | None = None
 ) -> AsyncIterator[list[Item]]:
-    """Call it after `shut_out`. Yields what has been committed. The quota moves before the rules that need it."""
-    leaver, heir = who.leaver.id, who.heir.id
+    """Call it after `shut_out`. Yields what has been committed. The quota moves before the rules that need it.
 
-    async def step(work: Work[T], *, long: bool = False) -> T:
+    `change_grid` is like `write`, and returns once all cells have the change.
+    """
+    leaver, change_grid = who.leaver.id, change_grid or write
+    cells: dict[int, Write] = {0: write} | {cell: partial(write, at=cell) for cell in db.grid.cells if cell}
+
+    async def step(run: Write, work: Work[T], *, long: bool = False) -> T:
         async def while_shut_out(tx: Tx) -> T:
             if (await _leaver(tx, who.leaver.name)).status == "active":
                 raise UnsupportedOperation(f"{who.leaver.name} is active again, so nothing more is handed over.")
             return await work(tx)
 
-        return await write(while_shut_out, long=long)
+        return cast(T, await run(while_shut_out, long=long))
 
-    async def tell(work: Work[list[Item]], *, long: bool = False) -> list[Item]:
+    async def tell(run: Write, work: Work[list[Item]], *, long: bool = False) -> list[Item]:
         async def noted(tx: Tx) -> list[Item]:
             await tries.note_part(tx, this_try, items := await work(tx))
             return items
 
-        return await step(noted, long=long)
+        return await step(run, noted, long=long)
 
     async def call_off(tx: Tx) -> list[Item]:
         count = await erasures.call_off_for_leaver(tx, leaver, RULES_A_PAGE)
         return [Item("erasures", count)] if count else []
 
-    async def give_collections(tx: Tx) -> list[Item]:
-        return [Item("collections", await tx.value(SQL.collections, leaver, heir))]
+    for run in cells.values():
+        for items in await step(run, lambda tx: tries.parts(tx, this_try, list[Item])):
+            yield items
+        # First, since the rules that they ended come back, need the leaver's quota, and go to the heir.
+        while items := await tell(run, call_off):
+            yield items
+    yield await tell(change_grid, partial(_give_rights, who=who))
+    for run in cells.values():
+        while True:
+            yield (items := await tell(run, partial(_give_collections, who=who), long=True))
+            if not db.grid.cells or not items[0].count:
+                break
+    for cell, run in cells.items():
+        await step(run, lambda tx: tx.execute(SQL.doubt_keepers, leaver), long=True)
+        after = 0
+        while page := await db.cell(cell).read(partial(_rules_after, account=leaver, after=after)):
+            yield [item for id_, uuid in page for item in await _give_rule(partial(tell, run), id_, uuid, who)]
+            after = page[-1][0]
+    await step(change_grid, partial(_remove_limits, leaver=who.leaver))
+    for cell, run in cells.items():
+        arriving = await step(run, lambda tx: tx.column(SQL.arriving, leaver), long=True)
+        async for ids in _files(db.cell(cell), leaver, arriving):
+            yield await tell(run, partial(_give_files, who=who, ids=ids))
+    for run in cells.values():
+        await step(run, lambda tx: tx.execute(SQL.review_orders, leaver))  # Those that an administrator gave meanwhile.
 
-    for items in await step(lambda tx: tries.parts(tx, this_try, list[Item])):
-        yield items
-    # First, since the rules that they ended come back, need the leaver's quota, and go to the heir.
-    while items := await tell(call_off):
-        yield items
-    yield await tell(partial(_give_rights, who=who))
-    yield await tell(give_collections, long=True)
-    after = 0
-    while page := await db.read(partial(_rules_after, account=leaver, after=after)):
-        yield [item for id_, uuid in page for item in await _give_rule(tell, id_, uuid, who)]
-        after = page[-1][0]
-    await step(partial(_remove_limits, leaver=who.leaver))
-    # Before the registered files, since an upload may become one of those at any moment.
-    arriving = await step(lambda tx: tx.column(SQL.arriving, leaver), long=True)
+
+async def _files(db: Database, owner: int, arriving: list[int]) -> AsyncIterator[list[int]]:
+    """The registered ones come last, since an upload may become one of those at any moment."""
     for start in range(0, len(arriving), files.MOST_HELD):
-        yield await tell(partial(_give_files, who=who, ids=arriving[start : start + files.MOST_HELD]))
+        yield arriving[start : start + files.MOST_HELD]
     after = 0
-    while ids := await db.read(partial(files_of, account=leaver, after=after)):
-        yield await tell(partial(_give_files, who=who, ids=ids))
+    while ids := await db.read(partial(files_of, account=owner, after=after)):
+        yield ids
         after = ids[-1]
-    await step(lambda tx: tx.execute(SQL.review_orders, leaver))  # Those that an administrator gave meanwhile.
 
 
 async def _memberships(tx: Tx, leaver: Account) -> list[tuple[str, str]]:
@@ -180,13 +197,17 @@ async def _give_rights(tx: Tx, who: Parties) -> list[Item]:
 
 async def _remove_limits(tx: Tx, leaver: Account) -> None:
     """A rule that stays in force needs them for the files that join it."""
-    if not await _rules_after(tx, leaver.id, 0):
+    left = partial(_rules_after, account=leaver.id, after=0)
+    if not (await left(tx) or any((await tx.elsewhere(left)).values())):
         for expression in (await limits.of(tx, [leaver.id]))[leaver.id]:
             await limits.remove_of(tx, leaver, expression)
 
 
 async def _rules_after(tx: Tx, account: int, after: int) -> list[tuple[int, str]]:
-    return [(id_, uuid.hex) for id_, uuid in await tx.rows(SQL.rules, account, after, RULES_A_PAGE)]
+    """Those whose home is this cell."""
+    first = tx.grid.cell << ID_BITS
+    rows = await tx.rows(SQL.rules, account, max(after, first), RULES_A_PAGE)
+    return [(id_, uuid.hex) for id_, uuid in rows if parts.is_home(tx, id_)]
 
 
 async def _give_rule(
@@ -206,11 +227,27 @@ async def _give_rule(
         return [Item("refused", detail=f"Rule {uuid}: {refusal.message}")]
 
 
+async def _tell_cells(tx: Tx, heir: Account, kind: str, ids: list[int]) -> int | None:
+    """Returns a serial that is later than any order in any cell, so that none of the heir's reaches what it gains."""
+    if not (tx.crossing and ids):
+        return None
+    tx.crossing.subjects.add(ids[0])  # All cells then go on from the same serial.
+    return int(max(await side_by_side(cell.value(SQL.note_gain, heir.id, kind) for cell in await tx.everywhere())))
+
+
+async def _give_collections(tx: Tx, who: Parties) -> list[Item]:
+    """With one cell, all of them. Otherwise a page of those whose home is this one."""
+    ids = await tx.column(SQL.own_collections, who.leaver.id, COLLECTIONS_A_PAGE) if tx.grid.cells else None
+    serial = await _tell_cells(tx, who.heir, "collections", ids or [])
+    return [Item("collections", await tx.value(SQL.collections, who.leaver.id, who.heir.id, ids, serial))]
+
+
 async def _give_files(tx: Tx, who: Parties, ids: list[int]) -> list[Item]:
     """Under the hold, so that held copies and lost files move to the heir's totals."""
     async with files.hold(tx, ids) as held:
         theirs = [file for file in held.values() if file.owner == who.leaver.id]
         for file in theirs:
             file.owner = who.heir.id
-        await tx.execute(SQL.set_owner, [file.id for file in theirs], who.heir.id)
+        given = [file.id for file in theirs]
+        await tx.execute(SQL.set_owner, given, who.heir.id, await _tell_cells(tx, who.heir, "files", given))
     return [Item("files", len(theirs))]

@@ -24,14 +24,23 @@ UPDATE subscriptions s SET account = $2, updated_at = catalogue_now(),
                 THEN s.name || '-' || s.id ELSE s.name END
 WHERE account = $1 RETURNING name;
 
+-- name: note_gain
+INSERT INTO rights_given (account, kind) VALUES ($1, $2)
+ON CONFLICT (account, kind) DO UPDATE SET serial = excluded.serial RETURNING serial;
+
+-- name: own_collections
+SELECT id FROM dids WHERE kind <> 'file' AND owner = $1 AND owner > 0 AND id >> 48 = (SELECT id FROM this_cell) LIMIT $2;
+
 -- name: collections
-WITH given AS (UPDATE dids SET owner = $2, inherited = (SELECT next_serial())
-    WHERE kind <> 'file' AND owner = $1 AND owner > 0 RETURNING 1),
+WITH given AS (UPDATE dids SET owner = $2, inherited = (SELECT coalesce($4::bigint, next_serial()))
+    WHERE kind <> 'file' AND owner = $1 AND owner > 0 AND ($3::bigint[] IS NULL OR id = ANY($3)) RETURNING 1),
 gained AS (
     INSERT INTO rights_given (account, kind) SELECT $2, 'collections' WHERE EXISTS (TABLE given)
-    ON CONFLICT (account, kind) DO UPDATE SET serial = excluded.serial),
-kept AS (INSERT INTO keeper_doubts (file) SELECT id FROM dids WHERE keeper = $1)
+    ON CONFLICT (account, kind) DO UPDATE SET serial = excluded.serial)
 SELECT count(*) FROM given;
+
+-- name: doubt_keepers
+INSERT INTO keeper_doubts (file) SELECT id FROM dids WHERE keeper = $1;
 
 -- name: arriving
 -- Files that are being uploaded or are on their way to tape have no index by owner, but each is queued.
@@ -45,18 +54,20 @@ WHERE owner = $1 AND state = 'provisional';
 WITH gained AS (
     INSERT INTO rights_given (account, kind) VALUES ($2, 'files')
     ON CONFLICT (account, kind) DO UPDATE SET serial = excluded.serial RETURNING serial)
-UPDATE dids SET owner = $2, inherited = (SELECT serial FROM gained) WHERE id = ANY($1::bigint[]);
+UPDATE dids SET owner = $2, inherited = (SELECT coalesce($3::bigint, serial) FROM gained) WHERE id = ANY($1::bigint[]);
 
 -- name: rules
 SELECT id, uuid FROM rules WHERE (account, id) > ($1, $2) AND account <= $1 AND ended IS NOT TRUE
 ORDER BY account, id LIMIT $3;
 
 -- name: inventory
-SELECT (SELECT count(*) FROM rules WHERE account = $1 AND NOT ended),
-    (SELECT count(*) FROM dids WHERE kind <> 'file' AND owner = $1 AND owner > 0),
+-- What this cell has only a copy of is left out.
+SELECT (SELECT count(*) FROM rules WHERE account = $1 AND NOT ended AND id >> 48 = here.id),
+    (SELECT count(*) FROM dids WHERE kind <> 'file' AND owner = $1 AND owner > 0 AND id >> 48 = here.id),
     (SELECT count(*) FROM dids WHERE owner = $1 AND kind = 'file' AND state = 'registered'),
-    (SELECT count(*) FROM subscriptions WHERE account = $1),
-    (SELECT count(*) FROM erasures WHERE account = $1 AND stage <> 'final');
+    (SELECT count(*) FROM subscriptions WHERE account = $1 AND here.id = 0),
+    (SELECT count(*) FROM erasures WHERE account = $1 AND stage <> 'final' AND did >> 48 = here.id)
+FROM this_cell here;
 
 -- name: review_orders
 SELECT review_orders($1);

@@ -6,8 +6,10 @@ from random import Random
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.grid import stores
 from kestrel.catalogue.queues import tasks
 from kestrel.decisions.scrubbing import share_out
+from kestrel.model.cells import ID_BITS
 from kestrel.model.settings import SCRUB_BYTES, SCRUB_EVERY, SCRUB_FILES
 from kestrel.model.tasks import Job, Queue, Urgency
 
@@ -22,21 +24,30 @@ async def step(tx: Tx) -> None:
     if not (period := tx.grid[SCRUB_EVERY]) or not (position := await tx.row(SQL.position)):
         return
     start, last, moved_at, now = position
-    ids = max(1, last)
+    ids = max(1, last - (tx.grid.cell << ID_BITS))
     length = min(LONGEST_STEP, ids, int(ids * ((now - moved_at) / period)))
     if length < min(SHORTEST_STEP, ids):
         return
     old: dict[int, list[tuple[int, int]]] = defaultdict(list)
     for store, file, size in await tx.rows(SQL.old_replicas, start, start + length, now - period / 2):
         old[store].append((file, size))
-    days = period * (length / ids) / timedelta(days=1)
-    queued = {}
+    covered = period * (length / ids) / timedelta(days=1)
+    queued, parts = {}, await _parts_of_budgets(tx, list(old))
     for id_ in await tx.column(SQL.not_behind, list(old), MOST_WAITING):
         store = tx.grid.stores[id_]
         if store.readable(now) and not store.sick_reading_since:
+            days = covered * parts.get(id_, 1)
             size = 0 if store.tape else tx.grid[SCRUB_BYTES] * days
             share = share_out(old[id_], tx.grid[SCRUB_FILES] * days, size, CHANCE)
             queued[Queue(Job.PROBE, id_, Urgency.BULK)] = dict.fromkeys(share.to_read, 0)
             queued[Queue(Job.CHECK, id_, Urgency.BULK)] = dict.fromkeys(share.to_check, 0)
     await tasks.enqueue(tx, queued)
     await tx.execute(SQL.move, start + length if start + length < last else 0)
+
+
+async def _parts_of_budgets(tx: Tx, ids: list[int]) -> dict[int, float]:
+    """The cells divide a store's budget as they do its replicas."""
+    if not (others := await tx.elsewhere(lambda cell: stores.contents(cell, ids), leaving_out_silent=True)):
+        return {}
+    own = await stores.contents(tx, ids)
+    return {id_: own[id_][0] / max(1, sum(each[id_][0] for each in (own, *others.values()))) for id_ in ids}

@@ -1,5 +1,7 @@
 -- name: position
-SELECT after_file, coalesce((SELECT max(file) FROM file_states), 0), moved_at, catalogue_now() FROM scrubber FOR UPDATE SKIP LOCKED;
+-- It skips ids that are not in use, such as those below the cell's own.
+SELECT coalesce((SELECT min(file) - 1 FROM file_states WHERE file > after_file), after_file),
+    coalesce((SELECT max(file) FROM file_states), 0), moved_at, catalogue_now() FROM scrubber FOR UPDATE SKIP LOCKED;
 
 -- name: old_replicas
 SELECT store, file, (SELECT bytes FROM dids WHERE id = r.file) FROM replicas r

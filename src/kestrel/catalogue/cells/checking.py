@@ -6,7 +6,7 @@ from functools import partial
 
 from kestrel.catalogue.audit import check
 from kestrel.catalogue.audit.check import SAMPLES, Outcome
-from kestrel.catalogue.cells import comparison
+from kestrel.catalogue.cells import comparison, lending
 from kestrel.catalogue.copies import path_cells
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.directory import Directory
@@ -46,6 +46,10 @@ async def _counted(compare: Callable[[Database], Awaitable[list[str]]], db: Data
     return len(found := await compare(db)), _few(found)
 
 
+async def _overlent(db: Database) -> list[str]:
+    return [] if db.grid.cell else await lending.differences(db)
+
+
 async def _strays(db: Database) -> tuple[int, list[str]]:
     """A claim comes before its name and never changes, so no snapshot is needed."""
     cell, count, samples = db.grid.cell, 0, list[str]()
@@ -78,4 +82,5 @@ BETWEEN_CELLS: dict[str, Callable[[Database], Awaitable[tuple[int, list[str]]]]]
     "every part is like its home": partial(_counted, parts.compare),
     "the directory leads to every name": _strays,
     "the directory leads to every claimed path": _stray_paths,
+    "no more is lent than there is": partial(_counted, _overlent),
 }

@@ -120,6 +120,7 @@ async def _fill(tx: Tx, first: Cell, new: Cell, export: Export) -> None:
     if await _is_filled(tx, first, new):
         return
     await timekeeping.take_over(tx.connection, export.clock)
+    await tx.execute("UPDATE scrubber SET moved_at = catalogue_now()")
     await tx.execute(SQL.become, new.id)
     await tx.execute(following.SQL.enter, export.revision)
     await tx.execute(SQL.set_ranges, new.id << ID_BITS)

@@ -14,7 +14,8 @@ from kestrel.model.units import format_duration
 
 NOTE_TOKEN_LIFE = """
     WITH over AS (DELETE FROM former_token_lives WHERE until < catalogue_now())
-    INSERT INTO former_token_lives SELECT $1, catalogue_now() + $2 WHERE EXISTS (SELECT FROM dids)"""
+    INSERT INTO former_token_lives SELECT $1, catalogue_now() + $2
+    WHERE EXISTS (SELECT FROM dids) OR EXISTS (SELECT FROM cells)"""
 FORMER_TOKEN_LIFE = "SELECT max(life) FROM former_token_lives WHERE until > catalogue_now()"
 
 

@@ -63,12 +63,9 @@ async def start_drain(call: Call, name: str, body: Draining) -> None:
 
 @route("GET", "/v1/stores/{name}/drain", Who.USER)
 async def show_drain(call: Call, name: str) -> drain_reports.Report:
-    return await call.read(lambda tx: drain_reports.report(tx, name))
+    return await drain_reports.of_all(call.context.db, name)
 
 
 @route("DELETE", "/v1/stores/{name}/drain", Who.ADMIN)
 async def cancel_drain(call: Call, name: str) -> None:
     await call.change_grid(lambda tx: draining.cancel(tx, name))
-
-
-ONE_CELL_ONLY = ["show_drain"]

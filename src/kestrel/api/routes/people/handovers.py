@@ -25,10 +25,8 @@ async def retire_account(call: Call, account: str, body: Retiring) -> AsyncItera
     if body.dry_run:
         yield await call.write(lambda tx: handover.preview(tx, who), long=True)
         return
-    yield await call.write(tries.once(call.numbered_try, list[handover.Item], lambda tx: handover.shut_out(tx, who)))
+    shut_out = tries.once(call.numbered_try, list[handover.Item], lambda tx: handover.shut_out(tx, who))
+    yield await call.change_grid(shut_out)
     await asyncio.sleep(TRUSTED_FOR)  # Until the API processes have forgotten the tokens.
-    async for items in handover.hand_over(call.context.db, who, call.write, call.numbered_try):
+    async for items in handover.hand_over(call.context.db, who, call.write, call.numbered_try, call.change_grid):
         yield items
-
-
-ONE_CELL_ONLY = True
