@@ -71,6 +71,19 @@ async def split(tx: Tx, items: Iterable[Item], name_of: Callable[[Item], Did]) -
     return {await tx.at(cell): [listed[place] for place in groups[cell]] for cell in sorted(groups)}
 
 
+async def each(
+    tx: Tx,
+    items: Sequence[Item],
+    name_of: Callable[[Item], Did],
+    work: Callable[[Tx, list[Item]], Awaitable[Sequence[T]]],
+) -> list[T]:
+    """Runs the work on each cell's items, in this one transaction. The results are in the items' order."""
+    results: dict[int, T] = {}
+    for there, places in (await split(tx, range(len(items)), lambda place: name_of(items[place]))).items():
+        results.update(zip(places, await work(there, [items[place] for place in places]), strict=True))
+    return [results[place] for place in range(len(items))]
+
+
 async def of(tx: Tx, did: Did) -> Tx:
     [there] = await split(tx, [did], lambda name: name)
     return there

@@ -9,7 +9,7 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 
-from kestrel.api.by_name import by_name
+from kestrel.api import name_cells
 from kestrel.api.call import Call
 from kestrel.api.inputs import MANY
 from kestrel.api.merging import Merged, attempt, for_each, refusal_or_result, without_refusals
@@ -29,6 +29,7 @@ from kestrel.net.pacing import paced
 
 Reason = Annotated[str, msgspec.Meta(max_length=1000)] | None
 Refused = dict[str, list[str]]  # By store: what was named, and why it was not accepted.
+_NAME = attrgetter("did")
 _SUSPECTS: Merged[Report, None] = Merged(reports.suspect, writes=True)
 
 
@@ -120,7 +121,7 @@ async def _suspect(call: Call, given: list[Report | KestrelError]) -> list[Kestr
         outcomes = await _SUSPECTS.each(call, given)
         if not call.grid.cells:  # The write has brought the grid up to date.
             return outcomes
-    cells = await homes.locate(call.context.db, (one.did for one in given if isinstance(one, Report)))
+    cells = await name_cells.locate(call, (one.did for one in given if isinstance(one, Report)))
     return await _SUSPECTS.each(call, given, lambda report: cells.get(report.did, 0))
 
 
@@ -168,13 +169,14 @@ async def list_suspicions(call: Call, query: SuspicionFilter) -> list[Suspicion]
 async def declare_bad(call: Call, body: BadReplicas) -> Refused:
     """Unlists the replicas at once. Their bytes go only after another copy has been checked."""
     found = await _reports(call, body.replicas, body.reason)
-    named = await by_name(call, [one for one in found if isinstance(one, Report)], attrgetter("did"))
+    sound = [one for one in found if isinstance(one, Report)]
 
     async def work(tx: Tx) -> Refused:
-        outcomes = iter(await named.each(tx, reports.declare_bad))
+        outcomes = iter(await homes.each(tx, sound, _NAME, reports.declare_bad))
         return _refused(body.replicas, [one if isinstance(one, KestrelError) else next(outcomes) for one in found])
 
-    return await call.write(tries.once(call.numbered_try, Refused, work), at=named.leader)
+    # Its tries meet in cell 0, since a repeat may find other URLs listed.
+    return await call.write(tries.once(call.numbered_try, Refused, work))
 
 
 @route("POST", "/replicas/bad/dids", Who.OWNER, status=201, adds=nothing)
@@ -189,20 +191,25 @@ async def declare_states(call: Call, body: PfnStates) -> None:
     found, until = without_refusals(await _reports(call, body.pfns, body.reason)), body.expires_at
     if (until is None) == (body.state == "TEMPORARY_UNAVAILABLE"):
         raise InvalidObject("The state TEMPORARY_UNAVAILABLE, and no other, goes with expires_at.")
-    named = await by_name(call, found, attrgetter("did"))
 
     async def work(tx: Tx) -> None:
         record = reports.declare_bad if body.state == "BAD" else reports.suspect
-        without_refusals(await named.each(tx, partial(reports.hide, until=_utc(until)) if until else record))
+        hide = partial(reports.hide, until=_utc(until)) if until else None
+        without_refusals(await homes.each(tx, found, _NAME, hide or record))
 
-    await call.write(work, at=named.leader)
+    await name_cells.write(call, list(map(_NAME, found)), work)
 
 
 @route("POST", "/replicas/tombstone", Who.OWNER, status=201, adds=nothing)
 async def release_replicas(call: Call, body: Tombstones) -> None:
     """Lets the reaper have these replicas now. A locked replica or a last copy is refused."""
-    named = await by_name(call, [Report(one.did, one.rse, call.author) for one in body.replicas], attrgetter("did"))
-    await call.write(lambda tx: named.each(tx, reports.release), at=named.leader)
+    unwanted = [Report(one.did, one.rse, call.author) for one in body.replicas]
+
+    async def work(tx: Tx) -> None:
+        for there, own in (await homes.split(tx, unwanted, _NAME)).items():
+            await reports.release(there, own)
+
+    await name_cells.write(call, list(map(_NAME, unwanted)), work)
 
 
 @route("DELETE", "/replicas", Who.OWNER)

@@ -9,7 +9,7 @@ from uuid import UUID
 import msgspec
 from msgspec import Meta
 
-from kestrel.api.by_name import by_name
+from kestrel.api import name_cells
 from kestrel.api.call import Call
 from kestrel.api.replies import Failure
 from kestrel.api.table import Input, Who, nothing, route
@@ -17,6 +17,7 @@ from kestrel.catalogue.audit import dark, findings
 from kestrel.catalogue.copies.files import MOST_HELD
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.lifecycle import lost_files, write_offs
+from kestrel.catalogue.names import homes
 from kestrel.catalogue.people import accounts
 from kestrel.model.audit import DarkState, LossOutcome
 from kestrel.model.cells import home_of
@@ -102,13 +103,14 @@ async def list_lost_files(call: Call, query: LostFilter) -> AsyncIterator[list[L
 @route("POST", "/v1/lost/write-off", Who.OWNER, adds=nothing)
 async def write_off(call: Call, body: WritingOff) -> list[WrittenOff]:
     """Takes lost files out of their datasets, so that their rules can be satisfied. They return if their bytes do."""
-    named = await by_name(call, [parse_did(did) for did in body.dids], lambda did: did)
+    names = [parse_did(did) for did in body.dids]
 
     async def work(tx: Tx) -> list[WrittenOff]:
-        outcomes = zip(body.dids, await named.each(tx, partial(write_offs.write_off, author=call.author)), strict=True)
+        errors = await homes.each(tx, names, lambda did: did, partial(write_offs.write_off, author=call.author))
+        outcomes = zip(body.dids, errors, strict=True)
         return [WrittenOff(did, Failure.of(error) if error else None) for did, error in outcomes]
 
-    return await call.write_once(work, at=named.leader)
+    return await name_cells.write(call, names, call.once(work))
 
 
 @route("POST", "/v1/audit/{store}/approve", Who.ADMIN)

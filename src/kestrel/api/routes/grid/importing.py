@@ -7,7 +7,7 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 
-from kestrel.api.by_name import ByName, by_name
+from kestrel.api import name_cells
 from kestrel.api.call import Call
 from kestrel.api.dry_runs import write_or_try
 from kestrel.api.merging import attempt, without_refusals
@@ -115,7 +115,7 @@ async def import_collections(
         without_refusals(await collections.create_each(tx, [new]))
         return True
 
-    async def work(tx: Tx, own: list[ImportedCollection]) -> list[Adopted]:
+    async def create_each(tx: Tx, own: list[ImportedCollection]) -> list[Adopted]:
         claims.present(tx, cells)
         outcomes = []
         for one in own:
@@ -125,10 +125,16 @@ async def import_collections(
                 outcomes.append(Adopted(one.did, False, Failure.of(refusal)))
         return outcomes
 
-    valid = {one.did: did for one in body if isinstance(did := attempt(parse_did, one.did), Did)}
-    cells = await homes.claim(call.context.db, [Birth(did) for did in valid.values()])
-    named = ByName(call, body, [valid.get(one.did, Did("", "")) for one in body], cells)
-    return await call.write(partial(named.each, work=work), at=named.leader)
+    parsed = [attempt(parse_did, one.did) for one in body]
+    names = [did for did in parsed if isinstance(did, Did)]
+    valid = [one for one, did in zip(body, parsed, strict=True) if isinstance(did, Did)]
+    cells = await name_cells.claim(call, list(map(Birth, names)))
+    work = partial(homes.each, items=valid, name_of=lambda one: parse_did(one.did), work=create_each)
+    made = iter(await name_cells.write(call, names, work))
+    return [
+        next(made) if isinstance(did, Did) else Adopted(one.did, False, Failure.of(did))
+        for one, did in zip(body, parsed, strict=True)
+    ]
 
 
 class Described(Input):
@@ -146,15 +152,12 @@ class Descriptions(Input):
 async def import_descriptions(call: Call, body: Descriptions) -> list[imported.Refusal]:
     """Gives DIDs their metadata and their dates. A key that was changed here since an import took it is refused."""
     wanted = {parse_did(one.did): imported.Description(one.metadata, one.created_at) for one in body.dids}
-    named = await by_name(call, list(wanted), lambda did: did)
 
     async def work(tx: Tx) -> list[imported.Refusal]:
-        refusals: list[imported.Refusal] = []
+        return [
+            refusal
+            for there, own in (await homes.split(tx, wanted, lambda did: did)).items()
+            for refusal in await imported.describe(there, {did: wanted[did] for did in own}, call.author)
+        ]
 
-        async def describe(there: Tx, own: list[Did]) -> None:
-            refusals.extend(await imported.describe(there, {did: wanted[did] for did in own}, call.author))
-
-        await named.each(tx, describe)
-        return refusals
-
-    return await write_or_try(call, work, dry_run=body.dry_run, at=named.leader)
+    return await write_or_try(call, work, dry_run=body.dry_run)
