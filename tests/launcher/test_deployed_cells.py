@@ -1,10 +1,18 @@
 """Cells in a cluster file, with each machine a folder on a loopback address of its own."""
 
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+
+import psycopg
 import pytest
 
 from kestrel.launcher.plan import Plan
 from kestrel.model.errors import InvalidObject
-from tests.launcher.test_deploy import MACHINES, contents, write
+from tests.launcher.test_deploy import MACHINES, contents, some_ports, write
+from tests.support.cluster import Cluster, wait_until
+from tests.support.traffic import Traffic
+
+RANDOM = '[settings]\ncells.births = "random"\n'
 
 
 @pytest.fixture(autouse=True)
@@ -43,3 +51,52 @@ def test_a_wrong_change_of_cells_is_explained_and_nothing_is_written(tmp_path, m
     with pytest.raises(InvalidObject, match=message):
         write(tmp_path, machines)
     assert contents(home) == before
+
+
+@contextmanager
+def running(home, hosts):
+    machines = [Cluster(home.machine(f"127.0.0.{last}").root) for last in hosts]
+    with ThreadPoolExecutor(2 * len(machines)) as threads:
+        try:
+            list(threads.map(Cluster.start, machines))
+            yield machines
+        finally:
+            list(threads.map(Cluster.stop, machines))
+
+
+@pytest.mark.slow
+def test_lone_cells_are_founded_together_and_one_that_is_away_keeps_no_machine_from_starting(tmp_path):
+    rest = '[[machines]]\nhosts = ["127.0.0.21"]\nruns = ["api", "daemons", "stores"]\n'
+    teams = team(0, 11) + team(1, 12, runs=["catalogue"]) + team(2, 13)
+    home = write(tmp_path, f'grid = "grid.toml"\ncells = 2\n{teams}{rest}{RANDOM}cells.directories = 1\n{some_ports()}')
+    site = Cluster(home.root)
+    with running(home, [11, 12, 13, 21]) as (_, away, _, api):
+        with pytest.raises(psycopg.OperationalError, match="no encryption"):
+            psycopg.connect(api.url_of(1), sslmode="disable")
+        away.stop()
+        api.stop()
+        api.start()
+        listed = [(one["answering"], one["births"], one["directory"]) for one in site.json("cell", "list")]
+        assert listed == [(True, "open", False), (False, "open", False), (True, "closed", True)]
+        away.start()
+        with Traffic(home.client_config, list(map(api.store_root, api.stores)), tmp_path) as traffic:
+            wait_until(lambda: site.json("cell", "list")[1]["files"], 120)
+            traffic.wait_for_more()
+        assert api.sql("SELECT FROM directory", cell=2) and not api.sql("SELECT FROM directory", cell=0)
+
+
+@pytest.mark.slow
+def test_a_deployed_cluster_gains_a_cell_under_load(tmp_path):
+    tail = RANDOM + some_ports()
+    site = Cluster((home := write(tmp_path, MACHINES + tail)).root)
+    with running(home, [11, 12, 13, 21, 22, 31, 32]) as machines, ExitStack() as later:
+        roots = [each.store_root(store) for each in machines for store in each.stores]
+        with Traffic(home.client_config, roots, tmp_path) as traffic:
+            assert "no new cell is deployed" in site.cli("cell", "add", check=False).stderr
+            write(tmp_path, "cells = 2" + MACHINES + team(1, 41, 42, 43, runs=["catalogue"]) + tail)
+            assert site.cli("cell", "add", check=False).returncode == 75
+            later.enter_context(running(home, [41, 42, 43]))
+            assert [one["births"] for one in site.json("cell", "list")] == ["open", "not yet"]
+            assert site.json("cell", "add", "--wait") == {"name": "1", "ready": True}
+            wait_until(lambda: site.json("cell", "list")[1]["files"], 120)
+            traffic.wait_for_more()

@@ -1,0 +1,107 @@
+"""`kestrel cell add` on one machine."""
+
+import subprocess
+import sys
+from contextlib import contextmanager
+
+import psycopg
+import pytest
+
+from kestrel.launcher.roster import Roster, wait_until_gone
+from tests.support.released import RELEASE_0_3, ReleasedCluster
+from tests.support.traffic import GRID, Traffic
+
+
+def births(cluster):
+    return [one["births"] for one in cluster.json("cell", "list")]
+
+
+@contextmanager
+def unable_to_start(cluster, program):
+    cluster.directory.holds.mkdir(exist_ok=True)
+    (hold := cluster.directory.holds / program).touch()
+    yield
+    hold.unlink(missing_ok=True)
+
+
+@contextmanager
+def locked_table(cluster, table):
+    with unable_to_start(cluster, "cell1-catalogue"):
+        cluster.cli("cell", "add")
+        cluster.wait_until(lambda: cluster.log("catalogue").count("ready to accept connections") == 2)
+        connection = psycopg.connect(cluster.database_url)
+        connection.execute(f"LOCK {table} IN SHARE MODE")
+    with connection:
+        yield
+
+
+def wait_for_step(cluster, words):
+    cluster.wait_until(lambda: words in Roster.load(cluster.directory).cells.get(1, ""), 120)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("step", "obstacle", "name"),
+    [
+        ("PostgreSQL", unable_to_start, "cell1-catalogue"),
+        ("restart", unable_to_start, "catalogue"),
+        ("grid", locked_table, "cells"),
+        ("daemons", unable_to_start, "cell1-mover-1"),
+    ],
+)
+def test_a_supervisor_that_is_killed_at_any_step_finishes_the_cell_at_its_next_start(
+    start_cluster, step, obstacle, name
+):
+    cluster = start_cluster(grid=GRID, cells=1)
+    with obstacle(cluster, name):
+        if obstacle is unable_to_start:
+            cluster.cli("cell", "add")
+        wait_for_step(cluster, step)
+        if step == "daemons":
+            assert births(cluster) == ["open", "not yet"]
+        (supervisor := Roster.load(cluster.directory).find_supervisor()).kill()
+        wait_until_gone([supervisor])
+    cluster.start()
+    assert births(cluster) == ["open", "open"]
+
+
+def test_a_command_that_is_killed_and_repeated_adds_one_cell_which_stays_as_it_is_left(start_cluster):
+    cluster = start_cluster(grid=GRID, cells=1)
+    argv = [sys.executable, "-m", "kestrel", "cell", "add", "--wait"]
+    with unable_to_start(cluster, "cell1-mover-1"), subprocess.Popen(argv, env=cluster.environment) as command:
+        try:
+            wait_for_step(cluster, "daemons")
+            assert "is at work" in cluster.cli("cell", "add", check=False).stderr
+        finally:
+            command.kill()
+    cluster.wait_until(lambda: births(cluster) == ["open", "open"])
+    assert cluster.json("cell", "add", "--wait") == {"name": "1", "ready": True}
+    cluster.cli("cell", "close", 1)
+    cluster.stop()
+    assert "is not running" in cluster.cli("cell", "add", check=False).stderr
+    assert "Use: kestrel cell add" in cluster.cli("up", "--cells=3", check=False).stderr
+    assert "made with 0" in cluster.cli("up", "--set=cells.directories=1", check=False).stderr
+    cluster.start()
+    assert births(cluster) == ["open", "closed"]
+
+
+@pytest.mark.slow
+@pytest.mark.timeout(600)
+@pytest.mark.parametrize("ha", [False, True], ids=["single", "replicated"])
+def test_an_upgraded_cluster_gains_a_cell_under_load(tmp_path, ha):
+    with ReleasedCluster(tmp_path / "cluster", {}, grid=GRID, commit=RELEASE_0_3, ha=ha) as cluster:
+        (old := tmp_path / "old").write_text("From before there were cells.")
+        cluster.cli("upload", old, "--to", "A", "--dataset", "demo:both")
+        cluster.upgrade()
+        with Traffic(cluster.directory.client_config, list(map(cluster.store_root, "AB")), tmp_path) as traffic:
+            cluster.cli("cell", "add", "--wait", timeout=400)
+            traffic.wait_for_more()
+        (new := tmp_path / "new").write_text("Born in the new cell.")
+        cluster.cli("upload", new, "--to", "A", "--dataset", "demo:both")
+        cluster.cli("rule", "add", "demo:both", "one copy at B", "--wait")
+        assert {old.read_bytes(), new.read_bytes()} <= {file.read_bytes() for file in cluster.store_files("B")}
+        assert cluster.sql("SELECT FROM dids WHERE name = 'new'", cell=1)
+        counts = cluster.sql("SELECT count(*) AS files FROM dids WHERE kind = 'file' AND state = 'registered'")
+        assert [one["files"] for one in cluster.json("cell", "list")] == [one["files"] for one in counts]
+        assert [row["restarts"] for row in cluster.processes("catalogue") if not row["cell"]] == [1] * (3 if ha else 1)
+        cluster.check()
