@@ -8,6 +8,7 @@ import psycopg
 import pytest
 
 from kestrel.launcher.roster import Roster, wait_until_gone
+from tests.support.cluster import Cluster
 from tests.support.released import RELEASE_0_3, ReleasedCluster
 from tests.support.traffic import GRID, Traffic
 
@@ -65,6 +66,7 @@ def test_a_supervisor_that_is_killed_at_any_step_finishes_the_cell_at_its_next_s
     assert births(cluster) == ["open", "open"]
 
 
+@pytest.mark.slow
 def test_a_command_that_is_killed_and_repeated_adds_one_cell_which_stays_as_it_is_left(start_cluster):
     cluster = start_cluster(grid=GRID, cells=1)
     argv = [sys.executable, "-m", "kestrel", "cell", "add", "--wait"]
@@ -92,6 +94,7 @@ def test_an_upgraded_cluster_gains_a_cell_under_load(tmp_path, ha):
     with ReleasedCluster(tmp_path / "cluster", {}, grid=GRID, commit=RELEASE_0_3, ha=ha) as cluster:
         (old := tmp_path / "old").write_text("From before there were cells.")
         cluster.cli("upload", old, "--to", "A", "--dataset", "demo:both")
+        assert "lacks the migration" in Cluster(cluster.dir).cli("cell", "add", check=False).stderr
         cluster.upgrade()
         with Traffic(cluster.directory.client_config, list(map(cluster.store_root, "AB")), tmp_path) as traffic:
             cluster.cli("cell", "add", "--wait", timeout=400)

@@ -86,3 +86,13 @@ def test_a_silent_cell_is_listed_without_numbers(three):
         assert [one["files"] for one in three.json("cell", "list")] == [0, None, 0]
         assert "no answer" in three.cli("cell", "list").stdout
     three.wait_until(lambda: all(one["answering"] for one in three.json("cell", "list")))
+
+
+def test_every_cell_is_migrated_by_the_command_and_by_a_start(three):
+    undo = "DELETE FROM migrations WHERE name = '0710_new_cells'"  # It may be run twice.
+    three.sql(undo, cell=2)
+    assert three.json("migrate") == ["0710_new_cells"]
+    three.sql(undo, cell=1)
+    three.stop()
+    three.start()
+    assert len(three.sql("SELECT FROM migrations WHERE name = '0710_new_cells'")) == 3
