@@ -67,7 +67,7 @@ def test_a_supervisor_that_is_killed_at_any_step_finishes_the_cell_at_its_next_s
 
 
 @pytest.mark.slow
-def test_a_command_that_is_killed_and_repeated_adds_one_cell_which_stays_as_it_is_left(start_cluster):
+def test_a_killed_command_is_repeated_for_the_same_cell_which_stays_as_it_is_left(start_cluster):
     cluster = start_cluster(grid=GRID, cells=1)
     argv = [sys.executable, "-m", "kestrel", "cell", "add", "--wait"]
     with unable_to_start(cluster, "cell1-mover-1"), subprocess.Popen(argv, env=cluster.environment) as command:

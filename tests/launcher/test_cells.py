@@ -8,6 +8,11 @@ import pytest
 
 from kestrel.catalogue.cells import opening
 from kestrel.catalogue.db.database import Database
+from kestrel.launcher import cells
+from kestrel.launcher.catalogues import External
+from kestrel.launcher.errors import LaunchError
+from kestrel.launcher.group import Group
+from kestrel.launcher.postgres import Sizing
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.node import ALL_ROLES
 from tests.support.cluster import Cluster
@@ -96,3 +101,9 @@ def test_every_cell_is_migrated_by_the_command_and_by_a_start(three):
     three.stop()
     three.start()
     assert len(three.sql("SELECT FROM migrations WHERE name = '0710_new_cells'")) == 3
+
+
+def test_a_cell_is_not_started_under_another_address_than_the_others_know(three):
+    renamed = External(address=three.url_of(1).replace("127.0.0.1", "localhost"))
+    with pytest.raises(LaunchError, match="Cell 1 has joined as 127"):
+        asyncio.run(cells.require_same_servers(Group(three.directory.at(1), renamed, Sizing())))

@@ -1302,6 +1302,22 @@ MUTATIONS = {
         "_follow_lifetimes(job, theirs, ours)",
         "audit/test_import_whole.py::test_no_lifetime_is_given_to_a_file_that_is_anothers_here",
     ),
+    "cell-opens-without-daemons": skipping(
+        "catalogue/cells/opening.py",
+        '(first | {STEWARD}) - there - {"api"}',
+        "launcher/test_cells.py::test_a_cell_is_closed_and_opened_but_the_last_stays_open",
+    ),
+    "start-reopens-cell": Mutation(
+        "catalogue/cells/opening.py",
+        "births IS NULL",
+        "births IS NOT TRUE",
+        "launcher/test_adding_cells.py::test_a_killed_command_is_repeated_for_the_same_cell_which_stays_as_it_is_left",
+    ),
+    "repeat-adds-another-cell": skipping(
+        "launcher/adding.py",
+        "note.exists()",
+        "launcher/test_adding_cells.py::test_a_killed_command_is_repeated_for_the_same_cell_which_stays_as_it_is_left",
+    ),
     "import-undoes-metadata": skipping(
         "catalogue/admin/imported.py",
         "ours != taken",
