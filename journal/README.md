@@ -63,6 +63,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 ## Transfers
 
 - [Scheduling transfers](scheduling.md)
+- [One crossing, one recall, and ways round](links.md)
 - [What a copy costs the mover](mover-cost.md)
 - [Movers, reapers and the evaluator under load](daemons-under-load.md)
 - [A store that is too busy for one mover](shared-stores.md)

@@ -1221,6 +1221,12 @@ MUTATIONS = {
         "failing_since",
         "unit/test_leaving.py::test_a_sick_stores_time_runs_from_the_end_of_its_last_downtime",
     ),
+    "stop-deleted-too-soon": Mutation(
+        "decisions/sparing.py",
+        "(not as_good or any(cut_off))",
+        "not as_good",
+        "unit/test_detours.py::test_the_copy_at_a_stop_stays_until_it_has_been_passed_on",
+    ),
     "drain-merges-at-heir": Mutation(
         "decisions/company.py",
         "barred, taken = separate & inherited, separate - inherited",

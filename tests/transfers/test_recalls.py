@@ -42,7 +42,7 @@ async def test_a_dataset_larger_than_the_buffer_is_recalled_together_and_release
     assert len(rig.events("B", outcome=None)) == 60
 
 
-async def test_disk_comes_before_tape_unless_it_is_down(start, stagings):
+async def test_disk_comes_before_tape_unless_it_stays_down(start, stagings):
     rig = await start(T={"tape": TapeSpec()})
     await rig.fill("set", "A", 5)
     await rig.upload("empty", "A", b"", "set")
@@ -53,8 +53,15 @@ async def test_disk_comes_before_tape_unless_it_is_down(start, stagings):
         await rig.remove_rule(rule)
         await rig.until_true(lambda: not rig.files_at("B"))
         assert stagings == []
+        await rig.set("transfer.recall_after", "1h")
         rig.fault("A", "down")
-        await rig.place("set", "C")
+        await rig.until("SELECT true FROM stores WHERE name = 'A' AND sick_reading_since IS NOT NULL")
+        rule = await rig.add_rule("set", "C")
+        await rig.fill("later", "B", 1)
+        await rig.place("later", "C")
+        assert stagings == []
+        await rig.set("transfer.recall_after", "2s")
+        await rig.until_state(rule)
     assert stagings
 
 

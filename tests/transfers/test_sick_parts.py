@@ -67,7 +67,6 @@ async def test_a_destination_is_not_blamed_for_a_source_that_moves_no_bytes(star
         assert await rig.until("SELECT min(blamed) FROM tasks WHERE job = 'copy'") == rig.store("A").id
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="KH8-trickling-store-not-left")
 @pytest.mark.parametrize("end", ["source", "destination"])
 async def test_a_rule_leaves_a_store_that_answers_and_trickles(start, collapse_to, end):
     collapse_to(50e3)

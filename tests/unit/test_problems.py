@@ -12,6 +12,7 @@ from kestrel.decisions.problems import KINDS, problems
 from kestrel.model.audit import DarkState
 from kestrel.model.findings import NO_COPY_LEFT, StoreAudit
 from kestrel.model.grid import Grid
+from kestrel.model.links import Break
 from kestrel.model.measures import (
     Backup,
     Blockage,
@@ -104,6 +105,7 @@ WRONG = [
     ("part_behind", {"workers": [replace(worker, arrears=1000) for worker in WORKERS]}),
     ("part_behind", {"waits": Waits(expiry=601)}),
     ("queue_old", {"queues": [Queue("archive", 1, 1, 90_000)]}),
+    ("link_failing", {"broken_links": [Break(1, 1, NOW, NOW, "no route", False, False)]}),
     ("work_failing", {"failing": FAILING}),
     ("deletion_paused", {"grid": grid(PAUSED), "waits": Waits(expiry=601)}),
     ("drain_blocked", {"survey": Survey(blockages=[Blockage("A", 3, "No other store fits.")])}),

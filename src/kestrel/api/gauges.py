@@ -109,6 +109,17 @@ def _stores(now: Measures) -> Iterator[Metric]:
     yield each("copies_per_second", "Verified copies to it in the last minute.", lambda s: inflow(s).files)
     yield each("copied_bytes_per_second", "Their bytes.", lambda s: inflow(s).bytes)
     yield each("failed_copies_per_second", "Failed copies to it in the last minute.", lambda s: inflow(s).failed)
+    for name, field, meaning in (
+        ("awaited_files", "awaited", "Files that have been asked for, and are still on tape."),
+        ("staged_files", "staged", "Recalled files that wait in its buffer to be copied."),
+        ("staged_bytes", "staged_bytes", "Their bytes."),
+        ("files_per_second", "files_a_second", "Verified copies from it in the last minute."),
+        ("bytes_per_second", "bytes_a_second", "Their bytes."),
+    ):
+        tapes = {
+            one.name: getattr(now.recalls[id_], field) for id_, one in now.grid.stores.items() if id_ in now.recalls
+        }
+        yield _by("store", f"recall_{name}", meaning, tapes)
     held = {audit.store: audit.dark.get(DarkState.HELD, 0) for audit in now.survey.audits}
     yield _by("store", "store_dark_files_held", "Dark files whose clean-up waits for an operator.", held)
     judged = {

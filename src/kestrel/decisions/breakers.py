@@ -1,13 +1,18 @@
 """When the failures of copies, or their slowness, amount to a sick store."""
 
 from collections import deque
+from datetime import datetime, timedelta
 from typing import NamedTuple
+
+from kestrel.model.links import Break
 
 REMEMBERED = 20
 DAMNING = 10  # Different files among the remembered copies.
 CONVINCING = 2  # Trial copies in a row that end a sickness.
 LONGEST_PROBATION = 12.0
 FORGIVEN_AFTER = 120.0
+LINK_FAILURES, LINK_FAILS_FOR = 3, 3.0  # Copies in a row, and seconds.
+FIRST_LINK_REST, LONGEST_LINK_REST, RECALLS_REST = timedelta(seconds=15), timedelta(minutes=5), timedelta(hours=1)
 SLOWDOWN = 10
 FADING = 0.99  # Of a store's best spell, for each later one.
 
@@ -84,3 +89,26 @@ class Throughput:
 def probation(previous: float, healthy_for: float) -> float:
     """The seconds for which a store that is down must answer again. It grows while the store flaps."""
     return 0.5 if healthy_for > FORGIVEN_AFTER else min(LONGEST_PROBATION, 2 * previous)
+
+
+class Failures(NamedTuple):
+    """On a link, since its last success."""
+
+    first_at: float
+    last_at: float
+    times: int
+    error: str
+
+    @property
+    def damning(self) -> bool:
+        return self.times >= LINK_FAILURES and self.last_at - self.first_at >= LINK_FAILS_FOR
+
+
+def is_due_for_trial(link: Break, now: datetime) -> bool:
+    rest = min(LONGEST_LINK_REST, max(FIRST_LINK_REST, (link.failed_at - link.since) / 4))
+    return not (link.on_trial or link.of_recall) and now - link.failed_at > rest
+
+
+def is_forgotten(link: Break, now: datetime) -> bool:
+    """Or a link that nothing needs would stay broken for ever."""
+    return now - link.failed_at > (RECALLS_REST if link.of_recall else 2 * LONGEST_LINK_REST)

@@ -98,6 +98,18 @@ def _group(grid: Grid, now: datetime, queued: Queued) -> Group:
         open_to_us = store.writable(now) if at_destination else store.readable(now)
         group.who_can_act = f"the operators of {store.name}" if open_to_us else OPERATOR
         group.next_attempt = store.down_until(now)
+    elif queued.sources and all(
+        id_ in grid.stores and grid.network.is_cut(id_, queued.store) for id_ in queued.sources
+    ):
+        source, broken = grid.stores[queued.sources[0]].name, grid.network.broken.get((queued.sources[0], queued.store))
+        group.cause = f"the link from {source} {'fails' if broken else 'is switched off'}"
+        group.stuck, group.attempts, group.error = (
+            queued.stuck,
+            queued.attempts,
+            broken.error if broken else queued.error,
+        )
+        if queued.stuck:
+            group.who_can_act = f"the operators of {source} and {name}" if broken else OPERATOR
     elif queued.failed:
         culprit = grid.stores.get(queued.blamed or 0)
         group.cause, group.stuck, group.error = "copies fail", queued.stuck, queued.error

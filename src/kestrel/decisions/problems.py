@@ -400,3 +400,11 @@ def quota_tight(now: Measures) -> Iterator[Case]:
     for one in sorted(tight, key=lambda one: one.limit / one.used):
         where = "all stores" if one.expression == "*" else one.expression
         yield Case(f"{one.account} at {where}", _share(one.used, one.limit), account=one.account)
+
+
+@_kind("warning", "{n} failing link{s}", "kestrel link list", "a-link-fails")
+def link_failing(now: Measures) -> Iterator[Case]:
+    for link in now.broken_links:
+        source, store = now.grid.stores.get(link.source), now.grid.stores.get(link.destination)
+        if source and store and not (source.sick or store.sick):
+            yield Case(f"{source.name} to {store.name}", link.error, store=(source if link.of_recall else store).name)

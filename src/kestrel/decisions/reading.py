@@ -3,14 +3,10 @@
 from collections import defaultdict
 from collections.abc import Mapping
 
+from kestrel.model.links import distance_key
 from kestrel.model.stores import Store
 
 _FARTHEST = 1_000_000  # Stands for a distance that nobody has stated.
-
-
-def distance_key(source: Store) -> str:
-    """The attribute in which a store keeps its stated distance from `source`."""
-    return f"distance.{source.name}"
 
 
 class Ranks(dict[int, int]):

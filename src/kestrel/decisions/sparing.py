@@ -149,15 +149,19 @@ def is_needed_source(file: File, replica: Replica, source_expression: str | None
     allowed, here = grid.sources_for(source_expression or None), grid.stores[replica.store]
     or_tape = here.tape or here.cache or (here.draining and not _can_be_copied(file, grid))
     others = [grid.stores[other.store] for other in file.available if other.store != replica.store]
-    return replica.store in allowed and not any(
-        store.id in allowed and store.readable(file.seen_at) and not store.sick_reading_since and store.tape <= or_tape
-        for store in others
-    )
+    sound = (one for one in others if one.id in allowed and one.readable(file.seen_at) and not one.sick_reading_since)
+    as_good = [one.id for one in sound if one.tape <= or_tape]
+    cut_off = (all(grid.network.is_cut(source, store) for source in as_good) for store in _wanting(file, grid))
+    return replica.store in allowed and (not as_good or any(cut_off))
+
+
+def _wanting(file: File, grid: Grid) -> set[int]:
+    return {lock.store for lock in file.locks if lock.store in grid.stores and not lock.leaving} - {*file.holders}
 
 
 def _can_be_copied(file: File, grid: Grid) -> bool:
     """Whether some store at which it is still wanted takes copies."""
-    wanting = {lock.store for lock in file.locks if lock.store in grid.stores and not lock.leaving} - {*file.holders}
+    wanting = _wanting(file, grid)
     return any(grid.stores[id_].writable(file.seen_at) and not grid.stores[id_].sick_writing_since for id_ in wanting)
 
 

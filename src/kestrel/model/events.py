@@ -29,6 +29,7 @@ _BY_NOUN = {
     "rule": "added ok stuck changed replaced expired removed erased abandoned refused",
     "scope": "assigned",
     "setting": "changed",
+    "link": "broken reset",
     "store": "added changed sick recovered overlapping accepted draining drained removed",
     "subscription": "changed removed",
     "token": "minted revoked",

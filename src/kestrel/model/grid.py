@@ -10,8 +10,9 @@ from typing import Any, NamedTuple, TypeVar, cast
 from kestrel.model.cells import Cell
 from kestrel.model.errors import RSENotFound
 from kestrel.model.expressions import StoreIndex
+from kestrel.model.links import Break, Network
 from kestrel.model.rules import Clause
-from kestrel.model.settings import SETTINGS, Setting
+from kestrel.model.settings import LINKS, SETTINGS, Setting
 from kestrel.model.spelling import LONGEST, suggestion
 from kestrel.model.stores import Store
 from kestrel.model.timeline import LEVEL, Timeline
@@ -40,6 +41,7 @@ class Grid:
         same_since: int | None = None,
         drained_since: Mapping[int, datetime] = {},
         dead: Iterable[int] = (),
+        broken: Iterable[Break] = (),
     ) -> None:
         self.cell = cell  # The one that this was read from.
         self.cells = {each.id: each for each in cells}  # Empty while there is only one.
@@ -62,6 +64,7 @@ class Grid:
         self._with_heirs = lru_cache(10_000)(self._add_heirs)
         self.settings = {key: setting.default for key, setting in SETTINGS.items()} | dict(settings or {})
         self._values: dict[str, Any] = {key: setting.parse(self.settings[key]) for key, setting in SETTINGS.items()}
+        self.network = Network(self.stores, self.index, self[LINKS], broken)
         self._named = {store.name: store for store in self.stores.values()}
         self._hint = lru_cache(16)(partial(suggestion, known=self._named))
 

@@ -7,6 +7,7 @@ from typing import Literal, NamedTuple
 
 from kestrel.model.findings import StoreAudit
 from kestrel.model.grid import Grid
+from kestrel.model.links import Break
 from kestrel.model.settings import DELETION_PAUSED
 from kestrel.model.timeline import WallTime
 
@@ -76,6 +77,16 @@ class Inflow(NamedTuple):
     files: float = 0
     bytes: float = 0
     failed: float = 0
+
+
+class Recalling(NamedTuple):
+    """At a tape store."""
+
+    awaited: int = 0  # Files.
+    staged: int = 0
+    staged_bytes: int = 0
+    files_a_second: float = 0  # Copied from there.
+    bytes_a_second: float = 0
 
 
 class Server(NamedTuple):
@@ -205,6 +216,8 @@ class Measures:
     server: Server = field(default_factory=Server)
     backups: Sequence[Backup] = ()
     stored: Mapping[int, Contents] = field(default_factory=dict)  # Every store's.
+    recalls: Mapping[int, Recalling] = field(default_factory=dict)
+    broken_links: Sequence[Break] = ()
     inflows: Mapping[int, Inflow] = field(default_factory=dict)
     survey: Survey = field(default_factory=Survey)
     crossings: Crossings = field(default_factory=Crossings)

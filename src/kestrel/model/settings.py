@@ -6,6 +6,7 @@ from typing import Any, Generic, TypeVar
 
 from kestrel.model.errors import InvalidObject
 from kestrel.model.expressions import StoreIndex
+from kestrel.model.links import parse_links
 from kestrel.model.spelling import suggestion
 from kestrel.model.units import (
     check_point,
@@ -94,6 +95,12 @@ BULK_WINDOW = _define(
 )
 RECALLS_AT_ONCE = _define(
     "transfer.recalls", "4000", parse_positive, "Files that one mover may be recalling from one tape store."
+)
+RECALL_AFTER = _define(
+    "transfer.recall_after", "30s", read_duration, "How long a disk must be down before its files come from tape."
+)
+LINKS = _define(
+    "transfer.links", "[]", parse_links, "Links' costs, caps and switches, as `kestrel link set` writes them."
 )
 RELOCATE_AFTER = _define(
     "transfer.relocate_after",

@@ -40,6 +40,7 @@ class Ticket(Struct, array_like=True):
     known_since: float = 0.0  # To the mover, by its monotonic clock.
     portion: Portion = WHOLE  # Of the task's files, which are all that this mover lists and settles.
     failures: int = 0  # Those of its attempts that this mover has seen fail. A wait for room is none.
+    shared_out: bool = False  # Its files have been counted towards the libraries that are to recall them.
 
     def keep(self, files: list[int]) -> None:
         self.bytes = self.bytes * len(files) // max(self.size, 1)

@@ -8,10 +8,19 @@ import asyncio
 import time
 from collections import deque
 from dataclasses import dataclass
+from pathlib import Path
 
 from kestrel.standin.disk import Disk, Found
 from kestrel.standin.spec import TapeSpec
 from kestrel.storage.tape import Locality
+
+MOUNT, READ = b"m", b"r"
+
+
+def work_done(state_folder: str | Path) -> tuple[int, int]:
+    """How many cartridges a store's drives have mounted, and how many files they have read."""
+    marks = tally.read_bytes() if (tally := Path(state_folder, "drives")).exists() else b""
+    return marks.count(MOUNT), marks.count(READ)
 
 
 @dataclass(eq=False, slots=True)
@@ -84,17 +93,23 @@ class Library:
         queue = self._queues[cartridge]
         async with self._drives:
             await asyncio.sleep(self._spec.mount_delay)
+            self._tally(MOUNT)
             while queue:
                 recall = queue.popleft()
                 if recall.waiting:
                     recall.state = "STARTED"
                     await asyncio.sleep(recall.size / self._spec.drive_rate)
+                    self._tally(READ)
                 while recall.waiting and not self._fits(recall):
                     self._room_made.clear()
                     await self._room_made.wait()
                 if recall.waiting:
                     self._hold(recall)
             del self._queues[cartridge]
+
+    def _tally(self, mark: bytes) -> None:
+        with open(f"{self._disk.spec.state}/drives", "ab", buffering=0) as tally:
+            tally.write(mark)
 
     def _fits(self, recall: Recall) -> bool:
         room = self._spec.buffer

@@ -3,10 +3,13 @@
 import asyncio
 import time
 from collections.abc import AsyncGenerator, Mapping
+from functools import partial
+from urllib.parse import urlsplit
 
 from kestrel.net.client import Http, Reply
 from kestrel.net.server import Request, Response, text
 from kestrel.net.wire import HttpError
+from kestrel.standin import peers
 from kestrel.standin.dialects import Dialect
 from kestrel.standin.disk import Disk
 from kestrel.standin.limits import CopyQueue
@@ -85,12 +88,18 @@ class Pull:
     async def _copy(self, overwrite: bool) -> str:
         """Returns the last line of the answer."""
         try:
+            ways = peers.ways(self._disk.spec.state)
+            way = ways.get(urlsplit(self._header("Source")).netloc.rpartition(":")[2]) if ways else None
+            if way and not way[1]:
+                raise SourceFailed("cannot read the source: no route to host")
             if self._dialect.asks_source_first:
                 with await self._ask_source("HEAD"):
                     pass
             with Write(self._disk, "copy", self._path, overwrite) as self._write:
                 with await self._ask_source("GET") as reply:
-                    await self._write.receive(reply.chunk, self._link)
+                    await self._write.receive(
+                        partial(peers.through, way, reply.chunk) if way else reply.chunk, self._link
+                    )
                 self._compare_digest(reply, self._write)
                 if self._write.size < self._dialect.least_bytes:
                     raise SourceFailed(too_small(self._dialect))

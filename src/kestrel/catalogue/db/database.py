@@ -30,6 +30,7 @@ from kestrel.model.cells import Cell
 from kestrel.model.errors import KestrelError, ServiceUnavailable
 from kestrel.model.funds import Uncounted
 from kestrel.model.grid import Grid, KeyRecord
+from kestrel.model.links import Break
 from kestrel.model.stores import Store
 from kestrel.net.clock import CellClock, clock, steady
 
@@ -446,6 +447,7 @@ async def _read_grid(connection: asyncpg.Connection, version: int, last: Grid, i
     cells = await connection.fetch("SELECT * FROM cells ORDER BY id")
     stores = await connection.fetch("SELECT * FROM stores ORDER BY id")
     former = await connection.fetch("SELECT *, '' AS url, true AS draining FROM former_stores ORDER BY id")
+    broken = await connection.fetch("SELECT * FROM broken_links")
     drains = await connection.fetch("SELECT store, started_at, dead FROM drains")
     settings = await connection.fetch("SELECT key, value FROM settings")
     keys = await connection.fetch(
@@ -465,4 +467,5 @@ async def _read_grid(connection: asyncpg.Connection, version: int, last: Grid, i
         former=[Store(**dict(row.items())) for row in former],
         drained_since={store: since for store, since, _ in drains},
         dead=[store for store, _, dead in drains if dead],
+        broken=[Break(*row) for row in broken],
     )

@@ -1,15 +1,18 @@
 """Changes to the cluster's settings."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from datetime import timedelta
+
+import msgspec
 
 from kestrel.catalogue.db.database import DEADLINE
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.grid import ledger
+from kestrel.catalogue.grid import ledger, stores
 from kestrel.decisions.store_kinds import longest_overrun
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.events import Event
-from kestrel.model.settings import DELETE_TOKEN_LIFE, DELETION_PAUSED, RESUME_AFTER, check_setting
+from kestrel.model.links import LinkTerms
+from kestrel.model.settings import DELETE_TOKEN_LIFE, DELETION_PAUSED, LINKS, RESUME_AFTER, check_setting
 from kestrel.model.units import format_duration
 
 NOTE_TOKEN_LIFE = """
@@ -40,6 +43,16 @@ async def change(tx: Tx, values: Mapping[str, str]) -> None:
         "ON CONFLICT (key) DO UPDATE SET value = excluded.value",
         values.items(),
     )
+
+
+async def change_link(tx: Tx, ends: tuple[str, str], anew: Callable[[LinkTerms | None], LinkTerms | None]) -> None:
+    """The new terms come last, and so override the others."""
+    await stores.hold(tx)
+    text = await tx.value("SELECT value FROM settings WHERE key = $1", LINKS.key)
+    stated = {(one.source, one.destination): one for one in LINKS.parse(text or LINKS.default)}
+    if (terms := anew(stated.pop(ends, None))) and terms != LinkTerms(*ends):
+        stated[ends] = terms
+    await change(tx, {LINKS.key: msgspec.json.encode(list(stated.values())).decode()})
 
 
 async def note_token_life(tx: Tx, values: Mapping[str, str]) -> None:

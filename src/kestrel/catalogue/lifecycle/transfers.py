@@ -1,7 +1,7 @@
 """The start and end of a copy, whose path is committed and fenced before any byte moves, and the upkeep of its task."""
 
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from datetime import datetime
 from enum import Enum, auto
 from typing import NamedTuple
@@ -9,16 +9,18 @@ from typing import NamedTuple
 from kestrel.catalogue.copies import files, loose_paths, space
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.lifecycle import tape_folders
+from kestrel.catalogue.lifecycle import detours, tape_folders
+from kestrel.catalogue.lifecycle.detours import Detours
 from kestrel.catalogue.lifecycle.tape_folders import Folders
-from kestrel.catalogue.queues import backlog, leases, tasks
+from kestrel.catalogue.queues import backlog, leases, links, tasks
 from kestrel.catalogue.queues.tasks import Remainder
 from kestrel.decisions import saving, transitions
 from kestrel.decisions.consequences import needs
+from kestrel.decisions.link_caps import Credit
 from kestrel.decisions.store_kinds import trust_in
 from kestrel.model.attempts import guard_rule
 from kestrel.model.events import Event
-from kestrel.model.files import File, Replica, ReplicaState
+from kestrel.model.files import File, Lock, Replica, ReplicaState
 from kestrel.model.grid import Grid
 from kestrel.model.settings import PATIENCE
 from kestrel.model.tasks import STUCK_AFTER, Job, Later, Queue, Urgency
@@ -36,6 +38,7 @@ class Request(NamedTuple):
     file: int
     source: int
     back_at: datetime | None = None  # When that source was last seen to end an outage.
+    hold_back: Callable[[File], Later | None] | None = None  # Why it should wait for a better source, if it should.
 
 
 class Transfer(NamedTuple):
@@ -46,6 +49,10 @@ class Transfer(NamedTuple):
 
 class NoRoom(NamedTuple):
     bytes: int
+
+
+class Capped(NamedTuple):
+    seconds: float
 
 
 class Ending(Enum):
@@ -65,10 +72,12 @@ class Result(NamedTuple):
     source: Replica | None = None  # What a verified copy was made from, which it has shown to be sound.
 
 
-Answer = Transfer | NoRoom | bool | None
+Answer = Transfer | NoRoom | Capped | bool | None
 
 
-async def advance(tx: Tx, mover: int, steps: list[Request | Result]) -> list[Answer | Later]:
+async def advance(
+    tx: Tx, mover: int, steps: list[Request | Result], share_of: links.Shares | None = None
+) -> list[Answer | Later]:
     """Begins some copies and ends others, under one hold.
 
     For a result, the answer says whether the attempt was still open. For a request, None means that the ticket has no
@@ -81,13 +90,17 @@ async def advance(tx: Tx, mover: int, steps: list[Request | Result]) -> list[Ans
         ours = await leases.held(tx, mover, stores) if stores else {}
         room = await space.hold_room(tx, ours)
         folders = await _tape_folders(tx, held, steps) if any(tx.grid.stores[id_].tape for id_ in ours) else {}
+        ways, capped = await Detours.read(tx, held.values()), steps if tx.grid.network.has_caps else ()
+        asked = ((step.source, step.ticket.store) for step in capped if isinstance(step, Request))
+        credit = await links.hold_credit(tx, mover, asked, share_of)
         for step in steps:
             if isinstance(step, Result):
                 answers.append(_end(tx, held.get(step.file), step))
             elif ours.get(step.ticket.store) == step.ticket.portion:
-                answers.append(_begin(tx, held.get(step.file), step, room, requeued, folders))
+                answers.append(_begin(tx, held.get(step.file), step, room, requeued, folders, ways, credit))
             else:
                 answers.append(Later("Another mover has taken the store over.", delay=0))
+    await links.save_credit(tx, mover, credit)
     await tasks.enqueue(tx, requeued)
     return answers
 
@@ -132,17 +145,27 @@ def _end(tx: Tx, file: File | None, result: Result) -> bool:
 
 
 def _begin(
-    tx: Tx, file: File | None, request: Request, room: dict[int, int], requeued: Requeued, folders: Folders
-) -> Transfer | NoRoom | Later | None:
+    tx: Tx,
+    file: File | None,
+    request: Request,
+    room: dict[int, int],
+    requeued: Requeued,
+    folders: Folders,
+    ways: Detours,
+    credit: Credit,
+) -> Transfer | NoRoom | Capped | Later | None:
     ticket = request.ticket
     if file is None:
         return None
     for replica in file.at(ticket.store, ReplicaState.COPYING):
         return Transfer(file, replica, orphaned=True)
-    if not (queue := _queue_of(file, ticket)):
+    if not (queue := _queue_of(file, ticket, ways)):
         return None
+    link = tx.grid.network[request.source, ticket.store]
     failing = ticket.attempts >= STUCK_AFTER and ticket.blamed != ticket.store
-    if request.source not in queue.sources or (failing and not set(queue.sources) <= set(ticket.sources)):
+    if request.source not in queue.sources or (
+        (failing or tx.grid.network.has_caps) and not set(queue.sources) <= set(ticket.sources)
+    ):
         requeued[queue][file.id] = file.bytes
         return None
     store = tx.grid.stores[ticket.store]
@@ -150,9 +173,15 @@ def _begin(
         return Later(f"{store.name} is not open for writing now.", delay=1)
     if later := resting(tx.grid, file, ticket, request.back_at):
         return later
+    if link.off:
+        return Later("Its link has been switched off.", delay=1)
+    if request.hold_back and (later := request.hold_back(file)):
+        return later
+    if ticket.store in room and not space.fits(file, store, room[ticket.store]):
+        return NoRoom(file.bytes)
+    if link.caps and (seconds := credit.take(link.caps, file.bytes)):
+        return Capped(seconds)
     if ticket.store in room:
-        if not space.fits(file, store, room[ticket.store]):
-            return NoRoom(file.bytes)
         room[ticket.store] -= file.bytes
     for source in file.at(request.source, ReplicaState.AVAILABLE):
         if space.stale_use(file, source):
@@ -170,7 +199,7 @@ def resting(grid: Grid, file: File, ticket: Ticket, back_at: datetime | None) ->
     return Later(reason, delay=min(rest.total_seconds(), LOOK_AGAIN))
 
 
-def _queue_of(file: File, ticket: Ticket) -> Queue | None:
+def _queue_of(file: File, ticket: Ticket, ways: Detours) -> Queue | None:
     """Where the file belongs now, if the ticket's rule still needs it copied, and it can be."""
     sources = file.sources
     if sources and ticket.store not in sources and not file.at(ticket.store, ReplicaState.ARCHIVING):
@@ -180,12 +209,16 @@ def _queue_of(file: File, ticket: Ticket) -> Queue | None:
         guards = (store for one in file.settling if one.attempt for store in one.attempt.guards)
         if ticket.rule == guard_rule(file.owner) and ticket.store in guards:
             return Queue(Job.COPY, ticket.store, Urgency.REPAIR, ticket.rule, file.owner, None, sources)
+        for stop in ways.stops(file):
+            if (stop.rule, stop.store) == (ticket.rule, ticket.store):
+                return Queue(Job.COPY, ticket.store, Urgency(ticket.urgency), stop.rule, stop.account, None, sources)
     return None
 
 
 async def review(tx: Tx, tickets: Collection[Ticket]) -> dict[int, list[int]]:
     """Looks at tasks that cannot run: drops the files that need no copy, and moves those that have other sources.
 
+    Those whose links are cut are also queued at the next store on their way round.
     Returns the files that are left in each task. A task that has not changed is not written.
     """
     found = await backlog.files_of(tx, (ticket.id for ticket in tickets))
@@ -193,19 +226,30 @@ async def review(tx: Tx, tickets: Collection[Ticket]) -> dict[int, list[int]]:
     left: dict[int, list[int]] = {ticket.id: [] for ticket in tickets}
     requeued: Requeued = defaultdict(dict)
     async with files.hold(tx, (id_ for ids in listed.values() for id_ in ids)) as held:
+        ways, diverted = await Detours.read(tx, held.values()), defaultdict[Queue, dict[int, int]](dict)
         for ticket in tickets:
             for file in (held[id_] for id_ in listed.get(ticket.id, ()) if id_ in held):
-                if not (queue := _queue_of(file, ticket)):
+                stops = ways.stops(file)
+                if ticket.rule is None and _is_passing(file, ticket.store, stops):
+                    left[ticket.id].append(file.id)  # Its rule's task may go unseen.
+                elif not (queue := _queue_of(file, ticket, ways)):
                     _give_up_unwanted(tx, file, ticket.store)
                 elif queue.sources == ticket.sources:
                     left[ticket.id].append(file.id)
+                    for stop in (stop for stop in stops if stop.rule == ticket.rule):
+                        diverted[queue._replace(store=stop.store)][file.id] = file.bytes
                 else:
                     requeued[queue][file.id] = file.bytes
     await tasks.enqueue(tx, requeued)
+    await tasks.enqueue(tx, await detours.not_yet_queued(tx, diverted))
     changed = [ticket for ticket in tickets if len(left[ticket.id]) < len(listed.get(ticket.id, ()))]
     await settle(tx, [(Remainder(ticket.id, left[ticket.id]), ticket.portion) for ticket in changed])
     tx.stirred.update(ticket.rule for ticket in changed if ticket.rule)
     return left
+
+
+def _is_passing(file: File, store: int, stops: Collection[Lock]) -> bool:
+    return any(stop.store == store for stop in stops) and bool(file.at(store, ReplicaState.COPYING))
 
 
 def _give_up_unwanted(tx: Tx, file: File, store: int) -> None:

@@ -228,3 +228,17 @@ END $$;
 
 CREATE TRIGGER marked BEFORE UPDATE ON stores FOR EACH ROW
 WHEN ((NEW.marker, NEW.url, NEW.kind) IS DISTINCT FROM (OLD.marker, OLD.url, OLD.kind)) EXECUTE FUNCTION date_marker();
+
+-- The links that fail, though both their ends answer.
+CREATE TABLE broken_links (
+    source      integer NOT NULL,
+    destination integer NOT NULL,
+    since       timestamptz NOT NULL DEFAULT catalogue_now(),
+    failed_at   timestamptz NOT NULL DEFAULT catalogue_now(),
+    error       text NOT NULL,
+    of_recall   boolean NOT NULL,  -- Its source brings no file from tape.
+    on_trial    boolean NOT NULL DEFAULT false,
+    PRIMARY KEY (source, destination)
+);
+
+CREATE TRIGGER changed BEFORE INSERT OR UPDATE OR DELETE ON broken_links EXECUTE FUNCTION raise_grid_version();

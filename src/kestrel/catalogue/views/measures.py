@@ -11,6 +11,7 @@ from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.policy import quotas, subscriptions
+from kestrel.catalogue.queues import recalls
 from kestrel.catalogue.queues.workers import SILENCE
 from kestrel.catalogue.restoring import reports
 from kestrel.catalogue.views import overview
@@ -66,6 +67,8 @@ async def take(tx: Tx, survey: Survey) -> Measures:
         server=Server(*(await tx.rows(SQL.server, BACKUP_CLIENT))[0]),
         backups=await reports.listed(tx),
         stored=await stored(tx, tx.grid.stores),
+        recalls=await recalls.totals(tx),
+        broken_links=list(tx.grid.network.broken.values()),
         inflows={store: Inflow(*rates) for store, *rates in await tx.rows(SQL.copies)},
         survey=survey,
     )

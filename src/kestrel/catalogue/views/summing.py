@@ -33,6 +33,8 @@ def measures(first: Measures, others: Mapping[int, Measures | None], joint: Surv
         held=added(one.held for one in all_),
         server=_server([one.server for one in all_]),
         stored=added_by_key(one.stored for one in all_),
+        recalls=added_by_key(one.recalls for one in all_),
+        broken_links=list({link[:2]: link for one in all_ for link in one.broken_links}.values()),
         inflows=added_by_key(one.inflows for one in all_),
         survey=_survey([one.survey for one in all_], joint),
     )

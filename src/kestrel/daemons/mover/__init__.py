@@ -16,6 +16,7 @@ from kestrel.daemons.mover.relocation import Relocation
 from kestrel.daemons.mover.reviews import Reviews
 from kestrel.daemons.mover.room import Room
 from kestrel.daemons.mover.store_leases import StoreLeases
+from kestrel.daemons.mover.trickles import Trickles
 from kestrel.daemons.mover.writer import Writer
 from kestrel.decisions.scheduling.scheduler import TICK, Scheduler
 from kestrel.model.tasks import Job
@@ -88,6 +89,7 @@ class Mover:
         context, backlog, intake, outcomes = self._context, self._scheduler.backlog, self._intake, self._outcomes
         repeat, listen = context.repeat, context.wakeups.listen
         slow = slow_stores.SlowStores(context, self._scheduler.links)
+        trickles = Trickles(context, self._scheduler)
         try:
             await together(
                 repeat(self._tick, every=TICK),
@@ -103,16 +105,21 @@ class Mover:
                 repeat(self._recalls.admit, every=1, woken_by=self._recalls.wake),
                 repeat(self._recalls.stagings.sweep, every=SWEEP_EVERY),
                 repeat(lambda: outcomes.judge(self._leases.held), every=1, woken_by=outcomes.news),
+                repeat(lambda: outcomes.links.judge(self._leases.held), every=1, woken_by=outcomes.links.news),
+                repeat(self._recalls.claims.save, every=0.5),
+                repeat(self._recalls.share_buffers, every=0.5),
                 repeat(outcomes.publish, every=2),
                 repeat(slow.judge, every=slow_stores.SPELL),
                 repeat(lambda: slow.watch(self._leases.held), every=slow_stores.PING_EVERY),
                 repeat(Relocation(context, backlog).relocate, every=1),
+                repeat(trickles.leave, every=2),
                 repeat(self._count_arrears, every=workers.BEAT),
             )
         finally:
             self._closed = True
             if self._next_step:
                 self._next_step.cancel()
+            trickles.readings.close()
             self._copier.close()
             self._recalls.close()
 

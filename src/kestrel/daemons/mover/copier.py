@@ -8,12 +8,13 @@ from datetime import datetime
 from functools import partial
 
 from kestrel.catalogue.lifecycle import replicas, transfers
-from kestrel.catalogue.lifecycle.transfers import Ending, NoRoom
+from kestrel.catalogue.lifecycle.transfers import Capped, Ending, NoRoom
 from kestrel.daemons.mover import room, strays
 from kestrel.daemons.mover.outcomes import Mishap, Outcomes, Side
 from kestrel.daemons.mover.source_readings import SourceReadings
 from kestrel.daemons.mover.writer import Writer
 from kestrel.decisions import saving
+from kestrel.decisions.routing import Obstacle
 from kestrel.decisions.scheduling.lanes import Copy
 from kestrel.decisions.scheduling.scheduler import Scheduler
 from kestrel.decisions.transitions import SENT_WITHIN
@@ -77,6 +78,8 @@ class Copier:
         copy.not_after = clock.seconds() + SENT_WITHIN.total_seconds()
         while transfer := await self._writer.begin(copy):
             self._scheduler.answered(copy)
+            if isinstance(transfer, Capped):
+                return self._scheduler.capped(copy, time.monotonic(), transfer.seconds)
             if isinstance(transfer, NoRoom):
                 self._scheduler.turned_away(copy, time.monotonic(), room.WAIT, briefly=False)
                 self._scheduler.release(copy)
@@ -149,6 +152,8 @@ class Copier:
             if copy.task.keeps_pins:
                 self._scheduler.turned_away(copy, time.monotonic(), BUSY_REST, briefly=True)
             return Later(mishap.text, delay=BUSY_REST)
+        if copy.task.flow.route.obstacle is Obstacle.DETOUR and mishap.may_be_links:
+            return Later(mishap.text, delay=0)
         blamed = copy.lane.store if await self._is_destinations(copy, file, source, mishap) else copy.lane.source
         return Later(mishap.text, blamed=blamed) if mishap.side else Later(mishap.text, delay=0, blamed=blamed)
 

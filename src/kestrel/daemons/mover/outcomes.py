@@ -12,6 +12,7 @@ from typing import NamedTuple
 from kestrel.catalogue.queues import health, traffic
 from kestrel.catalogue.queues.health import Direction
 from kestrel.catalogue.queues.traffic import Totals
+from kestrel.daemons.mover.link_breakers import LinkBreakers
 from kestrel.decisions.breakers import CONVINCING, REMEMBERED, Evidence
 from kestrel.decisions.scheduling.lanes import Lane
 from kestrel.runner.context import Context
@@ -36,12 +37,18 @@ class Mishap(NamedTuple):
     unsent: bool = False  # The destination never began it.
     unfit: bool = False  # The destination takes no such file, which says nothing of its health or of the link.
 
+    @property
+    def may_be_links(self) -> bool:
+        """Both ends answered us, and no bytes arrived."""
+        return self.side is Side.EITHER and not self.suspect
+
 
 class Outcomes:
     def __init__(self, context: Context) -> None:
         self._db, self._breakers = context.db, context.breakers
         self.copied: Counter[int] = Counter()  # By destination, until the load is next published.
         self.news = asyncio.Event()
+        self.links = LinkBreakers(context)
         self._totals: dict[tuple[int, int], Totals] = defaultdict(Totals)
         self._evidence: dict[tuple[int, Direction], Evidence] = {}
         self._complaints: dict[tuple[int, Direction], str] = {}
@@ -56,6 +63,7 @@ class Outcomes:
         totals.bytes += size
         self.copied[lane.store] += 1
         self.advanced(lane, now)
+        self.links.succeeded((lane.source, lane.store))
         if self._evidence:
             for end in ((lane.source, Direction.READING), (lane.store, Direction.WRITING)):
                 if evidence := self._evidence.get(end):
@@ -69,6 +77,10 @@ class Outcomes:
         totals.error = mishap.text
         if mishap.unfit:
             return None
+        if mishap.may_be_links:
+            self.links.failed((lane.source, lane.store), mishap.text, now)
+            if (lane.source, lane.store) in self._db.grid.network.broken:  # That says nothing new of its ends.
+                return None
         if mishap.side is Side.FILE:
             return self._breakers.doubt(lane.source)  # A store that has lost its mount lacks every file.
         for store, direction, peer, innocent in (

@@ -6,24 +6,28 @@ import random
 import time
 from collections import Counter, defaultdict
 from collections.abc import Awaitable
+from functools import partial
 
 from kestrel.catalogue.copies import space
 from kestrel.catalogue.lifecycle import replicas, transfers
-from kestrel.catalogue.queues import health
+from kestrel.catalogue.queues import health, links, recalls
 from kestrel.catalogue.queues.stage_requests import Staging
+from kestrel.daemons.mover.recall_claims import RecallClaims
 from kestrel.daemons.mover.reviews import files_left
 from kestrel.daemons.mover.room import Room
-from kestrel.decisions import pacing
+from kestrel.decisions import pacing, spreading
 from kestrel.decisions.fairness import FairQueue, cost_of, path_of
 from kestrel.decisions.routing import Obstacle
 from kestrel.decisions.scheduling.flows import Backlog, Flow, OpenTask
+from kestrel.decisions.scheduling.libraries import Libraries, Rations
 from kestrel.decisions.scheduling.scheduler import TICK, Scheduler
 from kestrel.decisions.scheduling.stalls import Stall, Stalls
 from kestrel.decisions.store_habits import habits_of
 from kestrel.model.files import File, ReplicaState
-from kestrel.model.settings import RECALLS_AT_ONCE
+from kestrel.model.settings import RECALLS_AT_ONCE, RELOCATE_AFTER
 from kestrel.model.tasks import Later
 from kestrel.model.transfers import Ticket
+from kestrel.model.units import format_duration
 from kestrel.runner.context import Context
 from kestrel.runner.wakeups import wait_for
 from kestrel.runner.worker import looker, outcome_of
@@ -39,6 +43,8 @@ LONGEST_OUTAGE, OUTAGE_LOOK = 900.0, 0.5
 PINNED_IN_OUTAGE = 10.0  # Seconds of its destination's outage for which a request keeps the files that arrive.
 WITHDRAWN = Later("Its recall was withdrawn.", delay=0)
 UNUSED = Later("Its recall waits until its destination takes copies again.", delay=0)
+RATIONED = Later("Its recall waits until its destination has taken what is in the buffer.", delay=0)
+ELSEWHERE = Later("It is to come from another tape store.", delay=0)
 
 
 def least_pause(age: float) -> float:
@@ -55,7 +61,8 @@ class Recalls:
         self._look = looker(context)
         self._queues: dict[int, FairQueue[Flow]] = defaultdict(FairQueue)
         self._running: dict[asyncio.Task[None], tuple[_Request, int, int]] = {}  # With the account, and the files.
-        self.stagings = Stagings(context)
+        self.stagings, self.claims = Stagings(context), RecallClaims(context)
+        self._libraries, self._rations = Libraries(), Rations()
         self.wake = asyncio.Event()
 
     def offer(self, flow: Flow) -> None:
@@ -66,6 +73,8 @@ class Recalls:
     async def admit(self) -> None:
         most, now = self._context.db.grid[RECALLS_AT_ONCE], time.monotonic()
         self._watch_destinations(now)
+        if not self._running and not any(self._queues.values()):
+            self._libraries.rest()
         for store, queue in self._queues.items():
             if not queue:
                 continue
@@ -75,18 +84,51 @@ class Recalls:
                 stall = self._stalls.at.get((store, flow.key.store))
                 if not (flow.waiting and flow.standing and _recalls_from(flow, store)):
                     queue.pop()
-                elif (stall and now < stall.next_trial) or not pacing.fits(
-                    counts[flow.standing.account], counts.total(), most
+                elif (
+                    (stall and now < stall.next_trial)
+                    or self._has_its_ration((store, flow.key.store), now)
+                    or not pacing.fits(counts[flow.standing.account], counts.total(), most)
                 ):
                     passed_over.append(path_of(flow.standing, flow))
                     queue.pop()
                 else:
-                    tickets = self._backlog.take(flow, 1 if stall else min(REQUEST_FILES, most // 8))
+                    ration = 1 if stall else self._rations.of((store, flow.key.store), now)
+                    tickets = self._backlog.take(flow, min(ration or REQUEST_FILES, REQUEST_FILES, most // 8))
                     queue.charge(sum(cost_of(ticket.bytes, ticket.size) for ticket in tickets))
                     counts[flow.standing.account] += sum(ticket.size for ticket in tickets)
                     self._start(store, flow.standing.account, flow, tickets)
             for path in passed_over:
                 queue.add(path)
+
+    def _has_its_ration(self, link: tuple[int, int], now: float) -> bool:
+        """It asks again when half is used up, since each request may cost a mount."""
+        ration = self._rations.of(link, now)
+        return ration is not None and 2 * self._open_on(link) > ration
+
+    def _open_on(self, link: tuple[int, int]) -> int:
+        return sum(request.size for request, _, _ in self._running.values() if request.link == link)
+
+    async def share_buffers(self) -> None:
+        """A destination whose files linger in a buffer, while others wait there, gives back half and asks for less."""
+        now, by_link = time.monotonic(), defaultdict(list)
+        for request, _, _ in self._running.values():
+            by_link[request.link].append(request)
+        slow = {
+            link: requests
+            for link, requests in by_link.items()
+            if any(self._rations.lingers(link[0], request.lingered(now)) for request in requests)
+        }
+        if not slow:
+            return
+        waiting = await self._context.db.read(partial(recalls.waiting, tapes={tape for tape, _ in slow}))
+        for link, requests in slow.items():
+            if any(tape == link[0] and store != link[1] for tape, store in waiting):
+                keep = self._rations.cut(link, sum(len(request.staged) for request in requests), now)
+                for request in sorted(requests, key=lambda request: -len(request.staged)):
+                    if request.size > keep:
+                        request.cut_short()
+                        self._scheduler.give_back(request.flow, set(request.staged[keep:]), RATIONED)
+                    keep = max(0, keep - request.size)
 
     def _watch_destinations(self, now: float) -> None:
         """Invariant: a link on which no copy gets on keeps only its trials pinned, whatever is wrong with it."""
@@ -126,8 +168,11 @@ class Recalls:
             self.wake.set()
 
         shunned = tuple(sorted({*flow.key.shunned, *self._unproven(flow, store)}))
-        flow = self._backlog.refile(flow, tickets, shunned, time.monotonic())
-        request = _Request(self._context, self.stagings, self._backlog, flow, store)
+        flow = self._backlog.refile(flow, tickets, flow.key._replace(shunned=shunned), time.monotonic())
+        request = _Request(self._context, self.stagings, self.claims, self._rations, self._backlog, flow, store)
+        if ration := self._rations.of(request.link, time.monotonic()):
+            request.most = ration - self._open_on(request.link)
+        request.unopened = min(request.most or REQUEST_FILES, sum(ticket.size for ticket in tickets))
         if request.link in self._stalls.at:
             request.trial = True
             self._stalls.begin_trial(request.link, time.monotonic())
@@ -161,9 +206,12 @@ class Recalls:
         left = await self._context.db.run(lambda tx: files_left(tx, self._backlog, [(flow, t) for t in tickets]))
         ids = [id_ for ids in left.values() for id_ in ids]
         found = dict(zip(ids, await asyncio.gather(*map(self._look, ids)), strict=True))
-        refused = await self._refusals(
-            request, [(t, file) for t in tickets for id_ in left[t.id] if (file := found[id_])]
-        )
+        wanted = {t.id: [file for id_ in left[t.id] if (file := found[id_])] for t in tickets}
+        refused = self._share_out(request, tickets, wanted)
+        pairs = [(ticket, file) for ticket in tickets for file in wanted[ticket.id] if file.id not in refused]
+        refused |= await self._refusals(request, pairs)
+        refused |= await request.claim([pair for pair in pairs if pair[1].id not in refused and pair[1].bytes])
+        request.unopened = 0
         while tickets:
             ticket = tickets.pop()
             if opened := self._backlog.open(flow, ticket, left[ticket.id]):
@@ -174,6 +222,25 @@ class Recalls:
                         self._backlog.finish(opened, id_, refused[id_])
                     else:
                         request.add(opened, id_, file.path(there[0]) if file and there else None)
+
+    def _share_out(self, request: "_Request", tickets: list[Ticket], wanted: dict[int, list[File]]) -> dict[int, Later]:
+        """Takes out the tickets that other libraries are to serve. Returns such files of the tickets that stay."""
+        flow, refused = request.flow, dict[int, Later]()
+        among = flow.route.libraries
+        for ticket in list(tickets) if len(among) > 1 and flow.alive else ():
+            chosen = {}
+            for file in wanted[ticket.id]:
+                chosen[file.id] = self._libraries.choose(file, among)
+                if not ticket.shared_out:
+                    self._libraries.give(chosen[file.id], file)
+            ticket.shared_out = True
+            if chosen and request.store not in chosen.values():
+                tickets.remove(ticket)
+                key = flow.key._replace(library=min(chosen.values()))
+                self._backlog.hand_back(self._backlog.refile(flow, [ticket], key, time.monotonic()), [ticket])
+            else:
+                refused |= {id_: ELSEWHERE for id_, library in chosen.items() if library != request.store}
+        return refused
 
     async def _refusals(self, request: "_Request", wanted: list[tuple[Ticket, File]]) -> dict[int, Later]:
         """Why some of these files are not recalled now.
@@ -190,6 +257,8 @@ class Recalls:
         for position, (ticket, file) in enumerate(wanted):
             if request.trial and position > len(refused):
                 refused[file.id] = UNUSED
+            elif request.most and position - len(refused) - len(asked) >= request.most:
+                refused[file.id] = RATIONED
             elif file.at(id_, ReplicaState.COPYING):  # It has its path and its room.
                 pass
             elif resting := transfers.resting(grid, file, ticket, self._backlog.back_at.get(request.store)):
@@ -213,10 +282,25 @@ def _recalls_from(flow: Flow, store: int) -> bool:
 class _Request:
     """One stage request. Each file is copied as soon as it is on disk and then released, as the buffer may be small."""
 
-    def __init__(self, context: Context, stagings: Stagings, backlog: Backlog, flow: Flow, store: int) -> None:
+    def __init__(
+        self,
+        context: Context,
+        stagings: Stagings,
+        claims: RecallClaims,
+        rations: Rations,
+        backlog: Backlog,
+        flow: Flow,
+        store: int,
+    ) -> None:
         self._context, self._backlog, self.flow, self.store = context, backlog, flow, store
         self.link, self.trial = (store, flow.key.store), False
         self.staged_since: float | None = None  # Since when it has had files on disk without a break.
+        self.most: int | None = None  # Files, if its link is rationed.
+        self.unopened = 0  # About how many it will have, until they are added.
+        self._claims, self._claimed, self._rations = claims, set[int](), rations
+        self._staged_at: dict[int, float] = {}  # By file, oldest first.
+        self._advanced_at, self._has_had_any = time.monotonic(), False
+        self._is_cut_short = False  # The store has yet to be told.
         self._tasks: set[OpenTask] = set()
         self._given_back = False
         self._stagings = stagings
@@ -231,6 +315,54 @@ class _Request:
         self._failing_since: float | None = None
         self._changed = asyncio.Event()
 
+    @property
+    def size(self) -> int:
+        return self.unopened + len(self._awaited) + len(self._staged)
+
+    @property
+    def staged(self) -> list[int]:
+        return list(self._staged)
+
+    def lingered(self, now: float) -> float:
+        return now - next(iter(self._staged_at.values()), now)
+
+    async def claim(self, wanted: list[tuple[Ticket, File]]) -> dict[int, Later]:
+        """Returns the files that are left to the recall for another store. One that is nearer gets a head start."""
+        grid, store, now = self._context.db.grid, self.link[1], time.monotonic()
+        allowed = self.flow.standing.source_expression if self.flow.standing else None
+        alone, shared, left, cost = {}, {}, set(), grid.network[self.link].cost
+        servers: set[int] = set()
+        for ticket, file in {file.id: (ticket, file) for ticket, file in wanted}.values():
+            if not (peers := spreading.wanting(grid, file, store, allowed)):
+                alone[file.id] = file
+            elif now - ticket.known_since < spreading.HEAD_START and any(
+                grid.network[self.store, peer].cost < cost or grid.stores[store].tape for peer in peers
+            ):
+                left.add(file.id)
+            else:
+                shared[file.id] = file
+                servers.update(peers)
+        self._claimed = alone.keys() | shared.keys()
+        left |= await self._claims.take(self.link, alone.values(), shared.values(), servers)
+        for id_ in left:
+            self._drop_claim(id_)
+        why = "It is being recalled for another store, and will come from there."
+        return {
+            f.id: Later(why, delay=spreading.look_again_in(2 + now - t.known_since)) for t, f in wanted if f.id in left
+        }
+
+    def _drop_claim(self, file: int) -> None:
+        if file in self._claimed:
+            self._claimed.remove(file)
+            self._claims.drop(file, self.link[1])
+
+    def cut_short(self) -> None:
+        """It asks for no more than has arrived."""
+        if self._awaited:
+            self.abandon(RATIONED)
+            self._is_cut_short = True
+            self._changed.set()
+
     def add(self, opened: OpenTask, file: int, path: str | None) -> None:
         """Without a path there is nothing to wait for."""
         opened.on_finish, opened.recalled_at = self._finished, self.store
@@ -243,7 +375,10 @@ class _Request:
             self._backlog.make_ready(opened, file)
 
     def _finished(self, file: int) -> None:
+        self._drop_claim(file)
         if path := self._staged.pop(file, None):
+            del self._staged_at[file]
+            self._advanced_at = time.monotonic()
             self._arrived_after.pop(file, None)
             self._used.append(path)
             self._changed.set()
@@ -265,9 +400,12 @@ class _Request:
         while not self._given_back and (self._staged or (self._awaited and await self._still_wanted())):
             self._changed.clear()
             self._backlog.note_use(self.flow)
+            if self._is_cut_short and self._staged:  # First, or the room that is released would go to our next files.
+                self._is_cut_short = bool(await outcome_of(self._stage(self._hold)))
             released = await self._release()
             await self._renew_if_due()
             arrived = bool(self._awaited) and await self._poll()
+            await self._leave_if_fruitless()
             pause = FIRST_POLL if arrived or released else min(LONGEST_POLL, pause * 1.3)
             least = least_pause(time.monotonic() - began) if slow else FIRST_POLL
             await asyncio.sleep(least)
@@ -276,6 +414,18 @@ class _Request:
             await asyncio.sleep(2 * TICK)  # Their copies are stopped first, or they would blame the tape store.
             self._used += self._staged.values()
             self._staged.clear()
+
+    async def _leave_if_fruitless(self) -> None:
+        """Trips the link's breaker, so that the status shows it and any other source is preferred."""
+        db, patience = self._context.db, self._context.db.grid[RELOCATE_AFTER]
+        if patience is None or self._staged or not self._awaited or self.link in db.grid.network.broken:
+            return
+        if (
+            time.monotonic() - max(self._advanced_at, self._rations.served_at.get(self.store, 0))
+            > patience.total_seconds()
+        ):
+            error = f"{db.grid.stores[self.store].name} has brought no file from tape in {format_duration(patience)}."
+            await outcome_of(db.run(partial(links.trip, ends=self.link, error=error, of_recall=True)))
 
     async def _still_wanted(self) -> bool:
         """It sits out a short outage of either end.
@@ -349,13 +499,22 @@ class _Request:
                     )
                 else:
                     self._staged[file], self._arrived_after[file] = path, self._polled_at
-                    self.staged_since = self.staged_since or time.monotonic()
+                    self._note_arrival(file)
                     self._backlog.make_ready(opened, file)
         if began - self._polled_at < self._hold:  # Else a file may have come and gone, and only a renewal brings it.
             self._polled_at = began
         if failed:
             await self._context.db.run(lambda tx: replicas.suspect(tx, failed))
         return bool(ended)
+
+    def _note_arrival(self, file: int) -> None:
+        now = self._rations.served_at[self.store] = time.monotonic()
+        if not self._has_had_any:
+            self._has_had_any = True
+            self._rations.note_delay(self.store, now - self._advanced_at)
+        self._staged_at.setdefault(file, now)
+        self.staged_since = self.staged_since or now
+        self._claims.staged(file, self.link[1])
 
     def _note_failed_poll(self, error: StorageError) -> None:
         self._context.breakers.doubt(self.store)
@@ -374,6 +533,8 @@ class _Request:
                 self._backlog.finish(opened, file, why)
 
     async def end(self) -> None:
+        for file in list(self._claimed):
+            self._drop_claim(file)
         if self._staging:
             try:
                 if self.store not in self._backlog.grid.down:

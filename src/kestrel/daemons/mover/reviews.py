@@ -15,7 +15,10 @@ from kestrel.model.tasks import STUCK_AFTER
 from kestrel.model.transfers import WHOLE, Ticket
 from kestrel.runner.context import Context
 
-EXCLUDED = "The rule's source expression matches no usable store that has these files."
+HOPELESS = {
+    Obstacle.EXCLUDED: "The rule's source expression matches no usable store that has these files.",
+    Obstacle.OFF: "An operator has switched off the links from all its sources, and there is no way round.",
+}
 
 
 class Reviews:
@@ -37,9 +40,12 @@ class Reviews:
         self._backlog.confirm(tx.grid, (flow for flow, _ in review.dropped))
         left = await files_left(tx, self._backlog, review.examined)
         excluded = [
-            (Remainder(ticket.id, left[ticket.id], failures=STUCK_AFTER, error=EXCLUDED), ticket.portion)
+            (
+                Remainder(ticket.id, left[ticket.id], failures=STUCK_AFTER, error=HOPELESS[flow.route.obstacle]),
+                ticket.portion,
+            )
             for flow, ticket in review.waiting
-            if flow.route.obstacle is Obstacle.EXCLUDED and left[ticket.id]
+            if flow.route.obstacle in HOPELESS and left[ticket.id]
         ]
         # A rule that is gone needs no look at its files: an open attempt has a task of its own by now.
         await transfers.settle(tx, excluded + [(Remainder(ticket.id, []), WHOLE) for _, ticket in review.dropped])

@@ -9,7 +9,7 @@ from typing import NamedTuple, cast
 
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.lifecycle import transfers
-from kestrel.catalogue.lifecycle.transfers import Answer, Ending, NoRoom, Request, Result, Transfer
+from kestrel.catalogue.lifecycle.transfers import Answer, Capped, Ending, NoRoom, Request, Result, Transfer
 from kestrel.catalogue.queues.tasks import Remainder
 from kestrel.decisions.scheduling.flows import OpenTask
 from kestrel.decisions.scheduling.lanes import Copy
@@ -33,6 +33,7 @@ _Command = Request | Result | _Settlement
 class Writer:
     def __init__(self, context: Context, scheduler: Scheduler) -> None:
         self._db, self._backlog, self._delay = context.db, scheduler.backlog, scheduler.commits.delay
+        self._hold_back = scheduler.hold_back
         self._advance: BatchWork[Request | Result, Answer] = on_free_files(
             lambda tx, steps: transfers.advance(tx, context.worker, steps), attrgetter("file")
         )
@@ -40,10 +41,11 @@ class Writer:
         self._light: Batcher[_Command, Answer] = Batcher(self._write_timed)
         self._heavy: Batcher[_Command, Answer] = Batcher(lambda batch: self._db.run(partial(self._write, batch)))
 
-    def begin(self, copy: Copy) -> asyncio.Future[Transfer | NoRoom | None]:
-        request = Request(copy.task.ticket, copy.file, copy.lane.source, self._backlog.back_at.get(copy.lane.source))
+    def begin(self, copy: Copy) -> asyncio.Future[Transfer | NoRoom | Capped | None]:
+        source, hold_back = copy.lane.source, partial(self._hold_back, copy, time.monotonic())
+        request = Request(copy.task.ticket, copy.file, source, self._backlog.back_at.get(source), hold_back)
         answer = (self._heavy if copy.heavy else self._light)(request)
-        return cast("asyncio.Future[Transfer | NoRoom | None]", answer)
+        return cast("asyncio.Future[Transfer | NoRoom | Capped | None]", answer)
 
     def hurry(self) -> None:
         """New tasks come in rounds, and their copies should not sit out a second pause."""

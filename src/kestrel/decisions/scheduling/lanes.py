@@ -75,6 +75,7 @@ class Port(Barrier):
     parked: dict[Share, deque["Copy"]] = field(default_factory=dict)  # They have their paths, and wait for a slot.
     peak: float = 0  # The most that was booked since the last loan.
     borrowed: int = 0
+    quickest: "Lane | None" = None  # At a destination.
     ramp: Ramp = field(default_factory=Ramp)
     throughput: Throughput = field(default_factory=Throughput)
     reports: int = 0  # Since the last tick.
@@ -110,6 +111,8 @@ class Lane:
     parked: dict[Share, deque["Copy"]] = field(default_factory=dict)
     pace: float | None = None  # Seconds that a copy takes, for each unit of cost.
     weight: int = 1  # Of its class.
+    last: tuple[float, float, int] = (-math.inf, 0.0, 0)  # Its latest whole copy: when it began, seconds and bytes.
+    scouted_at: float = -math.inf  # When a copy last went ahead to measure it.
 
 
 @dataclass(eq=False, slots=True)
@@ -135,5 +138,6 @@ class Copy:
     unchecked: bool = False  # The destination says that it has the file, and has yet to answer our check.
     other_sources: Sequence[int] = ()  # That it may yet change to.
     judged_at_age: float = 0.0
+    called_off: bool = False  # Its rule has left the store, or its file is to leave a tape store's buffer.
     outpaced: bool = False  # Another source would be much quicker, even from the start.
     followers: list[OpenTask] = field(default_factory=list)  # Other tasks that want the same file at the same store.

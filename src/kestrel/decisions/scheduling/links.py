@@ -11,6 +11,7 @@ from kestrel.decisions.pacing import Ramp, Window
 from kestrel.decisions.scheduling.flows import Flow
 from kestrel.decisions.scheduling.lanes import Copy, Lane, Port
 from kestrel.model.grid import Grid
+from kestrel.model.settings import LINKS
 from kestrel.model.tasks import Urgency
 from kestrel.model.transfers import WHOLE, Portion, Wish
 
@@ -32,6 +33,7 @@ class Links:
         self.inlets: dict[int, Port] = {}
         self.outlets: dict[int, Port] = {}
         self.recovered: dict[int, float] = {}  # When each store was last reopened.
+        self.paces: dict[tuple[int, int], float] = {}  # By link: that of its latest lane, which it outlasts.
         self._grid = grid
         self._portions: dict[int, Portion] = {}
         self._lanes: dict[tuple[int, int, int], Lane] = {}
@@ -70,7 +72,9 @@ class Links:
 
     def follow(self, grid: Grid, reopened: Collection[int], now: float) -> None:
         """Stores that were out start gently."""
-        self._grid = grid
+        old, self._grid = self._grid, grid
+        for lane in self._lanes.values() if old[LINKS] != grid[LINKS] else ():
+            lane.window.resumes_at = 0.0  # It may be waiting for a cap that has been raised.
         for store in reopened:
             self.recovered[store] = now
             for port in self.ports(store):
@@ -147,8 +151,7 @@ class Links:
         lane.inlet.booked.add(copy, amount)
         lane.outlet.booked.add(copy, amount)
 
-    @staticmethod
-    def credit(copy: Copy, done: int, now: float, *, whole: bool) -> None:
+    def credit(self, copy: Copy, done: int, now: float, *, whole: bool) -> None:
         """Measures the lane and its ports by the bytes that the copy has now `done`."""
         lane, gain = copy.lane, min(copy.owed, max(0, done - copy.done))
         lane.window.advanced(now, cost_of(gain, whole))
@@ -163,6 +166,9 @@ class Links:
         if whole:
             pace = (now - copy.since) / cost_of(done)
             lane.pace = pace if lane.pace is None else lane.pace + SMOOTHING * (pace - lane.pace)
+            if not lane.inlet.quickest or lane.pace < (lane.inlet.quickest.pace or math.inf):
+                lane.inlet.quickest = lane
+            self.paces[lane.source, lane.store], lane.last = lane.pace, (copy.since, now - copy.since, done)
 
     def tick(self, seconds: float) -> None:
         for port in (*self.inlets.values(), *self.outlets.values()):

@@ -7,6 +7,7 @@ A flow that lacks only a source is always swept before it rests, since any of it
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 
+from kestrel.decisions.routing import Obstacle
 from kestrel.decisions.scheduling.flows import FIRST_REVIEW, Backlog, Flow, OpenTask
 from kestrel.model.transfers import Ticket
 
@@ -72,6 +73,8 @@ def conclude(backlog: Backlog, review: Review, left: Mapping[int, list[int]], no
     for flow, ticket in review.waiting + review.dropped:
         if smaller := len(files := left.get(ticket.id, [])) < ticket.size:
             ticket.keep(files)
+            if flow.route.obstacle is Obstacle.DETOUR:  # More of its files are about to get round.
+                flow.review_every = FIRST_REVIEW / 4
         if flow.unswept:
             flow.unswept -= 1
             if not flow.unswept:

@@ -12,6 +12,8 @@ from kestrel.decisions.scheduling.links import Links
 TAIL = 0.5  # Seconds. A link that would be done sooner keeps its file.
 FIRST_JUDGED = 4.0  # Seconds after which a copy may leave a slow source. Stores report progress every five.
 MOST_FORFEITED = 0.25  # Of its bytes, by doing so. The destination may be what is slow, and then nothing is gained.
+GUESS = 2  # Times as slow as its destination's quickest link: one that is being measured.
+BLIND_AFTER = 600.0  # Seconds left, beyond which a copy tries a dearer source that has not been measured.
 UNMEASURED = 1e9  # Ranks after every measured pace, but before a lane that is failing.
 
 
@@ -32,6 +34,8 @@ def choose(links: Links, copy: Copy, sources: Sequence[int], size: int, now: flo
     """For a copy that has given up its booking: the fastest lane with room, and not the one where it last failed."""
     first, flow, shunned = copy.lane, copy.task.flow, copy.task.ticket.blamed
     lanes = [links.lane(source, flow, now) for source in sources]
+    if first not in lanes:  # It waits its turn at a better source.
+        first = min(lanes, key=lambda lane: (bool(links.closed_port(lane, now)), lane.booked))
     sooner = _sooner(links, first, lanes, flow, size, now)
     if sooner and sooner.source != shunned and not links.closed_port(sooner, now):
         first, lanes = sooner, [sooner]
@@ -55,7 +59,8 @@ def judge(links: Links, copy: Copy, now: float) -> None:
         afresh = max(links.pace(rival, now) * cost_of(size), rival.meter.time_for(size) or 0.0)
         # The rival may have been measured while it had both stores to itself.
         rounds = max(rival.inlet.booked.total, rival.outlet.booked.total) + flow.length / rival.window.limit
-        if afresh and not pacing.worth_using(left, afresh, rounds) and not links.closed_port(rival, now):
+        untried = not afresh and left > BLIND_AFTER and source in flow.route.dearer
+        if (untried or (afresh and not pacing.worth_using(left, afresh, rounds))) and not links.closed_port(rival, now):
             copy.outpaced, copy.lane.pace = True, (age + left) / cost_of(size)
             return
 
@@ -73,4 +78,7 @@ def _sooner(links: Links, lane: Lane, rivals: list[Lane], flow: Flow, size: floa
 def _time_for(links: Links, lane: Lane, size: int, now: float) -> float:
     """The pace alone would mislead on a full link, where it depends on how many copies happen to share it."""
     owed = lane.meter.time_for(size) or 0.0
-    return max(links.pace(lane, now), owed if owed > TAIL else 0.0)
+    pace, quickest = links.pace(lane, now), lane.inlet.quickest
+    if not pace and lane.meter.owed and quickest:  # One copy is enough to measure it.
+        pace = GUESS * (quickest.pace or 0.0)
+    return max(pace, owed if owed > TAIL else 0.0)

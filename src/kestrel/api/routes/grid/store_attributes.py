@@ -9,10 +9,10 @@ from kestrel.api.rucio_forms import rucio_value
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import stores
-from kestrel.decisions.reading import distance_key
 from kestrel.model.errors import NotFound, UnsupportedOperation
 from kestrel.model.expressions import attributes_of
 from kestrel.model.grid_file import Scalar, as_text
+from kestrel.model.links import distance_key
 
 CAPACITY = "MaxSpaceAvailable"
 QOS = "qos."

@@ -1,0 +1,45 @@
+# One crossing, one recall, and ways round
+
+## The problem
+An operator's trial of 0.3, by a model, found that two destinations behind a thin link both crossed it (40 crossings for 20 files), that tape was read for each
+(71 copies out for 40 files), and that a cut between two healthy stores held a rule for good. Each destination has its own mover, and none knew of the others.
+After the loss of a store, files with one copy left took 50 s where 10 would do, and repairs got 1.0 to 1.2 times a rival's share instead of 4.
+
+## Repairs
+There were three causes. A copy was a repair only at the store that had lost the replica. The rule that leaves slots for newcomers ignored the class's weight, so that
+any two classes settled at 8 slots each of 18. And a full link divides its rate by the copies in flight, which each lane's window set by itself.
+Files with one copy left are no fourth class: a weight gives them a share, and they should go first. So other repairs at their stores are held to one slot a link.
+
+## Who crosses
+| Option | Verdict |
+|---|---|
+| The evaluator plans a tree, and queues only its root | Not built. Rules of different accounts come at different times, and a plan must be mended at every fault |
+| A fixed leader for each file | Not built. A small rule would wait behind the leader's backlog, without bound |
+| Whoever begins first; the others see its open attempt under the file's hold | Chosen. It adds no statement, and only ever waits for work that is under way |
+
+A recall has no attempt until its file is staged, so it needs a record of its own, `recalls`. That also gives the metrics, and shows who waits at a buffer.
+
+With no stated cost, a thin link and a slow peer look alike until one's own copy has been timed. The first version let all waiting copies go once any copy on their link
+had ended lately. That gave 40 crossings for 40 files in one run and 45 in another. The likely cause is that a copy which began on an empty link says nothing of a full one. Now only one that began after the wait counts.
+
+`python -m benchmarks.transfers continents`, as multiples of the least possible. Single runs on a busy machine:
+
+| Version | Bytes on thin links | Recalls | Median and worst rule |
+|---|---|---|---|
+| 314d8600 | 1.77 | 1.45 | 6.1 s, 26 s |
+| Continents known | 1.05 | 1.00 | 3.6 s, 19 s |
+| `--unnamed`, an unmeasured link counting as the quickest | 1.47 | 1.00 | 6.8 s, 28 s |
+| `--unnamed`, and only until it has one copy in flight | 1.30 | 1.00 | 6.8 s, 31 s |
+
+## Caps
+A pull cannot be throttled from outside, and a limit on copies in flight is no rate. So starts are paced, by one row for each cap that is changed in the transaction
+which commits the paths. Links with no cap pay nothing for it. The terms are one setting, and so reach cells and backups as all settings do.
+
+## Going round
+A lock at the stop would count in the rule's progress and its account's quota, and every planner would have to know of it. The reaper already refuses, under the file's hold,
+to delete what an unfinished copy needs as its source. That check now knows of links, so the stop needs no record, and the next one is worked out from where the file is.
+A destination that fails from everywhere would draw the file to every store in turn, so the search ends after four sources.
+
+## Tape
+Cancelling only what a slow destination still awaits would not help: what it has staged fills the buffer for as long as all those copies take. So it gives back half, which are recalled again.
+That is done only while others wait, and only if files lie in the buffer for longer than a recall takes to begin.

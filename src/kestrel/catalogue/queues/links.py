@@ -1,0 +1,48 @@
+"""Links' breakers, and what their caps have let through."""
+
+from collections.abc import Callable, Collection, Iterable
+
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.decisions.link_caps import Credit
+from kestrel.model.events import Event
+from kestrel.model.links import Ends, LinkTerms
+
+SQL = statements_beside(__file__)
+
+Shares = Callable[[LinkTerms], int]  # Bytes a second.
+
+
+async def trip(tx: Tx, ends: Ends, error: str, *, of_recall: bool = False) -> None:
+    if tx.grid.stores.keys() >= set(ends):
+        await tx.execute(SQL.trip, *ends, error, of_recall)
+        if ends not in tx.grid.network.broken:
+            tx.events.append(Event("link.broken", store=ends[1], detail=f"from {tx.grid.stores[ends[0]].name}"))
+
+
+async def put_on_trial(tx: Tx, links: Collection[Ends]) -> None:
+    await tx.for_all(SQL.put_on_trial, sorted(links))
+
+
+async def reset(tx: Tx, links: Collection[Ends]) -> None:
+    for source, store in await tx.for_all(SQL.reset, sorted(links)):
+        if tx.grid.stores.keys() >= {source, store}:
+            tx.events.append(Event("link.reset", store=store, detail=f"from {tx.grid.stores[source].name}"))
+
+
+async def hold_credit(tx: Tx, mover: int, links: Iterable[Ends], share_of: Shares | None) -> Credit:
+    """The movers of a sole cell draw on one credit, and take turns. With several cells each mover has its share."""
+    caps = {one.cap: one for ends in set(links) for one in tx.grid.network[ends].caps}
+    if not caps:
+        return Credit({}, {})
+    rates = {cap: share_of(one) if share_of and tx.grid.cells else one.rate or 0 for cap, one in caps.items()}
+    return Credit(rates, dict(map(tuple, await tx.rows(SQL.hold_caps, sorted(caps), _holder(tx, mover)))))
+
+
+async def save_credit(tx: Tx, mover: int, credit: Credit) -> None:
+    if credit.owed:
+        await tx.execute(SQL.save_caps, list(credit.owed), list(credit.owed.values()), _holder(tx, mover))
+
+
+def _holder(tx: Tx, mover: int) -> str:
+    return f" for {mover}" if tx.grid.cells else ""

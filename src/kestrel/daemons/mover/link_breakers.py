@@ -1,0 +1,56 @@
+"""Trips and resets the breakers of links whose copies fail though both ends answer."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Collection
+from functools import partial
+
+from kestrel.catalogue.queues import links
+from kestrel.decisions import breakers
+from kestrel.decisions.breakers import Failures
+from kestrel.model.links import Ends
+from kestrel.net.clock import clock
+from kestrel.runner.context import Context
+
+log = logging.getLogger(__name__)
+
+
+class LinkBreakers:
+    def __init__(self, context: Context) -> None:
+        self._db = context.db
+        self._failures: dict[Ends, Failures] = {}
+        self._mended: set[Ends] = set()
+        self.news = asyncio.Event()
+
+    def succeeded(self, ends: Ends) -> None:
+        self._failures.pop(ends, None)
+        if ends in self._db.grid.network.broken:
+            self._mended.add(ends)
+            self.news.set()
+
+    def failed(self, ends: Ends, error: str, now: float) -> None:
+        earlier = self._failures.get(ends) or Failures(now, now, 0, error)
+        self._failures[ends] = Failures(earlier.first_at, now, earlier.times + 1, error)
+        self.news.set()
+
+    async def judge(self, leased: Collection[int]) -> None:
+        grid, now = self._db.grid, clock.now()
+        broken, changes = grid.network.broken, []
+        for ends, failures in list(self._failures.items()):
+            if broken[ends].on_trial if ends in broken and not broken[ends].of_recall else failures.damning:
+                log.warning("The link from store %d to store %d fails: %s", *ends, failures.error)
+                changes.append(partial(links.trip, ends=ends, error=failures.error))
+            elif not grid.network.is_cut(*ends) and time.monotonic() - failures.last_at < breakers.FORGIVEN_AFTER:
+                continue
+            del self._failures[ends]
+        ours = {ends: link for ends, link in broken.items() if ends[1] in leased or ends[1] not in grid.stores}
+        mended, self._mended = self._mended & broken.keys(), set()
+        if due := [ends for ends, link in ours.items() if breakers.is_due_for_trial(link, now)]:
+            changes.append(partial(links.put_on_trial, links=due))
+        if mended := mended.union(ends for ends, link in ours.items() if breakers.is_forgotten(link, now)):
+            changes.append(partial(links.reset, links=mended))
+        for change in changes:
+            await self._db.run(change)
+        if changes:
+            await self._db.refresh_grid()

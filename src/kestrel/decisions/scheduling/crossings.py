@@ -1,0 +1,95 @@
+"""Holds a copy back while the file is on its way to a store from which it would come cheaper, or much quicker."""
+
+import math
+from collections.abc import Collection
+from itertools import islice
+
+from kestrel.decisions import pacing, spreading
+from kestrel.decisions.fairness import cost_of
+from kestrel.decisions.scheduling.lanes import Copy, Lane
+from kestrel.decisions.scheduling.links import Links
+from kestrel.model.files import File
+from kestrel.model.grid import Grid
+from kestrel.model.links import NEAR
+from kestrel.model.tasks import Later
+
+QUICK = 0.1  # Seconds. No wait is as short as such a copy.
+SCOUT_AFTER, MARGIN = 2.0, 3  # Seconds, and times as long as the copy itself would take.
+LONGEST = 4  # Times the usual patience, since many copies share a thin link.
+MOST_WAITING = 200_000  # Files. Forgetting one only has it wait anew.
+
+
+def _patience(file: File) -> float:
+    return LONGEST * (spreading.PATIENCE + file.bytes / spreading.LEAST_RATE)
+
+
+class Crossings:
+    def __init__(self, links: Links) -> None:
+        self._links = links
+        self._since: dict[tuple[int, int], float] = {}  # By store and file.
+
+    def hold_back(self, grid: Grid, copy: Copy, file: File, now: float) -> Later | None:
+        """For a file that is held, so that of two copies one sees the other."""
+        lane, flow = copy.lane, copy.task.flow
+        link, key = grid.network[lane.source, lane.store], (lane.store, file.id)
+        if (len(file.replicas) == 1 and link.cost <= NEAR) or not flow.standing or (flow.key.rule or 0) < 0:
+            return None
+        since = self._since.pop(key, now)
+        if (peer := self._awaited(grid, copy, file, flow.standing.source_expression, since, now)) is None:
+            return None
+        if len(self._since) >= MOST_WAITING:
+            self._since = dict(islice(self._since.items(), MOST_WAITING // 2, None))
+        self._since[key] = since
+        return Later(f"It will come by way of {grid.stores[peer].name}.", delay=spreading.look_again_in(now - since))
+
+    def _awaited(self, grid: Grid, copy: Copy, file: File, allowed: str | None, since: float, now: float) -> int | None:
+        lane, network, waited = copy.lane, grid.network, now - since
+
+        def price(source: int, store: int = lane.store) -> tuple[int, bool]:
+            return network[source, store].price
+
+        arriving, ours = spreading.arriving(grid, file, lane.store, allowed), price(lane.source)
+        newer = set(file.holders).difference(copy.task.ticket.sources)
+        if any(price(id_) < ours and not grid.stores[id_].tape for id_ in newer):
+            return None
+        if waited > _patience(file):
+            return None
+        for peer in arriving:
+            if price(peer) < ours:
+                return peer
+        if waited < spreading.HEAD_START and ours[0] > NEAR:
+            for peer in spreading.wanting(grid, file, lane.store, allowed):
+                if price(peer) < ours and (price(lane.source, peer) < ours or grid.stores[lane.store].tape):
+                    return peer
+        if not (arriving and file.holders) or any(self.is_thin(lane, id_, file.bytes) for id_ in newer):
+            return None  # An upload that is not yet saved waits for no guess.
+        quicker = (id_ for id_ in arriving if price(id_) == ours and self.is_thin(lane, id_, file.bytes))
+        return (
+            None if (best := next(quicker, None)) is None or self._has_waited_enough(lane, file, since, now) else best
+        )
+
+    def is_thin(self, lane: Lane, other: int, size: int) -> bool:
+        """Whether the link from the other source may be much quicker, as far as they have been measured."""
+        ours, theirs = (self._links.paces.get((source, lane.store)) for source in (lane.source, other))
+        if ours is None:
+            return True
+        return ours * cost_of(size) > QUICK and not (theirs and pacing.worth_using(ours, theirs, 0))
+
+    def better_than(self, lane: Lane, sources: Collection[int], known: Collection[int]) -> list[int]:
+        """Those of the sources that have got the file since it was queued, and are not known to be slower."""
+        paces = self._links.paces
+        ours = paces.get((lane.source, lane.store), math.inf)
+        return [id_ for id_ in sources if id_ not in known and paces.get((id_, lane.store), 0) < ours]
+
+    def _has_waited_enough(self, lane: Lane, file: File, since: float, now: float) -> bool:
+        """The other store may be what is slow. Only a copy on our own link can show that, so one goes ahead."""
+        began, seconds, size = lane.last
+        own = min(MARGIN * seconds * max(1, file.bytes / max(1, size)), _patience(file))
+        if now - since < SCOUT_AFTER + own:
+            return False
+        if began > since + SCOUT_AFTER:  # It began later, and ended sooner.
+            return True
+        if lane.running or now - lane.scouted_at < SCOUT_AFTER:
+            return False
+        lane.scouted_at = now
+        return True
