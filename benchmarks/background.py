@@ -14,8 +14,10 @@ import time
 import uuid
 from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import closing
 from datetime import UTC, datetime, timedelta
 from functools import partial
+from itertools import product, zip_longest
 from pathlib import Path
 from typing import NamedTuple
 
@@ -23,13 +25,23 @@ import asyncpg
 import click
 import psycopg
 
+from kestrel.catalogue.cells import grid_changes
 from kestrel.catalogue.copies import by_store, packing
 from kestrel.catalogue.db import transaction
+from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.lifecycle import collections, spread_collections
+from kestrel.catalogue.lifecycle.collections import NewCollection
+from kestrel.catalogue.names import claims, homes
+from kestrel.catalogue.names.dids import Author
+from kestrel.catalogue.parts import following, spreading
+from kestrel.decisions import births
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.plan import Plan
+from kestrel.model.cells import home_of
 from kestrel.model.counts import Counter, LockStatus, Occupancy
-from kestrel.model.files import Lock, Replica, ReplicaState
-from kestrel.model.names import replica_path
+from kestrel.model.directory import marked
+from kestrel.model.files import DidKind, Lock, Replica, ReplicaState
+from kestrel.model.names import Did, replica_path
 from kestrel.model.rules import DEFAULT_ACTIVITY
 from kestrel.standin import synthetic
 
@@ -78,26 +90,43 @@ def load(database_url, scope, datasets, *, container=None, jobs=None):
     """Returns a Loaded for each Dataset. The stores and owners must exist; the cluster may be running.
 
     `container` names a new container of them all. It starts processes, so a script needs a `__main__` guard.
+    With several cells, the datasets are dealt out over those that take births, each with its files.
     """
     datasets = list(datasets)
     if any(len(each.stores) != 1 and not (each.ruled and each.stores) for each in datasets):
         raise ValueError("A dataset needs a store, and a rule if it has several: spare replicas would be deleted.")
-    with psycopg.connect(database_url, target_session_attrs="primary") as connection:
-        loaded = _number(connection, scope, datasets)
-        parent = container and _add_container(connection, scope, container, loaded[0].owner)
-    chunks = list(_chunks(loaded))
-    write = partial(_write, database_url, parent)
+    urls = asyncio.run(_with_catalogue(database_url, _prepare, scope))
+    shares, size = {}, -(-len(datasets) // len(urls))
+    for url, start in zip(urls, range(0, len(datasets), size), strict=False):
+        with psycopg.connect(url, target_session_attrs="primary") as connection:
+            shares[url] = _number(connection, scope, datasets[start : start + size])
+    loaded = [each for share in shares.values() for each in share]
+    parent = container and asyncio.run(_with_catalogue(database_url, _add_container, Did(scope, container), loaded))
+    chunks = [chunk for turn in zip_longest(*map(_chunks, shares.values())) for chunk in turn if chunk]
     jobs = min(jobs or max(1, len(os.sched_getaffinity(0)) // 2), len(chunks))
     with ProcessPoolExecutor(jobs, multiprocessing.get_context("spawn")) as pool:
-        list(pool.map(write, chunks))
-        list(pool.map(partial(_vacuum, database_url), [*COLUMNS, "counters", "store_files"]))
+        list(pool.map(partial(_write, database_url, parent), chunks))
+        list(pool.map(_vacuum, *zip(*product(shares, [*COLUMNS, "counters", "store_files"]), strict=True)))
     return loaded
+
+
+async def _with_catalogue(database_url, step, *arguments):
+    with closing(Database(database_url)) as db:
+        db.send = following.send
+        await db.refresh_grid()
+        return await step(db, *arguments)
+
+
+async def _prepare(db, scope):
+    """Returns the URLs of the cells to fill."""
+    statement = "INSERT INTO scopes SELECT $1, id FROM accounts WHERE name = 'root' ON CONFLICT DO NOTHING"
+    await grid_changes.make(db, lambda tx: tx.execute(statement, scope))
+    return [db.cell(cell).url for cell in births.open_cells(db.grid.cells.values())]
 
 
 def _number(connection, scope, datasets):
     accounts = dict(connection.execute("SELECT name, id FROM accounts").fetchall())
     stores = dict(connection.execute("SELECT name, id FROM stores").fetchall())
-    connection.execute("INSERT INTO scopes VALUES (%s, %s) ON CONFLICT DO NOTHING", [scope, accounts["root"]])
     did = _take_ids(connection, "dids", sum(each.files + 1 for each in datasets))
     loaded = []
     for rule, each in enumerate(datasets, _take_ids(connection, "rules", len(datasets))):
@@ -114,13 +143,14 @@ def _take_ids(connection, table, count):
     return last - count
 
 
-def _add_container(connection, scope, name, owner):
-    statement = """
-        WITH new AS (
-            INSERT INTO dids (scope, name, owner, kind, state) VALUES (%s, %s, %s, 'container', 'registered')
-            RETURNING id)
-        INSERT INTO collections (id) SELECT id FROM new RETURNING id"""
-    return connection.execute(statement, [scope, name, owner]).fetchone()[0]
+async def _add_container(db, did, loaded):
+    new = NewCollection(did, DidKind.CONTAINER, Author(loaded[0].owner, admin=True), offered=False)
+    [id_] = await homes.make(db, [new], lambda one: births.Birth(one.did), collections.create_each)
+    if isinstance(id_, Exception):
+        raise id_
+    for cell in {home_of(each.id) for each in loaded}:
+        await spread_collections.change(db, id_, partial(spreading.spread, ids=[id_], cell=cell))
+    return id_
 
 
 def _chunks(loaded):
@@ -144,6 +174,7 @@ class _Rows:
         self.text = defaultdict(list)
         self.counts = defaultdict(lambda: [0, 0])
         self.arrivals = []  # Of a store and a file.
+        self.names, self.rule_ids = [], []
 
     def add(self, table, *fields):
         self.text[table].append(_tabbed(fields))
@@ -151,6 +182,7 @@ class _Rows:
     def add_dataset(self, loaded, born, parent):
         dataset, id_, owner = loaded.dataset, loaded.id, loaded.owner
         self.add("dids", id_, born, r"\N", r"\N", owner, "dataset", "registered", loaded.scope, dataset.name)
+        self.names.append(Did(loaded.scope, dataset.name))
         self.add("collections", id_, dataset.open)
         if parent:
             self.add("links", parent, id_)
@@ -159,12 +191,14 @@ class _Rows:
             clauses = json.dumps([{"copies": len(dataset.stores), "expression": expression, "distinct_sites": False}])
             stores = "{" + ",".join(map(str, loaded.store_ids)) + "}"
             terms = clauses.replace("\\", "\\\\"), "DATASET", stores, DEFAULT_ACTIVITY, 3, False, False
-            self.add("rules", loaded.rule, uuid.uuid4(), id_, owner, *terms, born, "OK")
+            self.rule_ids.append(marked(uuid.uuid4(), home_of(id_)) if home_of(id_) else uuid.uuid4())
+            self.add("rules", loaded.rule, self.rule_ids[-1], id_, owner, *terms, born, "OK")
 
     def add_files(self, loaded, born, numbers):
         dataset, owner = loaded.dataset, loaded.owner
         ids = [str(loaded.id + 1 + number) for number in numbers]
         names = list(map(dataset.file, numbers))
+        self.names += [Did(loaded.scope, name) for name in names]
         facts = list(map(synthetic.facts, names))
         rest = f"{owner}\tfile\tregistered\t{loaded.scope}"
         self.text["dids"] += [
@@ -196,11 +230,15 @@ class _Rows:
         endings = ["\t" + _tabbed(row) for row in rows]
         self.text[table] += [id_ + ending for id_ in ids for ending in endings]
 
-    async def write(self, database_url):
+    async def write(self, db, cell):
+        if db.grid.cells and {*(await homes.ask(db, dict.fromkeys(self.names, cell))).values()} != {cell}:
+            raise ValueError(f"Some names from {self.names[0]} on belong to other cells. Choose another prefix.")
         if self.arrivals:
             self.add("store_changes", *("{" + ",".join(column) + "}" for column in zip(*self.arrivals, strict=True)))
-        connection = await asyncpg.connect(database_url, target_session_attrs="primary")
+        connection = await asyncpg.connect(db.cell(cell).url, target_session_attrs="primary")
         async with connection.transaction():
+            if db.grid.cells:
+                await claims.permit(transaction.Tx(connection, db.grid, db.name), [*self.names, *self.rule_ids])
             for table, lines in self.text.items():
                 source = io.BytesIO("".join(lines).encode())
                 await connection.copy_to_table(table, source=source, columns=COLUMNS[table].split())
@@ -225,7 +263,7 @@ def _write(database_url, parent, chunk):
             rows.add_dataset(loaded, born, parent)
         if numbers:
             rows.add_files(loaded, born, numbers)
-    asyncio.run(rows.write(database_url))
+    asyncio.run(_with_catalogue(database_url, rows.write, home_of(chunk[0][0].id)))
 
 
 def _vacuum(database_url, table):

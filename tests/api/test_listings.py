@@ -10,7 +10,7 @@ import requests
 
 from benchmarks import background
 from kestrel.catalogue.copies.lookups import PAGE
-from tests.support.api import running_api
+from tests.support.api import cell_urls, running_api
 
 PLACES = {"NEAR": "bern", "FAR": "lima", "NEIGHBOUR": "lyon", "TAPE": "bern", "SICK": "bern", "DOWN": "bern"}
 BIG, EXACT = background.Dataset("big", 2 * PAGE + 7, ("FAR",)), background.Dataset("exact", PAGE, ("NEAR",))
@@ -36,9 +36,12 @@ def loaded(root, catalogue_url):
     )
     root.ok("POST", "/v1/apply", {"grid": stores + '[accounts.root]\nscopes = ["s"]\nquotas = { "*" = "1TB" }'})
     background.load(catalogue_url, "s", LOADED, container="all", jobs=1)
+    for url in cell_urls(catalogue_url):
+        with psycopg.connect(url) as connection:
+            connection.execute("UPDATE stores SET sick_reading_since = catalogue_now() WHERE name = 'SICK'")
     with psycopg.connect(catalogue_url) as connection:
-        connection.execute("UPDATE stores SET sick_reading_since = catalogue_now() WHERE name = 'SICK'")
         connection.execute("UPDATE stores SET downtimes = ARRAY[[wall_now(), NULL]] WHERE name = 'DOWN'")
+    root.ok("PUT", "/v1/settings", {})  # It returns once all cells have the grid.
 
 
 def test_every_file_beneath_a_container_is_listed_once_though_datasets_share_them(root):

@@ -104,7 +104,7 @@ class Database:
         self.directory = Directory(self.reach, self.know_of)
         self.tally = Tally()
         self.silent = False  # As `watch` has found.
-        self._url, self._size, self._own = url, size, True
+        self.url, self._size, self._own = url, size, True
         self._cells: dict[int, Database] = {}  # All the cells of one process share this.
 
     def cell(self, number: int) -> "Database":
@@ -147,7 +147,7 @@ class Database:
 
     def beside(self, cell: Cell) -> "Database":
         """A way of its own into that database, which need not be a cell yet. The process does not go by its clock."""
-        other = Database(cell.url(self._url), self.name, self._size)
+        other = Database(cell.url(self.url), self.name, self._size)
         other.pool.system, other.pool.cell, other._own = cell.system, cell.id, False
         other.pool.set_up = lambda connection: timekeeping.mark_moments(connection, other.clock)
         return other
