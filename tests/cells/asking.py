@@ -30,8 +30,8 @@ class Asker:
         assert reply.ok, reply.text
         return reply.text
 
-    async def refusal(self, method, path, body=None, **query):
-        reply = await asyncio.to_thread(self._http, method, path, body, params=query)
+    async def refusal(self, method, path, body=None, headers=_PATIENT, **query):
+        reply = await asyncio.to_thread(self._http, method, path, body, headers, params=query)
         assert not reply.ok, reply.text
         return reply
 

@@ -151,7 +151,7 @@ async def test_a_silent_cell_stops_only_the_rules_that_it_has_a_share_in(api, sp
         assert (await api.progress(own))["pending"]
         await api("DELETE", f"/rules/{own}", {})
         for call in (*PROGRESS, {"ids": [wide]}), ("GET", "/rules/"), ("GET", "/v1/held"), ("GET", "/v1/deletion"):
-            refusal = await api.refusal(*call)
+            refusal = await api.refusal(*call, headers={})
             assert (refusal.status_code, "Cell 2" in refusal.text) == (503, True), call
 
 

@@ -150,7 +150,7 @@ async def test_the_feed_goes_on_without_a_silent_cell_and_loses_none_of_its_even
         page = await api.get("/v1/events", after=cursor, kind="deletion")
         assert ([one["detail"] for one in page["events"]], page["more"]) == (["prompt"], True)
         for after in page["cursor"], "now", "start":
-            assert (await api.refusal("GET", "/v1/events", after=after)).status_code == 503
+            assert (await api.refusal("GET", "/v1/events", headers={}, after=after)).status_code == 503
 
     async def back():
         return "cell_silent" not in await api.problems()

@@ -13,7 +13,7 @@ from datetime import timedelta
 from functools import partial
 from typing import NamedTuple
 
-from kestrel.catalogue.db.database import Database, not_answering
+from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.interleaving import interleaved
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
@@ -118,7 +118,7 @@ async def read(db: Database, after: str | None, limit: int) -> Page:
     if expired:
         raise _expired(expired[0], cursors)
     if silent and not taken:
-        raise not_answering(silent[0])
+        await db.cell(silent[0]).read(head)  # It fails, unless the cell is back.
     cursors.update((cell, cursor) for cell, cursor, _ in taken)
     return Page([event for *_, event in taken], _spelt(cursors), len(taken) == limit or bool(silent))
 
