@@ -122,5 +122,5 @@ read, pages = lookups._read_page, iter([True, True, False])
 lookups._read_page = lambda tx, **page: read(tx if next(pages) else None, **page)
 """
     with running_api(catalogue_url, tmp_path, failing) as root, pytest.raises(requests.RequestException):
-        root("GET", "/dids/s/all/files")
+        root("GET", "/dids/s/big/files")
     assert "an answer was cut short" in (tmp_path / "api.log").read_text()

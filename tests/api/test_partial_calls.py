@@ -2,9 +2,8 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-import psycopg
-
 from kestrel.api.merging import A_TURN
+from tests.support.api import in_each_cell
 
 GRID = '[stores.A]\nurl = "https://127.0.0.1:1/A"\n[accounts.root]\nscopes = ["s"]\nquotas = { "*" = "1TB" }'
 FULL_DISK = f"""CREATE FUNCTION fill_disk() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE disk_full; END';
@@ -15,12 +14,13 @@ FULL_DISK = f"""CREATE FUNCTION fill_disk() RETURNS trigger LANGUAGE plpgsql AS 
 def test_it_does_not_claim_that_nothing_was_changed_and_can_be_repeated(root, catalogue_url):
     root.ok("POST", "/v1/apply", {"grid": GRID})
     body = {"store": "A", "files": [{"did": f"s:f{n}", "bytes": 1, "adler32": "00010001"} for n in range(A_TURN + 1)]}
-    with psycopg.connect(catalogue_url, autocommit=True) as connection:
-        connection.execute(FULL_DISK)
-        refused = root("POST", "/v1/uploads", body)
-        assert refused.status_code == 503 and root("GET", "/dids/s/f0").ok
-        assert "Nothing was changed" not in refused.text
-        connection.execute("DROP TRIGGER fill_disk ON dids")
+    root.ok("PUT", "/v1/settings", {"cells.births": "together"})  # So that one cell takes both turns.
+    in_each_cell(catalogue_url, FULL_DISK)
+    refused = root("POST", "/v1/uploads", body)
+    assert refused.status_code == 503 and root("GET", "/dids/s/f0").ok
+    assert "Nothing was changed" not in refused.text
+    in_each_cell(catalogue_url, "DROP TRIGGER fill_disk ON dids")
+    root.ok("PUT", "/v1/settings", {"cells.births": "random"})
     assert all(ticket["url"] for ticket in root.ok("POST", "/v1/uploads", body))
 
 

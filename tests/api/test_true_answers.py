@@ -11,6 +11,7 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import erasures
 from kestrel.catalogue.views import history
 from kestrel.model.names import Did
+from tests.support.api import in_each_cell
 
 GRID = '[stores.A]\nurl = "https://127.0.0.1:1/"\n[accounts.root]\nscopes = ["s"]\nquotas = { A = "1TB" }\n'
 FILE = {"scope": "s", "name": "f0"}
@@ -90,8 +91,7 @@ def test_false_as_text_does_not_offer_a_dataset_to_the_subscriptions_anew(root, 
 
     def offered(value):
         status = root("POST", "/dids/s/d/meta/is_new", {"value": value}).status_code
-        with psycopg.connect(catalogue_url) as connection:
-            return status, connection.execute("SELECT FROM unmatched WHERE anew").rowcount
+        return status, len(in_each_cell(catalogue_url, "SELECT did FROM unmatched WHERE anew"))
 
     assert [offered("false"), offered("perhaps"), offered("true")] == [(201, 0), (400, 0), (201, 1)]
 
@@ -109,6 +109,7 @@ def test_a_subscription_is_listed_as_inactive_while_it_has_expired(root, catalog
     assert json.loads(root("GET", path).text)["state"] == "ACTIVE"
 
 
+@pytest.mark.one_cell
 async def test_a_page_of_erasures_is_full_although_one_ends_while_it_is_read(root, db, monkeypatch):
     for number in range(3):
         root.ok("POST", f"/dids/s/dated{number}", {"type": "DATASET", "lifetime": 3600})

@@ -15,7 +15,8 @@ from tests.support.database import fresh_database
 PROBES = """
 import asyncio
 from collections import Counter
-from kestrel.api import name_cells, sources
+from copy import copy
+from kestrel.api import name_cells
 from kestrel.api.call import Call
 from kestrel.api.table import Who, route
 from kestrel.catalogue.db.across import Crossing
@@ -40,6 +41,14 @@ async def locate(call, names, locate=name_cells.locate):
     return found
 
 name_cells.locate = locate
+
+def act_as(call, sign_in, act_as=Call.act_as):
+    if b"x-stale" in call.request.headers:
+        grid = call.context.db.grid = copy(call.grid)
+        grid.cells, grid.version = {}, -1
+    act_as(call, sign_in)
+
+Call.act_as = act_as
 
 @route("GET", "/overlook/{scope}/{name}", Who.USER)
 async def overlook(call: Call, scope: str, name: str) -> None:
@@ -222,6 +231,20 @@ def test_a_late_try_of_an_upload_does_not_attach_its_files_again(scope):
     assert scope.members("d1") == []
 
 
+def test_a_process_that_has_not_heard_of_the_cells_finds_them_within_the_call(root, scope):
+    stale, call = {"X-Stale": "yes"}, uuid4()
+    root.ok("POST", "/dids", [scope.new("d1")], headers=stale)
+    scope.upload("f2", headers=stale)
+    assert scope.attach("d1", "f2", headers=stale).ok
+    assert root.ok("GET", scope.path("d1"), headers=stale)["length"] == 1
+    assert root.ok("POST", "/replicas/list", {"dids": scope.named("f2")}, headers=stale)
+    assert root.ok("GET", f"/dids/{scope.name}/dids/search?type=all", headers=stale) == ["d1", "f2"]
+    assert scope.detach("d1", "f2", headers=stale | numbered(call, 0)).ok
+    assert scope.attach("d1", "f2").ok
+    assert scope.detach("d1", "f2", headers=numbered(call, 1)).ok
+    assert scope.members("d1") == ["f2"]
+
+
 def test_a_silent_cell_is_named_and_stops_only_what_it_has_a_share_in(root, scope, urls):
     scope.create("dspread1", "d1")
     scope.upload("f1", "f2", dataset="dspread1")
@@ -230,7 +253,7 @@ def test_a_silent_cell_is_named_and_stops_only_what_it_has_a_share_in(root, scop
     sql(urls[0], "SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity WHERE datname = %s", database)
     try:
         spread = [scope.path("dspread1", tail) for tail in ("", "/dids", "/files", "/meta")]
-        for path in [scope.path("f2"), search, f"/replicas/{scope.name}/dspread1/datasets", "/replicas/rse/A", *spread]:
+        for path in ["/replicas/rse/A", scope.path("f2"), search, f"/replicas/{scope.name}/dspread1/datasets", *spread]:
             reply = root("GET", path)
             assert reply.status_code == 503 and "Cell 2" in reply.text, path
         scope.upload("fmore1", dataset="dspread1")

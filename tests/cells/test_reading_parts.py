@@ -6,6 +6,7 @@ from datetime import timedelta
 import pytest
 
 from kestrel.catalogue.copies import lookups
+from kestrel.catalogue.lifecycle import collections, spread_collections
 from kestrel.catalogue.names import completeness, dids, listings, metadata, parts, search
 from kestrel.model.metadata import condition
 from kestrel.net.clock import clock
@@ -92,6 +93,13 @@ async def test_a_search_by_date_goes_by_each_cells_clock(world):
     since, until = ((clock.wall() + timedelta(hours=hours)).isoformat() for hours in (-1, 1))
     assert await found(world, {"created_at.gte": since, "created_at.lte": until}) == [*"abc"]
     assert await found(world, {"created_at.gte": until}) == []
+
+
+async def test_a_sample_is_drawn_from_all_parts(spread):
+    await spread.claim("drawn", 0)
+    await spread.db.run(lambda tx: spread_collections.sample(tx, did("c"), did("drawn"), 5, spread.author))
+    assert await found(spread, {"name": "drawn"}, kind="file", recursive=True) == [*FILES]
+    assert len(await spread.change("c", lambda tx: collections.draw(tx, did("c"), 2))) == 2
 
 
 async def test_no_reader_sees_half_of_an_attachment_while_its_cells_commit(spread):

@@ -30,6 +30,7 @@ ACROSS, OF_ACROSS = "catalogue/db/across.py", "cells/test_across.py::test_"
 OF_PARTS, OF_RACES = "cells/test_parts.py::test_", "cells/test_parts_races.py::test_"
 OF_PATHS, OF_AUDITS = "cells/test_paths.py::test_", "cells/test_audits.py::test_"
 OF_RULE_ROUTES = "cells/test_rule_routes.py::test_"
+OF_NAMES, OF_READING = "cells/test_names_api.py::test_", "cells/test_reading_parts.py::test_"
 OF_PLACING = "cells/test_placing_parts.py::test_"
 CONNECTIONS, DATABASE = "catalogue/db/connections.py", "catalogue/db/database.py"
 STANDBY = "catalogue/test_standby_away.py::test_an_answer_waits_for_the_standby_even_if_the_wait_is_cancelled"
@@ -1323,6 +1324,40 @@ MUTATIONS = {
         "launcher/adding.py",
         "note.exists()",
         "launcher/test_adding_cells.py::test_a_killed_command_is_repeated_for_the_same_cell_which_stays_as_it_is_left",
+    ),
+    "cycle-through-two-cells": Mutation(
+        "catalogue/lifecycle/spread_collections.py",
+        "await following.send(tx)",
+        "pass",
+        OF_NAMES + "one_call_cannot_close_a_cycle_through_two_cells",
+    ),
+    "half-an-attachment": Mutation(
+        "catalogue/lifecycle/spread_collections.py",
+        "await there.lock(Gate.FOLLOWING, ids)",
+        "pass",
+        OF_READING + "no_reader_sees_half_of_an_attachment_while_its_cells_commit",
+    ),
+    "late-try-of-unknown-name": Mutation(
+        "api/name_cells.py",
+        "call.refused_early |= leader not in cells",
+        "pass",
+        OF_NAMES + "a_late_try_is_shut_out_of_a_cell_that_its_name_did_not_have_yet",
+    ),
+    "leading-name-made-meanwhile": skipping(
+        "api/name_cells.py",
+        "await claims.ask(tx, [leader], claiming=False)",
+        OF_NAMES + "tries_meet_although_the_leading_name_was_made_during_the_first",
+    ),
+    "write-before-hearing-of-cells": skipping(
+        "catalogue/names/claims.py",
+        "not isinstance(located, Answer)",
+        OF_NAMES + "a_process_that_has_not_heard_of_the_cells_finds_them_within_the_call",
+    ),
+    "complete-in-one-part": Mutation(
+        "catalogue/names/completeness.py",
+        "count == sums.complete[0, spread] if",
+        "count > 0 if",
+        OF_READING + "a_store_that_has_one_part_whole_does_not_have_the_dataset_whole",
     ),
     "import-undoes-metadata": skipping(
         "catalogue/admin/imported.py",

@@ -100,6 +100,16 @@ def cell_urls(database_url):
     return [database_url, *(with_database(database_url, f"{name}_{cell}") for cell in range(1, Cluster.cells))]
 
 
+def in_each_cell(database_url, statement):
+    """Returns the rows of all."""
+    rows = []
+    for url in cell_urls(database_url):
+        with psycopg.connect(url) as connection:
+            cursor = connection.execute(statement)
+            rows += cursor.fetchall() if cursor.description else []
+    return rows
+
+
 @contextmanager
 def _running(code, log, *, given=b"", **options):
     process = subprocess.Popen([sys.executable, "-c", code], stdin=subprocess.PIPE, stderr=log, **options)

@@ -8,7 +8,7 @@ from kestrel.api.name_cells import MergedByName
 from kestrel.api.rucio_forms import rucio_date, rucio_wall_date
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.names import dids, listings
+from kestrel.catalogue.names import dids, listings, parts
 from kestrel.catalogue.names.listings import Description
 from kestrel.model.cells import home_of
 from kestrel.model.errors import KestrelError
@@ -22,12 +22,17 @@ async def files_by_id(tx: Tx, ids: list[int]) -> list[File | None]:
     return [found.get(id_) for id_ in ids]
 
 
+def _born_here(tx: Tx, found: dids.Entries) -> dict[Did, dids.Entry]:
+    """A hint from before a restore may lead to a part."""
+    return {name: entry for name, entry in found.items() if parts.is_home(tx, entry.id)}
+
+
 async def _entries(tx: Tx, names: list[Did]) -> list[dids.Entry | None]:
-    return list(map((await dids.find_last(tx, set(names))).get, names))
+    return list(map(_born_here(tx, await dids.find_last(tx, set(names))).get, names))
 
 
 async def _descriptions(tx: Tx, names: list[Did]) -> list[Description | None]:
-    found = await dids.find_part(tx, names)
+    found = _born_here(tx, await dids.find_part(tx, names))
     described = await listings.describe_at_home(tx, [entry.id for entry in found.values()])
     return [described.get(found[name].id) if name in found else None for name in names]
 

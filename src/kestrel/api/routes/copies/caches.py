@@ -53,7 +53,7 @@ async def _make_room(call: Call, refusals: Collection[CacheFull]) -> set[CacheFu
     cells = await name_cells.locate(call, (one.did for one in refusals))
     wanted: dict[tuple[int, int], list[CacheFull]] = defaultdict(list)
     for refusal in refusals:
-        wanted[cells[refusal.did], refusal.store.id].append(refusal)
+        wanted[cells.get(refusal.did, 0), refusal.store.id].append(refusal)
 
     async def make(cell: int, store: int) -> list[CacheFull]:
         sizes = [one.size for one in wanted[cell, store]]
