@@ -287,7 +287,7 @@ async def test_an_attempt_is_not_confirmed_by_another_file_with_its_id(start, mo
 
 
 async def free(rig):
-    return (await rig.db.run(lambda tx: space.hold_room(tx, [rig.store("A").id])))[rig.store("A").id]
+    return (await rig.db.run(lambda tx: space.hold_room(tx, {rig.store("A").id: 0})))[rig.store("A").id]
 
 
 async def test_an_upload_takes_its_size_twice_at_every_stage(start):

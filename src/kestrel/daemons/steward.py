@@ -7,7 +7,7 @@ from functools import partial
 
 import asyncpg
 
-from kestrel.catalogue.cells import following, lending
+from kestrel.catalogue.cells import following, lending, tallies
 from kestrel.catalogue.db import verdicts
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.verdicts import Branch, Verdict
@@ -24,6 +24,7 @@ async def main(context: Context) -> None:
     await together(
         context.repeat(partial(settle_crossings, context.db, set()), every=EVERY),
         context.repeat(partial(following.keep_up, context.db), every=FOLLOW_EVERY),
+        context.repeat(partial(tallies.exchange, context.db), every=EVERY),
         context.repeat(lending.Lender(context.db).renew_lapsed, every=EVERY),
         context.repeat(partial(following.trim, context.db), every=3600),
     )

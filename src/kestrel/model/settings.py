@@ -94,7 +94,10 @@ BULK_WINDOW = _define(
     "The most copies of large rules that one mover may have awaiting the catalogue.",
 )
 RECALLS_AT_ONCE = _define(
-    "transfer.recalls", "4000", parse_positive, "Files that one mover may be recalling from one tape store."
+    "transfer.recalls",
+    "4000",
+    parse_positive,
+    "Files that one mover may be recalling from one tape store. With several cells, all movers together.",
 )
 RECALL_AFTER = _define(
     "transfer.recall_after", "30s", read_duration, "How long a disk must be down before its files come from tape."

@@ -137,7 +137,7 @@ class Breakers:
         grid, now = self._context.db.grid, time.monotonic()
         if now - self._roused_at < 1:
             return
-        rate = IDLE_PINGS * len(ours) / max(1, len(grid.stores))
+        rate = IDLE_PINGS * len(ours) / max(1, len(grid.stores)) / max(1, len(grid.cells))
         self._credit = min(self._credit + (now - self._roused_at) * rate, 1 + 2 * rate)
         self._roused_at, moment = now, clock.now()
         idle = []
@@ -220,7 +220,8 @@ class Breakers:
             needed, pause = (chart.probation, PING_EVERY) if id_ in self._ours else (DEPUTY_AFTER, DEPUTY_EVERY)
             if await self._ping(store, PATIENT_TIMEOUT):
                 self._sightings.missed.add(id_)
-                answering_since, pause = math.inf, max(pause, len(db.grid.down) / VAIN_PINGS)
+                pinging = len(db.grid.down) * max(1, len(db.grid.cells))
+                answering_since, pause = math.inf, max(pause, pinging / VAIN_PINGS)
             elif time.monotonic() - (answering_since := min(answering_since, time.monotonic())) >= needed:
                 log.info("%s is back", store.name)
                 await self._record((id_, None, time.monotonic()))

@@ -1,21 +1,27 @@
 """Room at stores. A replica counts from the moment its path is recorded until its deletion is confirmed.
 
 A failed upload at whose path nothing was seen does not, since it costs no quota.
+
+With several cells, only `free_for` and `hold_room` are exact. The others know the other cells' bytes some seconds late.
 """
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Mapping
 from datetime import timedelta
+from functools import partial
 
 from kestrel.catalogue.copies import files
+from kestrel.catalogue.db import allowances
 from kestrel.catalogue.db.statements import statements_beside
-from kestrel.catalogue.db.transaction import Gate, Tx
+from kestrel.catalogue.db.transaction import Away, Gate, Tx
 from kestrel.catalogue.queues.aside import WHOLE, Share
 from kestrel.decisions.dooming import AS_SOURCE, RECALLING, SETTLING
 from kestrel.decisions.sparing import spare, waiting_rules
 from kestrel.model.events import Event
 from kestrel.model.files import EVICTED, File, Replica, ReplicaState
+from kestrel.model.funds import Claim, Fund
 from kestrel.model.settings import DELETION_PAUSED
 from kestrel.model.stores import Store
+from kestrel.model.tasks import Later
 from kestrel.net.clock import clock
 
 SQL = statements_beside(__file__)
@@ -27,15 +33,47 @@ WAITED_FOR = timedelta(seconds=10)  # A store that is busy or fails, before othe
 SOON = timedelta(seconds=10)  # A deletion that is due by then is room.
 UNDELETABLE = 0.1  # Of what a cache holds. If it fails to delete more, the next replicas would probably fare no better.
 OVERDRAFT = 0.01  # Of a store's capacity.
+COLDER = 1.25  # A cell evicts its own replicas, unless another's have been unused for so many times as long.
+UNKNOWN = -(2**62)  # In place of a store's free bytes, while a cell is silent that may have those that are needed.
+UNCOUNTED = Later("A cell is not answering, so it is not known whether the store has room.", delay=5)
 USE_PRECISION = timedelta(seconds=10)  # A popular file's last use is not written for each read.
 
 
-async def hold_room(tx: Tx, stores: Iterable[int]) -> dict[int, int]:
-    """The free bytes of those stores that have a capacity. No other copy to them begins until this transaction ends."""
-    if not (limited := [id_ for id_ in stores if tx.grid.stores[id_].limit is not None]):
+async def hold_room(tx: Tx, needs: Mapping[int, int], *, surely: bool = False) -> dict[int, int]:
+    """Like `free_for`, for work that takes the room. Until it ends, no other copy to those stores begins here."""
+    if not (limited := [id_ for id_ in needs if tx.grid.stores[id_].limit is not None]):
         return {}
     await tx.lock(Gate.SPACE, limited)
-    return await free_at(tx, limited)
+    return await free_for(tx, needs, surely=surely)
+
+
+async def free_for(tx: Tx, needs: Mapping[int, int], *, surely: bool = False) -> dict[int, int]:
+    """The free bytes of those stores that have a capacity. They are exact, or else at least what is needed there.
+
+    They may be UNKNOWN. With `surely`, that raises Away.
+    """
+    free = await free_at(tx, list(needs))
+    if not tx.grid.cells:
+        return free
+    own = await allowances.balances(tx, [Fund.of_store(tx.grid.stores[id_]) for id_ in free])
+    short = [fund for fund, one in own.items() if one.allowance is None or one.unused < needs[-fund.payer]]
+    others = await tx.elsewhere(partial(allowances.balances, funds=short), leaving_out_silent=True) if short else {}
+    silent = sorted(tx.grid.cells.keys() - {tx.grid.cell, *others})
+    for fund, balance in own.items():
+        id_, claim = -fund.payer, Claim()
+        if fund not in short:
+            free[id_] = max(free[id_], balance.unused)
+        elif not silent:
+            claim = Claim(others_had=(theirs := sum(one[fund].drawn for one in others.values())))
+            free[id_] = (fund.whole or 0) - balance.drawn - theirs
+        else:
+            free[id_] = allowances.unused([balance, *(one[fund] for one in others.values())]) or 0
+            if free[id_] < needs[id_] or 0 in silent:
+                if surely:
+                    raise Away(silent[0])
+                free[id_] = UNKNOWN
+        tx.spending.claims[fund] = claim
+    return free
 
 
 async def free_at(tx: Tx, stores: list[int]) -> dict[int, int]:
@@ -78,34 +116,65 @@ async def make_room(tx: Tx, store: int, sizes: Collection[int], *, refused: bool
     if (cache.limit is None and not refused) or not await tx.try_lock(Gate.EVICTION, store):
         return set(sizes)
     closed = _unreadable(tx) - {store}
-    bearable = int(UNDELETABLE * (await written(tx, [store]))[store])
-    [(going, put_off, failing)] = await tx.rows(
-        SQL.evicting, store, [*closed], AS_SOURCE, bearable, WAITED_FOR, SOON, f"{SETTLING}|{RECALLING}"
-    )
-    free = 0 if refused else (await free_at(tx, [store]))[store]
-    while put_off and free + going < sum(sizes):
-        page, put_off = put_off[:EVICTED_AT_ONCE], put_off[EVICTED_AT_ONCE:]
-        going += sum(_freed(file, store, on_disk=refused) for file in (await files.look(tx, page)).values())
+    queued = await tx.in_each(partial(_queued, store=store, closed=closed))
+    going = sum(size for size, _, _ in queued.values())
+    if (free := 0 if refused else (await free_for(tx, {store: sum(sizes)}))[store]) == UNKNOWN:
+        free = 0  # What the cells that answer give up, they may use again.
+    for cell, (_, put_off, _) in queued.items():
+        if put_off and (short := sum(sizes) - free - going) > 0:
+            going += await _put_off(await tx.at(cell), store, put_off, short, on_disk=refused)
     if sum(sizes) <= (room := free + going):
         return set(sizes)
     if tx.grid[DELETION_PAUSED] or not cache.can_delete:
         return set()
     if max(sizes) > room and not refused:  # Nothing is given up for a file that would not fit even then.
-        reach = room + await tx.value(SQL.cached_bytes, store, max(sizes) - room, list(closed), MOST_EXAMINED)
+        reach = room + await _cached_bytes(tx, store, max(sizes) - room, closed)
         sizes = [size for size in sizes if size <= reach]
     if not sizes or sum(sizes) <= room:
         return set(sizes)
-    evicting = store not in failing and await _evict(tx, store, sum(sizes) - room, closed.union(failing))
-    return set(sizes) if evicting or going else set()
+    for cell in await _coldest_first(tx, store):
+        failing = queued[cell][2] if cell in queued else [store]
+        if store not in failing and await _evict(await tx.at(cell), store, sum(sizes) - room, closed.union(failing)):
+            return set(sizes)
+    return set(sizes) if going else set()
+
+
+async def _queued(tx: Tx, store: int, closed: set[int]) -> tuple[int, list[int], list[int]]:
+    bearable = int(UNDELETABLE * (await written(tx, [store]))[store])
+    [(going, put_off, failing)] = await tx.rows(
+        SQL.evicting, store, [*closed], AS_SOURCE, bearable, WAITED_FOR, SOON, f"{SETTLING}|{RECALLING}"
+    )
+    return going, put_off, failing
+
+
+async def _put_off(tx: Tx, store: int, ids: list[int], enough: int, *, on_disk: bool) -> int:
+    """The bytes that these files are about to free."""
+    going = 0
+    while ids and going < enough:
+        page, ids = ids[:EVICTED_AT_ONCE], ids[EVICTED_AT_ONCE:]
+        going += sum(_freed(file, store, on_disk=on_disk) for file in (await files.look(tx, page)).values())
+    return going
+
+
+async def _cached_bytes(tx: Tx, store: int, enough: int, closed: set[int]) -> int:
+    each = await tx.in_each(lambda there: there.value(SQL.cached_bytes, store, enough, list(closed), MOST_EXAMINED))
+    return sum(map(int, each.values()))
+
+
+async def _coldest_first(tx: Tx, store: int) -> list[int]:
+    """The cells that may have something to evict."""
+    if not tx.grid.cells:
+        return [tx.grid.cell]
+    each = await tx.in_each(lambda there: there.value(SQL.longest_unused, store))
+    ages = {cell: age * (COLDER if cell == tx.grid.cell else 1) for cell, age in each.items() if age is not None}
+    return sorted(ages, key=ages.__getitem__, reverse=True)
 
 
 async def can_shrink_below(tx: Tx, store: int, size: int) -> bool:
     """Whether a cache would hold less than that, if it gave up all that it can."""
     if (excess := (await written(tx, [store]))[store] - size + 1) <= 0:
         return True
-    return bool(
-        excess <= await tx.value(SQL.cached_bytes, store, excess, list(_unreadable(tx) - {store}), MOST_EXAMINED)
-    )
+    return excess <= await _cached_bytes(tx, store, excess, _unreadable(tx) - {store})
 
 
 def _freed(file: File, store: int, *, on_disk: bool) -> int:

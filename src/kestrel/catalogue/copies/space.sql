@@ -1,15 +1,18 @@
 -- name: used
 -- Here and below, all but `Occupancy.UNPAID`.
 SELECT store, (SELECT coalesce(sum(bytes), 0)::bigint FROM counters WHERE kind = 'stored' AND subject = store AND part <> 3)
-FROM unnest($1::int[]) store;
+    + coalesce((SELECT used FROM stored_elsewhere e WHERE e.store = s.store), 0)
+FROM unnest($1::int[]) s (store);
 
 -- name: written
 -- `Occupancy.AVAILABLE` and `LEAVING`.
 SELECT store, (SELECT coalesce(sum(bytes), 0)::bigint FROM counters WHERE kind = 'stored' AND subject = store AND part IN (0, 2))
-FROM unnest($1::int[]) store;
+    + coalesce((SELECT written FROM stored_elsewhere e WHERE e.store = s.store), 0)
+FROM unnest($1::int[]) s (store);
 
 -- name: outlook
-SELECT (SELECT coalesce(sum(bytes), 0)::bigint FROM counters WHERE kind = 'stored' AND subject = $1::int AND part <> 3) AS used,
+SELECT (SELECT coalesce(sum(bytes), 0)::bigint FROM counters WHERE kind = 'stored' AND subject = $1::int AND part <> 3)
+        + coalesce((SELECT used FROM stored_elsewhere WHERE store = $1), 0) AS used,
     (SELECT coalesce(sum(bytes), 0)::bigint FROM (
         SELECT bytes, blamed FROM tasks WHERE job = 'reap' AND store = $1 AND holder IS NULL
             AND (due < catalogue_now() + '1 hour' OR attempts > 0)
@@ -53,6 +56,9 @@ SELECT coalesce(
 
 -- name: least_used
 SELECT file FROM replica_notes WHERE store = $1 AND cached_at > 'epoch' ORDER BY cached_at LIMIT $2;
+
+-- name: longest_unused
+SELECT catalogue_now() - min(cached_at) FROM replica_notes WHERE store = $1 AND cached_at > 'epoch';
 
 -- name: cached_at
 SELECT file FROM replica_notes WHERE store = ANY($1::int[]) AND cached_at IS NOT NULL AND in_share(ARRAY[file], $3, $4)

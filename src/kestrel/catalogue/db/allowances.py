@@ -78,7 +78,7 @@ async def _take(tx: Tx, cells: Iterable[int], payers: Collection[int], funds: Co
     return {fund: {there: own[fund] for there, own in found.items()} for fund in funds}
 
 
-def _unused(held: Iterable[Balance]) -> int | None:
+def unused(held: Iterable[Balance]) -> int | None:
     """None if the allowances have lapsed."""
     each = list(held)
     return None if any(one.allowance is None for one in each) else sum(one.unused for one in each)
@@ -86,7 +86,7 @@ def _unused(held: Iterable[Balance]) -> int | None:
 
 async def _pool(taken: Balances) -> Balances:
     """Shares out what these cells have left between them. Returns the funds of which that is too little."""
-    left = {fund: _unused(held.values()) for fund, held in taken.items()}
+    left = {fund: unused(held.values()) for fund, held in taken.items()}
     enough = {fund: size for fund, size in left.items() if size is not None and size >= 0}
     await _share_out(taken, enough, anew=False)
     return {fund: held for fund, held in taken.items() if fund not in enough}
@@ -94,7 +94,7 @@ async def _pool(taken: Balances) -> Balances:
 
 async def _lenders(tx: Tx, wanting: Balances) -> set[int]:
     """The further cells that have most left, by a look without locks. One that is silent is passed over."""
-    lacks = {fund: -size for fund, held in wanting.items() if (size := _unused(held.values())) is not None}
+    lacks = {fund: -size for fund, held in wanting.items() if (size := unused(held.values())) is not None}
     seen = await tx.elsewhere(partial(balances, funds=list(lacks)), leaving_out_silent=True) if lacks else {}
     chosen = set()
     for fund, lack in lacks.items():

@@ -152,6 +152,10 @@ class Tx:
             await side_by_side(ask(cell) for cell in self.grid.cells if cell != self.grid.cell)
         return answers
 
+    async def in_each(self, work: Callable[["Tx"], Awaitable[T]]) -> dict[int, T]:
+        """What `work` reads here, and in each other cell that answers."""
+        return {self.grid.cell: await work(self)} | await self.elsewhere(work, leaving_out_silent=True)
+
     @asynccontextmanager
     async def impatient(self) -> AsyncIterator[None]:
         """Surrounds the taking of an exclusive lock that crossings share.

@@ -1,5 +1,6 @@
 """Keeps what stores say of their free space, as a capacity. Between reports, room follows Kestrel's writes."""
 
+from collections import Counter
 from collections.abc import Iterable, Mapping
 from datetime import timedelta
 from typing import NamedTuple
@@ -24,8 +25,12 @@ class Reading(NamedTuple):
 
 
 async def on_disk(tx: Tx, ids: list[int]) -> dict[int, int]:
-    """The bytes that Kestrel has at each of these stores."""
-    return {row[0]: row[1] for row in await tx.rows(SQL.on_disk, ids, _ON_DISK)}
+    """The bytes that Kestrel has at each of these stores, in all cells."""
+
+    async def read(there: Tx) -> Counter[int]:
+        return Counter({row[0]: row[1] for row in await there.rows(SQL.on_disk, ids, _ON_DISK)})
+
+    return sum((await tx.elsewhere(read)).values(), await read(tx))
 
 
 async def note(tx: Tx, readings: Iterable[Reading], ours: Mapping[int, int]) -> None:
@@ -48,4 +53,7 @@ async def note(tx: Tx, readings: Iterable[Reading], ours: Mapping[int, int]) -> 
 
 async def add_adopted(tx: Tx, store: Store, size: int) -> None:
     """Bytes that lay at the store already were never in its free space. A newer report has counted them by itself."""
-    await tx.execute(SQL.add_adopted, store.id, store.reported_at, size)
+    if await tx.value(SQL.add_adopted, store.id, store.reported_at, size):
+        for there in await tx.everywhere():  # Each cell has read a report for itself.
+            if there is not tx:
+                await there.execute(SQL.add_adopted, store.id, there.grid.stores[store.id].reported_at, size)

@@ -162,7 +162,8 @@ async def begin_scratch(tx: Tx, wanted: list[Scratch]) -> list[Replica | None]:
     """
     begun: list[Replica | None] = []
     async with files.hold(tx, (one.file for one in wanted)) as held:
-        room = await space.hold_room(tx, {one.store for one in wanted} & tx.grid.stores.keys())
+        most = sum(held[one.file].bytes for one in wanted if one.file in held)
+        room = await space.hold_room(tx, dict.fromkeys({one.store for one in wanted} & tx.grid.stores.keys(), most))
         for id_, store, keep_for, rescue, folder in wanted:
             file = held.get(id_)
             fits = file and (rescue or file.bytes <= room.get(store, file.bytes))

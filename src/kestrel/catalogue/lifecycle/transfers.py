@@ -88,7 +88,7 @@ async def advance(
     answers: list[Answer | Later] = []
     async with files.hold(tx, [step.file for step in steps]) as held:
         ours = await leases.held(tx, mover, stores) if stores else {}
-        room = await space.hold_room(tx, ours)
+        room = await space.hold_room(tx, _needs(held, steps, ours) if tx.grid.cells else dict.fromkeys(ours, 0))
         folders = await _tape_folders(tx, held, steps) if any(tx.grid.stores[id_].tape for id_ in ours) else {}
         ways, capped = await Detours.read(tx, held.values()), steps if tx.grid.network.has_caps else ()
         asked = ((step.source, step.ticket.store) for step in capped if isinstance(step, Request))
@@ -103,6 +103,14 @@ async def advance(
     await links.save_credit(tx, mover, credit)
     await tasks.enqueue(tx, requeued)
     return answers
+
+
+def _needs(held: files.Held, steps: list[Request | Result], stores: Collection[int]) -> dict[int, int]:
+    needs = dict.fromkeys(stores, 0)
+    for step in steps:
+        if isinstance(step, Request) and step.ticket.store in needs and step.file in held:
+            needs[step.ticket.store] += held[step.file].bytes
+    return needs
 
 
 async def _tape_folders(tx: Tx, held: files.Held, steps: list[Request | Result]) -> Folders:
@@ -178,7 +186,7 @@ def _begin(
     if request.hold_back and (later := request.hold_back(file)):
         return later
     if ticket.store in room and not space.fits(file, store, room[ticket.store]):
-        return NoRoom(file.bytes)
+        return space.UNCOUNTED if room[ticket.store] == space.UNKNOWN and not store.cache else NoRoom(file.bytes)
     if link.caps and (seconds := credit.take(link.caps, file.bytes)):
         return Capped(seconds)
     if ticket.store in room:

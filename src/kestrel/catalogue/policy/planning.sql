@@ -22,7 +22,9 @@ FROM unnest($1::bigint[]) top;
 
 -- name: stored
 -- All but `Occupancy.UNPAID`.
-SELECT subject, sum(bytes)::bigint FROM counters WHERE kind = 'stored' AND subject = ANY($1::bigint[]) AND part <> 3
+SELECT subject, sum(bytes)::bigint FROM (
+    SELECT subject, bytes FROM counters WHERE kind = 'stored' AND subject = ANY($1::bigint[]) AND part <> 3
+    UNION ALL SELECT store, used FROM stored_elsewhere WHERE store > 0) everywhere
 GROUP BY subject;
 
 -- name: keep_grid

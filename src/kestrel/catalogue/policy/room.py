@@ -38,7 +38,15 @@ async def read(tx: Tx, dids: Collection[int], *, leaving_full: bool = False) -> 
     room = Room(free := await planning.free_space(tx, await _learned_capacities(tx) if leaving_full else {}))
     for did, store, size in await tx.rows(SQL.claims, list(free), list(dids), MOST_TASKS) if free else ():
         room.claim(did, {store: size})
+    if free and tx.grid.cells:
+        room.claim(0, dict(map(tuple, await tx.rows(SQL.awaited_elsewhere, list(free)))))
     return room
+
+
+async def awaited(tx: Tx) -> dict[int, int]:
+    """What this cell's rules have yet to copy to each store that has a capacity."""
+    limited = [store.id for store in tx.grid.stores.values() if store.limit is not None]
+    return {store: size for _, store, size in await tx.rows(SQL.claims, limited, [], MOST_TASKS)} if limited else {}
 
 
 async def _learned_capacities(tx: Tx) -> dict[int, int]:

@@ -17,6 +17,9 @@ by_did AS (
 SELECT CASE WHEN did IN (SELECT unnest($2::bigint[])) THEN did END, store, sum(bytes)::bigint FROM by_did
 WHERE did IS NOT NULL GROUP BY 1, 2;
 
+-- name: awaited_elsewhere
+SELECT store, awaited FROM stored_elsewhere WHERE store = ANY($1::int[]) AND awaited > 0;
+
 -- name: evictable
 -- Last copies are not.
 SELECT s.store, coalesce((SELECT count(*) FROM replica_notes WHERE store = s.store AND cached_at > 'epoch') * (

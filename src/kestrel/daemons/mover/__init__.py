@@ -8,6 +8,7 @@ import time
 
 from kestrel.catalogue.queues import leases, workers
 from kestrel.daemons.mover import slow_stores
+from kestrel.daemons.mover.cell_shares import CellShares
 from kestrel.daemons.mover.copier import Copier
 from kestrel.daemons.mover.intake import Intake
 from kestrel.daemons.mover.outcomes import Outcomes
@@ -44,6 +45,7 @@ class Mover:
         self._room = Room(context)
         self._copier = Copier(context, scheduler, self._writer, self._outcomes, self._room)
         self._recalls = Recalls(context, scheduler, self._room)
+        self._shares = CellShares(context, scheduler, self._recalls)
         self._reviews = Reviews(context, scheduler.backlog)
         self._leases = StoreLeases(context, scheduler, self._intake, self._outcomes)
 
@@ -74,6 +76,7 @@ class Mover:
     async def _tick(self) -> None:
         now, breakers = time.monotonic(), self._context.breakers
         self._scheduler.observe(self._context.db.grid, clock.now(), now)
+        self._shares.obey()
         before, self._worked = self._worked, time.thread_time()
         chores = self._scheduler.tick(now, self._worked - before)
         self._copier.resume(chores.withdraw)
@@ -95,6 +98,7 @@ class Mover:
                 repeat(self._tick, every=TICK),
                 repeat(self._leases.renew, every=0.5, woken_by=listen(leases.QUEUE)),
                 repeat(self._leases.borrow, every=1, woken_by=self._leases.short_of_slots),
+                self._shares.keep(),
                 repeat(intake.take_arrivals, every=1, woken_by=listen(Job.COPY), patience=ARRIVALS),
                 repeat(intake.survey, every=1, woken_by=intake.unsurveyed),
                 repeat(intake.fetch_files, every=1, woken_by=intake.hunger),

@@ -63,6 +63,7 @@ class Recalls:
         self._running: dict[asyncio.Task[None], tuple[_Request, int, int]] = {}  # With the account, and the files.
         self.stagings, self.claims = Stagings(context), RecallClaims(context)
         self._libraries, self._rations = Libraries(), Rations()
+        self._shared: dict[int, int] = {}  # With several cells: our part of `transfer.recalls`, by store.
         self.wake = asyncio.Event()
 
     def offer(self, flow: Flow) -> None:
@@ -70,14 +71,25 @@ class Recalls:
             self._queues[flow.route.sources[0]].add(path_of(flow.standing, flow))
             self.wake.set()
 
+    def needs(self) -> dict[int, tuple[int, bool]]:
+        """By tape store: the files that are being recalled, and whether more are waiting."""
+        each = {store: (self._open_at(store).total(), bool(queue)) for store, queue in self._queues.items()}
+        return {store: need for store, need in each.items() if any(need)}
+
+    def share(self, shared: dict[int, int]) -> None:
+        if shared != self._shared:
+            self._shared = shared
+            self.wake.set()
+
     async def admit(self) -> None:
-        most, now = self._context.db.grid[RECALLS_AT_ONCE], time.monotonic()
+        grid, now = self._context.db.grid, time.monotonic()
         self._watch_destinations(now)
         if not self._running and not any(self._queues.values()):
             self._libraries.rest()
         for store, queue in self._queues.items():
             if not queue:
                 continue
+            most = self._shared.get(store, 0) if grid.cells else grid[RECALLS_AT_ONCE]
             counts, passed_over = self._open_at(store), []
             while queue and counts.total() < most:
                 flow = queue.head()
@@ -250,7 +262,8 @@ class Recalls:
         grid, id_, refused = self._context.db.grid, request.flow.key.store, dict[int, Later]()
         if not (store := grid.stores.get(id_)):
             return refused
-        free = {} if store.limit is None else await self._context.db.read(lambda tx: space.free_at(tx, [id_]))
+        needs = {id_: sum(file.bytes for _, file in wanted)}
+        free = {} if store.limit is None else await self._context.db.read(lambda tx: space.free_for(tx, needs))
         if request.trial:
             random.shuffle(wanted)  # So that one bad file does not fail every trial.
         asked: dict[int, Awaitable[Later]] = {}
@@ -263,6 +276,8 @@ class Recalls:
                 pass
             elif resting := transfers.resting(grid, file, ticket, self._backlog.back_at.get(request.store)):
                 refused[file.id] = resting
+            elif free.get(id_) == space.UNKNOWN:
+                refused[file.id] = space.UNCOUNTED
             elif id_ in free and space.fits(file, store, free[id_]):
                 free[id_] -= file.bytes
             elif id_ in free and file.id not in asked:

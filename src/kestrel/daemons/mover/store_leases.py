@@ -61,7 +61,7 @@ class StoreLeases:
         if self._me not in roll.movers or now < self._trusted_from:
             return False
         self._movers = roll.movers
-        self._links.share_among(len(roll.movers))
+        self._links.share_among(1 if self._db.grid.cells else len(roll.movers))  # See `cell_shares`.
         due = now - self._balanced_at > BALANCE_EVERY
         if due:
             await self._publish_loads(now)

@@ -75,6 +75,7 @@ class Port(Barrier):
     parked: dict[Share, deque["Copy"]] = field(default_factory=dict)  # They have their paths, and wait for a slot.
     peak: float = 0  # The most that was booked since the last loan.
     borrowed: int = 0
+    shared: int = 0  # With several cells, this is all that is allowed.
     quickest: "Lane | None" = None  # At a destination.
     ramp: Ramp = field(default_factory=Ramp)
     throughput: Throughput = field(default_factory=Throughput)

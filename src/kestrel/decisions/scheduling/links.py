@@ -66,6 +66,9 @@ class Links:
             ours = balancing.standing_share(store.outbound_slots, self.movers) + outlet.borrowed
             inlet.allowed = self._portions.get(id_, WHOLE).slots(store.inbound_slots)
             outlet.allowed = min(ours, store.outbound_slots)
+            if self._grid.cells:
+                inlet.allowed = min(inlet.shared, store.inbound_slots)
+                outlet.allowed = min(outlet.shared, store.outbound_slots)
             inlet.sick, outlet.sick = bool(store.sick_writing_since), bool(store.sick_reading_since)
         for port in (inlet, outlet):
             port.cap = min(port.allowed, int(port.ramp.limit))
@@ -206,6 +209,10 @@ class Links:
         for store, slots in loans.items():
             self.ports(store)[1].borrowed = slots
             self._allow(store)
+
+    def share(self, store: int, port: Port, slots: int) -> None:
+        port.shared = slots
+        self._allow(store)
 
     def forget_idle(self, now: float) -> None:
         idle = [lane for lane in self._lanes.values() if not lane.booked and not lane.queue]

@@ -1,0 +1,54 @@
+"""With several cells, a mover has only its share of each store's slots and recalls. One cell's movers use leases."""
+
+import asyncio
+import math
+from collections.abc import Iterator
+
+from kestrel.daemons.mover.recalls import Recalls
+from kestrel.decisions.dividing import Need
+from kestrel.decisions.scheduling.lanes import Port
+from kestrel.decisions.scheduling.scheduler import Scheduler
+from kestrel.model.settings import RECALLS_AT_ONCE
+from kestrel.runner.context import Context
+from kestrel.runner.shares import LOOK_EVERY, Shares
+
+
+class CellShares:
+    def __init__(self, context: Context, scheduler: Scheduler, recalls: Recalls) -> None:
+        self._db, self._scheduler, self._recalls = context.db, scheduler, recalls
+        self._context, self._shares = context, Shares(context.db)
+        self._several = asyncio.Event()
+
+    def _ports(self) -> Iterator[tuple[str, int, Port, int]]:
+        """Each one's key, its store, itself, and its slots for all."""
+        links = self._scheduler.links
+        for id_, inlet in links.inlets.items():
+            if store := self._db.grid.stores.get(id_):
+                yield f"in {id_}", id_, inlet, store.inbound_slots
+                yield f"out {id_}", id_, links.outlets[id_], store.outbound_slots
+
+    async def keep(self) -> None:
+        await self._several.wait()
+        await self._context.repeat(self.renew, every=LOOK_EVERY)
+
+    async def renew(self) -> None:
+        needs = {}
+        for key, _, port, whole in self._ports():
+            running, short = math.ceil(port.running.total), bool(port.waiting or port.parked)
+            if (busy := max(math.ceil(port.booked.total), running)) or short:
+                needs[key] = Need(whole, 2 * busy + 4 if short else math.ceil(1.25 * busy), running)
+        most = self._db.grid[RECALLS_AT_ONCE]
+        for store, (files, short) in self._recalls.needs().items():
+            needs[f"recalls {store}"] = Need(most, most if short else files, files)
+        await self._shares.renew(needs)
+        self.obey()
+
+    def obey(self) -> None:
+        """Also at each tick, since shares lapse while `renew` waits."""
+        if not self._db.grid.cells:
+            return
+        self._several.set()
+        for key, store, port, _ in self._ports():
+            if (slots := self._shares[key]) != port.shared:
+                self._scheduler.share(store, port, slots)
+        self._recalls.share({store: self._shares[f"recalls {store}"] for store in self._recalls.needs()})
