@@ -20,7 +20,8 @@ Files with one copy left are no fourth class: a weight gives them a share, and t
 A recall has no attempt until its file is staged, so it needs a record of its own, `recalls`. That also gives the metrics, and shows who waits at a buffer.
 
 With no stated cost, a thin link and a slow peer look alike until one's own copy has been timed. The first version let all waiting copies go once any copy on their link
-had ended lately. That gave 40 crossings for 40 files in one run and 45 in another. The likely cause is that a copy which began on an empty link says nothing of a full one. Now only one that began after the wait counts.
+had ended lately. That gave 40 crossings for 40 files in one run and 45 in another. Counting only a copy that began after the wait was not enough either: on three cells it gave 60 to 66.
+The timeline showed why. The peer's copies queued at the peer, so one that went ahead passed them all, though the link was full. What tells a slow peer from a busy one is whether files keep coming from it.
 
 `python -m benchmarks.transfers continents`, as multiples of the least possible. Single runs on a busy machine:
 

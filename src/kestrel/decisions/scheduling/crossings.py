@@ -2,9 +2,10 @@
 
 import math
 from collections.abc import Collection
+from dataclasses import dataclass
 from itertools import islice
 
-from kestrel.decisions import pacing, spreading
+from kestrel.decisions import spreading
 from kestrel.decisions.fairness import cost_of
 from kestrel.decisions.scheduling.lanes import Copy, Lane
 from kestrel.decisions.scheduling.links import Links
@@ -13,6 +14,7 @@ from kestrel.model.grid import Grid
 from kestrel.model.links import NEAR
 from kestrel.model.tasks import Later
 
+THINNER = 2  # Times as slow.
 QUICK = 0.1  # Seconds. No wait is as short as such a copy.
 SCOUT_AFTER, MARGIN = 2.0, 3  # Seconds, and times as long as the copy itself would take.
 LONGEST = 4  # Times the usual patience, since many copies share a thin link.
@@ -23,10 +25,16 @@ def _patience(file: File) -> float:
     return LONGEST * (spreading.PATIENCE + file.bytes / spreading.LEAST_RATE)
 
 
+@dataclass(slots=True)
+class _Wait:
+    since: float
+    until: float = math.inf  # Once a copy on our own link has begun later and ended sooner.
+
+
 class Crossings:
     def __init__(self, links: Links) -> None:
         self._links = links
-        self._since: dict[tuple[int, int], float] = {}  # By store and file.
+        self._waits: dict[tuple[int, int], _Wait] = {}  # By store and file.
 
     def hold_back(self, grid: Grid, copy: Copy, file: File, now: float) -> Later | None:
         """For a file that is held, so that of two copies one sees the other."""
@@ -34,16 +42,16 @@ class Crossings:
         link, key = grid.network[lane.source, lane.store], (lane.store, file.id)
         if (len(file.replicas) == 1 and link.cost <= NEAR) or not flow.standing or (flow.key.rule or 0) < 0:
             return None
-        since = self._since.pop(key, now)
-        if (peer := self._awaited(grid, copy, file, flow.standing.source_expression, since, now)) is None:
+        wait = self._waits.pop(key, None) or _Wait(now)
+        if (peer := self._awaited(grid, copy, file, flow.standing.source_expression, wait, now)) is None:
             return None
-        if len(self._since) >= MOST_WAITING:
-            self._since = dict(islice(self._since.items(), MOST_WAITING // 2, None))
-        self._since[key] = since
-        return Later(f"It will come by way of {grid.stores[peer].name}.", delay=spreading.look_again_in(now - since))
+        if len(self._waits) >= MOST_WAITING:
+            self._waits = dict(islice(self._waits.items(), MOST_WAITING // 2, None))
+        self._waits[key], delay = wait, spreading.look_again_in(now - wait.since)
+        return Later(f"It will come by way of {grid.stores[peer].name}.", delay=delay)
 
-    def _awaited(self, grid: Grid, copy: Copy, file: File, allowed: str | None, since: float, now: float) -> int | None:
-        lane, network, waited = copy.lane, grid.network, now - since
+    def _awaited(self, grid: Grid, copy: Copy, file: File, allowed: str | None, wait: _Wait, now: float) -> int | None:
+        lane, network, waited = copy.lane, grid.network, now - wait.since
 
         def price(source: int, store: int = lane.store) -> tuple[int, bool]:
             return network[source, store].price
@@ -63,17 +71,18 @@ class Crossings:
                     return peer
         if not (arriving and file.holders) or any(self.is_thin(lane, id_, file.bytes) for id_ in newer):
             return None  # An upload that is not yet saved waits for no guess.
-        quicker = (id_ for id_ in arriving if price(id_) == ours and self.is_thin(lane, id_, file.bytes))
-        return (
-            None if (best := next(quicker, None)) is None or self._has_waited_enough(lane, file, since, now) else best
-        )
+        for peer in arriving:
+            if price(peer) == ours and self.is_thin(lane, peer, file.bytes):
+                onward = self._links.lane(peer, copy.task.flow, now)
+                return None if self._has_waited_enough(lane, onward, file, wait, now) else peer
+        return None
 
     def is_thin(self, lane: Lane, other: int, size: int) -> bool:
         """Whether the link from the other source may be much quicker, as far as they have been measured."""
         ours, theirs = (self._links.paces.get((source, lane.store)) for source in (lane.source, other))
         if ours is None:
             return True
-        return ours * cost_of(size) > QUICK and not (theirs and pacing.worth_using(ours, theirs, 0))
+        return ours * cost_of(size) > QUICK and ours > THINNER * (theirs or 0)
 
     def better_than(self, lane: Lane, sources: Collection[int], known: Collection[int]) -> list[int]:
         """Those of the sources that have got the file since it was queued, and are not known to be slower."""
@@ -81,14 +90,20 @@ class Crossings:
         ours = paces.get((lane.source, lane.store), math.inf)
         return [id_ for id_ in sources if id_ not in known and paces.get((id_, lane.store), 0) < ours]
 
-    def _has_waited_enough(self, lane: Lane, file: File, since: float, now: float) -> bool:
-        """The other store may be what is slow. Only a copy on our own link can show that, so one goes ahead."""
+    def _has_waited_enough(self, lane: Lane, onward: Lane, file: File, wait: _Wait, now: float) -> bool:
+        """The other store may be what is slow. Only a copy on our own link can show that, so one goes ahead.
+
+        None does while files keep coming `onward` from there: this one is only far back in that store's queue.
+        """
         began, seconds, size = lane.last
         own = min(MARGIN * seconds * max(1, file.bytes / max(1, size)), _patience(file))
-        if now - since < SCOUT_AFTER + own:
+        quiet_since = max(wait.since, onward.last[0])
+        if began > quiet_since + SCOUT_AFTER:  # The other may only have been late to start.
+            wait.until = min(wait.until, began + seconds + SCOUT_AFTER + own)
+            return now > wait.until
+        wait.until = math.inf
+        if now - quiet_since < SCOUT_AFTER + own:
             return False
-        if began > since + SCOUT_AFTER:  # It began later, and ended sooner.
-            return True
         if lane.running or now - lane.scouted_at < SCOUT_AFTER:
             return False
         lane.scouted_at = now
