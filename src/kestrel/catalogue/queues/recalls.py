@@ -1,5 +1,6 @@
 """Which files are being recalled, and for which stores. It only saves recalls: no promise rests on it."""
 
+from collections import Counter
 from collections.abc import Collection, Mapping
 
 from kestrel.catalogue.db.statements import statements_beside
@@ -40,14 +41,13 @@ async def sweep(tx: Tx, worker: int) -> set[tuple[int, int]]:
     return {(file, store) for file, store in await tx.rows(SQL.of_worker, worker)}
 
 
-async def waiting(tx: Tx, tapes: Collection[int]) -> list[Ends]:
-    """The links from these tape stores whose recalls have waited for a while, in any cell."""
+async def awaited(tx: Tx, tapes: Collection[int]) -> Counter[Ends]:
+    """By link: the files that these tape stores have yet to bring, for any cell."""
 
-    async def ask(one: Tx) -> list[Ends]:
-        return [(tape, store) for tape, store in await one.rows(SQL.waiting, list(tapes))]
+    async def ask(one: Tx) -> Counter[Ends]:
+        return Counter({(tape, store): files for tape, store, files in await one.rows(SQL.awaited, list(tapes))})
 
-    others = await tx.elsewhere(ask, leaving_out_silent=True)
-    return [link for links in (await ask(tx), *others.values()) for link in links]
+    return sum((await tx.elsewhere(ask, leaving_out_silent=True)).values(), await ask(tx))
 
 
 async def totals(tx: Tx) -> dict[int, Recalling]:

@@ -30,9 +30,8 @@ WHERE (r.file, r.store, r.worker) = (gone.file, gone.store, gone.worker);
 DELETE FROM recalls WHERE ctid = ANY(ARRAY(
     SELECT ctid FROM recalls WHERE file > 0 AND worker <> ALL(ARRAY(SELECT id FROM workers)) FOR UPDATE SKIP LOCKED));
 
--- name: waiting
-SELECT tape, store FROM recalls WHERE tape = ANY($1::int[]) GROUP BY 1, 2
-HAVING count(staged_at) < count(*) AND min(since) < catalogue_now() - interval '1 second';
+-- name: awaited
+SELECT tape, store, count(*) FROM recalls WHERE tape = ANY($1::int[]) AND staged_at IS NULL GROUP BY 1, 2;
 
 -- name: totals
 SELECT id, coalesce(awaited, 0), coalesce(staged, 0), coalesce(staged_bytes, 0), coalesce(files, 0), coalesce(bytes, 0)

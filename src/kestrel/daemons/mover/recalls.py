@@ -132,10 +132,10 @@ class Recalls:
         }
         if not slow:
             return
-        waiting = await self._context.db.read(partial(recalls.waiting, tapes={tape for tape, _ in slow}))
+        awaited = await self._context.db.read(partial(recalls.awaited, tapes={tape for tape, _ in slow}))
         for link, requests in slow.items():
-            if any(tape == link[0] and store != link[1] for tape, store in waiting):
-                keep = self._rations.cut(link, sum(len(request.staged) for request in requests), now)
+            others = sum(files for (tape, store), files in awaited.items() if tape == link[0] and store != link[1])
+            if keep := self._rations.judge(link, sum(len(request.staged) for request in requests), others, now):
                 for request in sorted(requests, key=lambda request: -len(request.staged)):
                     if request.size > keep:
                         request.cut_short()

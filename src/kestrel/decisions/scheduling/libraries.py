@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Sequence
+from typing import NamedTuple
 
 from kestrel.decisions.fairness import cost_of
 from kestrel.model.files import File
@@ -36,12 +37,20 @@ class Libraries:
         self._given.clear()
 
 
+class _Seen(NamedTuple):
+    since: float
+    at: float
+    staged: int
+    others: int
+
+
 class Rations:
     """Asking for more at once gains a destination nothing if its files wait longer in the buffer than for a drive."""
 
     def __init__(self) -> None:
         self.served_at: dict[int, float] = {}  # By tape store: when it last brought a file.
         self._delays: dict[int, float] = {}  # By tape store: seconds until a request's first file, at most of late.
+        self._seen: dict[Ends, _Seen] = {}
         self._files: dict[Ends, tuple[int, float]] = {}  # That a link may have open, and until when.
 
     def note_delay(self, tape: int, seconds: float) -> None:
@@ -54,7 +63,17 @@ class Rations:
         files, until = self._files.get(link, (0, 0.0))
         return files if now < until else None
 
-    def cut(self, link: Ends, staged: int, now: float) -> int:
-        """For a link whose files linger while others wait. Returns how many it may keep."""
-        self._files[link] = self.of(link, now) or max(1, staged // 2), now + RATIONED_FOR
+    def judge(self, link: Ends, staged: int, others: int, now: float) -> int | None:
+        """For a link whose files linger, while so many `others` are awaited. If it is in their way: how many may stay.
+
+        No store tells how full its buffer is. It is taken to be full when the drives bring nobody any more.
+        """
+        last = self._seen.get(link)
+        still = last and others >= last.others > 0 and staged <= last.staged and now - last.at < LINGERING
+        seen = _Seen(last.since, now, last.staged, others) if last and still else _Seen(now, now, staged, others)
+        self._seen[link] = seen
+        if not self.lingers(link[0], now - seen.since):
+            return None
+        del self._seen[link]
+        self._files[link] = max(1, staged // 2), now + RATIONED_FOR
         return self._files[link][0]
