@@ -43,6 +43,7 @@ OF_A_RUN = _options(
     click.option("-k", default=1.0, help="The load, in multiples of the daily mix's uploads and look-ups."),
     click.option("--without", multiple=True, help="A kind of fault, a part, catalogue, services, stores or outside."),
     click.option("--sick", is_flag=True, help="Add machines that are sick but alive. With --timed, only those."),
+    click.option("--lost-site", is_flag=True, help="End with the loss of two catalogue machines, and a take-over."),
     TIMED,
 )
 OF_A_MACHINE = _options(
@@ -94,12 +95,13 @@ def describe(folder, settings, timed, **groups):
 @click.option("--start", type=float, required=True, help="In Unix time, the same on every machine.")
 @click.option("--system-clock", is_flag=True, help="Skew sets this machine's real clock.")
 @click.option("--wide/--narrow", default=False, help=WIDE)
-def play(folder, record, cluster, client, seed, seconds, k, without, sick, timed, start, system_clock, wide):
+def play(folder, record, cluster, client, seed, seconds, k, without, sick, lost_site, timed, start, system_clock, wide):
     """On every machine: its faults and, at a site, its users. Run it again after a power loss."""
     here, layout = Cluster(folder), read_layout(cluster)
     without = [*without, *schedule.OUTSIDE * ("outside" in without), *schedule.WIDE_STORIES * (timed or not wide)]
     plan = schedule.one_at_a_time if timed else partial(schedule.draw, seed, wide=wide)
     faults = plan(layout, seconds, without, sick=sick)
+    faults = schedule.ending_with_a_lost_site(faults, seed, layout, seconds) if lost_site else faults
     set_clock = clocks.system_clock(record) if system_clock else clocks.file_clock(os.environ.get("SKEWED_CLOCK"))
     until = start + seconds + CALM_SECONDS
     users = machine.start_users(here, layout, client, record, k=k, seed=seed, until=until, timed=timed, without=without)

@@ -20,6 +20,7 @@ from tests.faults.schedule import (
     CUTS,
     DAEMONS,
     DISKS,
+    LOST_SITE,
     OVERLOAD,
     POWER,
     SHUTDOWN,
@@ -30,6 +31,7 @@ from tests.faults.schedule import (
     STALE,
     STORE_MODES,
 )
+from tests.support.cluster import wait_until
 from tests.support.nodes import Nodes
 
 REJOIN_SECONDS = 180
@@ -122,6 +124,13 @@ class Inflicter:
             destroyed, everyone = fault.kind == "destroyed", catalogue + services + lookups + stores
             possible = Roster.load(self._machine.directory).find_supervisor() and (not destroyed or self._redundant())
             return possible and (self._without_power(everyone, destroyed), self._node)
+        if fault.kind == LOST_SITE:
+            view = self._redundant(10)
+            assert view, "The catalogue's three nodes were not in step when a site was to be lost."
+            time.sleep(3)  # Until the other two have looked.
+            if self._node == pick(named := [view.leader, view.synchronous]):
+                return self._taking_over(), self._node
+            return self._without_power(catalogue + services + lookups + stores, self._node not in named), self._node
         if fault.kind in DISKS:
             possible = (fault.kind == "empty disk" or self._has_old_disk) and self._redundant()
             return possible and (self._other_disk(fault.kind), self._node)
@@ -182,6 +191,13 @@ class Inflicter:
         self._has_old_disk = False
         with network.cut(peers, incoming=True, outgoing=True), power.off(self._machine.directory, destroyed=destroyed):
             yield
+
+    @contextmanager
+    def _taking_over(self):
+        wait_until((self._machine.dir / f"{self._node}.last-contact").exists)
+        assert self._machine.json("take-over", "--yes", timeout=60)["complete"]
+        yield
+        wait_until(lambda: not self._machine.cli("deletion", "resume", check=False).returncode, REJOIN_SECONDS, every=3)
 
     @contextmanager
     def _overloaded(self):

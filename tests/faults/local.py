@@ -73,6 +73,7 @@ def run_here(
     settings=None,
     without=(),
     sick=False,
+    lost_site=False,
     timed=False,
     wide=False,
     patience=240,
@@ -129,7 +130,7 @@ def run_here(
             up = ["kestrel", "up", "--detach", f"--until-exit-of={os.getpid()}", "--dir"]
             everywhere(hosts, lambda _, root: [*up, root], environment)
             options = [f"--start={(start := time.time() + 8)}", f"--seconds={seconds}", f"--seed={seed}", f"-k{k}"]
-            options += ["--sick"] * sick + ["--wide"] * wide
+            options += ["--sick"] * sick + ["--wide"] * wide + ["--lost-site"] * lost_site
             try:
                 step("play", hosts, *options, *(f"--without={each}" for each in without), *["--timed"] * timed)
                 step("census", layout["stores"], f"--patience={patience}")

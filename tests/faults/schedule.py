@@ -74,6 +74,8 @@ WIDE = {
     "services": [(SHUTDOWN, "service machine")] * 2,
     "stores": [(BARE, "store")] * 4,
 }
+LOST_SITE = "lost site"  # One catalogue machine is destroyed and one loses power. The third takes over.
+LOST_SITE_SECONDS = 100  # At the end of a run, in which the catalogue has no other fault.
 WIDE_STORIES = ["proxy", "downtime", "write-off", "restore"]
 
 
@@ -124,3 +126,10 @@ def one_at_a_time(layout, seconds, without=(), *, sick=False):
         faults.append(Planned(at, lasts, kind, part, host, 0.99 if kind == "skew" else 0.0))
         at += lasts + rest
     return [fault for fault in faults if fault.at + fault.seconds <= seconds]
+
+
+def ending_with_a_lost_site(faults, seed, layout, seconds):
+    calm, nodes = seconds - LOST_SITE_SECONDS, ["primary", "standby", "catalogue", *layout["catalogue"]]
+    faults = [fault for fault in faults if fault.host not in nodes or fault.at + fault.seconds <= calm]
+    lost = Planned(calm + 30, 40, LOST_SITE, "catalogue machine", "catalogue", random.Random(f"{seed}/site").random())
+    return sorted([*faults, lost], key=lambda fault: fault.at)

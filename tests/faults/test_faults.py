@@ -39,3 +39,15 @@ def test_work_goes_on_while_a_machine_is_still_sick():
         uploaded = [call.answered for call in history.calls["upload"] if call.done]
         for fault, moments in product(history.faults, (copied, uploaded)):
             assert any(fault.began + 5 < moment < fault.began + fault.seconds for moment in moments), fault
+
+
+@pytest.mark.slow
+@pytest.mark.timeout(900)
+def test_no_promise_breaks_when_a_site_is_lost():
+    if not (network.available() and power.available()):
+        pytest.skip("A lost site is left out, since it needs root and a loop device.")
+    with kept_if_it_fails() as folder:
+        history = History(read_record(run_here(folder, seed="ci", seconds=100, k=0.4, lost_site=True)))
+        report.print_verdict(history, verdict := judge(history, waits=False))
+        assert not verdict.breaches
+        assert [fault.kind for fault in history.faults].count("lost site") == 3

@@ -1126,10 +1126,16 @@ MUTATIONS = {
         "PATIENCE = 2.0",
         "audit/test_renewed_markers.py::test_nor_while_the_claimed_store_is_slow_and_counts_as_down",
     ),
+    "no-earlier-era": Mutation(
+        "catalogue/db/primary.py",
+        "if timeline and era == self._era:",
+        "if timeline:",
+        "launcher/test_take_over.py::test_no_process_goes_back_to_an_earlier_era",
+    ),
     "trial-claims-nothing": Mutation(
         "verification/markers.py",
-        "if self._context.db.grid[DELETION_PAUSED]:",
-        "if False:",
+        "if grid[DELETION_PAUSED] and",
+        "if False and",
         "audit/test_renewed_markers.py::test_a_restore_claims_nothing_until_it_may_delete",
     ),
     "no-deletion-beside-former-marker": Mutation(

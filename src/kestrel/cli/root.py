@@ -78,7 +78,9 @@ class Root(Suggesting):
 
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
         if cmd_name in self._borrowed:
-            command: click.Command = getattr(importlib.import_module(self._borrowed[cmd_name]), cmd_name)
+            command: click.Command = getattr(
+                importlib.import_module(self._borrowed[cmd_name]), cmd_name.replace("-", "_")
+            )
             return command
         for module in _modules():
             if _noun(module) == cmd_name:

@@ -2,6 +2,7 @@
 
 import asyncio
 import signal
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
@@ -11,7 +12,7 @@ import msgspec
 from kestrel.launcher import belonging, postgres, stalls
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
-from kestrel.launcher.ha import etcd, leaving, patroni
+from kestrel.launcher.ha import eras, etcd, leaving, patroni
 from kestrel.launcher.ha.consensus import Consensus, Unanswered
 from kestrel.launcher.ha.node import Address, Node, tls_url
 from kestrel.launcher.postgres import ADMIN, OWNER, Sizing
@@ -167,15 +168,17 @@ class Replicated(Catalogue):
         members, managers, watchdogs = [], [], []
         for name in self.hosted:
             node = self.node(directory, name)
-            manage = partial(patroni.command, node, sizing)
+            manage = _manager(node, sizing)
             watch = kestrel_run("watchdog", f"--dir={directory.root}", f"--cell={directory.cell}", f"--node={name}")
             member = Program("etcd", directory.program(name, "etcd"), partial(etcd.command, node), patience=2)
             # A member with an old disk fails until both others are there to replace it.
             relies_on_others = node.file("joined").exists() and len(self.hosted) < len(self.group)
-            members.append(replace(member, outlasts_failures=relies_on_others))
+            members.append(replace(member, outlasts_failures=relies_on_others, outdated=eras.until_next(node)))
             manager = Program("patroni", directory.program(name, "patroni"), manage, patience=_SHUTDOWN_SECONDS)
+            manager = replace(manager, outdated=eras.until_next(node))
             managers.append(replace(manager, outlasts_failures=node.file("joined").exists()))  # Two can serve.
-            watchdogs.append(Program("watchdog", directory.program(name, "watchdog"), watch))
+            outdated = eras.until_next(node, or_whole=True)
+            watchdogs.append(Program("watchdog", directory.program(name, "watchdog"), watch, outdated=outdated))
         if len(self.hosted) < len(self.group):
             # Stages stop in reverse. If another machine is down, etcd then has no majority when Patroni leaves, so
             # the last node cannot make itself the only one that may lead.
@@ -183,16 +186,32 @@ class Replicated(Catalogue):
         return [members, managers, watchdogs]
 
     async def prepare_to_stop(self, directory: Directory) -> None:
-        if 0 < len(self.hosted) < len(self.group):
-            await leaving.wait_for_turn(self.node(directory, self.hosted[0]))
+        if 0 < len(self.hosted) < len(self.group) and eras.is_whole(node := self.node(directory, self.hosted[0])):
+            await leaving.wait_for_turn(node)
 
     async def primary(self, directory: Directory) -> str | None:
         """The holder of the lease, once it has been promoted. Without etcd, a node here that runs as a primary."""
         candidates = self.hosted
         with suppress(Unanswered):
-            async with self.node(directory, self.hosted[0]).session() as session:
-                leader = (await Consensus(session, self.group).view()).leader
+            async with (node := self.node(directory, self.hosted[0])).session() as session:
+                whole = eras.is_whole(node)
+                leader = (await Consensus(session, self.group).view()).leader if whole else eras.of(node).heir
             candidates = [name for name in candidates if name == leader]
         return next(
             (name for name in candidates if not (directory.postgres_data(name) / "standby.signal").exists()), None
         )
+
+
+def _manager(node: Node, sizing: Sizing) -> Callable[[bool], Awaitable[list[str]]]:
+    """Patroni's command, or after a take-over that of what stands in for it."""
+    directory, has_asked = node.directory, False
+    interim = kestrel_run("interim", f"--dir={directory.root}", f"--cell={directory.cell}", f"--node={node.name}")
+
+    async def command(gave_up: bool) -> list[str]:
+        nonlocal has_asked
+        if not has_asked:
+            await eras.learn(node)
+            has_asked = True
+        return await (patroni.command(node, sizing, gave_up) if eras.is_whole(node) else interim(gave_up))
+
+    return command

@@ -5,6 +5,7 @@ import re
 import struct
 import subprocess
 from contextlib import suppress
+from datetime import datetime
 from pathlib import Path
 from typing import NamedTuple
 
@@ -87,6 +88,14 @@ def end_of_wal(data: Path) -> WalEnd | None:
     return None
 
 
+def last_commit(data: Path) -> datetime | None:
+    for file in sorted(filter(holds_segment, (data / "pg_wal").glob(SEGMENT_NAMES)), reverse=True)[:8]:
+        said = _run("pg_waldump", "--rmgr=Transaction", str(file))
+        if times := re.findall(r"desc: COMMIT (\S+ [\d:.]+)", said.stdout):
+            return datetime.fromisoformat(f"{times[-1]}Z")
+    return None
+
+
 def holds_segment(file: Path) -> bool:
     """A file that merely waits to be used again does not count."""
     with suppress(FileNotFoundError, struct.error), file.open("rb") as opened:
@@ -105,7 +114,7 @@ def _lsn(position: int) -> str:
 
 
 def _run(program: str, *arguments: str) -> subprocess.CompletedProcess[str]:
-    argv, environment = [str(binaries.program(program)), *arguments], os.environ | {"LC_ALL": "C"}
+    argv, environment = [str(binaries.program(program)), *arguments], os.environ | {"LC_ALL": "C", "TZ": "UTC"}
     said = subprocess.run(argv, capture_output=True, text=True, errors="replace", env=environment)
     if said.returncode < 0 or said.returncode > 125:  # It was killed or could not run, which says nothing of the disk.
         said.check_returncode()

@@ -13,6 +13,7 @@ from kestrel.launcher import belonging, founding
 from kestrel.launcher.catalogues import Catalogue, Replicated
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
+from kestrel.launcher.ha import eras
 from kestrel.launcher.ha.health import wait_until_redundant
 from kestrel.launcher.ha.node import Node
 from kestrel.launcher.ha.patroni import keep_wal, raise_limits, share_patience
@@ -90,7 +91,7 @@ class Group:
 
     async def settle(self, *, backed_up: bool) -> None:
         """Waits until it could lose a node, and brings the settings that its nodes share up to date."""
-        if not (node := next(iter(self.nodes.values()), None)):
+        if not (node := next(iter(self.nodes.values()), None)) or not eras.is_whole(node):
             return
         await wait_until_redundant(node, self.nodes)
         await share_patience(node)

@@ -6,6 +6,7 @@ from collections.abc import Callable, Sequence
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.founding import wait_until_founded
+from kestrel.launcher.ha import eras
 from kestrel.launcher.ha.health import wait_until_redundant
 from kestrel.launcher.ha.node import NODE_NAMES
 from kestrel.launcher.listing import list_processes
@@ -48,6 +49,8 @@ async def roll(directory: Directory, entries: Sequence[Entry], report: Callable[
     plan = Plan.load(directory)
     for name in (entry.name for entry in entries if not (directory.holds / entry.name).exists()):
         entry = Roster.load(directory).entries[name]
+        if entry.role == "etcd" and not entry.running and _in_interim(plan, directory):
+            continue
         report(name)
         await _wait_for_catalogue(plan, directory, entry, but_own=entry.role == "etcd")  # It may be the one that hangs.
         async with relieved(plan, directory, entry):
@@ -56,11 +59,17 @@ async def roll(directory: Directory, entries: Sequence[Entry], report: Callable[
         await _wait_for_catalogue(plan, directory, entry)
 
 
+def _in_interim(plan: Plan, directory: Directory) -> bool:
+    return not all(eras.is_whole(node) for group in plan.groups(directory) for node in group.nodes.values())
+
+
 async def _wait_for_catalogue(plan: Plan, directory: Directory, entry: Entry, *, but_own: bool = False) -> None:
     for group in plan.groups(directory):
         named = group.directory.program
         for node in group.nodes.values():
             if entry.name in (named(node.name, "etcd"), named(node.name, "patroni")):
+                if not eras.is_whole(node):
+                    return await wait_until_founded(group.url)
                 await wait_until_redundant(node, [other.name for other in node.others] if but_own else NODE_NAMES)
         if entry.name == named("catalogue"):
             await wait_until_founded(group.url)

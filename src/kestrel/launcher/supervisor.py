@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from kestrel.launcher.directory import Directory
-from kestrel.launcher.roster import Entry, Roster, Running
+from kestrel.launcher.roster import Entry, Roster, Running, kill
 
 log = logging.getLogger(__name__)
 
@@ -34,6 +34,7 @@ class Program:
     background: bool = False  # When cores are short, it gives way to the others.
     outlasts_failures: bool = False  # They may end when another machine returns, so they do not end a start.
     tend: Callable[[], Coroutine[None, None, None]] | None = None  # Runs beside it.
+    outdated: Callable[[], Awaitable[None]] | None = None  # When this returns, it is killed and started anew.
     cell: int = 0  # Where the API or a daemon reports.
 
 
@@ -141,10 +142,8 @@ class Supervisor:
                 await asyncio.sleep(0.05)
             started, program = time.monotonic(), self._programs[name]
             try:
-                argv = await program.command(failures > 0)
-                if (self._directory.holds / program.name).exists():  # Since the command began to wait.
+                if (code := await self._run_while_current(program, entry, failures > 0)) is None:
                     continue
-                code = await self._run(program, entry, argv)
                 trouble = f"{program.name} ended with status {code}."
             except Exception as error:  # Whatever went wrong, the program must not be forgotten.
                 code, trouble = 1, f"{program.name} could not start: {error}"
@@ -156,6 +155,31 @@ class Supervisor:
             elif failures == _FAILURES_THAT_END_A_START and not self.failure.done():
                 self.failure.set_result(f"{trouble}{self._last_words(program)}")
             await asyncio.sleep(min(0.1 * (2 ** min(failures, 8) - 1), _LONGEST_PAUSE))
+
+    async def _run_while_current(self, program: Program, entry: Entry, gave_up: bool) -> int | None:
+        async def end_when_outdated(outdated: Callable[[], Awaitable[None]], limit: asyncio.Timeout) -> None:
+            await outdated()
+            if process := entry.find():
+                kill(process)
+            limit.reschedule(0)
+
+        watching = None
+        try:
+            async with asyncio.timeout(None) as limit:
+                if program.outdated:
+                    watching = asyncio.create_task(end_when_outdated(program.outdated, limit))
+                    await asyncio.sleep(0)  # It takes its first look before the command does.
+                argv = await program.command(gave_up)
+                if (self._directory.holds / program.name).exists():  # Since the command began to wait.
+                    return None
+                return await self._run(program, entry, argv)
+        except TimeoutError:
+            if limit.expired():
+                return None
+            raise
+        finally:
+            if watching:
+                watching.cancel()
 
     async def _run(self, program: Program, entry: Entry, argv: list[str]) -> int:
         with self._directory.log(program.name).open("ab") as output:

@@ -121,6 +121,9 @@ RESTORED_AT = _define(
 RESUME_AFTER = _define(
     "deletion.resume_after", "never", parse_moment, "When the delete tokens from before the last restore have expired."
 )
+TAKEN_OVER_AT = _define(
+    "deletion.taken_over_at", "never", parse_moment, "The last `kestrel take-over`, which claims the stores at once."
+)
 CHECK_FOLLOWING = _define(
     "check.following", "false", parse_flag, "Set by Kestrel while a long `kestrel check` needs to know what changes."
 )

@@ -14,7 +14,7 @@ from kestrel.decisions.store_habits import is_redirector
 from kestrel.decisions.store_kinds import trust_in
 from kestrel.model.files import DISCARDED, File, Replica
 from kestrel.model.markers import SEEN_FOR, notice_for
-from kestrel.model.settings import DELETION_PAUSED
+from kestrel.model.settings import DELETION_PAUSED, RESTORED_AT, TAKEN_OVER_AT
 from kestrel.model.stores import Store
 from kestrel.model.tasks import Later
 from kestrel.runner.context import Context
@@ -73,6 +73,7 @@ class Renewal:
     """After a restore, replaces the markers on which the backup's cluster relies. Each step can be repeated.
 
     It waits until the operator lets this cluster delete, so a restore that is only tried out claims no store.
+    A take-over is never a trial, and does not wait.
     """
 
     def __init__(self, context: Context) -> None:
@@ -80,7 +81,8 @@ class Renewal:
         self._removed_at: dict[tuple[int, str, tuple[str, ...]], float] = {}
 
     async def step(self) -> None:
-        if self._context.db.grid[DELETION_PAUSED]:
+        grid = self._context.db.grid
+        if grid[DELETION_PAUSED] and not (grid[TAKEN_OVER_AT] and grid[TAKEN_OVER_AT] == grid[RESTORED_AT]):
             return
         known = self._context.db.grid.stores.values()
         await asyncio.gather(*(self._renew(one) for one in known if one.former_markers and one.marker and one.in_use))

@@ -13,7 +13,7 @@ from kestrel.model.errors import InvalidObject
 from kestrel.model.expressions import StoreIndex
 from kestrel.model.grid import Grid
 from kestrel.model.grid_file import KEPT, GridFile
-from kestrel.model.settings import DELETION_PAUSED, RESTORED_AT, RESUME_AFTER
+from kestrel.model.settings import DELETION_PAUSED, RESTORED_AT, RESUME_AFTER, TAKEN_OVER_AT
 from kestrel.model.units import parse_limit
 
 
@@ -54,7 +54,11 @@ def _safeguards_among(wanted: Mapping[str, str], grid: Grid) -> dict[str, str]:
     """A file may be older than the last restore or import, so it lifts nothing that those set. With the reasons."""
     if not grid[RESTORED_AT]:
         return {}
-    kept = {one.key: "A restore or an import set it." for one in (RESTORED_AT, RESUME_AFTER) if one.key in wanted}
+    kept = {
+        one.key: "A restore or an import set it."
+        for one in (RESTORED_AT, RESUME_AFTER, TAKEN_OVER_AT)
+        if one.key in wanted
+    }
     if grid[DELETION_PAUSED] and not DELETION_PAUSED.parse(wanted.get(DELETION_PAUSED.key, "true")):
         kept[DELETION_PAUSED.key] = "After a restore or an import, resume by hand: kestrel deletion resume"
     return kept

@@ -2,10 +2,12 @@
 
 A deposed primary still calls itself one, and a frozen one keeps its clients waiting. So every server is asked all
 the time, each on its own, and the primary is the one on the latest timeline. This only saves time: it is the fence
-that keeps a wrong choice from giving a wrong answer.
+that keeps a wrong choice from giving a wrong answer. Two nodes from before a take-over would pass the fence together,
+so a server of an earlier era than any other has named is never chosen.
 """
 
 import asyncio
+import time
 from collections.abc import Callable
 from contextlib import closing, suppress
 from functools import partial
@@ -21,7 +23,8 @@ ISOLATION = {"default_transaction_isolation": "read committed"}
 _EVERY = 0.3
 _PATIENCE = 2.0
 _STRAGGLERS = 1.0
-_TIMELINE = "SELECT CASE WHEN NOT pg_is_in_recovery() THEN left(pg_walfile_name(pg_current_wal_lsn()), 8) END"
+ERA = "coalesce(current_setting('kestrel.era', true), '0')::bigint"  # Each take-over begins a later one.
+_TIMELINE = f"SELECT CASE WHEN NOT pg_is_in_recovery() THEN left(pg_walfile_name(pg_current_wal_lsn()), 8) END, {ERA}"
 
 
 class Server(NamedTuple):
@@ -59,12 +62,19 @@ class Lookout:
         self._url, self._on_change, self._settings = url, on_change, {"application_name": name}
         self._timelines: dict[Server, str] = {}  # Of the servers that say now that they are primary.
         self._primary: Server | None = None
+        self._era, self._began = 0, time.monotonic()
         self._found = asyncio.Event()
         self._unheard, self._all_heard = set(servers_in(url)), asyncio.Event()
         self._watching = [asyncio.create_task(self._watch(server)) for server in servers_in(url)]
 
     async def primary(self) -> Server:
         """Waits while no server says that it is."""
+        with suppress(TimeoutError):  # The first to answer may be of an earlier era.
+            if not self._all_heard.is_set() and (left := self._began + _STRAGGLERS - time.monotonic()) > 0:
+                await asyncio.wait_for(self._all_heard.wait(), left)
+        return await self._named()
+
+    async def _named(self) -> Server:
         while not (self._timelines and self._primary):
             self._found.clear()
             await self._found.wait()
@@ -72,10 +82,10 @@ class Lookout:
 
     async def considered_primary(self) -> Server:
         """For work that keeps to its choice. The first to answer may have been deposed, so the others are heard."""
-        await asyncio.wait_for(self.primary(), CONNECT_TIMEOUT)
+        await asyncio.wait_for(self._named(), CONNECT_TIMEOUT)
         with suppress(TimeoutError):
             await asyncio.wait_for(self._all_heard.wait(), _STRAGGLERS)
-        return await asyncio.wait_for(self.primary(), CONNECT_TIMEOUT)
+        return await asyncio.wait_for(self._named(), CONNECT_TIMEOUT)
 
     def close(self) -> None:
         for task in self._watching:
@@ -89,19 +99,26 @@ class Lookout:
                 )
                 try:
                     while True:
-                        self._note(server, await connection.fetchval(_TIMELINE, timeout=_PATIENCE))
+                        [row] = await connection.fetch(_TIMELINE, timeout=_PATIENCE)
+                        self._note(server, *row)
                         await asyncio.sleep(_EVERY)
                 finally:
                     connection.terminate()
             self._note(server, None)
             await asyncio.sleep(_EVERY)
 
-    def _note(self, server: Server, timeline: str | None) -> None:
+    def _note(self, server: Server, timeline: str | None, era: int = 0) -> None:
         self._unheard.discard(server)
         if not self._unheard:
             self._all_heard.set()
         self._timelines.pop(server, None)
-        if timeline:
+        if era > self._era:
+            self._era = era
+            self._timelines.clear()
+            if self._primary:
+                self._primary = None
+                self._on_change()
+        if timeline and era == self._era:
             self._timelines[server] = timeline
         if self._timelines:
             before, self._primary = self._primary, max(self._timelines, key=lambda each: (self._timelines[each], each))

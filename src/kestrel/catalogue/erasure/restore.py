@@ -24,17 +24,28 @@ async def finish_import(tx: Tx) -> None:
 
 
 async def pause_deletion(tx: Tx, old_token_life: timedelta = timedelta()) -> None:
-    """Stops all expiry, erasure and deletion, at least until no DELETE that this catalogue does not know can land.
+    """In cell 0, once it has gone back."""
+    await forget_doubtful(tx)
+    await outwait_old_tokens(tx, old_token_life)
 
-    Such a DELETE would take a copy that is listed as available here, perhaps just after it served as a witness.
-    Nor does it know which undo windows have started anew since, or which lifetimes were cancelled, so all windows start
-    anew, and no lifetime comes back from behind another order.
+
+async def forget_doubtful(tx: Tx) -> None:
+    """A cell that has gone back does not know which undo windows have started anew, or which lifetimes were cancelled.
+
+    So all windows start anew, and no lifetime comes back from behind another order.
     """
     await open_uploads.note_restore(tx)
     await tx.execute("UPDATE clock SET restarted = catalogue_now()")
     await tx.execute("UPDATE erasures SET displaced = NULL WHERE displaced IS NOT NULL")
     # These are not tried again for a while, and a failure from the backup's time would show as their reason meanwhile.
     await tx.execute("UPDATE tasks SET attempts = 0, error = NULL, blamed = NULL WHERE job = 'reap' AND attempts > 0")
+
+
+async def outwait_old_tokens(tx: Tx, old_token_life: timedelta = timedelta()) -> None:
+    """Stops all expiry, erasure and deletion, at least until no DELETE that this catalogue does not know can land.
+
+    Such a DELETE would take a copy that is listed as available here, perhaps just after it served as a witness.
+    """
     await _pause_for(tx, max(old_token_life, await settings.token_life(tx)) + longest_overrun(tx.grid.stores.values()))
 
 

@@ -14,7 +14,7 @@ from kestrel.catalogue.grid import stores
 from kestrel.catalogue.restoring import newer
 from kestrel.catalogue.restoring.newer import Lost
 from kestrel.catalogue.restoring.replaced import Replaced
-from kestrel.model.settings import DELETION_PAUSED, RESTORED_AT, RESUME_AFTER, SETTINGS
+from kestrel.model.settings import DELETION_PAUSED, RESTORED_AT, RESUME_AFTER, SETTINGS, TAKEN_OVER_AT
 
 SQL = statements_beside(__file__)
 
@@ -111,7 +111,7 @@ async def _restored_at(tx: Tx) -> datetime | None:
 
 
 async def _settings(tx: Tx) -> dict[str, str]:
-    given = await tx.rows(SQL.settings, [DELETION_PAUSED.key, RESTORED_AT.key, RESUME_AFTER.key])
+    given = await tx.rows(SQL.settings, [DELETION_PAUSED.key, RESTORED_AT.key, RESUME_AFTER.key, TAKEN_OVER_AT.key])
     return {key: setting.default for key, setting in SETTINGS.items()} | {row[0]: row[1] for row in given}
 
 

@@ -105,7 +105,8 @@ SELECT (SELECT count(*) FROM pg_stat_replication WHERE NOT starts_with(applicati
     pg_database_size(current_database()),
     (SELECT coalesce(extract(epoch FROM wall_now() - min(xact_start)), 0)::float8 FROM pg_stat_activity
      WHERE backend_xid IS NOT NULL OR backend_xmin IS NOT NULL),
-    (SELECT max(age(datfrozenxid)) FROM pg_database), current_setting('synchronous_standby_names') <> '';
+    (SELECT max(age(datfrozenxid)) FROM pg_database),
+    current_setting('synchronous_standby_names') <> '' OR current_setting('kestrel.era', true) IS NOT NULL;
 
 -- name: crossings
 SELECT * FROM (SELECT coalesce(sum(commits), 0) AS commits, coalesce(sum(crossings), 0) AS crossings

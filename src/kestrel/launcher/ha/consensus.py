@@ -45,9 +45,10 @@ class Consensus:
         self._members = members
         self._favourite = members[0]
 
-    async def view(self) -> View:
-        """Is answered only by a member in touch with a majority, so it is never stale."""
-        answer = await self.call("kv/range", {"key": _encode(_PREFIX), "range_end": _encode(f"{_PREFIX}~")})
+    async def view(self, *, stale: bool = False) -> View:
+        """Unless it may be `stale`, it is answered only by a member in touch with a majority."""
+        keys = {"key": _encode(_PREFIX), "range_end": _encode(f"{_PREFIX}~"), "serializable": stale}
+        answer = await self.call("kv/range", keys)
         pairs = {b64decode(pair["key"]).decode().removeprefix(_PREFIX): pair for pair in answer.get("kvs", [])}
         values = {key: b64decode(pair.get("value", "")) for key, pair in pairs.items()}
         slots = msgspec.json.decode(values.get("status", b"{}")).get("slots", {})
@@ -64,6 +65,12 @@ class Consensus:
     async def note(self, key: str, value: bytes) -> int:
         """Writes a key of our own beside Patroni's, and returns its revision."""
         return int((await self.call("kv/put", _pair(key, value)))["header"]["revision"])
+
+    async def adopt(self, system: str, primary: str) -> None:
+        """Tells a new etcd of a catalogue that exists, and of the one node that may lead it."""
+        sync = msgspec.json.encode({"leader": primary, "quorum": 0, "sync_standby": None})
+        pairs = _pair("initialize", system.encode()), _pair("sync", sync)
+        await self._change(View(), *({"request_put": pair} for pair in pairs))
 
     async def leave_parcel(self, content: bytes) -> None:
         await self.call("kv/put", {"key": _encode(_PARCEL), "value": b64encode(content).decode()})

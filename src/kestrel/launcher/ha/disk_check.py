@@ -65,7 +65,7 @@ class _DiskCheck:
         if belonging.recorded(node.directory) is not None or (has_disk and node.name in missing):
             return (
                 "it has had a catalogue, but etcd knows of none, as when the other two machines were both replaced. "
-                "Bring one of their disks back, or restore a backup into a new cluster"
+                "Bring one of their disks back, or run `kestrel take-over` here"
             )
         if node.name in missing:
             await self._consensus.note(_consent(node.name), b"yes")

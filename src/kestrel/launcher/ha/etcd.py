@@ -11,7 +11,9 @@ from typing import Any
 
 from kestrel.client.private_files import write_private
 from kestrel.launcher import binaries
+from kestrel.launcher.ha import eras
 from kestrel.launcher.ha.consensus import Consensus, Unanswered
+from kestrel.launcher.ha.eras import Stage
 from kestrel.launcher.ha.node import Node
 from kestrel.launcher.ha.stepping_out import wait_until_in
 
@@ -20,7 +22,7 @@ log = logging.getLogger(__name__)
 _SILENCE = 10.0
 _WAITING = (
     "%s does not start: its etcd member has no disk, and can join again only while both others run. If two disks are "
-    "lost for good, move the folders of all three catalogue machines aside, start them anew, and restore a backup."
+    "lost for good, run `kestrel take-over` on the third machine."
 )
 _PUT_BACK = (
     "%s does not start: its etcd member's disk is older than when it last ran, and can catch up only while both others "
@@ -35,6 +37,8 @@ async def command(node: Node, gave_up: bool) -> list[str]:
     odometer, or else etcd exits at the leader's first heartbeat. Such a member, like one with no disk, leaves the group
     and joins as a stranger. Only the other two together can allow that, and then they hold all that was decided.
     """
+    while eras.of(node).stage in (Stage.BEGUN, Stage.INTERIM):
+        await asyncio.sleep(0.1)
     await wait_until_in(node)
     async with node.session() as session:
         others = Consensus(session, node.others)
@@ -118,6 +122,8 @@ def _options(node: Node) -> list[str]:
         "logger": "zap",
         "log-level": "error",
     }
+    if era := eras.of(node).number:
+        options["initial-cluster-token"] = f"era-{era}"
     for side in ("", "peer-"):
         options |= {
             f"{side}cert-file": tls.cert_file,

@@ -33,6 +33,11 @@ def keep(node: Node, view: View) -> None:
     write_private(_since(node), str(view.revisions.get("sync", 0)))
 
 
+def forget(node: Node) -> None:
+    """A new etcd counts its revisions from the start."""
+    _since(node).unlink(missing_ok=True)
+
+
 def was_given_up(node: Node, view: View) -> bool:
     since = 0
     with suppress(FileNotFoundError, ValueError):

@@ -9,7 +9,7 @@ import asyncpg
 
 from kestrel.decisions.fitness import NodeReport, count_unfed
 from kestrel.launcher.ha.node import Address, Node
-from kestrel.model.node import ROLES
+from kestrel.model.node import ALL_ROLES
 
 _EVERY = 0.5
 _PATIENCE = 2.0
@@ -59,7 +59,7 @@ class NodeReports:
             name += _QUICK * self._quick_disk() + _VOUCHES * all_quick
             name += _FOLLOWS * (self._successor() in self.latest) + _ROOMY * (not self._node.disk_is_full)
         own = self.latest.get(self._node.name)
-        [row] = await connection.fetch(_REPORT, ROLES, name, timeout=_PATIENCE)
+        [row] = await connection.fetch(_REPORT, ALL_ROLES, name, timeout=_PATIENCE)
         quick, replicating, now, callers, room, vouches, follows, position, _ = row
         unfed = count_unfed(self.latest.get(address.name), position, own)
         return NodeReport(quick, replicating, now - time.time(), callers, room, vouches, position, unfed, follows)

@@ -29,6 +29,10 @@ class Odometer:
     on_disk: Path
     record: Path
 
+    @property
+    def lock(self) -> Path:
+        return self.record.with_suffix(".etcd-lock")
+
     def was_put_back(self) -> bool:
         return _read(self.record) > _read(self.on_disk)
 
@@ -52,7 +56,7 @@ class Odometer:
 
 def _run(odometer: Odometer, member: list[str]) -> NoReturn:
     # The member inherits the lock. One that is slow to die would else keep its ports, and the next would give up.
-    turn = os.open(odometer.record.with_suffix(".etcd-lock"), os.O_RDONLY | os.O_CREAT, 0o600)
+    turn = os.open(odometer.lock, os.O_RDONLY | os.O_CREAT, 0o600)
     fcntl.flock(turn, fcntl.LOCK_EX)
     odometer.advance()
     child = subprocess.Popen(tether.command(*member), pass_fds=[turn])

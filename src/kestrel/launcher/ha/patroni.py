@@ -4,13 +4,14 @@ import asyncio
 import shlex
 import sys
 from collections.abc import Callable, Mapping
+from pathlib import Path
 from typing import Any
 
 import msgspec
 
 from kestrel.client.private_files import write_private
 from kestrel.launcher import binaries, postgres, unprivileged
-from kestrel.launcher.ha import catch_up, clone, disk_check, etcd, rewind
+from kestrel.launcher.ha import catch_up, clone, disk_check, eras, etcd, rewind
 from kestrel.launcher.ha.consensus import SCOPE
 from kestrel.launcher.ha.node import Node, ask_patroni
 from kestrel.launcher.ha.stepping_out import wait_until_in
@@ -41,13 +42,33 @@ async def command(node: Node, sizing: postgres.Sizing, gave_up: bool) -> list[st
         await etcd.wait_for_majority(node)
         node.data.parent.mkdir(exist_ok=True)
         await disk_check.wait_until_fit(node, sizing.backed_up)
-    write_private(node.file("peers.pgpass"), f"*:*:*:{postgres.ADMIN}:{node.admin_password}\n")
+    password_file(node)
     _write_script(node, "rewind", sys.executable, "-P", "-m", rewind.__name__, str(binaries.program("pg_rewind")))
     _write_script(node, "clone", sys.executable, "-P", "-m", clone.__name__, *clone_command())
     path = node.file("patroni.yml")
     write_private(path, msgspec.json.format(msgspec.json.encode(_configuration(node, sizing))))
     unprivileged.hand_over(node.data)
     return unprivileged.command(sys.executable, "-P", "-m", f"{__package__}.patient_patroni", path)
+
+
+def password_file(node: Node) -> Path:
+    write_private(path := node.file("peers.pgpass"), f"*:*:*:{postgres.ADMIN}:{node.admin_password}\n")
+    return path
+
+
+def own_parameters(node: Node, sizing: postgres.Sizing) -> dict[str, str | int]:
+    """Those of PostgreSQL's that do not come from etcd."""
+    service = node.directory.identity
+    return {
+        **{name: value for name, value in postgres.parameters(sizing).items() if name not in _THE_SAME},
+        **_REPLICATION,
+        **eras.of(node).parameters,
+        "ssl": "on",
+        "ssl_cert_file": str(service.cert_file),
+        "ssl_key_file": str(service.key_file),
+        # A standby that falls further behind than this is cloned again, rather than filling the primary's disk.
+        "max_slot_wal_keep_size": sizing.kept_wal_size,
+    }
 
 
 def clone_command() -> list[str]:
@@ -108,9 +129,6 @@ def _configuration(node: Node, sizing: postgres.Sizing) -> dict[str, Any]:
         "sslmode": "verify-full",
         "sslrootcert": str(service.ca_file),
     }
-    own_parameters = {"ssl": "on", "ssl_cert_file": str(service.cert_file), "ssl_key_file": str(service.key_file)}
-    # A standby that falls further behind than this is cloned again, rather than filling the primary's disk.
-    own_parameters["max_slot_wal_keep_size"] = sizing.kept_wal_size
     return {
         "scope": SCOPE,
         "name": node.name,
@@ -142,7 +160,7 @@ def _configuration(node: Node, sizing: postgres.Sizing) -> dict[str, Any]:
             "authentication": {"superuser": admin, "replication": admin},
             "pre_promote": _catch_up_command(node),
             "basebackup": [{"checkpoint": "fast"}],
-            "parameters": {**parameters, **_REPLICATION, **own_parameters},
+            "parameters": parameters | own_parameters(node, sizing),
             "pg_hba": postgres.ONLY_TLS,
         },
         "watchdog": {"mode": "off"},

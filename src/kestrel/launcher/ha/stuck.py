@@ -13,7 +13,7 @@ from kestrel.launcher import roster, stalls
 from kestrel.launcher.ha.copying import Copy, copies_into
 from kestrel.launcher.ha.node import Address, Node
 from kestrel.launcher.stalls import Stillness
-from kestrel.model.node import ROLES
+from kestrel.model.node import ALL_ROLES
 
 log = logging.getLogger(__name__)
 
@@ -69,7 +69,7 @@ async def end_abandoned_commits(connection: asyncpg.Connection, still: Stillness
     """One that waits for a standby never notices that its client has left. They would use up the connections,
     which a standby needs for its rewind. Nobody is told of such a commit before a later one has been confirmed."""
     if found := still.among(map(tuple, await connection.fetch(_WAITING, timeout=10))):
-        await connection.execute(_ABANDONED, ROLES, [pid for pid, _ in found], timeout=10)
+        await connection.execute(_ABANDONED, ALL_ROLES, [pid for pid, _ in found], timeout=10)
 
 
 async def _end_copies(node: Node, leader: Callable[[], Address | None]) -> None:

@@ -19,7 +19,7 @@ import asyncpg
 
 from kestrel.decisions.fitness import BEAT
 from kestrel.launcher import belonging, data_folder, roster
-from kestrel.launcher.ha import holders, lending, replaying, stuck
+from kestrel.launcher.ha import eras, holders, last_contact, lending, replaying, stuck
 from kestrel.launcher.ha.consensus import Consensus, Unanswered, View
 from kestrel.launcher.ha.copying import copies_into
 from kestrel.launcher.ha.node import Address, Node, ask_patroni
@@ -38,11 +38,15 @@ _LOOKS_WITHOUT_SERVER = 30  # While Patroni tries to start one.
 
 
 async def watch(node: Node, silence: timedelta) -> None:
+    if not eras.is_whole(node):
+        return await eras.keep_learning(node)
     async with node.session() as session:
         watchdog = _Watchdog(node, session)
         stepping_out = SteppingOut(node, silence, Consensus(session, node.others), lambda: watchdog.view)
         await asyncio.gather(
+            eras.keep_learning(node),
             watchdog.follow_etcd(),
+            watchdog.contact.run(stepping_out.reports.latest),
             watchdog.speak_for_disk(),
             watchdog.depose_silent_primary(silence),
             watchdog.rescue_stranded_standby(),
@@ -60,6 +64,7 @@ class _Watchdog:
         self._session = session
         self._consensus = Consensus(session, node.group)
         self.view = View()
+        self.contact = last_contact.Recorder(node, Consensus(session, [node.address]))
         self._view_is_fresh = False
         self._silent_beats = self._refusals = 0
         self._cannot_start = False
@@ -78,6 +83,7 @@ class _Watchdog:
                         listening.cancel()
                     self._silent_beats = self._refusals = 0
                     listening = asyncio.create_task(self._listen(leader)) if (leader := self._leader()) else None
+            self.contact.note(self.view if self._view_is_fresh else None)
             await asyncio.sleep(1)
 
     async def speak_for_disk(self) -> None:

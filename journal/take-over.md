@@ -1,0 +1,28 @@
+# Going on from one node of three
+
+**The problem.** The primary and the third node were destroyed under load. The synchronous standby had every acknowledged write, but could neither serve nor be dumped.
+The documented way, a new cluster and a restore, lost 53 and 45 of some 900 uploads in two runs.
+
+## How the survivor serves
+
+| Option | Outcome |
+|---|---|
+| Dump it, and restore into a new cluster | Not built. It takes as long as the catalogue is large, and needs two new machines first |
+| Force a new etcd of one member, and grow it | Not built. The old two are a majority of the old etcd, at addresses that Patroni and the watchdog ask. One answer from them names another leader, and Patroni would rewind the survivor to it |
+| Run PostgreSQL with neither etcd nor Patroni, until both other addresses hold nodes that have given up their past | Chosen (`launcher/ha/interim.py`). The new etcd can meet no old member, and the code for failover is unchanged. The price: one replacement gives only an asynchronous copy |
+
+## Keeping the old two out
+
+The fence cannot, since they confirm each other's commits. Nor can the timeline, since they may promote as often as we do. A new system identifier would need a visit to every machine.
+So each take-over begins an *era*, a setting that every server shows. Nodes ask each other for it, and processes remember the latest. Where no packet passes between old and new, the stores are the only
+common ground, so they are [claimed](markers.md#claiming-the-stores) at once.
+
+## Whether anything is missing
+
+It cannot be proved from the survivor. A site that burns, and one that is cut off, names its other node and burns later, look the same from outside. So deletion is always paused, and the
+command names the time for the operator to judge. Two guesses at what evidence will do were wrong, both found by reading:
+
+- *The role in the survivor's copy of etcd.* A node that was down for an hour still has its name there.
+- *The role in an etcd that has a majority.* Two empty replacements can make a majority for that same old copy.
+
+So only a loss that the watchdog saw happen counts. A cut in the backup that is later than the survivor's last commit overrules it.

@@ -1,0 +1,108 @@
+"""Going on after two of three catalogue nodes were lost."""
+
+import asyncio
+import signal
+from contextlib import suppress
+from functools import partial
+
+import click
+
+from kestrel.cli import output
+from kestrel.launcher.commands import ServerCommand, directory_option, in_catalogue
+from kestrel.launcher.directory import Directory
+from kestrel.launcher.errors import LaunchError
+
+_RUNBOOK = "The page docs/lost-site.md has all the steps."
+
+
+@click.command("take-over", cls=ServerCommand)
+@directory_option
+@click.option("--cell", type=click.IntRange(0), metavar="N", help="Default: each cell whose other nodes are silent.")
+@click.option("--node", "name", metavar="NAME", help="The survivor, if this machine has all three nodes.")
+@click.option("--ran-on", is_flag=True, help="The lost nodes may have worked on after this one was cut off from them.")
+@click.option(
+    "--trust-survivor",
+    is_flag=True,
+    help="Keep its erasures and accounts even if it may lack writes. Otherwise erasures are then called off, and only "
+    "root can sign in.",
+)
+@click.option("--yes", is_flag=True, help="Confirm the action without prompting.")
+def take_over(
+    directory: Directory, cell: int | None, name: str | None, ran_on: bool, trust_survivor: bool, yes: bool
+) -> None:
+    """Go on from this machine's catalogue node, when the other two are lost for good.
+
+    It serves alone until they have been replaced, and all deletion is paused. It first says whether anything that was
+    acknowledged may be missing.
+    """
+    from kestrel.launcher import take_over as steps
+    from kestrel.launcher.comparison import compare
+    from kestrel.launcher.ha import eras
+    from kestrel.launcher.plan import Plan
+    from kestrel.launcher.roster import Roster
+
+    plan = Plan.load(directory)
+    groups = [group for group in plan.groups(directory) if group.nodes and cell in (None, group.cell)]
+    if not groups:
+        raise LaunchError(f"This machine has no replicated catalogue node{'' if cell is None else f' of cell {cell}'}.")
+    if not Roster.load(directory).find_supervisor():
+        raise LaunchError("Kestrel is not running on this machine. Start it, and take over while it waits.")
+    survivors, answering = [], list[str]()
+    for group in groups:
+        if not (node := group.nodes.get(name or " ".join(group.nodes))):
+            raise click.UsageError(f"Name the survivor with --node. This machine has {', '.join(group.nodes)}.")
+        words, era = asyncio.run(eras.words_of_others(node)), eras.of(node)
+        # Of an interim whose heir is lost, one follower may take over although the other lives.
+        if rivals := [key for key, one in words.items() if one.era >= era.number and (one.managed or key == one.heir)]:
+            answering += map(group.directory.program, rivals)
+        else:
+            survivors.append(steps.examine(group, node, plan.options["backup.to"], ran_on=ran_on))
+    if not survivors:
+        raise LaunchError(
+            f"Nothing was changed, since another node still answers: {', '.join(answering)}. "
+            "Two nodes need no take-over. If they do not serve, see docs/failover.md."
+        )
+    for survivor in survivors:
+        output.warn(survivor.finding)
+    if not yes:
+        click.confirm("Whatever only the other two nodes hold will be given up. Go on?", abort=True, err=True)
+    for survivor in survivors:
+        steps.begin(survivor, trusted=trust_survivor)
+    for survivor in survivors:
+        in_catalogue(steps.wait_until_serving(survivor, output.warn))
+    lines = ["Took over. The catalogue has no standby until the lost machines are replaced."]
+    notes, listed = [survivor.finding for survivor in survivors], None
+    if complete := all(survivor.complete for survivor in survivors):
+        lines.append("Expiry, erasure and deletion are paused until `kestrel deletion resume`.")
+    else:
+        comparison = in_catalogue(compare(plan.database_url(directory), directory))
+        notes, listed = notes + comparison.notes, comparison.lost_list
+        lines += comparison.notes + [f"They are listed in {listed}."] * bool(comparison.lost)
+        if not all(eras.of(one.node).trusted for one in survivors if not one.complete):
+            lines.append("Access may have been taken away in what is missing, so only root can sign in.")
+        lines.append("Expiry, erasure and deletion are paused, because the stores may be ahead of the catalogue.")
+    output.show(
+        {"cells": [one.group.cell for one in survivors], "complete": complete, "notes": notes, "lost_list": listed},
+        "\n".join([*lines, _RUNBOOK]),
+    )
+
+
+def run_interim(directory: Directory, name: str | None) -> None:
+    from kestrel.launcher.ha import eras
+    from kestrel.launcher.ha.interim import Interim
+    from kestrel.launcher.plan import Plan
+    from kestrel.launcher.take_over import protect
+    from kestrel.runner.logs import start_logging
+
+    groups = [group for group in Plan.load(directory).groups(directory) if group.cell == directory.cell]
+    if not groups or not (node := groups[0].nodes.get(name or "")) or eras.is_whole(node):
+        raise click.UsageError("An interim needs --node NAME, naming a node here whose group has been taken over.")
+
+    async def run() -> None:
+        running = asyncio.create_task(Interim(node, groups[0].sizing, partial(protect, groups[0], node)).run())
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, running.cancel)
+        with suppress(asyncio.CancelledError):
+            await running
+
+    start_logging("interim")
+    asyncio.run(run())

@@ -1,0 +1,157 @@
+"""Going on from the one node of a group that is left. See journal/take-over.md."""
+
+import asyncio
+import threading
+import time
+from collections.abc import Callable
+from contextlib import closing, suppress
+from datetime import UTC, datetime
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple, TypeVar
+
+import asyncpg
+
+from kestrel.catalogue.cells import grid_changes
+from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db.migrate import migrate
+from kestrel.catalogue.db.primary import Server, at_server
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.erasure import restore
+from kestrel.catalogue.grid import ledger, settings
+from kestrel.catalogue.people import access
+from kestrel.catalogue.restoring import doubts, markers
+from kestrel.catalogue.views import feed
+from kestrel.launcher import belonging, data_folder, founding
+from kestrel.launcher.archive.folder import series_in
+from kestrel.launcher.errors import LaunchError
+from kestrel.launcher.group import Group
+from kestrel.launcher.ha import eras, half_rewound, last_contact
+from kestrel.launcher.ha.eras import Era, Stage
+from kestrel.launcher.ha.node import Address, Node
+from kestrel.launcher.postgres import connected
+from kestrel.launcher.roster import Roster
+from kestrel.model.events import Event
+from kestrel.model.settings import RESTORED_AT, TAKEN_OVER_AT
+
+T = TypeVar("T")
+
+_FAILED_STARTS = 5
+_TO_NOTICE = 6.0  # Seconds, for the watchdog, if the others have only just gone.
+
+
+class Survivor(NamedTuple):
+    group: Group
+    node: Node
+    complete: bool
+    finding: str  # What it holds, and how that is known.
+
+
+def examine(group: Group, node: Node, backups: Path | None, *, ran_on: bool) -> Survivor:
+    """Changes nothing."""
+    name = node.directory.program(node.name)
+    found, end = data_folder.control(node.data), data_folder.end_of_wal(node.data)
+    if not found or not end or found.system != belonging.recorded(node.directory) or half_rewound.is_spoilt(node.data):
+        raise LaunchError(f"{name} has no whole copy of the catalogue in {node.data}. Restore a backup instead.")
+    era = eras.of(node)
+    if era.heir == node.name and era.stage is not Stage.WHOLE:
+        return Survivor(group, node, era.complete, f"{name} has already taken over.")
+    end_of_wait = time.monotonic() + _TO_NOTICE
+    while not (contact := last_contact.recorded(node)) and time.monotonic() < end_of_wait:
+        time.sleep(0.1)
+    when = contact and f"when it last heard from the others, at {datetime.fromtimestamp(contact.at, UTC):%F %T} UTC"
+    reached = data_folder.last_commit(node.data)
+    if later := _promptly(partial(_later_backup, backups, found.system, reached)):
+        doubt = f"the backup in {later[1]} goes further, to {later[0]:%F %T} UTC, and can be restored afterwards"
+    elif not contact:
+        doubt = "it was not in touch with the others when they were lost"
+    elif not contact.role:
+        doubt = f"it was neither the primary nor the synchronous standby {when}"
+    elif not data_folder.holds_wal(node.data, contact.mark):
+        doubt = "its disk lacks writes that it once held"
+    elif ran_on:
+        doubt = f"it was {contact.role} {when}, but they may have worked on without it"
+    else:
+        holds = "So it has every acknowledged write, unless they worked on after that: if they may have, give --ran-on"
+        return Survivor(group, node, True, f"{name} was {contact.role} {when}. {holds}.")
+    lacks = f"what was acknowledged after {reached}" if reached else "the last acknowledged writes"
+    return Survivor(group, node, False, f"{name} may lack {lacks}: {doubt}.")
+
+
+def _promptly(read: Callable[[], T]) -> T | None:
+    """The backup's folder may be a mount of the lost site, and hang for ever."""
+    answers: list[T] = []
+    reading = threading.Thread(target=lambda: answers.append(read()), daemon=True)
+    reading.start()
+    reading.join(10)
+    return next(iter(answers), None)
+
+
+def _later_backup(folder: Path | None, system: str, reached: datetime | None) -> tuple[datetime, Path] | None:
+    """Each cut was acknowledged, and is followed by a commit."""
+    with suppress(OSError):
+        own = [one for one in (series_in(folder) if folder else []) if one.name.endswith(f"-{system}")]
+        cuts = [(cut.at, series.root) for series in own for cut in series.cuts()]
+        return max((cut for cut in cuts if reached and cut[0] > reached), default=None)
+    return None
+
+
+def begin(survivor: Survivor, *, trusted: bool) -> None:
+    """The supervisor does the rest, also if it is stopped and started meanwhile."""
+    node, before = survivor.node, eras.of(survivor.node)
+    if before.heir != node.name or before.stage is Stage.WHOLE:
+        number = max(before.number + 1, int(time.time()))  # So two take-overs that know nothing of each other differ.
+        eras.enter(node, Era(number, node.name, complete=survivor.complete, trusted=trusted), Stage.BEGUN)
+
+
+async def wait_until_serving(survivor: Survivor, say: Callable[[str], None]) -> None:
+    node, program = survivor.node, survivor.node.directory.program(survivor.node.name, "patroni")
+    log, restarts = node.directory.log(program), Roster.load(node.directory).entries[program].restarts
+    (node.directory.holds / program).unlink(missing_ok=True)
+
+    async def serving() -> None:
+        while eras.of(node).stage is Stage.BEGUN:
+            await asyncio.sleep(0.1)
+        await founding.system_of(node.admin_url(node.address))
+
+    waiting, seconds = asyncio.create_task(serving()), 0
+    while not (await asyncio.wait([waiting], timeout=1))[0]:
+        running = Roster.load(node.directory)
+        if not running.find_supervisor():
+            raise LaunchError("Kestrel was stopped on this machine. The take-over goes on when it is started.")
+        if running.entries[program].restarts > restarts + _FAILED_STARTS:
+            raise LaunchError(f"The server does not start, and is tried again and again. {log} says why.")
+        if (seconds := seconds + 1) % 20 == 0:
+            say(f"Still waiting for the server. Its log is {log}.")
+
+
+async def protect(group: Group, node: Node, private: Address) -> None:
+    """What must be in force before the first call is served."""
+    era, url = eras.of(node), at_server(group.url, Server(private.host, private.postgres))
+    await migrate(url)
+    with closing(Database(url, "take-over", size=1)) as db:
+        await grid_changes.note(db, partial(_protect_grid, era=era, name=node.directory.program(node.name)))
+        if not era.complete:
+            await db.run(_doubt_own, long=True)
+    if not era.complete:  # The backup may have cuts that this server lacks, and would then refuse it for a stranger.
+        with suppress(asyncpg.UndefinedTableError):
+            async with connected(node.admin_url(private)) as admin:
+                await admin.execute("UPDATE backup_series SET inherited = true")
+
+
+async def _protect_grid(tx: Tx, era: Era, name: str) -> None:
+    await restore.outwait_old_tokens(tx)
+    now = await tx.value("SELECT value FROM settings WHERE key = $1", RESTORED_AT.key)
+    await settings.change(tx, {TAKEN_OVER_AT.key: now})
+    await markers.take_over(tx, {}, renew=True)
+    tx.events.append(Event("deletion.paused", detail=f"{name} took over from two nodes that were lost"))
+    if not era.complete:
+        await ledger.begin(tx, f"before {name} took over {era.number}{ledger.MISSING}", [], trusted=era.trusted)
+        if not era.trusted:
+            await access.revoke_all(tx)
+            await doubts.withhold_access(tx, await doubts.keys(tx))
+
+
+async def _doubt_own(tx: Tx) -> None:
+    await restore.forget_doubtful(tx)
+    await feed.restart(tx)

@@ -1,0 +1,208 @@
+"""Two of three catalogue machines are lost, and the third goes on."""
+
+import asyncio
+import os
+import shutil
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from kestrel.catalogue.db.primary import Lookout, Server
+from kestrel.launcher import roster
+from kestrel.launcher.ha.node import NODE_NAMES
+from tests.launcher.test_after_restore import upload
+from tests.launcher.test_deploy import some_ports, write
+from tests.support.cluster import Cluster, wait_until
+from tests.support.nodes import Nodes
+from tests.support.traffic import GRID
+
+MACHINES = """
+grid = "grid.toml"
+settings = {{ backup.to = "{backups}", deletion.token_life = "2s", standin.stores_per_process = 2 }}
+[[machines]]
+hosts = ["127.0.0.11", "127.0.0.12", "127.0.0.13"]
+runs = ["catalogue"]
+[[machines]]
+hosts = ["127.0.0.21"]
+runs = ["api", "daemons", "stores"]
+"""
+ADA = '[accounts.ada]\nscopes = ["ada"]\n'
+
+
+class Site:
+    def __init__(self, folder, machines=MACHINES):
+        self.home = write(folder, machines.format(backups=folder / "backups") + some_ports(), GRID + ADA)
+        self.admin, self.app = Cluster(self.home.root), Cluster(self.home.machine("127.0.0.21").root)
+        self.nodes = {name: Cluster(folder / f"127.0.0.1{name[-1]}") for name in NODE_NAMES}
+        self._started = []
+
+    def __enter__(self):
+        for name in NODE_NAMES:
+            self.replace(name)
+        with ThreadPoolExecutor(4) as threads:
+            list(threads.map(Cluster.start, [self.app, *self.nodes.values()]))
+        return self
+
+    def __exit__(self, *_):
+        self._kill([self.app, *self.nodes.values()])
+        for process in self._started:
+            process.kill()
+            process.wait()
+        for name, machine in self.nodes.items():
+            shutil.rmtree(machine.dir / name, ignore_errors=True)
+        shutil.rmtree(self.home.root.parent / "backups", ignore_errors=True)
+
+    def roles(self):
+        return Nodes(Cluster(self.home.machine("127.0.0.11").root)).settle(240)
+
+    def lose(self, *names):
+        self._kill([self.nodes[name] for name in names])
+
+    def replace(self, name):
+        shutil.rmtree(folder := self.nodes[name].dir, ignore_errors=True)
+        shutil.copytree(self.home.machine(folder.name).root, folder)
+
+    def boot(self, name):
+        """It does not wait until the machine is ready."""
+        machine, argv = self.nodes[name], [sys.executable, "-m", "kestrel", "up", f"--until-exit-of={os.getpid()}"]
+        with (machine.dir / "said").open("a") as said:
+            self._started.append(subprocess.Popen(argv, env=machine.environment, stdout=said, stderr=said))
+        wait_until(lambda: machine.processes("watchdog"), 120)
+
+    def problems(self):
+        return {problem["kind"] for problem in self.admin.client.get("/v1/status")["problems"]}
+
+    @staticmethod
+    def _kill(machines):
+        found = [roster.Roster.load(machine.directory) for machine in machines]
+        processes = [one.find_supervisor() for one in found]
+        processes += [entry.find() for one in found for entry in one.entries.values()]
+        processes += [roster.find_postmaster(data) for one in machines for data in one.dir.glob("*/postgres")]
+        for process in filter(None, processes):
+            roster.kill(process)
+        for machine in machines:
+            machine.stop()
+
+
+@pytest.fixture
+def site(tmp_path):
+    with Site(tmp_path) as started:
+        yield started
+
+
+def markers_at(site, store):
+    return {path.name for path in site.app.directory.store_root(store).glob(".kestrel-*")}
+
+
+def lose_all_but(site, survivor):
+    nodes = Nodes(machine := site.nodes[survivor])
+    nodes.forget(f"disks/{survivor}")
+    nodes.note("disks/question", b"?")
+    wait_until(lambda: f"disks/{survivor}" in nodes.view().values, what="its watchdog has seen the roles")
+    site.lose(*set(NODE_NAMES) - {survivor})
+    wait_until((machine.dir / f"{survivor}.last-contact").exists)
+    return machine
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("role", [0, 1], ids=["primary", "synchronous"])
+def test_a_named_survivor_loses_nothing_and_the_group_becomes_whole_again(site, tmp_path, role):
+    survivor = site.roles()[role]
+    refused = site.nodes[survivor].cli("take-over", "--yes", check=False)
+    assert refused.returncode == 1 and "still answers" in refused.stderr
+    upload(site.admin.client, tmp_path, "demo:doomed", "early")
+    site.admin.client.post("/v1/erasures/demo/doomed")
+    [marker] = markers_at(site, "A")
+    upload(site.admin.client, tmp_path, "demo:set", "last")
+    machine = lose_all_but(site, survivor)
+
+    assert machine.json("take-over", "--yes")["complete"]
+    site.admin.client.download("demo:last", to=tmp_path / "back")
+    assert [one["did"] for one in site.admin.json("erase", "--list")] == ["demo:doomed"]
+    wait_until(lambda: "standby_missing" in site.problems())
+    wait_until(lambda: {marker, f"{marker}-replaced"} & markers_at(site, "A") == {f"{marker}-replaced"}, 120)
+    site.lose(survivor)
+    machine.start()
+    upload(site.admin.client, tmp_path, "demo:set", "alone")
+
+    returning, replaced = set(NODE_NAMES) - {survivor}
+    site.replace(replaced)
+    site.boot(returning)
+    site.boot(replaced)
+    assert site.roles()[0] == survivor
+    assert list(site.nodes[returning].dir.glob("*/postgres.until-*"))
+    site.lose(survivor)
+    site.admin.client.download("demo:set", to=tmp_path / "again")
+    assert {path.name for path in (tmp_path / "again").rglob("*") if path.is_file()} == {"last", "alone"}
+    [now] = site.app.sql("SELECT now()")
+    wait_until(lambda: site.app.sql("SELECT FROM backups WHERE reached > %s AND error IS NULL", [now["now"]]), 120)
+    site.admin.check()
+
+
+@pytest.mark.slow
+def test_a_survivor_that_was_left_behind_says_so_and_assumes_the_worst(site, tmp_path):
+    """It was the synchronous standby when it went down."""
+    primary, survivor, third = site.roles()
+    upload(site.admin.client, tmp_path, "demo:spared", "early")
+    site.admin.client.post("/v1/erasures/demo/spared")
+    site.lose(survivor)
+    site.admin.cli("erase", "demo:spared", "--undo")
+    site.admin.client.create_dataset("demo:unseen")
+    wait_until(lambda: Nodes(site.nodes[primary]).view().synchronous == third)
+    site.lose(primary, third)
+    site.boot(survivor)
+
+    done = site.nodes[survivor].json("take-over", "--yes")
+    assert not done["complete"] and "may lack what was acknowledged after" in done["notes"][0]
+    assert site.admin.json("erase", "--list") == []
+    assert site.app.sql("SELECT status FROM accounts WHERE name = 'ada'") == [{"status": "suspended"}]
+    assert site.app.sql("SELECT value FROM settings WHERE key = 'deletion.paused'") == [{"value": "true"}]
+    site.admin.client.create_dataset("demo:new")
+    [now] = site.app.sql("SELECT now()")
+    wait_until(lambda: site.app.sql("SELECT FROM backups WHERE reached > %s AND error IS NULL", [now["now"]]), 120)
+
+    # The old two come back while they cannot reach it, and so form a group that commits.
+    with site.nodes[survivor].held("catalogue"):
+        site.boot(primary)
+        site.boot(third)
+        wait_until(lambda: roster.Roster.load(site.nodes[primary].directory).ready, 240)
+        site.nodes[primary].sql("CREATE TABLE committed ()")
+        assert not site.nodes[primary].sql("SELECT FROM pg_stat_activity WHERE query LIKE 'LISTEN%'")
+    for name in (primary, third):
+        wait_until(lambda name=name: list(site.nodes[name].dir.glob("*/postgres.until-*")), 120)
+    assert site.roles()[0] == survivor
+    assert site.app.sql("SELECT name FROM dids WHERE name IN ('new', 'unseen')") == [{"name": "new"}]
+    wait_until(lambda: not site.admin.cli("deletion", "resume", check=False).returncode, 120, every=1)
+
+
+@pytest.mark.slow
+def test_one_cell_of_several_is_taken_over(start_cluster):
+    cluster = start_cluster(grid=GRID, ha=True, cells=2)
+    [survivor] = [row["name"] for row in cluster.processes("catalogue") if row["primary"] and row["cell"]]
+    cluster.sql("CREATE TABLE acknowledged ()", cell=1)
+    others = {f"cell1-{name}" for name in NODE_NAMES} - {survivor}
+    with cluster.held(*others):
+        done = cluster.json("take-over", "--yes", "--node", survivor.removeprefix("cell1-"))
+        assert (done["cells"], done["complete"]) == ([1], True)
+        cluster.sql("INSERT INTO acknowledged DEFAULT VALUES", cell=1)
+        assert cluster.sql("SELECT value FROM settings WHERE key = 'deletion.paused'", cell=1) == [{"value": "true"}]
+    wait_until(lambda: sum("whole" in era.read_text() for era in cluster.dir.glob("cells/1/*.era")) == 3, 240)
+    assert not list(cluster.dir.glob("*.era"))
+
+
+async def test_no_process_goes_back_to_an_earlier_era(monkeypatch):
+    monkeypatch.setattr(Lookout, "_watch", AsyncMock())
+    old, heir = Server("127.0.0.1", 1), Server("127.0.0.1", 2)
+    with closing(Lookout("postgresql://127.0.0.1:1,127.0.0.1:2/kestrel", dropped := Mock())) as lookout:
+        lookout._note(old, "00000009")
+        lookout._note(heir, "00000002", era=5)
+        lookout._note(old, "00000009")
+        assert await lookout.primary() == heir and dropped.called
+        lookout._note(heir, None)
+        lookout._note(old, "00000009")
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(lookout.primary(), 0.05)
