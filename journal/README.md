@@ -33,6 +33,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Taking names, uploads and listings to their cells](names-in-cells.md)
 - [Reading rules, totals and events from several cells](reading-cells.md)
 - [The home decides, and parts follow](parts.md)
+- [Whose path it is, with several cells](paths-across-cells.md)
 - [Fewer and cheaper transactions](cheap-transactions.md)
 - [Pauses that follow the whole cluster's load](pressure.md)
 - [Two ceilings at K = 160 that were not the cores](ceilings.md)
