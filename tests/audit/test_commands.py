@@ -33,7 +33,7 @@ def audit_of(cluster, store):
 
 def test_two_dumps_repair_the_lost_and_remove_the_dark_though_the_auditor_is_killed(cluster, tmp_path):
     upload(cluster, tmp_path, "run", "LYON_DISK", "TOKYO_DISK")
-    cluster.store_files("LYON_DISK")[0].unlink()
+    min(cluster.store_files("LYON_DISK"), key=lambda path: path.name).unlink()
     (stray := cluster.store_root("LYON_DISK") / "stray").write_text("junk")
     assert submit(cluster, tmp_path, "LYON_DISK", "--wait")["missing"] == 1
     cluster.wait_until(lambda: audit_of(cluster, "LYON_DISK")["losses"] == {"repaired": 1})
@@ -49,7 +49,7 @@ def test_two_dumps_repair_the_lost_and_remove_the_dark_though_the_auditor_is_kil
 
 def test_dumps_are_collected_from_the_store(cluster, tmp_path):
     upload(cluster, tmp_path, "sole", "MUMBAI_DISK")
-    cluster.store_files("MUMBAI_DISK")[0].unlink()
+    min(cluster.store_files("MUMBAI_DISK"), key=lambda path: path.name).unlink()
     cluster.cli("settings", "set", "audit.every=1s")
     cluster.wait_until(lambda: audit_of(cluster, "MUMBAI_DISK")["losses"] == {"lost": 1})
     cluster.cli("settings", "set", "audit.every=never")

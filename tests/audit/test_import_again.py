@@ -254,6 +254,7 @@ def upgrade_from_no_values(cluster):
     upgrade(cluster, "unrecorded_import", "import_records")
 
 
+@pytest.mark.one_cell  # It repeats a migration from before there were cells.
 def test_what_0_3_has_imported_is_followed_after_the_upgrade(rucio):
     rule = rucio.add_rule()
     assert rucio.run() == {}

@@ -6,7 +6,7 @@ from contextlib import suppress
 from functools import partial
 
 from kestrel.catalogue.audit import dark
-from kestrel.catalogue.db.database import Work, side_by_side
+from kestrel.catalogue.db.database import Database, Work, side_by_side
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import space_reports, stores
 from kestrel.catalogue.lifecycle import adoption
@@ -101,7 +101,7 @@ async def _register(
         outcomes.update(zip(indexes, await (write(work, at=cell) if cell else write(work)), strict=True))
 
     groups = homes.by_cell({index: cells[one.upload.did] for index, one in enumerate(checked) if index not in outcomes})
-    reported = context.db.grid.stores.get(store.id)
+    reports = {db: db.grid.stores.get(store.id) for db in map(context.db.cell, context.db.grid.cells or [0])}
     try:
         await side_by_side(in_cell(*group) for group in (groups or {0: []}).items())
     except KestrelError as error:
@@ -109,10 +109,15 @@ async def _register(
             await note_refusal(context, store)
         raise
     size = sum(checked[index].upload.bytes for index, outcome in outcomes.items() if outcome is True)
-    if size and reported and reported.reported_capacity is not None:
-        with suppress(ServiceUnavailable):  # The files are registered, and the next report mends the figure.
-            await context.db.run(partial(space_reports.add_adopted, store=reported, size=size))
+    if size:
+        await side_by_side(_count_in_report(db, reported, size) for db, reported in reports.items() if reported)
     return [outcomes[index] for index in range(len(checked))]
+
+
+async def _count_in_report(db: Database, reported: Store, size: int) -> None:
+    if reported.reported_capacity is not None and not db.silent:
+        with suppress(ServiceUnavailable):  # The files are registered, and the next report mends the figure.
+            await db.run(partial(space_reports.add_adopted, store=reported, size=size))
 
 
 async def note_refusal(context: Context, store: Store) -> None:
