@@ -34,7 +34,7 @@ The timeline showed why. The peer's copies queued at the peer, so one that went 
 
 ## Caps
 A pull cannot be throttled from outside, and a limit on copies in flight is no rate. So starts are paced, by one row for each cap that is changed in the transaction
-which commits the paths. Links with no cap pay nothing for it. The terms are one setting, and so reach cells and backups as all settings do.
+which commits the paths. With several cells, each mover has a row of its own, and a share of the rate as it has of slots. Links with no cap pay nothing for it. The terms are one setting, and so reach cells and backups as all settings do.
 
 ## Going round
 A lock at the stop would count in the rule's progress and its account's quota, and every planner would have to know of it. The reaper already refuses, under the file's hold,

@@ -40,12 +40,12 @@ class Mover:
         scheduler = Scheduler(context.db.grid, clock.now(), time.monotonic(), context.breakers.suspects, self._wake)
         self._scheduler = scheduler
         self._intake = Intake(context, scheduler)
-        self._writer = Writer(context, scheduler)
         self._outcomes = Outcomes(context)
         self._room = Room(context)
-        self._copier = Copier(context, scheduler, self._writer, self._outcomes, self._room)
         self._recalls = Recalls(context, scheduler, self._room)
         self._shares = CellShares(context, scheduler, self._recalls)
+        self._writer = Writer(context, scheduler, self._shares.rate_under)
+        self._copier = Copier(context, scheduler, self._writer, self._outcomes, self._room)
         self._reviews = Reviews(context, scheduler.backlog)
         self._leases = StoreLeases(context, scheduler, self._intake, self._outcomes)
 

@@ -1,13 +1,15 @@
-"""With several cells, a mover has only its share of each store's slots and recalls. One cell's movers use leases."""
+"""With several cells, a mover has only its share of slots, recalls and links' caps. One cell's movers use leases."""
 
 import asyncio
 import math
+import time
 from collections.abc import Iterator
 
 from kestrel.daemons.mover.recalls import Recalls
 from kestrel.decisions.dividing import Need
 from kestrel.decisions.scheduling.lanes import Port
-from kestrel.decisions.scheduling.scheduler import Scheduler
+from kestrel.decisions.scheduling.scheduler import LONGEST_CAPPED, Scheduler
+from kestrel.model.links import LinkTerms
 from kestrel.model.settings import RECALLS_AT_ONCE
 from kestrel.runner.context import Context
 from kestrel.runner.shares import LOOK_EVERY, Shares
@@ -18,6 +20,13 @@ class CellShares:
         self._db, self._scheduler, self._recalls = context.db, scheduler, recalls
         self._context, self._shares = context, Shares(context.db)
         self._several = asyncio.Event()
+        self._caps: dict[LinkTerms, float] = {}  # Until when each is wanted.
+
+    def rate_under(self, cap: LinkTerms) -> int:
+        """Bytes a second. A lane that waits for its cap asks again before the wish runs out."""
+        if self._db.grid.cells:
+            self._caps[cap] = time.monotonic() + LONGEST_CAPPED + 2
+        return self._shares[f"cap {cap.cap}"]
 
     def _ports(self) -> Iterator[tuple[str, int, Port, int]]:
         """Each one's key, its store, itself, and its slots for all."""
@@ -40,6 +49,8 @@ class CellShares:
         most = self._db.grid[RECALLS_AT_ONCE]
         for store, (files, short) in self._recalls.needs().items():
             needs[f"recalls {store}"] = Need(most, most if short else files, files)
+        self._caps = {cap: until for cap, until in self._caps.items() if until > time.monotonic()}
+        needs |= {f"cap {cap.cap}": Need(cap.rate, cap.rate, 0) for cap in self._caps if cap.rate}
         await self._shares.renew(needs)
         self.obey()
 
