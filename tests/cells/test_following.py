@@ -11,7 +11,7 @@ import pytest
 from kestrel.catalogue.admin import draining
 from kestrel.catalogue.audit import dark
 from kestrel.catalogue.audit import following as long_checks
-from kestrel.catalogue.cells import comparison, following, grid_changes
+from kestrel.catalogue.cells import comparison, following, grid_changes, lending
 from kestrel.catalogue.db import database
 from kestrel.catalogue.erasure import erasures
 from kestrel.catalogue.grid import settings, space_reports, store_removal, stores
@@ -387,6 +387,7 @@ def starting_upload(store):
 
 async def test_a_store_stays_if_an_upload_that_saw_it_open_commits_late(cells):
     await cells[0].set_quota("*", 1000)  # An upload without a limit would keep the grid from changing.
+    await lending.anew(cells[0].db)  # Or its commit would fail, and it would run again on the new grid.
     async with open_transaction(cells[2], starting_upload("C")):
         removal = asyncio.create_task(removing(cells[0], "C"))
         await eventually(lambda: value(cells[2], "SELECT draining FROM stores WHERE name = 'C'"), 10)
@@ -398,6 +399,7 @@ async def test_a_store_stays_if_an_upload_that_saw_it_open_commits_late(cells):
 async def test_a_store_stays_if_a_cell_registers_there_as_it_is_removed(cells):
     """A registration may be at a store that is closed, so it may begin after the removal's wait."""
     await cells[0].set_quota("*", 1000)
+    await lending.anew(cells[0].db)
     store, steps = cells[2].store("C"), []
 
     async def register(tx):

@@ -31,6 +31,7 @@ OF_PARTS, OF_RACES = "cells/test_parts.py::test_", "cells/test_parts_races.py::t
 OF_PATHS, OF_AUDITS = "cells/test_paths.py::test_", "cells/test_audits.py::test_"
 OF_RULE_ROUTES = "cells/test_rule_routes.py::test_"
 OF_NAMES, OF_READING = "cells/test_names_api.py::test_", "cells/test_reading_parts.py::test_"
+ALLOWANCES, OF_QUOTA = "catalogue/migrations/0730_allowances.sql", "cells/test_quota.py::test_"
 OF_PLACING = "cells/test_placing_parts.py::test_"
 CONNECTIONS, DATABASE = "catalogue/db/connections.py", "catalogue/db/database.py"
 STANDBY = "catalogue/test_standby_away.py::test_an_answer_waits_for_the_standby_even_if_the_wait_is_cancelled"
@@ -1056,6 +1057,43 @@ MUTATIONS = {
         "room.charged, with_held=True)\n    return [outcomes",
         "())\n    return [outcomes",
         "catalogue/test_payers.py::test_an_upload_is_refused_if_its_room_went_between_its_plan_and_its_commit",
+    ),
+    "allowance-at-commit": skipping(
+        ALLOWANCES,
+        "EXISTS (SELECT FROM lacking_allowances(grown, claims, sharing, parts))",
+        f"{OF_QUOTA}one_cell_can_use_the_whole_limit_and_no_more",
+    ),
+    "allowance-lapses-with-limit": Mutation(
+        ALLOWANCES, " AND a.whole <= c.whole", "", f"{OF_QUOTA}a_lowered_limit_makes_allowances_lapse"
+    ),
+    "allowance-lapses-with-stores": Mutation(
+        ALLOWANCES,
+        "AND a.stores IS NOT DISTINCT FROM c.stores",
+        "",
+        f"{OF_QUOTA}a_store_that_comes_under_a_limit_makes_allowances_lapse",
+    ),
+    "unasked-bytes-need-allowance": Mutation(
+        "model/funds.py",
+        "{*gained, *self.limits}",
+        "self.limits",
+        f"{OF_QUOTA}bytes_that_fall_to_an_account_unasked_count_in_the_other_cells_at_once",
+    ),
+    "room-of-all-cells": Mutation(
+        "catalogue/copies/space.py",
+        "tx.spending.claims[fund] = claim",
+        "pass",
+        "cells/test_room.py::test_room_that_another_cell_takes_meanwhile_is_not_taken_twice",
+    ),
+    "share-still-in-use": Mutation(
+        "catalogue/queues/shares.py",
+        ", told.get(key, 0))",
+        ")",
+        "cells/test_shares.py::test_a_share_goes_to_another_only_once_it_is_given_up",
+    ),
+    "slots-of-all-cells": skipping(
+        "decisions/scheduling/links.py",
+        "self._grid.cells",
+        "cells/test_shares.py::test_movers_of_three_cells_keep_to_fewer_slots_than_that",
     ),
     "limits-at-commit": Mutation(
         "catalogue/policy/quotas.py",
