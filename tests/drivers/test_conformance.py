@@ -20,6 +20,7 @@ from kestrel.storage.driver import Entry, Facts
 from kestrel.storage.drivers import drivers
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.tokens import url_of
+from tests.support.seaweed import Seaweed
 from tests.support.standins import GO, Standins, speaking
 from tests.support.xrootd import running_xrootd
 
@@ -48,7 +49,9 @@ def standins(tmp_path_factory, issuer):
 
 
 # Each driver, with the stores that it is tried at. A new driver adds its own, and a branch to `site`.
-SITES = {"webdav": [*DIALECTS, GO, pytest.param("real-xrootd", marks=pytest.mark.slow)]}
+SITES = {"webdav": [*DIALECTS, GO, pytest.param("real-xrootd", marks=pytest.mark.slow)], "s3": ["seaweedfs"]}
+# For what rests on tokens, renaming or a disk. test_s3.py has what takes its place there.
+only_webdav = pytest.mark.parametrize("site", SITES["webdav"], indirect=True)
 
 
 @pytest.fixture
@@ -63,6 +66,11 @@ async def driver(issuer):
 def site(request, standins, issuer, tmp_path_factory):
     if request.param in DIALECTS:
         yield standins[request.param]
+    elif request.param == "seaweedfs":
+        with Seaweed(tmp_path_factory.mktemp("s3"), issuer.identity) as server:
+            bucket = server.bucket()
+            issuer.stores[bucket.store.id] = bucket.store
+            yield bucket
     elif request.param == "go":
         with Standins(tmp_path_factory.mktemp("go"), issuer, {"go": {}}, language="go") as own:
             yield own["go"]
@@ -126,6 +134,7 @@ async def test_a_delete_lands_only_while_its_token_lives(driver, site, path):
     assert not file.exists()
 
 
+@only_webdav
 async def test_only_reading_finds_rot(driver, site, path, request):
     file = site.plant(path, DATA)
     assert await driver.stat(site.store, path) == facts(DATA)
@@ -138,6 +147,7 @@ async def test_only_reading_finds_rot(driver, site, path, request):
     assert await driver.stat(site.store, path) == facts(rotten)
 
 
+@only_webdav
 async def test_a_range_gives_those_bytes_and_a_sample_the_whole_files_facts(driver, site, path):
     site.plant(path, DATA)
     headers = {"Authorization": driver.webdav.session.store_wide(site.store, "read"), "Range": "bytes=10-19"}
@@ -184,6 +194,7 @@ async def test_an_imported_name_reaches_that_very_file(driver, site, other, path
 
 @pytest.mark.parametrize("name", ["a,b(1):#&", "with space", "100%25"])
 @pytest.mark.parametrize(("operation", "method"), [("read", "GET"), ("delete", "DELETE")])
+@only_webdav
 async def test_a_stores_token_for_an_imported_name_opens_nothing_else(
     issuer, driver, site, path, name, operation, method, request
 ):
@@ -200,6 +211,7 @@ async def test_a_stores_token_for_an_imported_name_opens_nothing_else(
 
 
 @pytest.mark.parametrize("name", ["a,b(1):#&", "with space", "100%25", "%2F"])
+@only_webdav
 def test_a_users_url_for_an_imported_name_opens_nothing_else(issuer, site, path, name, request):
     def status(url):
         return requests.get(url, verify=issuer.identity.ca_file, timeout=10).status_code
@@ -223,12 +235,13 @@ async def test_many_copies_and_checks_at_once(driver, site, other, path):
 
 async def test_the_self_test_passes_and_leaves_no_file(driver, site, other):
     checks = await driver.test(site.store, other.store)
-    assert len(checks) == 12
+    assert len(checks) == (10 if site.store.keys else 12)
     assert [check for check in checks if check.problem] == []
     assert [*site.root.glob(".kestrel-test/*"), *other.root.glob(".kestrel-test/*")] == []
 
 
 @pytest.mark.filterwarnings("ignore:Unverified HTTPS")
+@only_webdav
 def test_the_stock_clients_webdav_code_works_with_signed_urls(issuer, site, path, tmp_path):
     url = urlsplit(site.store.url)
     protocol = {"scheme": "https", "hostname": url.hostname, "port": url.port, "prefix": url.path, "auth_token": None}
@@ -257,6 +270,7 @@ async def test_two_real_servers_copy_to_each_other(driver, issuer, tmp_path):
         assert dict(await driver.test(one.store, two.store))["copy"] is None
 
 
+@only_webdav
 async def test_a_signed_url_opens_one_path_for_one_purpose(issuer, driver, site, other, path, request):
     def status(method, url, **more):
         return requests.request(method, url, verify=issuer.identity.ca_file, timeout=10, **more).status_code
@@ -282,6 +296,7 @@ async def test_a_signed_url_opens_one_path_for_one_purpose(issuer, driver, site,
 
 @pytest.mark.parametrize("size", [0, 1, 3_000_000])
 @pytest.mark.parametrize(("how", "relay"), [(Seal.MOVE, False), (Seal.COPY, False), (Seal.COPY, True)])
+@only_webdav
 async def test_a_sealed_upload_is_checked_and_out_of_its_writers_reach(issuer, driver, site, path, size, how, relay):
     def status(method, url, **more):
         return requests.request(method, url, verify=issuer.identity.ca_file, timeout=10, **more).status_code
@@ -311,6 +326,7 @@ async def test_a_check_gives_the_true_size_of_a_wrong_file(driver, site, path, e
     assert (await driver.check(site.store, path, expected, whole=whole)).facts.bytes == len(DATA)
 
 
+@only_webdav
 async def test_a_move_makes_the_folder_that_it_needs(driver, site, path):
     site.plant(path, DATA)
     await driver.seal(site.store, path, final := f"{path}-folder/file", Seal.MOVE)

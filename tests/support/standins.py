@@ -20,6 +20,8 @@ from kestrel.launcher.ports import free_ports
 from kestrel.model.stores import Store
 from kestrel.standin.dialects import DIALECTS
 from kestrel.standin.spec import StandinSpec, StoreSpec
+from kestrel.storage import signposts
+from kestrel.storage.s3.signing import signed_url
 from kestrel.storage.tokens import Signer, jwks, new_signing_key
 from kestrel.storage.webdav.driver import WebDav
 from tests.support.warm import fork_standin
@@ -58,10 +60,20 @@ class Issuer:
         self.identity = self.authority.issue(folder / "tls")
         self.available = True
         self.keys = []
+        self.stores = {}  # Those to which it leads a store that pulls, as the API does.
         issuer = self
 
         class Handler(BaseHTTPRequestHandler):
+            def do_HEAD(self):
+                store, path, expires = signposts.follow(issuer.stores, self.path.rpartition("/")[2].partition("?")[0])
+                self.send_response(307)
+                self.send_header("Location", signed_url(store, self.command, path, expires))
+                self.send_header("Content-Length", "0")
+                self.end_headers()
+
             def do_GET(self):
+                if self.path.startswith(signposts.ROUTE):
+                    return self.do_HEAD()
                 discovery = {"issuer": issuer.url, "jwks_uri": f"{issuer.url}/jwks"}
                 body = json.dumps(jwks(issuer.keys) if self.path == "/jwks" else discovery).encode()
                 self.send_response(200 if issuer.available else 503)

@@ -143,9 +143,9 @@ class Stores:
         self._options = OPTIONS | {option: path for option, path in trust.items() if path}
         self._handles: dict[int, pycurl.Curl] = {}  # By thread. Each keeps its connections.
 
-    def put(self, url: str, path: Path, summed: Summed, moved: Moved) -> None:
+    def put(self, url: str, path: Path, summed: Summed, moved: Moved, part: range | None = None) -> None:
         """Withholds the last bytes if the file has changed, so the store never has a whole file that is not it."""
-        _outlasting_busy(partial(self._put, url, path, summed), moved)
+        _outlasting_busy(partial(self._put, url, path, summed, part or range(summed.facts.size)), moved)
 
     def get(self, url: str, into: IO[bytes], most: int, moved: Moved, patience: int) -> Facts:
         """Stops reading once more than `most` bytes have come. A busy store is waited for, unless we are HASTY."""
@@ -158,29 +158,28 @@ class Stores:
 
         return attempt(moved) if patience == HASTY else _outlasting_busy(attempt, moved)
 
-    def _put(self, url: str, path: Path, summed: Summed, moved: Moved) -> None:
-        size = summed.facts.size
-
+    def _put(self, url: str, path: Path, summed: Summed, part: range, moved: Moved) -> None:
         def require_same() -> None:
             if _version(path.stat()) != summed.version:
                 raise Changed
 
         require_same()
         with path.open("rb", buffering=0) as file:
+            file.seek(part.start)
 
             def send(most: int) -> bytes:
-                chunk = file.read(most)
-                if not chunk or file.tell() >= size:
+                chunk = file.read(min(most, part.stop - file.tell()))
+                if not chunk or file.tell() >= part.stop:
                     require_same()
                 moved(len(chunk))
                 return chunk
 
             def rewind(offset: int, origin: int) -> int:
                 """A store may redirect the request to one of its data servers."""
-                moved(-file.tell() + file.seek(offset, origin))
+                moved(-file.tell() + file.seek(part.start + offset, origin))
                 return pycurl.SEEKFUNC_OK
 
-            options = {pycurl.UPLOAD: True, pycurl.INFILESIZE_LARGE: size, pycurl.SEEKFUNCTION: rewind}
+            options = {pycurl.UPLOAD: True, pycurl.INFILESIZE_LARGE: len(part), pycurl.SEEKFUNCTION: rewind}
             self._perform(url, options | {pycurl.LOW_SPEED_TIME: PATIENT}, _Exchange(lambda _: True, send))
 
     def _get(self, url: str, into: IO[bytes], most: int, moved: Moved, patience: int) -> Facts:

@@ -139,7 +139,7 @@ class Upload:
             else:
                 meters[did] = Meter(self._crew)
                 with self._reading(did):
-                    if failure := self._write(did, ticket["url"], sums[did], meters[did]):
+                    if failure := self._write(did, ticket, sums[did], meters[did]):
                         failures[did] = failure
                     else:
                         written[ticket["attempt"]] = did
@@ -150,9 +150,12 @@ class Upload:
             meters[did].undo()
         return failures | rejected
 
-    def _write(self, did: Did, url: str, summed: Summed, meter: Meter) -> str | None:
+    def _write(self, did: Did, ticket: Mapping[str, Any], summed: Summed, meter: Meter) -> str | None:
         try:
-            self._stores.put(url, self._files[did], summed, meter)
+            start = 0
+            for url, size in ticket.get("parts") or [(ticket["url"], summed.facts.size)]:
+                self._stores.put(url, self._files[did], summed, meter, range(start, start + size))
+                start += size
         except StoreFailure as failure:
             if failure.passing:
                 self._result.unanswered.add(did)

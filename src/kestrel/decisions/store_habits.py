@@ -6,6 +6,9 @@ from typing import NamedTuple
 
 from kestrel.model.stores import Seal, Store, StoreKind
 
+LARGEST_PART = 5 << 30  # Bytes that S3 takes in one request.
+USUAL_PART, MOST_PARTS = 1 << 30, 10_000  # Of a larger file.
+
 
 class Habits(NamedTuple):
     # It takes tokens signed with RS256, and none signed with ES256.
@@ -83,6 +86,23 @@ def is_redirector(store: Store) -> bool:
     return store.kind is StoreKind.XROOTD_CLUSTER
 
 
+def is_s3(store: Store) -> bool:
+    return store.kind is StoreKind.S3
+
+
+def needs_placing(store: Store) -> bool:
+    """An upload is tied to a data server there, or to a write that Kestrel has begun."""
+    return is_redirector(store) or is_s3(store)
+
+
+def part_sizes(store: Store, size: int) -> list[int]:
+    """Of the requests that write a file."""
+    if size <= LARGEST_PART or not is_s3(store):
+        return [size]
+    each = max(USUAL_PART, -(-size // MOST_PARTS))
+    return [min(each, size - start) for start in range(0, size, each)]
+
+
 def seal_of(store: Store, server: str = "") -> Seal:
     """How an upload is put out of its writer's reach there. No store moves before it has passed the trial for that."""
     wanted = store.seal or (Seal.MOVE if habits_of(store).move_shuts_out else Seal.COPY)
@@ -94,10 +114,13 @@ def may_move_at(store: Store, server: str) -> bool:
     return not (server and store.moving_servers) or server in store.moving_servers
 
 
+def is_known_to_move(store: Store) -> bool:
+    """Kestrel knows its own stand-in. At S3, completing a write takes the place of the move."""
+    return store.kind is StoreKind.STANDIN or is_s3(store)
+
+
 def needs_trial(store: Store) -> bool:
-    """Kestrel knows its own stand-in."""
-    known = store.kind is StoreKind.STANDIN
-    return not known and (habits_of(store).move_shuts_out or store.seal is Seal.MOVE)
+    return not is_known_to_move(store) and (habits_of(store).move_shuts_out or store.seal is Seal.MOVE)
 
 
 def needs_preparing(store: Store) -> bool:

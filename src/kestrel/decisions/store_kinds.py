@@ -41,6 +41,7 @@ TRUST: dict[StoreKind | None, Trust] = {
     StoreKind.XROOTD: _FULL._replace(mounts_as_one=False, may_hide=True),
     StoreKind.XROOTD_CLUSTER: _FULL._replace(knows_absence=False),
     StoreKind.DCACHE: _FULL._replace(asks_its_disks=False, token_overrun=timedelta(minutes=10), tape_means_tape=False),
+    StoreKind.S3: _FULL._replace(asks_its_disks=False),
     StoreKind.EOS: _FULL._replace(asks_its_disks=False, admits_refusals=False),
     StoreKind.STORM: _FULL._replace(token_overrun=timedelta(minutes=1), mounts_as_one=False),
 }

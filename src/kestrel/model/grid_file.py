@@ -12,6 +12,7 @@ from urllib.parse import urlsplit
 
 import msgspec
 
+from kestrel.model.access_keys import AccessKeys
 from kestrel.model.accounts import Kind
 from kestrel.model.errors import InvalidObject
 from kestrel.model.settings import check_setting
@@ -35,6 +36,7 @@ class StoreEntry(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True)
     type: Literal["disk", "tape"] | None = None
     kind: StoreKind | None = None
     token_base: str | None = None  # An empty one is removed.
+    keys: AccessKeys | None = None
     site: str | None = None  # This and `continent` are attributes with keys of their own. An empty one is removed.
     continent: str | None = None
     attributes: dict[str, Scalar] | None = None  # If given, replaces all the others.
@@ -56,6 +58,8 @@ class StoreEntry(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True)
                 settling = settling or "0s"  # A stand-in syncs before it answers.
             elif self.url and urlsplit(old.url).hostname != urlsplit(self.url).hostname:
                 raise InvalidObject(f"With no url, a stand-in would replace {old.url}. Give the url.")
+        if self.kind is StoreKind.S3 and old is None:
+            settling = settling or "0s"  # It answers once a write is durable.
         fields = {
             "url": self.url,
             "read_urls": self.read_urls,
@@ -63,6 +67,7 @@ class StoreEntry(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True)
             "tape": self.type and self.type == "tape",
             "attributes": self._attributes(old.attributes if old else {}),
             "kind": self.kind,
+            "keys": self.keys,
             "cache": self.cache,
             "fresh_sums": self.fresh_sums,
             "settling": None if settling is None else read_duration(settling),

@@ -89,6 +89,10 @@ def moved_to(folder: str, path: str) -> str:
     return f"{scope}/{folder}/{name}"
 
 
+def is_clients_path(path: str) -> bool:
+    return path.endswith(f"{SIGNED:x}")
+
+
 def incarnation_of(path: str) -> tuple[int, int] | None:
     """The file id and incarnation in a path that `replica_path` made."""
     match = INCARNATION_SUFFIX.search(path)

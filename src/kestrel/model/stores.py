@@ -4,8 +4,9 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 from datetime import datetime, timedelta
 from enum import StrEnum
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
+from kestrel.model.access_keys import AccessKeys
 from kestrel.model.timeline import LEVEL, Timeline, WallTime
 
 
@@ -17,6 +18,7 @@ class StoreKind(StrEnum):
     DCACHE = "dcache"
     EOS = "eos"
     STORM = "storm"
+    S3 = "s3"
     STANDIN = "standin"
     OTHER = "other"
 
@@ -114,6 +116,7 @@ class Store:
     move_problem: str | None = None
     syncs: bool = False
     marker_since: datetime | None = None  # When it got this marker, URL and kind.
+    keys: AccessKeys | None = None  # Of an S3 store.
     timeline: Timeline = field(default=LEVEL, compare=False, repr=False)  # Downtimes are by the time of day.
 
     def __post_init__(self) -> None:
@@ -126,6 +129,8 @@ class Store:
         object.__setattr__(self, "downtimes", tuple(Downtime(*pair) for pair in self.downtimes))
         object.__setattr__(self, "kind", self.kind and StoreKind(self.kind))
         object.__setattr__(self, "seal", self.seal and Seal(self.seal))
+        if isinstance(packed := cast(object, self.keys), str):
+            object.__setattr__(self, "keys", AccessKeys(*packed.split()))
 
     @property
     def site(self) -> str:
@@ -171,7 +176,8 @@ class Store:
     @property
     def scratch_slots(self) -> int:
         """Of both its limits on copies, those that the movers leave to copies within it. With none, Kestrel reads."""
-        return 0 if self.sums_afresh else min(self.max_inbound, self.max_outbound) // 10
+        needless = self.sums_afresh or self.kind is StoreKind.S3  # That may copy an object without reading it.
+        return 0 if needless else min(self.max_inbound, self.max_outbound) // 10
 
     @property
     def inbound_slots(self) -> int:

@@ -7,6 +7,7 @@ from kestrel.model.stores import Store, StoreKind
 from kestrel.storage.busy import PATIENCE
 from kestrel.storage.driver import Driver
 from kestrel.storage.errors import Failure, StorageError
+from kestrel.storage.s3.driver import S3
 from kestrel.storage.tape import Tape
 from kestrel.storage.tokens import Signer
 from kestrel.storage.webdav.driver import WebDav
@@ -23,9 +24,10 @@ class _ByStore:
 
 
 class _Drivers(_ByStore):
-    def __init__(self, webdav: WebDav) -> None:
-        self.webdav = webdav
+    def __init__(self, webdav: WebDav, s3: S3) -> None:
+        self.webdav, self.s3 = webdav, s3
         self._by_kind: dict[StoreKind | None, Driver] = dict.fromkeys((None, *StoreKind), webdav)
+        self._by_kind[StoreKind.S3] = s3
         super().__init__(lambda store: self._by_kind[store.kind])
 
     def copy(self, source: Store, source_path: str, destination: Store, *rest: Any, **named: Any) -> Awaitable[None]:
@@ -46,7 +48,8 @@ def drivers(
     may_delete: Callable[[float], Awaitable[None]] | None = None,
 ) -> Driver:
     """One driver for all stores, with connections of its own."""
-    return cast(Driver, _Drivers(WebDav(signer, ca_file, busy=busy, new_markers=new_markers, may_delete=may_delete)))
+    webdav = WebDav(signer, ca_file, busy=busy, new_markers=new_markers, may_delete=may_delete)
+    return cast(Driver, _Drivers(webdav, S3(webdav, new_markers, may_delete)))
 
 
 def tapes(driver: Driver) -> Tape:

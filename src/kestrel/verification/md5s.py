@@ -3,9 +3,12 @@
 import hashlib
 
 from kestrel.catalogue.lifecycle import uploads
+from kestrel.decisions.store_habits import is_s3
 from kestrel.model.files import File, Replica
+from kestrel.model.stores import Store
 from kestrel.runner.batcher import batched_reads
 from kestrel.runner.context import Context
+from kestrel.storage.driver import Sums
 
 OTHER_MD5 = "its bytes have another MD5 than the file's"
 
@@ -14,6 +17,10 @@ class Md5s:
     def __init__(self, context: Context) -> None:
         self._context = context
         self.wanted = batched_reads(context.db, uploads.md5s)
+
+    async def sums_for(self, file: File, store: Store) -> Sums | None:
+        """For a write at a store that must be told them."""
+        return Sums(file.bytes, file.adler32, await self.wanted(file.id)) if is_s3(store) else None
 
     async def fault(self, file: File, replica: Replica) -> str | None:
         if not (wanted := await self.wanted(file.id)):

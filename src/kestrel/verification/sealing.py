@@ -12,6 +12,7 @@ from kestrel.catalogue.lifecycle import upload_steps
 from kestrel.catalogue.lifecycle.upload_steps import Step
 from kestrel.decisions import attempts, transitions, uploading
 from kestrel.decisions.attempts import Faulty, Unneeded, Verified
+from kestrel.decisions.store_habits import is_s3
 from kestrel.decisions.uploading import record_of
 from kestrel.model.attempts import Evidence
 from kestrel.model.files import File, Replica
@@ -75,7 +76,8 @@ class Sealer:
     async def move(self, file: File, upload: Replica, *, by_verifier: bool) -> Outcome | None:
         """None if nothing lies at the final path afterwards. It needs no look first, and may be repeated."""
         final, server = file.path(file.sealed(upload)), record_of(upload).server
-        await self._context.driver.seal(self._store(upload), file.path(upload), final, Seal.MOVE, server)
+        sums = await self._md5s.sums_for(file, store := self._store(upload))
+        await self._context.driver.seal(store, file.path(upload), final, Seal.MOVE, server, sums=sums)
         return await self._check_final(file, upload, by_verifier)
 
     async def _check_final(self, file: File, upload: Replica, by_verifier: bool) -> Outcome | None:
@@ -88,7 +90,8 @@ class Sealer:
             return None
         wrong = fault_in(file, checked.facts)
         doubted = wrong and worth_reading(file, checked.facts) and not (checked.read or store.tape)
-        if doubted or (md5 and not wrong and not checked.md5):  # A disk's cached checksum convicts nothing unread.
+        unproven = (md5 and not checked.md5) or (is_s3(store) and not checked.read)  # Its label is the client's word.
+        if doubted or (unproven and not wrong):  # A disk's cached checksum convicts nothing unread.
             if not by_verifier:
                 leave_if_large(file)
             await self._require_on_disk(file, final, by_verifier)
@@ -99,7 +102,9 @@ class Sealer:
             garbled = (
                 checked.read and checked.facts.bytes == file.bytes and await self._is_said_to_be_right(file, final)
             )
-            return fault_at(file, final, checked.facts.bytes, wrong, sure=not garbled)
+            return fault_at(
+                file, final, checked.facts.bytes, wrong, sure=not garbled or bool(md5 and checked.md5 == md5)
+            )
         if md5 and checked.md5 != md5:
             return Faulty(OTHER_MD5, upload.pending, sure=False, lies_at=final.incarnation)
         return Verified(final.incarnation, checked.synced)
@@ -118,7 +123,7 @@ class Sealer:
     async def _md5_to_check(self, file: File, upload: Replica) -> bytes | None:
         """The writer of a new file's first upload gave the MD5 itself. Any other may have asked only for a path."""
         trusted = record_of(upload).first and file.bytes > self._context.db.grid[READ_DIRECTLY]
-        return None if trusted else await self._md5s.wanted(file.id)
+        return None if trusted and not is_s3(self._store(upload)) else await self._md5s.wanted(file.id)
 
     async def seal(self, file: File, upload: Replica, lies_at: Replica, *, by_verifier: bool) -> Outcome:
         """For an upload that `lies_at` one of its paths, where its store says the right size and checksum.
@@ -232,8 +237,8 @@ class Sealer:
         async def write() -> Checked | None:
             async with self._slots[store.id]:
                 by, size = asked + transitions.SENT_WITHIN.total_seconds(), file.bytes if relay else None
-                paths = file.path(upload), file.path(final)
-                await self._context.driver.seal(store, *paths, Seal.COPY, attempt.server, by, relay=size)
+                paths, sums = (file.path(upload), file.path(final)), await self._md5s.sums_for(file, store)
+                await self._context.driver.seal(store, *paths, Seal.COPY, attempt.server, by, relay=size, sums=sums)
             return await self._check(file, final)
 
         working, every = asyncio.ensure_future(write()), attempts.LEASE.total_seconds() / 3

@@ -12,18 +12,20 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.catalogue.grid import differences
 from kestrel.decisions import downtimes
+from kestrel.decisions.store_habits import is_known_to_move, is_s3
 from kestrel.model import read_urls
 from kestrel.model.audit import DUMPS_FOLDER, is_data_path
 from kestrel.model.errors import InvalidObject, UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.names import check_store_word
-from kestrel.model.stores import COMPUTED_ATTRIBUTES, NO_REPORT, Abilities, Downtime, Store, StoreKind
+from kestrel.model.stores import COMPUTED_ATTRIBUTES, NO_REPORT, Abilities, Downtime, Seal, Store, StoreKind
 from kestrel.model.urls import place_of
 from kestrel.net.clock import clock
 
 SQL = statements_beside(__file__)
 
 _URL = re.compile(r"(?:https|davs)://([A-Za-z0-9.-]+|\[[0-9a-fA-F:]+\])(?::(\d{1,5}))?((?:/[A-Za-z0-9._~+=-]*)*)")
+_LOOPBACK = re.compile(r"http://(localhost|127(\.\d{1,3}){3}|\[::1\])[:/]")
 _REPORT_URL = re.compile(r"https://[A-Za-z0-9.:\[\]-]+/[!-~]{1,1000}")
 
 
@@ -109,6 +111,9 @@ async def save(tx: Tx, changes: Mapping[str, Mapping[str, Any]]) -> dict[str, St
     Invariant: no store's root lies within another's, or a copy at one could be the witness for deleting itself.
     """
     old = await hold(tx)
+    for name, fields in changes.items():
+        if fields.get("keys") and fields.get("kind", name in old and old[name].kind) != StoreKind.S3:
+            raise InvalidObject(f"Store {name}: only a store of the kind s3 has keys.")
     stores = old | {
         name: _checked(replace(old.get(name) or Store(0, name, ""), **fields)) for name, fields in changes.items()
     }
@@ -127,6 +132,7 @@ async def save(tx: Tx, changes: Mapping[str, Mapping[str, Any]]) -> dict[str, St
     await tx.for_all(SQL.save_read_urls, [(store.id, " ".join(store.read_urls)) for store in changed])
     await tx.for_all(SQL.save, map(_columns, changed))
     await tx.for_all(SQL.save_dialect, [(store.id, store.token_base, store.failed_test) for store in changed])
+    await tx.for_all(SQL.save_keys, [(store.id, store.keys and store.keys.packed()) for store in changed])
     await tx.for_all(SQL.save_sealing, map(_sealing, changed))
     return stores
 
@@ -151,9 +157,7 @@ def _is_another(old: Store | None, new: Store) -> bool:
 
 
 def _untried(store: Store) -> Store:
-    """Only Kestrel's own stand-in needs no trial."""
-    known = store.kind is StoreKind.STANDIN
-    return replace(store, moves_safely=known, moving_servers=(), move_problem=None, syncs=False)
+    return replace(store, moves_safely=is_known_to_move(store), moving_servers=(), move_problem=None, syncs=False)
 
 
 def _sealing(store: Store) -> tuple[object, ...]:
@@ -183,14 +187,36 @@ def _checked(store: Store) -> Store:
     store = replace(store, space_report=_checked_report(store))
     if not store.url and not (store.can_read or store.can_write or store.can_delete):
         return store  # Rucio's client adds a store first and its address afterwards.
-    address = _URL.fullmatch(store.url)
+    plain = is_s3(store) and _LOOPBACK.match(store.url)
+    address = _URL.fullmatch(store.url.replace("http", "https", 1) if plain else store.url)
     if not address or int(address[2] or 0) > 65535 or {".", ".."} & set(address[3].split("/")):
         raise InvalidObject(f"Store {store.name} needs a URL of the form https://HOST:PORT/PATH/.")
     if store.token_base:
         store = replace(store, token_base=store.token_base.rstrip("/") + "/")
         if not (address[3] + "/").startswith(str(store.token_base)):
             raise InvalidObject(f"The token base of {store.name} must be its URL's path, or a folder above that.")
-    return replace(store, url="https:" + store.url.partition(":")[2].rstrip("/") + "/")
+    if is_s3(store):
+        _check_bucket(store, address[3])
+    url = ("http:" if plain else "https:") + store.url.partition(":")[2].rstrip("/") + "/"
+    return replace(store, url=url, keys=store.keys if is_s3(store) else None)
+
+
+def _check_bucket(store: Store, path: str) -> None:
+    if not path.strip("/") or "//" in path.rstrip("/"):
+        raise InvalidObject(f"Store {store.name} needs a URL of the form https://HOST/BUCKET/, or a folder in that.")
+    if not store.keys:
+        raise InvalidObject(f"The S3 store {store.name} needs its keys. Give them with --keys FILE.")
+    if (
+        store.tape
+        or store.token_base
+        or store.fresh_sums
+        or store.seal is Seal.COPY
+        or store.space_report not in (None, NO_REPORT)
+    ):
+        raise UnsupportedOperation(
+            f"Store {store.name}: at S3, Kestrel does not support tape, a token base, fresh sums, a space report, "
+            "or sealing by a copy."
+        )
 
 
 def _checked_report(store: Store) -> str | None:

@@ -76,7 +76,8 @@ CREATE TABLE stores (
     syncs              boolean NOT NULL DEFAULT false,
     -- What Kestrel wrote at a store and listed after this was checked after a look at the marker that the store has
     -- now.
-    marker_since       timestamptz
+    marker_since       timestamptz,
+    keys               text  -- Of an S3 store: the key's id, its secret and the region, with spaces between.
 );
 
 CREATE TABLE restores (

@@ -7,12 +7,13 @@ import msgspec
 from kestrel.cli import cli, connect, output
 from kestrel.cli.arguments import PAIR
 from kestrel.client import route
+from kestrel.model.access_keys import read_credentials
 from kestrel.model.errors import Duplicate
 from kestrel.model.stores import StoreKind
 
 STORE_HEADINGS = ["store", "type", "site", "files", "size", "full", "state", "why"]
 GRID_KEYS = (
-    *("kind", "token_base", "read_urls", "capacity", "space_report"),
+    *("kind", "keys", "token_base", "read_urls", "capacity", "space_report"),
     *("cache", "settling", "max_inbound", "max_outbound", "seal", "fresh_sums"),
 )
 SWITCHES = ("read", "write", "delete")
@@ -31,6 +32,13 @@ KIND = click.option(
     "--kind",
     type=click.Choice([str(kind) for kind in StoreKind]),
     help="The storage system, which says how it is spoken to and how far it is believed. Without one: least.",
+)
+KEYS = click.option(
+    "--keys",
+    type=click.File("rb"),
+    metavar="FILE",
+    callback=lambda _, __, file: file and msgspec.structs.asdict(read_credentials(file.read(1 << 20))),
+    help="An S3 store's keys, in a file like AWS's credentials file.",
 )
 TOKEN_BASE = click.option(
     "--token-base", metavar="PATH", help="The base path that the site gave Kestrel's issuer, if not the URL's path."
@@ -87,6 +95,8 @@ def show(name: str) -> None:
 
 
 def uploads_at(one: dict[str, Any]) -> str:
+    if one["kind"] == StoreKind.S3:
+        return "sealed by completing them."
     synced = " and synced" if one["syncs"] else ""
     return f"sealed by a {one['seal']}{synced}. {one['move_problem'] or ''}".strip()
 
@@ -99,9 +109,10 @@ def _space_report(one: dict[str, Any]) -> str | None:
 
 @store.command()
 @click.argument("name", metavar="STORE")
-@click.option("--url", required=True, help="The WebDAV folder that Kestrel may use.")
+@click.option("--url", required=True, help="The WebDAV folder or S3 bucket that Kestrel may use.")
 @click.option("--type", type=click.Choice(["disk", "tape"]), default="disk", show_default=True)
 @KIND
+@KEYS
 @TOKEN_BASE
 @click.option("--site")
 @click.option("--continent")
@@ -119,6 +130,7 @@ def add(name: str, **entry: object) -> None:
 @store.command("set")
 @click.argument("name", metavar="STORE")
 @KIND
+@KEYS
 @TOKEN_BASE
 @click.option("--capacity", metavar="SIZE", help="A size, or unlimited.")
 @SPACE_REPORT

@@ -1,4 +1,4 @@
-"""Fetches the newest dump from a store's folder of dumps."""
+"""Fetches the newest dump from a store's folder of dumps, or lists a store that allows that."""
 
 from collections.abc import AsyncIterator
 from functools import partial
@@ -30,6 +30,8 @@ async def collect(context: Context, store: Store) -> None:
 
 async def _fetch(context: Context, store: Store) -> None:
     db = context.db
+    if listing := context.driver.dump(store):
+        return await _save(context, store, f"listing_{clock.wall():%Y-%m-%dT%H:%M:%SZ}", listing)
     entries = await context.driver.list_folder(store, DUMPS_FOLDER) or ()
     names, now = (entry.name for entry in entries if entry.bytes is not None), clock.wall()
     dated = [(span, name) for name in names if (span := time_in_name(name, now))]
@@ -37,7 +39,11 @@ async def _fetch(context: Context, store: Store) -> None:
     known = await db.read(lambda tx: dumps.was_collected(tx, store.id, path))
     if dated and known:
         return
-    parts = _in_parts(context.driver.get(store, path))
+    await _save(context, store, path, context.driver.get(store, path))
+
+
+async def _save(context: Context, store: Store, path: str, chunks: AsyncIterator[bytes]) -> None:
+    db, parts = context.db, _in_parts(chunks)
     part: bytes | None = await anext(parts)
     id_, count = await db.run(lambda tx: dumps.begin(tx, store.id, path)), 0
     while part is not None:

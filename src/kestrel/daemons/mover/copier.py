@@ -28,6 +28,7 @@ from kestrel.runner.worker import BUSY_REST, outcome_of
 from kestrel.storage.driver import Permit
 from kestrel.storage.errors import Failure, NoServerWithRoom, StorageError, TooSmall
 from kestrel.verification.checks import MISSING, fault_of
+from kestrel.verification.md5s import Md5s
 
 SILENT = (Failure.UNREACHABLE, Failure.TIMEOUT)
 SPOILT = "checksum mismatch"  # The words of a destination that has had all the bytes, and checks them itself.
@@ -47,6 +48,7 @@ class Copier:
             context.db, lambda tx, cuts: transfers.note_cut(tx, context.worker, cuts)
         )
         self._doubted: dict[tuple[int, int], datetime | None] = {}  # By task and source: its last reading by then.
+        self._md5s = Md5s(context)
         self._readings = SourceReadings(context)
         self._tasks: dict[Copy, asyncio.Task[None]] = {}
         self._parked: dict[Copy, asyncio.Future[None]] = {}
@@ -195,9 +197,10 @@ class Copier:
         stores = self._context.db.grid.stores
         origin, destination = stores[source.store], stores[replica.store]
         driver, path, complaint = self._context.driver, file.path(replica), None
+        sums = await self._md5s.sums_for(file, destination)
         try:
             progress = partial(self._progress, copy)
-            await driver.copy(origin, file.path(source), destination, path, progress, token, copy.not_after)
+            await driver.copy(origin, file.path(source), destination, path, progress, token, copy.not_after, sums)
         except StorageError as error:
             if error.kind is Failure.BUSY:
                 return Mishap(str(error), Side.BUSY, unsent=error.store == destination.id)

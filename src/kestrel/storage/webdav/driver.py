@@ -8,7 +8,6 @@ from contextlib import asynccontextmanager, suppress
 from datetime import UTC, datetime
 from email.utils import mktime_tz, parsedate_tz
 from math import inf
-from typing import Literal
 from urllib.parse import unquote, urlsplit
 from xml.etree import ElementTree
 
@@ -18,9 +17,9 @@ from kestrel.model.markers import Roll, what_to_make
 from kestrel.model.stores import Abilities, FreeSpace, Seal, Store
 from kestrel.net.clock import clock
 from kestrel.storage.busy import PATIENCE, Busy
-from kestrel.storage.driver import UNSUMMED, Check, Checked, Driver, Entry, Facts, Node, Permit
+from kestrel.storage.driver import UNSUMMED, Check, Checked, Driver, Entry, Facts, Node, Part, Permit, Purpose, Sums
 from kestrel.storage.errors import Failure, NoServerWithRoom, OffMarker, StorageError, failure_of
-from kestrel.storage.tokens import Signer, url_of
+from kestrel.storage.tokens import Operation, Signer, url_of
 from kestrel.storage.webdav import sealing, space
 from kestrel.storage.webdav.abilities import abilities_of
 from kestrel.storage.webdav.digests import SUMMING_RATE, adler32_in
@@ -30,7 +29,7 @@ from kestrel.storage.webdav.selftest import check_store
 from kestrel.storage.webdav.server_markers import ServerMarkers
 from kestrel.storage.webdav.session import Answer, Session, refusal
 from kestrel.storage.webdav.tape import TapeApi
-from kestrel.storage.webdav.third_party import Pull, token_ahead
+from kestrel.storage.webdav.third_party import Pull, Push, token_ahead
 from kestrel.storage.webdav.uploading import UploadFolders
 
 _WHOLE_SIZE = re.compile(r"bytes \d+-\d+/(\d+)")
@@ -60,7 +59,7 @@ class WebDav:
         may_delete: Callable[[float], Awaitable[None]] | None = None,
     ) -> None:
         self.session = Session(signer, ca_file, timeout, Busy(busy))
-        self._stall = stall
+        self.stall = stall
         self._redirectors = Redirectors(self.session)
         self.server_markers = ServerMarkers(self.session, self._redirectors)
         self._new_markers, self._may_delete = new_markers, may_delete
@@ -140,10 +139,11 @@ class WebDav:
         progress: Callable[[int], None] | None = None,
         token: Permit | None = None,
         not_after: float | None = None,
+        sums: Sums | None = None,
     ) -> None:
         """Never overwrites. Success is only a hint, and a failed or cancelled copy may leave a partial file."""
         destination = await self._marked(destination)
-        pull = Pull(self.session, source, source_path, destination, path, progress, self._stall, token, not_after)
+        pull = Pull(self.session, source, source_path, destination, path, progress, self.stall, token, not_after)
         if not is_redirector(destination):
             return await self._pull(pull)
         pull.root = root = await self._server_for_new_file(destination)
@@ -155,6 +155,12 @@ class WebDav:
             if error.store == destination.id or error.kind is Failure.TIMEOUT or root == destination.url:
                 self._redirectors.forget(destination, root)
             raise
+
+    async def push(
+        self, source: Store, path: str, destination: Store, url: str, progress: Callable[[int], None] | None
+    ) -> None:
+        """Has the source write its file to a signed URL at the destination."""
+        await Push(self.session, source, path, destination, url, progress, self.stall, None, None).run()
 
     async def _server_for_new_file(self, store: Store) -> str:
         """The store's root at a data server that has just shown its marker. A redirector names the others too."""
@@ -200,10 +206,7 @@ class WebDav:
             raise pull.refused(refused)
 
     async def delete(self, store: Store, path: str, expires: float) -> bool:
-        if not path or any(part in ("", ".", "..") for part in path.split("/")):
-            raise StorageError(
-                f"{path!r} names no file under the root of {store.name}.", store=None, kind=Failure.OTHER
-            )
+        require_file_path(store, path)
         if self._may_delete:
             await self._may_delete(expires)
         await self.mounts.require_lately(store := await self._marked(store))
@@ -255,7 +258,7 @@ class WebDav:
         return answer.status != 404
 
     def get(self, store: Store, path: str) -> AsyncGenerator[bytes]:
-        return self.session.download(store, url_of(store, path), self._stall)
+        return self.session.download(store, url_of(store, path), self.stall)
 
     async def put(
         self, store: Store, path: str, size: int, chunks: Callable[[], AsyncIterable[bytes]], not_after: float = inf
@@ -291,12 +294,14 @@ class WebDav:
         made = answer.status in (200, 201, 405) or (answer.status == 403 and await self.has_folder(store, path))
         return None if made else answer
 
-    def sign(
-        self, store: Store, operation: Literal["read", "create"], path: str, expires: float, server: str = ""
-    ) -> str:
-        return self.session.signer().signed_url(at_server(store, server), operation, path, expires)
+    def sign(self, store: Store, operation: Purpose, path: str, expires: float, server: str = "") -> str:
+        right: Operation = "create" if operation == "create" else "read"
+        return self.session.signer().signed_url(at_server(store, server), right, path, expires)
 
-    async def server_for_upload(self, store: Store) -> str:
+    def sign_parts(self, store: Store, path: str, size: int, expires: float, server: str = "") -> list[Part]:
+        return [Part(self.sign(store, "create", path, expires, server), size)]
+
+    async def server_for_upload(self, store: Store, path: str = "", sums: Sums | None = None) -> str:
         return await self._server_for_new_file(store) if is_redirector(store) else ""
 
     async def place_for_upload(self, store: Store) -> Store:
@@ -315,6 +320,7 @@ class WebDav:
         not_after: float | None = None,
         *,
         relay: int | None = None,
+        sums: Sums | None = None,
     ) -> None:
         place = at_server(store, server)
         if how is Seal.COPY and relay is not None:
@@ -431,6 +437,9 @@ class WebDav:
         own = _clean_path(url_of(store, path))
         return sorted(Entry(href.rpartition("/")[2], node.bytes) for href, node in entries.items() if href != own)
 
+    def dump(self, store: Store) -> None:
+        return None
+
     async def _describe(self, store: Store, path: str, depth: int, root: str = "") -> dict[str, Node] | None:
         url = url_of(store, path, root)
         headers = {"Authorization": self.session.store_wide(store, "read"), "Depth": str(depth)}
@@ -446,6 +455,11 @@ class WebDav:
             raise StorageError(message, store=store.id, kind=Failure.OTHER) from None
 
 
+def require_file_path(store: Store, path: str) -> None:
+    if any(part in ("", ".", "..") for part in path.split("/")):
+        raise StorageError(f"{path!r} names no file under the root of {store.name}.", store=None, kind=Failure.OTHER)
+
+
 def _nodes_by_path(answer: Answer) -> dict[str, Node]:
     text = _NOT_XML.sub("\ufffd", answer.body.decode(errors="replace"))
     return {
@@ -453,13 +467,13 @@ def _nodes_by_path(answer: Answer) -> dict[str, Node]:
             None
             if entry.find(".//{DAV:}collection") is not None
             else int(entry.findtext(".//{DAV:}getcontentlength", "")),
-            _moment(entry.findtext(".//{DAV:}getlastmodified", "")),
+            moment_in(entry.findtext(".//{DAV:}getlastmodified", "")),
         )
         for entry in ElementTree.fromstring(text).iter("{DAV:}response")
     }
 
 
-def _moment(text: str) -> datetime | None:
+def moment_in(text: str) -> datetime | None:
     parts = parsedate_tz(text)
     return datetime.fromtimestamp(mktime_tz(parts), UTC) if parts else None
 

@@ -3,7 +3,7 @@
 import os
 import secrets
 import zlib
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from datetime import timedelta
 from typing import TYPE_CHECKING
 
@@ -26,7 +26,7 @@ if TYPE_CHECKING:
 FOLDER = ".kestrel-test"  # No scope starts with a dot.
 _UNSIGNED_LOOKS = 10
 _LARGEST = 256 << 20  # Bytes, of a file for a store that takes no small ones.
-_ADVICE = {
+ADVICE = {
     Failure.UNREACHABLE: "Check the URL, the firewall, and that the store's certificate names its host and is trusted.",
     Failure.TIMEOUT: "Check that the store is running and not overloaded.",
     Failure.DENIED: "Check its kind and token base, and that it trusts Kestrel's issuer with its URL as audience.",
@@ -35,7 +35,7 @@ _ADVICE = {
 }
 
 
-class _Wrong(Exception):
+class Wrong(Exception):
     pass
 
 
@@ -45,7 +45,7 @@ async def check_store(driver: "WebDav", store: Store, peer: Store | None = None)
     Raises StorageError if a store is too busy for that, which is no failure.
     """
     trial = _Trial(driver, store, peer or store)
-    checks = [await _run("write", trial.write)]
+    checks = [await run_step("write", trial.write)]
     if not checks[0].problem:
         steps = {"checksum": trial.checksum, "read": trial.read, "folders": trial.folders}
         steps |= {"signed URL": trial.signed_url, "upload": trial.upload, "copy": trial.copy}
@@ -53,18 +53,18 @@ async def check_store(driver: "WebDav", store: Store, peer: Store | None = None)
         steps |= {"tape API": trial.tape} if store.tape else {}
         steps |= {"tokens required": trial.tokens_required, "tokens expire": trial.tokens_expire}
         steps |= {"Rucio's client": trial.unsigned_looks}
-        checks += [await _run(name, step) for name, step in steps.items()]
-    return [*checks, await _run("delete", trial.delete)]
+        checks += [await run_step(name, step) for name, step in steps.items()]
+    return [*checks, await run_step("delete", trial.delete)]
 
 
-async def _run(name: str, step: Callable[[], Awaitable[None]]) -> Check:
+async def run_step(name: str, step: Callable[[], Awaitable[None]], advice: Mapping[Failure, str] = ADVICE) -> Check:
     try:
         await step()
     except StorageError as error:
         if error.kind is Failure.BUSY:
             raise
-        return Check(name, f"{error} {_ADVICE.get(error.kind, '')}".strip())
-    except _Wrong as error:
+        return Check(name, f"{error} {advice.get(error.kind, '')}".strip())
+    except Wrong as error:
         return Check(name, str(error))
     return Check(name, None)
 
@@ -109,12 +109,12 @@ class _Trial:
 
     async def folders(self) -> None:
         if not await self._driver.has_folder(self._store, FOLDER):
-            raise _Wrong(f"The store does not show the folder {FOLDER}, so Kestrel could not tell if it is mounted.")
+            raise Wrong(f"The store does not show the folder {FOLDER}, so Kestrel could not tell if it is mounted.")
 
     async def signed_url(self) -> None:
         url = self._driver.session.signer().signed_url(self._store, "read", self._path, clock.seconds() + 600)
         if (status := await self._status("GET", url)) != 200:
-            raise _Wrong(f"The store answered {status} to a token in a URL, so users cannot download. Check its kind.")
+            raise Wrong(f"The store answered {status} to a token in a URL, so users cannot download. Check its kind.")
 
     async def upload(self) -> None:
         """As a user's client does it, into a folder that is new."""
@@ -125,7 +125,7 @@ class _Trial:
         url = self._driver.session.signer().signed_url(place, "create", path, clock.seconds() + 600)
         if (status := (await self._driver.session.call(self._store, "PUT", url, {}, self._data)).status) >= 300:
             advice = "Check its kind." if place.url == self._store.url else f"It must take the audience {place.url}."
-            raise _Wrong(f"The store answered {status} to an upload into a new folder. {advice}")
+            raise Wrong(f"The store answered {status} to an upload into a new folder. {advice}")
         self._expect_intact(await self._driver.stat(self._store, path))
 
     async def copy(self) -> None:
@@ -143,7 +143,7 @@ class _Trial:
     async def tape(self) -> None:
         localities = await self._driver.tape(self._store).localities(self._store, [self._path])
         if localities[self._path] in (Locality.UNAVAILABLE, Locality.LOST):
-            raise _Wrong(f"The tape API calls a new file {localities[self._path]}: does it use the paths of the URL?")
+            raise Wrong(f"The tape API calls a new file {localities[self._path]}: does it use the paths of the URL?")
 
     async def tokens_required(self) -> None:
         path = self._new_path(self._store)
@@ -167,7 +167,7 @@ class _Trial:
             await self._driver.exists(self._store, self._path)  # It sits out a block.
             if TOO_MANY not in [await self._unsigned_status() for _ in range(_UNSIGNED_LOOKS)]:
                 return
-        raise _Wrong(
+        raise Wrong(
             "The store blocks an address after a few requests with no token, and Rucio's client sends such requests. "
             "At dCache, raise webdav.limits.error.max-allowed."
         )
@@ -184,7 +184,7 @@ class _Trial:
         for store, path in self._written:
             await self._driver.delete(store, path, clock.seconds() + 600)
             if await self._driver.exists(store, path):
-                raise _Wrong(f"{store.name} still shows {path} after deleting it.")
+                raise Wrong(f"{store.name} still shows {path} after deleting it.")
 
     def _new_path(self, store: Store) -> str:
         self._written.append((store, f"{FOLDER}/{secrets.token_hex(8)}"))
@@ -201,9 +201,9 @@ class _Trial:
 
     async def _expect_kept(self, path: str, problem: str) -> None:
         if not await self._driver.exists(self._store, path):
-            raise _Wrong(problem)
+            raise Wrong(problem)
 
     def _expect_intact(self, found: Facts | None) -> None:
         if found != self._facts:
             seen = f"{found.bytes} bytes with adler32 {found.adler32:08x}" if found else "no such file"
-            raise _Wrong(f"Wrote {self._facts.bytes} bytes with adler32 {self._facts.adler32:08x}, and found {seen}.")
+            raise Wrong(f"Wrote {self._facts.bytes} bytes with adler32 {self._facts.adler32:08x}, and found {seen}.")

@@ -116,6 +116,7 @@ class Session:
         self.timeout = timeout
         self._calls: dict[int, _Lane] = {}
         self._downloads: dict[int, _Lane] = {}  # Apart, so that long ones hold up no call.
+        self._uploads: dict[int, _Lane] = {}
         self._checks: dict[int, _Lane] = {}
         self._lines: dict[int, _Lane] = {}
         self._lines_in_use: set[tuple[str, int]] = set()
@@ -194,7 +195,7 @@ class Session:
         while True:
             if self.busy.paces:
                 await self.busy.turn(store)
-            with await _lane_to(store, self._calls).turn(store, method, url):
+            with await _lane_to(store, self._uploads if callable(body) else self._calls).turn(store, method, url):
                 if not_after is not None and clock.seconds() >= not_after:
                     raise StorageError(f"The time for {method} {url} ran out first.", store=None, kind=Failure.DENIED)
                 with await self.http.send(method, url, headers, self.timeout + patience, body, plain) as reply:
@@ -204,11 +205,14 @@ class Session:
             give_up = await self.busy.sit_out(store, answer.header("retry-after"), give_up)
 
     async def download(self, store: Store, url: str, timeout: float) -> AsyncGenerator[bytes]:
-        async with self._opened(self._downloads, store, "GET", url, {}, timeout) as reply:
+        async with self.downloading(store, url, timeout) as reply:
             if reply.status != 200:
                 raise refusal(store, "GET", url, await answer_of(reply))
             while chunk := await reply.chunk():
                 yield chunk
+
+    def downloading(self, store: Store, url: str, timeout: float) -> AbstractAsyncContextManager[Reply]:
+        return self._opened(self._downloads, store, "GET", url, {}, timeout)
 
     def reading(
         self, store: Store, method: str, url: str, headers: Mapping[str, str], timeout: float
@@ -225,7 +229,7 @@ class Session:
             if self.busy.paces:
                 await self.busy.turn(store)
             with await _lane_to(store, lanes).turn(store, method, url):
-                signed = {"Authorization": self.store_wide(store, "read"), **headers}
+                signed = headers if store.keys else {"Authorization": self.store_wide(store, "read"), **headers}
                 with await self.http.send(method, url, signed, timeout, None, plain) as reply:
                     if reply.status != TOO_MANY:
                         yield reply

@@ -1,11 +1,12 @@
-"""Third-party copy: the destination pulls from the source, and reports its progress."""
+"""Third-party copy: one store pulls from another or pushes to it, and reports its progress."""
 
 import re
 import time
+from abc import ABC, abstractmethod
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from kestrel.decisions.store_habits import habits_of
+from kestrel.decisions.store_habits import habits_of, is_s3
 from kestrel.model.stores import Store
 from kestrel.net.client import Reply
 from kestrel.net.clock import clock
@@ -13,6 +14,7 @@ from kestrel.net.wire import HttpError, NoConnection, Silent
 from kestrel.storage.busy import TOO_MANY
 from kestrel.storage.driver import Permit
 from kestrel.storage.errors import Failure, StorageError, TooSmall, failure_of
+from kestrel.storage.signposts import signpost
 from kestrel.storage.tokens import needs_decoding, url_of
 from kestrel.storage.webdav.session import TOKEN_LIFE, Answer, Session, SharedToken, answer_of, no_answer
 
@@ -38,7 +40,7 @@ def _succeeds(report: bytes) -> bool:
 
 
 @dataclass(slots=True)
-class Pull:
+class _Copy(ABC):
     session: Session
     source: Store
     source_path: str
@@ -48,6 +50,50 @@ class Pull:
     stall: float
     token: Permit | None
     not_after: float | None
+
+    async def _follow(self, reply: Reply) -> None:
+        done, advanced_at = 0, time.monotonic()
+        last = partial = b""
+        while chunk := await reply.chunk():
+            if reply.complete and not (last or partial) and _succeeds(chunk):
+                return  # The whole report came at once, so its progress is no news.
+            *lines, partial = (partial[-_LONGEST_LINE:] + chunk).split(b"\n")
+            for line in filter(None, map(bytes.strip, lines)):
+                if last.startswith(b"failure:"):  # The cause may run over several lines.
+                    last = (last + b" " + line)[:_LONGEST_LINE]
+                    continue
+                last = line
+                count = line.removeprefix(_MARKER).strip()
+                if line.startswith(_MARKER) and count.isdigit() and int(count) > done:
+                    done, advanced_at = int(count), time.monotonic()
+                    if self.progress:
+                        self.progress(done)
+            if time.monotonic() - advanced_at > self.stall and b"success:" not in chunk and b"failure:" not in chunk:
+                # While its markers keep coming, such a store is alive, and gives up on a silent source by itself.
+                if done or not habits_of(self.destination).queues_copies:
+                    raise self._error(f"no progress for {self.stall:g} s, at {done} bytes", None, Failure.TIMEOUT)
+                if time.monotonic() - advanced_at > LONGEST_QUEUE:
+                    raise self._error("its turn did not come while its token lasted", self.destination, Failure.BUSY)
+        if last.startswith(b"failure:"):
+            last += b" " + partial
+        elif partial.strip():  # XRootD sends no newline after its verdict.
+            last = partial.strip()
+        if last.startswith(b"failure:"):
+            raise self._failed(last.decode(errors="replace"))
+        if not last.lower().startswith(b"success:"):
+            text = f"it answered {reply.status} with no verdict; is third-party copy switched on there?"
+            raise self._error(text, self.destination, Failure.OTHER)
+
+    @abstractmethod
+    def _failed(self, text: str) -> StorageError: ...
+
+    def _error(self, text: str, at_fault: Store | None, kind: Failure) -> StorageError:
+        message = f"Copy from {self.source.name} to {self.destination.name}: {text}"
+        return StorageError(message, store=at_fault.id if at_fault else None, kind=kind)
+
+
+@dataclass(slots=True)
+class Pull(_Copy):
     root: str = ""  # The destination's at one of its data servers, if the copy is sent straight there.
 
     async def attempt(self) -> Answer | None:
@@ -62,18 +108,23 @@ class Pull:
                 return answer
             give_up = await busy.sit_out(self.destination, answer.header("retry-after"), give_up)
 
-    async def _send(self) -> Answer | None:
-        # The destination sees the source's token, so that token opens only what it is asked to fetch.
+    async def _way_to_source(self) -> dict[str, str]:
+        """The destination sees these headers, so they open only what it is asked to fetch."""
+        expires = clock.seconds() + TOKEN_LIFE
+        if is_s3(self.source):
+            return {"Source": signpost(self.session.signer().issuer, self.source, self.source_path, expires)}
         if self.token:
             lent = self.token.authorization()
         else:
-            expires = clock.seconds() + TOKEN_LIFE
             lent = await self.session.for_path(self.source, "read", self.source_path, expires, self.destination)
+        return {"Source": url_of(self.source, self.source_path), "TransferHeaderAuthorization": lent}
+
+    async def _send(self) -> Answer | None:
+        way = await self._way_to_source()
         url = url_of(self.destination, self.path, self.root)
         headers = {  # Old XRootD needs exactly this letter case.
             "Authorization": self.session.store_wide(self.destination, "create"),
-            "Source": url_of(self.source, self.source_path),
-            "TransferHeaderAuthorization": lent,
+            **way,
             "Overwrite": "F",
             "Credential": "none",
             "RequireChecksumVerification": "false",
@@ -109,39 +160,6 @@ class Pull:
         # Only a 404 for a file says that it is missing, and this one is not about the source's.
         return self._error(text, self.destination, Failure.OTHER if kind is Failure.MISSING else kind)
 
-    async def _follow(self, reply: Reply) -> None:
-        done, advanced_at = 0, time.monotonic()
-        last = partial = b""
-        while chunk := await reply.chunk():
-            if reply.complete and not (last or partial) and _succeeds(chunk):
-                return  # The whole report came at once, so its progress is no news.
-            *lines, partial = (partial[-_LONGEST_LINE:] + chunk).split(b"\n")
-            for line in filter(None, map(bytes.strip, lines)):
-                if last.startswith(b"failure:"):  # The cause may run over several lines.
-                    last = (last + b" " + line)[:_LONGEST_LINE]
-                    continue
-                last = line
-                count = line.removeprefix(_MARKER).strip()
-                if line.startswith(_MARKER) and count.isdigit() and int(count) > done:
-                    done, advanced_at = int(count), time.monotonic()
-                    if self.progress:
-                        self.progress(done)
-            if time.monotonic() - advanced_at > self.stall and b"success:" not in chunk and b"failure:" not in chunk:
-                # While its markers keep coming, such a store is alive, and gives up on a silent source by itself.
-                if done or not habits_of(self.destination).queues_copies:
-                    raise self._error(f"no progress for {self.stall:g} s, at {done} bytes", None, Failure.TIMEOUT)
-                if time.monotonic() - advanced_at > LONGEST_QUEUE:
-                    raise self._error("its turn did not come while its token lasted", self.destination, Failure.BUSY)
-        if last.startswith(b"failure:"):
-            last += b" " + partial
-        elif partial.strip():  # XRootD sends no newline after its verdict.
-            last = partial.strip()
-        if last.startswith(b"failure:"):
-            raise self._failed(last.decode(errors="replace"))
-        if not last.lower().startswith(b"success:"):
-            text = f"it answered {reply.status} with no verdict; is third-party copy switched on there?"
-            raise self._error(text, self.destination, Failure.OTHER)
-
     def _failed(self, text: str) -> StorageError:
         """The cause is only in the text. A side is blamed only where the text leaves no doubt."""
         if status := _SOURCE_STATUS.search(text):
@@ -156,6 +174,26 @@ class Pull:
             return self._error(text, self.destination, Failure.EXISTS)
         return self._error(text, None, Failure.OTHER)
 
-    def _error(self, text: str, at_fault: Store | None, kind: Failure) -> StorageError:
-        message = f"Copy from {self.source.name} to {self.destination.name}: {text}"
-        return StorageError(message, store=at_fault.id if at_fault else None, kind=kind)
+
+class Push(_Copy):
+    """Its `path` is a signed URL. No side is blamed, since the bytes can still be sent another way."""
+
+    async def run(self) -> None:
+        url = url_of(self.source, self.source_path)
+        headers = {
+            "Authorization": self.session.store_wide(self.source, "read"),
+            "Destination": self.path,
+            "Credential": "none",
+            "RequireChecksumVerification": "false",
+        }
+        await self.session.busy.turn(self.source)
+        try:
+            with await self.session.http.send("COPY", url, headers, self.stall) as reply:
+                if reply.status >= 300:
+                    raise self._failed(f"its source answered {reply.status}")
+                await self._follow(reply)
+        except HttpError as error:
+            raise self._failed(str(error)) from None
+
+    def _failed(self, text: str) -> StorageError:
+        return self._error(text, None, Failure.OTHER)

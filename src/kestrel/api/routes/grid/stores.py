@@ -115,7 +115,7 @@ def _protocols(store: Store) -> list[Protocol]:
     if not url.hostname:
         return []
     domains: dict[str, dict[str, int | None]] = {domain: {**_EVERY_OPERATION} for domain in ("lan", "wan")}
-    port = url.port or 443
+    port = url.port or (80 if url.scheme == "http" else 443)
     own = Protocol(
         scheme="https", hostname=url.hostname, port=port, prefix=url.path, impl=IMPLEMENTATION, domains=domains
     )

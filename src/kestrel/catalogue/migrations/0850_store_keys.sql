@@ -1,0 +1,2 @@
+-- S3 stores have keys.
+ALTER TABLE stores ADD keys text;

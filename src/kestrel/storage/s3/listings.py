@@ -1,0 +1,69 @@
+"""What lies under a prefix: objects, folders, and writes that were begun and not ended."""
+
+from collections.abc import AsyncGenerator
+from datetime import datetime
+from typing import NamedTuple
+from urllib.parse import unquote_plus, urlsplit
+
+from kestrel.model.audit import is_data_path
+from kestrel.model.stores import Store
+from kestrel.net.clock import clock
+from kestrel.storage.driver import Entry
+from kestrel.storage.s3.calls import Calls, size_in
+from kestrel.storage.s3.signing import prefix_of
+
+PAGE = 1000
+
+
+class Unfinished(NamedTuple):
+    path: str
+    id: str
+    begun: datetime | None
+
+
+async def objects(
+    calls: Calls, store: Store, under: str, *, folders: bool = False, page: int | None = None
+) -> AsyncGenerator[list[Entry]]:
+    """Pages, in no order. Names are relative to `under`."""
+    prefix = prefix_of(store) + under
+    query = {"list-type": "2", "prefix": prefix, "max-keys": str(page or PAGE), "encoding-type": "url"}
+    query |= {"delimiter": "/"} if folders else {}
+    async for found in calls.pages(store, None, query, "ListBucketResult", NextContinuationToken="continuation-token"):
+        entries = [
+            Entry(one.findtext("Key", ""), size_in(store, one.findtext("Size"))) for one in found.iter("Contents")
+        ]
+        entries += [Entry(one.findtext("Prefix", ""), None) for one in found.iter("CommonPrefixes")]
+        if found.findtext("EncodingType") == "url":
+            entries = [Entry(unquote_plus(key), size) for key, size in entries]
+        yield [Entry(key.removeprefix(prefix), size) for key, size in entries if key.startswith(prefix)]
+
+
+async def unfinished(calls: Calls, store: Store, under: str) -> list[Unfinished]:
+    root, found = prefix_of(store), []
+    cursors = {"NextKeyMarker": "key-marker", "NextUploadIdMarker": "upload-id-marker"}
+    query = {"uploads": "", "prefix": root + under}
+    async for page in calls.pages(store, None, query, "ListMultipartUploadsResult", **cursors):
+        for one in page.iter("Upload"):
+            if (key := one.findtext("Key", "")).startswith(root + under):
+                begun = _moment(one.findtext("Initiated", ""))
+                found.append(Unfinished(key.removeprefix(root), one.findtext("UploadId", ""), begun))
+    return found
+
+
+async def dump(calls: Calls, store: Store) -> AsyncGenerator[bytes]:
+    """It lists unfinished writes too. So one that no attempt knows goes as any dark file does, and no sooner."""
+    root = urlsplit(store.url).path
+    yield f"# taken-at: {clock.wall().isoformat()}\n".encode()
+    begun = {one.path for one in await unfinished(calls, store, "")}
+    async for page in objects(calls, store, ""):
+        begun.difference_update(path for path, _ in page)
+        yield "".join(f"{root}{path}\t{size}\n" for path, size in page if is_data_path(path)).encode()
+    yield "".join(f"{root}{path}\t0\n" for path in sorted(begun) if is_data_path(path)).encode()
+
+
+def _moment(text: str) -> datetime | None:
+    try:
+        moment = datetime.fromisoformat(text)
+    except ValueError:
+        return None
+    return moment if moment.tzinfo and moment.year > 1970 else None

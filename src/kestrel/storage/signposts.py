@@ -1,0 +1,37 @@
+"""Lets a store pull from S3. XRootD sends a HEAD before its GET, and a URL at S3 is signed for one method.
+
+So it gets a URL at Kestrel's API, which sends each method on. No bytes pass through there.
+"""
+
+import hmac
+from base64 import urlsafe_b64encode
+from collections.abc import Mapping
+
+import jwt
+
+from kestrel.model.stores import Store
+from kestrel.net.clock import clock
+
+ROUTE = "/v1/sources"
+
+
+def signpost(api_url: str, store: Store, path: str, expires: float) -> str:
+    ticket = jwt.encode({"store": store.id, "path": path, "until": int(expires)}, _key(store), "HS256")
+    return f"{api_url.rstrip('/')}{ROUTE}/{ticket}"
+
+
+def follow(stores: Mapping[int, Store], ticket: str) -> tuple[Store, str, float] | None:
+    """What it opens, and until when."""
+    try:
+        store = stores[jwt.decode(ticket, options={"verify_signature": False})["store"]]
+        claims = jwt.decode(ticket, _key(store), ["HS256"])
+    except (jwt.PyJWTError, KeyError, TypeError, ValueError):
+        return None
+    return (store, claims["path"], claims["until"]) if clock.seconds() < claims["until"] else None
+
+
+def _key(store: Store) -> jwt.PyJWK:
+    if not store.keys:
+        raise ValueError(f"{store.name} has no keys.")
+    derived = hmac.digest(store.keys.secret.encode(), f"kestrel signpost {store.url}".encode(), "sha256")
+    return jwt.PyJWK({"kty": "oct", "k": urlsafe_b64encode(derived).decode().rstrip("=")}, "HS256")
