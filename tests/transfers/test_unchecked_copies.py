@@ -126,6 +126,10 @@ async def test_a_copy_that_is_found_later_is_read_before_another_goes_on_its_wor
     written = path.stat()
     path.write_bytes(b"psychic")
     os.utime(path, ns=(written.st_atime_ns, written.st_mtime_ns))
+    async with rig.running(mover):
+        await rig.until(f"SELECT ({AT_B}) = '{{available}}'")
+    # As if it had been waiting for another witness. A deletion that is newer than a copy has that read in any case.
+    assert await rig.value("UPDATE tasks SET since = since - interval '1 minute' WHERE job = 'reap' RETURNING true")
     async with rig.running():
         await rig.until_true(lambda: not rig.files_at("A"))
     assert b"physics" in [one.read_bytes() for one in rig.files_at("B")]
