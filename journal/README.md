@@ -53,6 +53,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [The CPU of a deletion and of a call to a store](deleting.md)
 - [How far a store is believed](believing-stores.md)
 - [Speaking to dCache, EOS and StoRM, and to a busy store](storage-dialects.md)
+- [S3 stores](s3-stores.md)
 - [Draining a store](draining.md)
 - [Heirs, and one planner](heirs.md)
 - [Weights, shared files, slips and shortfalls](rule-figures.md)

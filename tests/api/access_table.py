@@ -85,6 +85,7 @@ PUBLIC = {
     "GET /ui/views/{name}",
     "GET /health",
     "GET /metrics",
+    "GET /v1/sources/{ticket}",
     "GET /ping",
     "GET /ready",
     "GET /openapi.json",

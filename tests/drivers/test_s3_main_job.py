@@ -175,9 +175,7 @@ def test_its_own_dumps_lead_to_repair_and_to_cleaning(cluster, server, tmp_path)
     losses = lambda: cluster.client.get("/v1/audit", store="AUDITED")[0]["losses"]  # noqa: E731
     wait_until(lambda: losses() == {"repaired": 1}, LONG, every=0.2)
     assert contents(bucket, "audited") == sorted(files.values()) and dark.exists() and len(bucket.unfinished()) == 2
-    held = "SELECT FROM dark_files WHERE state = 'held'"
-    wait_until(lambda: dump() or len(cluster.sql(held)) == 2, LONG)
-    cluster.cli("audit", "approve", "AUDITED", "--yes")
+    dump()
     wait_until(lambda: not dark.exists() and "demo/0/abandoned" not in bucket.unfinished(), LONG, every=0.2)
     [known] = bucket.unfinished()
     assert known in ticket["url"]

@@ -324,6 +324,26 @@ MUTATIONS = {
         "Ending.VERIFIED",
         "transfers/test_unchecked_copies.py::test_a_copy_that_is_found_later_is_read_before_another_goes_on_its_word",
     ),
+    "s3-relay-unchecked": skipping(
+        "storage/s3/writes.py",
+        "(flow.size, flow.adler32) != (sums.size, sums.adler32)",
+        "drivers/test_s3.py::test_a_wrong_source_makes_no_object",
+    ),
+    "s3-label-outweighs-etag": skipping(
+        "storage/s3/labels.py",
+        "etag != etag_of([bytes.fromhex(found[3])])",
+        "drivers/test_s3.py::test_a_label_counts_only_beside_the_stores_own_md5",
+    ),
+    "s3-upload-is-unread": skipping(
+        "verification/sealing.py",
+        "is_s3(store) and not checked.read",
+        "drivers/test_s3_main_job.py::test_an_upload_that_is_not_as_stated_is_never_listed",
+    ),
+    "s3-unsealed-upload-is-missing": skipping(
+        "verification/uploads.py",
+        "await self._awaits_completion(file, upload)",
+        "drivers/test_s3_main_job.py::test_an_upload_that_has_arrived_outlasts_the_closing_of_its_store",
+    ),
     "witness-on-tape": skipping(
         "verification/witnesses.py",
         "locality is not Locality.DISK_AND_TAPE",

@@ -76,9 +76,9 @@ class Seaweed:
         self.process.kill()
         self.process.wait()
 
-    def bucket(self, name="S3", folder="data/"):
+    def bucket(self, name="S3", folder="data/", called=None):
         """A new one."""
-        url = f"{self.url}/b{secrets.token_hex(4)}/{folder}"
+        url = f"{self.url}/{called or secrets.token_hex(4)}/{folder}"
         bucket = Bucket(self, Store(next(store_ids), name, url, kind=StoreKind.S3, keys=KEYS))
 
         def takes_bytes():
@@ -137,7 +137,10 @@ class Bucket:
 
     def _listed(self, query):
         (answer := self.call("GET", None, query)).raise_for_status()
-        assert "<IsTruncated>true" not in answer.text
-        return [
+        later = []
+        if "<IsTruncated>true" in answer.text:
+            [token] = re.findall("<NextContinuationToken>(.*?)</", answer.text)
+            later = self._listed(query | {"continuation-token": unescape(token)})
+        return later + [
             unescape(key).removeprefix(prefix_of(self.store)) for key in re.findall("<Key>(.*?)</Key>", answer.text)
         ]

@@ -18,6 +18,7 @@ from kestrel.standin.limits import CopyQueue
 from kestrel.standin.link import Link, Uplink
 from kestrel.standin.paths import inside_root
 from kestrel.standin.pull import Pull, too_small
+from kestrel.standin.push import push
 from kestrel.standin.writing import Write
 
 _ANY_RIGHT = ("read", "create", "modify", "stage")
@@ -109,6 +110,10 @@ class WebDav:
         return Response(201)
 
     async def copy(self, request: Request, path: str, grant: Grant) -> Response:
+        if (url := request.header("destination")) and not request.header("source"):
+            if (served := await self.get(request, path, grant)).status != 200 or "Content-Length" not in served.headers:
+                return served
+            return Response(self._dialect.copy_status, push(self._http, url, served, self._dialect.marker_seconds))
         self._require_writing(path, grant)
         if self._dialect.refuses_first_copy and path not in self._refused_once:
             self._refused_once.add(path)
