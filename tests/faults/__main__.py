@@ -95,7 +95,24 @@ def describe(folder, settings, timed, **groups):
 @click.option("--start", type=float, required=True, help="In Unix time, the same on every machine.")
 @click.option("--system-clock", is_flag=True, help="Skew sets this machine's real clock.")
 @click.option("--wide/--narrow", default=False, help=WIDE)
-def play(folder, record, cluster, client, seed, seconds, k, without, sick, lost_site, timed, start, system_clock, wide):
+@click.option("--bucket", is_flag=True, hidden=True)
+def play(
+    folder,
+    record,
+    cluster,
+    client,
+    seed,
+    seconds,
+    k,
+    without,
+    sick,
+    lost_site,
+    timed,
+    start,
+    system_clock,
+    wide,
+    bucket,
+):
     """On every machine: its faults and, at a site, its users. Run it again after a power loss."""
     here, layout = Cluster(folder), read_layout(cluster)
     without = [*without, *schedule.OUTSIDE * ("outside" in without), *schedule.WIDE_STORIES * (timed or not wide)]
@@ -104,7 +121,9 @@ def play(folder, record, cluster, client, seed, seconds, k, without, sick, lost_
     faults = schedule.ending_with_a_lost_site(faults, seed, layout, seconds) if lost_site else faults
     set_clock = clocks.system_clock(record) if system_clock else clocks.file_clock(os.environ.get("SKEWED_CLOCK"))
     until = start + seconds + CALM_SECONDS
-    users = machine.start_users(here, layout, client, record, k=k, seed=seed, until=until, timed=timed, without=without)
+    users = machine.start_users(
+        here, layout, client, record, k=k, seed=seed, until=until, timed=timed, without=without, bucket=bucket
+    )
     Inflicter(here, layout, Recorder(record, "faults"), set_clock).run(faults, start, timed=timed)
     for process in users:
         process.join()

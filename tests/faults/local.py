@@ -15,11 +15,11 @@ from kestrel.launcher import binaries
 from kestrel.launcher.deployment import deploy
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.ports import free_ports
-from tests.faults import clocks, network, power, restoring
+from tests.faults import bucket, clocks, network, power, restoring
 from tests.faults.deployment import store_names, write_cluster_file
 from tests.faults.record import Recorder
 from tests.faults.schedule import CUTS, OVERLOAD, POWER, SICK_CUTS, SICK_DISKS, SPLITS
-from tests.faults.terms import DRAINED
+from tests.faults.terms import BUCKET, DRAINED
 
 
 class FaultsLeftOut(UserWarning):
@@ -89,7 +89,11 @@ def run_here(
     home = Directory(folder / "home")
     restores = wide and not timed and "restore" not in without
     settings = ({"backup.to": folder / "backup"} if restores else {}) | (settings or {})
-    deploy(write_cluster_file(folder, layout, settings, ports, timed=timed), home)
+    cluster_file, s3 = write_cluster_file(folder, layout, settings, ports, timed=timed), not (timed or "s3" in without)
+    s3_at = layout["stores"][0], *free_ports(1)
+    with (folder / "grid.toml").open("a") as grid:
+        grid.write(bucket.grid_entry(*s3_at) * s3)
+    deploy(cluster_file, home)
     without = [*without, OVERLOAD, *impossible(isolated, own_disks := isolated and power.available(), skewed)]
     for program in ("postgres", "etcd"):  # The machines reach no network from which to install them.
         binaries.program(program)
@@ -97,7 +101,12 @@ def run_here(
         (logs := folder / "logs" / host).mkdir(parents=True)
         (home.machine(host).root / "logs").symlink_to(logs)
 
-    with network.machines(hosts) if isolated else nullcontext(dict.fromkeys(hosts, ())) as prefixes:
+    with (
+        network.machines(hosts) if isolated else nullcontext(dict.fromkeys(hosts, ())) as prefixes,
+        bucket.serving(prefixes[s3_at[0]], home.machine(s3_at[0]).root, *s3_at, folder)
+        if s3
+        else nullcontext(lambda **_: None) as gather_bucket,
+    ):
 
         def everywhere(hosts, arguments, environment=lambda host: {}):
             started = [
@@ -130,20 +139,24 @@ def run_here(
             up = ["kestrel", "up", "--detach", f"--until-exit-of={os.getpid()}", "--dir"]
             everywhere(hosts, lambda _, root: [*up, root], environment)
             options = [f"--start={(start := time.time() + 8)}", f"--seconds={seconds}", f"--seed={seed}", f"-k{k}"]
-            options += ["--sick"] * sick + ["--wide"] * wide + ["--lost-site"] * lost_site
+            options += ["--sick"] * sick + ["--wide"] * wide + ["--lost-site"] * lost_site + ["--bucket"] * s3
             try:
                 step("play", hosts, *options, *(f"--without={each}" for each in without), *["--timed"] * timed)
                 step("census", layout["stores"], f"--patience={patience}")
             finally:  # The record of a run that broke off needs the stores' side too.
                 step("gather", layout["stores"])
+                gather_bucket()
             if restores:
                 moment = start + seconds * random.Random(f"{seed}/restore").uniform(0.3, 0.9)
                 operator = restoring.Operator(
                     prefixes[hosts[0]], home, hosts[0], Recorder(folder / "record", "restore")
                 )
-                if operator.restore(settings["backup.to"], moment, [*store_names(layout), DRAINED], patience):
+                if operator.restore(
+                    settings["backup.to"], moment, [*store_names(layout), DRAINED, *[BUCKET] * s3], patience
+                ):
                     step("census", layout["stores"], f"--patience={patience}", "--restored")
                     step("gather", layout["stores"], "--restored")
+                    gather_bucket(restored=True)
         finally:
             everywhere(hosts, lambda _, root: ["kestrel", "down", "--dir", root])
     return folder / "record"

@@ -13,13 +13,14 @@ from tests.faults.operator_stories import OperatorStories
 from tests.faults.record import BareEvent, Kept, OnDisk, Recorder, StoreEvent, read_record
 from tests.faults.session import Session
 from tests.faults.side_stories import SideStories
+from tests.faults.terms import BUCKET
 from tests.faults.user import ACCOUNTS, User
 from tests.faults.workload import Workload, files_under
 
 K_A_PROCESS = 1.5
 
 
-def start_users(machine, layout, config_file, record, *, k, seed, until, timed, without):
+def start_users(machine, layout, config_file, record, *, k, seed, until, timed, without, bucket):
     """Returns their processes. The load is shared between the sites."""
     roots = {store: machine.directory.store_root(store) for store in machine.stores if store.startswith("DISK")}
     share = k / len(layout["stores"])
@@ -28,7 +29,7 @@ def start_users(machine, layout, config_file, record, *, k, seed, until, timed, 
     def work(number):
         async def play(user):
             rng = random.Random(f"{seed}/{min(roots)}/{number}")
-            workload = Workload(user, rng, store_names(layout), roots, large_files=not timed)
+            workload = Workload(user, rng, store_names(layout) + [BUCKET] * bucket, roots, large_files=not timed)
             audits, side_rng = not timed and number == 0, random.Random(f"{seed}/{min(roots)}/side")
             side = SideStories(user, side_rng, store_names(layout), roots, large_files=False)
             operator_rng = random.Random(f"{seed}/{min(roots)}/operator")

@@ -6,6 +6,7 @@ UPLOAD_WINDOW = 30
 ARCHIVE_DELAY = 1  # The tape store's own, from a write until the file is on tape.
 TIGHT_QUOTA = 250_000
 DRAINED = "OLD"  # A disk store that is filled and drained again and again, and has no other use.
+BUCKET = "S3"  # The one store that is no stand-in. Timed runs and those on separate machines lack it.
 SUBSCRIBED = "labelled"  # A subscription gives one rule to each dataset whose name starts so.
 
 SETTINGS = {
