@@ -35,8 +35,8 @@ CLUSTER = {"grid": GRID, "settings": {"upload.guard_stores": ""}}  # So that upl
 def before_put(monkeypatch, path, deed):
     put = Stores.put
 
-    def interfering(self, url, sent, summed, moved):
-        put(self, url, sent, summed, deed(moved) if sent == path else moved)
+    def interfering(self, url, sent, summed, moved, part):
+        put(self, url, sent, summed, deed(moved) if sent == path else moved, part)
 
     monkeypatch.setattr(Stores, "put", interfering)
 
