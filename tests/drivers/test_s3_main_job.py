@@ -167,7 +167,7 @@ def test_its_own_dumps_lead_to_repair_and_to_cleaning(cluster, server, tmp_path)
     cluster.cli("rule", "add", "demo:audited", "--where", "AUDITED", "--wait", timeout=LONG)
     bucket.glob("demo/*/audited-*")[0].unlink()
     dark = bucket.plant("demo/0/dark", b"dark")
-    assert bucket.call("POST", "demo/0/abandoned", {"uploads": ""}).ok
+    bucket.plant_part("demo/0/abandoned", b"part")
     new = {"did": "demo:open", "bytes": 1, "adler32": "00000001"}
     [ticket] = cluster.client.post("/v1/uploads", {"store": "AUDITED", "files": [new]})
 

@@ -86,10 +86,7 @@ class Seaweed:
             with suppress(requests.RequestException):
                 bucket.call("PUT", None)
                 bucket.plant("first", bytes(5000)).unlink()
-                (begun := bucket.call("POST", "first", {"uploads": ""})).raise_for_status()
-                write = {"uploadId": re.findall("<UploadId>(.*)</UploadId>", begun.text)[0]}
-                taken = bucket.call("PUT", "first", write | {"partNumber": "1"}, bytes(5000))
-                return bucket.call("DELETE", "first", write).ok and taken.ok
+                return bucket.call("DELETE", "first", bucket.plant_part("first", bytes(5000))).ok
 
         wait_until(takes_bytes, 120, every=0.2)
         return bucket
@@ -117,6 +114,13 @@ class Bucket:
     def plant(self, path, data, headers=None):
         self.call("PUT", path, data=data, headers=headers).raise_for_status()
         return self / path
+
+    def plant_part(self, path, data):
+        """Leaves a write unfinished, and returns the query that names it."""
+        (begun := self.call("POST", path, {"uploads": ""})).raise_for_status()
+        write = {"uploadId": re.findall("<UploadId>(.*)</UploadId>", begun.text)[0]}
+        self.call("PUT", path, write | {"partNumber": "1"}, data).raise_for_status()
+        return write
 
     def read_bytes(self):
         (answer := self.call("GET", self.path)).raise_for_status()

@@ -2,6 +2,7 @@
 
 from collections.abc import AsyncIterator, Container
 from contextlib import suppress
+from datetime import datetime
 from xml.etree import ElementTree
 from xml.etree.ElementTree import Element
 
@@ -73,6 +74,14 @@ def size_in(store: Store, text: str | None) -> int:
     if not (text and text.isdecimal()):
         raise unreadable(store, "size")
     return int(text)
+
+
+def time_in(text: str) -> datetime | None:
+    try:
+        moment = datetime.fromisoformat(text)
+    except ValueError:
+        return None
+    return moment if moment.tzinfo and moment.year > 1970 else None
 
 
 def code_of(answer: Answer) -> str:

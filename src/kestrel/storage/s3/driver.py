@@ -116,7 +116,9 @@ class S3:
         if server:
             return None
         for one in await self._unfinished(store, path):
-            return Node(sum(part.bytes for part in await self.writes.parts(store, Write(path, one.id))), one.begun)
+            parts = await self.writes.parts(store, Write(path, one.id))
+            times = filter(None, (one.begun, *(part.at for part in parts)))  # SeaweedFS does not say when it began.
+            return Node(sum(part.bytes for part in parts), max(times, default=None))
         return Node(None, None) if await self.has_folder(store, path) else None
 
     async def _unfinished(self, store: Store, path: str) -> list[listings.Unfinished]:

@@ -9,7 +9,7 @@ from kestrel.model.audit import is_data_path
 from kestrel.model.stores import Store
 from kestrel.net.clock import clock
 from kestrel.storage.driver import Entry
-from kestrel.storage.s3.calls import Calls, size_in
+from kestrel.storage.s3.calls import Calls, size_in, time_in
 from kestrel.storage.s3.signing import prefix_of
 
 PAGE = 1000
@@ -45,7 +45,7 @@ async def unfinished(calls: Calls, store: Store, under: str) -> list[Unfinished]
     async for page in calls.pages(store, None, query, "ListMultipartUploadsResult", **cursors):
         for one in page.iter("Upload"):
             if (key := one.findtext("Key", "")).startswith(root + under):
-                begun = _moment(one.findtext("Initiated", ""))
+                begun = time_in(one.findtext("Initiated", ""))
                 found.append(Unfinished(key.removeprefix(root), one.findtext("UploadId", ""), begun))
     return found
 
@@ -59,11 +59,3 @@ async def dump(calls: Calls, store: Store) -> AsyncGenerator[bytes]:
         begun.difference_update(path for path, _ in page)
         yield "".join(f"{root}{path}\t{size}\n" for path, size in page if is_data_path(path)).encode()
     yield "".join(f"{root}{path}\t0\n" for path in sorted(begun) if is_data_path(path)).encode()
-
-
-def _moment(text: str) -> datetime | None:
-    try:
-        moment = datetime.fromisoformat(text)
-    except ValueError:
-        return None
-    return moment if moment.tzinfo and moment.year > 1970 else None

@@ -4,6 +4,7 @@ import hashlib
 import zlib
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager, suppress
+from datetime import datetime
 from typing import NamedTuple
 from xml.sax.saxutils import escape
 
@@ -11,7 +12,7 @@ from kestrel.decisions.store_habits import part_sizes
 from kestrel.model.stores import Store
 from kestrel.storage.driver import Sums
 from kestrel.storage.errors import Failure, StorageError
-from kestrel.storage.s3.calls import Calls, code_of, document, refusal, size_in, unreadable
+from kestrel.storage.s3.calls import Calls, code_of, document, refusal, size_in, time_in, unreadable
 from kestrel.storage.s3.labels import label
 from kestrel.storage.s3.signing import signed_url
 
@@ -44,6 +45,7 @@ class Write(NamedTuple):
 class Arrived(NamedTuple):
     bytes: int
     etag: str
+    at: datetime | None
 
 
 class Writes:
@@ -72,7 +74,11 @@ class Writes:
         """None of a write that has ended."""
         query, cursor = {"uploadId": write.id}, {"NextPartNumberMarker": "part-number-marker"}
         return [
-            Arrived(size_in(store, part.findtext("Size")), part.findtext("ETag", "").strip('"'))
+            Arrived(
+                size_in(store, part.findtext("Size")),
+                part.findtext("ETag", "").strip('"'),
+                time_in(part.findtext("LastModified", "")),
+            )
             async for page in self._calls.pages(store, write.path, query, "ListPartsResult", **cursor)
             for part in page.iter("Part")
         ]
