@@ -11,7 +11,7 @@ from benchmarks import background
 from benchmarks.background import Dataset
 from kestrel.catalogue.policy.planning import MANY_UNITS
 from kestrel.client import Client
-from tests.support.api import WAITING, locked, running_api
+from tests.support.api import WAITING, cell_urls, locked, running_api
 from tests.support.database import fresh_database
 
 BIG = Dataset("big", 60, ("A",), ruled=False)
@@ -103,5 +103,8 @@ def test_our_client_does_not_send_it_again_while_the_server_is_at_work(postgres_
             await_waiter()
             time.sleep(5)
         assert slow.result()[0]["files"] == BIG.files and client.whoami() == "root"
-        with psycopg.connect(url) as connection:
-            assert connection.execute("SELECT number FROM tries").fetchall() == [(0,)]
+        tried = []
+        for each in cell_urls(url):
+            with psycopg.connect(each) as connection:
+                tried += connection.execute("SELECT number FROM tries").fetchall()
+        assert tried == [(0,)]

@@ -165,7 +165,7 @@ def test_stores_and_settings_are_changed(cluster):
 def test_status_and_check(cluster, uploaded):
     status = cluster.cli("status").stdout
     assert "GENEVA_TAPE" in status
-    assert "1 mover" in status
+    assert f"{cluster.cells} mover" in status
     assert json.loads(cluster.cli("--json", "status").stdout)["deletion_paused"] is False
     assert cluster.json("check")["breaches"] == []
     drift = "UPDATE counters SET files = files + %s WHERE kind = 'content'"

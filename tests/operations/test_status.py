@@ -1,5 +1,7 @@
 """`kestrel status` and the metrics show the same problems, from when they arise until they are mended."""
 
+from contextlib import ExitStack
+
 import psycopg
 import pytest
 
@@ -56,8 +58,9 @@ def test_copies_that_never_arrived_are_not_counted_as_held(site, upload):
 @pytest.mark.slow
 def test_an_evaluator_that_runs_and_gets_nowhere(site, upload):
     data = upload("HOME")
-    with psycopg.connect(site.database_url) as jam:
-        jam.execute("LOCK TABLE file_states IN SHARE MODE")
+    with ExitStack() as jams:
+        for cell in site.cell_numbers:
+            jams.enter_context(psycopg.connect(site.url_of(cell))).execute("LOCK TABLE file_states IN SHARE MODE")
         site.client.add_rule(data.did, where="NEAR")
         assert "Rules are not being evaluated" in expect_only(site, "evaluation_stalled")
     expect_only(site)
