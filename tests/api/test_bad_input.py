@@ -6,6 +6,7 @@ import psycopg
 import pytest
 
 from kestrel.api.table import Who, all_routes
+from tests.support.api import in_each_cell, locked
 from tests.support.cluster import wait_until
 
 
@@ -82,11 +83,10 @@ def test_a_large_body_takes_the_room_of_many_calls(root, catalogue_url, chunked)
     root.ok("PUT", "/v1/settings", {"api.calls_at_once": "20"})
     root.ok("GET", "/ready")
     body = b'{"type": "DATASET"}'.ljust(1_000_000)
-    with ThreadPoolExecutor() as pool, psycopg.connect(catalogue_url) as blocker:
-        blocker.execute("LOCK scopes")
+    with ThreadPoolExecutor() as pool, locked(catalogue_url, "scopes"):
         held = pool.submit(root, "POST", f"/dids/s/large.{chunked}", data=iter([body]) if chunked else body)
-        waiting = "SELECT FROM pg_locks WHERE NOT granted AND relation = 'scopes'::regclass"
-        wait_until(lambda: blocker.execute(waiting).fetchall())
+        waiting = "SELECT 1 FROM pg_locks WHERE NOT granted AND relation = 'scopes'::regclass"
+        wait_until(lambda: in_each_cell(catalogue_url, waiting))
         status = root("GET", "/rses").status_code
     assert held.result().ok
     root.ok("PUT", "/v1/settings", {"api.calls_at_once": "10000"})

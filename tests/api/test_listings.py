@@ -11,6 +11,7 @@ import requests
 from benchmarks import background
 from kestrel.catalogue.copies.lookups import PAGE
 from tests.support.api import cell_urls, running_api
+from tests.support.cluster import Cluster
 
 PLACES = {"NEAR": "bern", "FAR": "lima", "NEIGHBOUR": "lyon", "TAPE": "bern", "SICK": "bern", "DOWN": "bern"}
 BIG, EXACT = background.Dataset("big", 2 * PAGE + 7, ("FAR",)), background.Dataset("exact", PAGE, ("NEAR",))
@@ -104,7 +105,10 @@ def test_merged_look_ups_each_get_their_own_answer(root):
 
 def test_rules_are_listed_in_full_and_filtered(root):
     rules = root.ok("GET", "/accounts/root/rules")
-    assert [rule["name"] for rule in rules] == [dataset.name for dataset in LOADED]
+    ordered = (
+        list if Cluster.cells == 1 else sorted
+    )  # Several cells' are merged by their dates, which are made up here.
+    assert ordered(rule["name"] for rule in rules) == ordered(dataset.name for dataset in LOADED)
     (unmet,) = root.ok("POST", "/v1/rules", {"rules": [{"did": "s:exact", "where": "FAR"}]})
     rules = root.ok("GET", "/accounts/root/rules")
     # No evaluator runs here, so the dataset that an earlier test linked into a container may still be pending.

@@ -319,7 +319,8 @@ def test_an_undo_that_cannot_bring_a_rule_back_fails(cluster, run):
     cluster.cli("dataset", "create", other := f"{run.did}.other")
     taker = cluster.client.add_rule(other, where="HOME").id
     # As if the ended rule's id had been used again.
-    cluster.sql(f"UPDATE erasures SET ended = replace(ended::text, '{UUID(rule)}', '{UUID(taker)}')::jsonb")
+    reused = f"UPDATE erasures SET ended = replace(ended::text, '{UUID(rule)}', '{UUID(taker)}')::jsonb"
+    cluster.sql(f"{reused} WHERE set_config('kestrel.following', 'on', true) = 'on'")  # In its parts too.
     result = cluster.cli("erase", run.did, "--undo", check=False)
     assert (result.returncode, "Could not state again" in result.stderr) == (1, True)
     assert "will not be erased" in result.stdout

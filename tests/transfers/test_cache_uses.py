@@ -15,9 +15,10 @@ CLUSTER = {
         [accounts.root]
         scopes = ["demo"]
         quotas = { "*" = "1TB" }
-    """
+    """,
+    "settings": {"cells.births": "together"},  # Between cells, the order of eviction is only rough.
 }
-CACHED = "SELECT count(*) AS files, max(cached_at) AS latest FROM replicas WHERE cached_at > 'epoch'"
+CACHED = "SELECT cached_at FROM replicas WHERE cached_at > 'epoch' ORDER BY 1 DESC"
 
 
 def test_a_cache_keeps_what_was_looked_up_or_copied_from_it(cluster, tmp_path):
@@ -34,11 +35,11 @@ def test_a_cache_keeps_what_was_looked_up_or_copied_from_it(cluster, tmp_path):
     client.upload(sorted(tmp_path.iterdir()), to="HOME", dataset="demo:all")
     for count, name in enumerate(oldest_first, 1):
         client.remove_rule(place(name, "CACHE"))
-        cluster.wait_until(lambda count=count: cluster.sql(CACHED)[0]["files"] == count)
+        cluster.wait_until(lambda count=count: len(cluster.sql(CACHED)) == count)
     time.sleep(USE_PRECISION.total_seconds())
-    before = cluster.sql(CACHED)[0]["latest"]
+    before = cluster.sql(CACHED)[0]["cached_at"]
     list(client.replicas("demo:read"))
-    cluster.wait_until(lambda: cluster.sql(CACHED)[0]["latest"] > before)
+    cluster.wait_until(lambda: cluster.sql(CACHED)[0]["cached_at"] > before)
     place("source", "OTHER", source="CACHE")
     place("new1", "CACHE")
     place("new2", "CACHE")

@@ -112,7 +112,7 @@ async def members(db: Database, id_: int, kind: DidKind) -> AsyncIterator[list[R
 
 
 async def parents(tx: Tx, child: Entry) -> list[Relative]:
-    return [Relative(*row) for row in await tx.rows(SQL.parents, child.id)]
+    return [Relative(*row) for row in await tx.rows(SQL.parents, child.id, bool(tx.grid.cells))]
 
 
 async def datasets_with(db: Database, guid: UUID) -> list[Did]:
@@ -128,12 +128,12 @@ async def presence(db: Database, collections: Collection[int]) -> list[Presence]
     if len(answers) == 1:
         return [one for one in answers[0] if one.store]
     wholes: dict[int, dict[int, Presence]] = defaultdict(dict)  # One row of each part.
-    shares: dict[tuple[int, int], list[Presence]] = defaultdict(list)
+    shares: dict[tuple[str, str, int, int], list[Presence]] = defaultdict(list)
     for part, rows in enumerate(answers):
         async for one in paced(rows):
             wholes[one.id][part] = one
             if one.store:
-                shares[one.id, one.store].append(one)
+                shares[one.scope, one.name, one.id, one.store].append(one)
     return [
         here[0]._replace(
             available_length=sum(one.available_length for one in here),
@@ -141,7 +141,7 @@ async def presence(db: Database, collections: Collection[int]) -> list[Presence]
             length=sum(one.length for one in wholes[id_].values()),
             bytes=sum(one.bytes for one in wholes[id_].values()),
         )
-        async for (id_, _), here in paced(sorted(shares.items()))
+        async for (_, _, id_, _), here in paced(sorted(shares.items()))
     ]
 
 

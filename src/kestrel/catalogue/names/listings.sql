@@ -20,9 +20,10 @@ FROM (SELECT child FROM links WHERE parent = $1 AND child > greatest($3, ($2::bi
 JOIN dids d ON d.id = l.child ORDER BY d.id;
 
 -- name: parents
+-- Oldest first. Ids do not tell that if there are several cells, as $2 says.
 SELECT d.id, d.scope, d.name, upper(d.kind::text), d.bytes, d.adler32, d.md5
 FROM (SELECT dataset FROM contents WHERE file = $1 UNION ALL SELECT parent FROM links WHERE child = $1) p (id)
-JOIN dids d USING (id) ORDER BY d.id;
+JOIN dids d USING (id) ORDER BY CASE WHEN $2 THEN d.created_at END, d.id;
 
 -- name: presence
 -- One statement, so that a dataset is never shown complete on totals from two moments.
