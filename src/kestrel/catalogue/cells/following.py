@@ -3,20 +3,20 @@
 None is skipped, even if a later one undoes it. So the cell's own triggers see a right that was lost and given back.
 """
 
-import json
 from collections.abc import Iterable, Iterator
 from datetime import timedelta
 from functools import partial
 from itertools import groupby
 from operator import attrgetter
-from typing import Any, NamedTuple
 
 from kestrel.catalogue.admin import draining
-from kestrel.catalogue.cells.sides import COPIED
+from kestrel.catalogue.cells import copying
+from kestrel.catalogue.cells.copying import Export
+from kestrel.catalogue.cells.sides import COPIED, Change
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Retry, Tx
-from kestrel.catalogue.grid import settings
+from kestrel.catalogue.grid import settings, store_removal
 from kestrel.catalogue.policy import limits, subscriptions
 from kestrel.model.errors import Conflict
 
@@ -25,26 +25,6 @@ SQL = statements_beside(__file__)
 ROWS_AT_ONCE = 500  # Unless one revision has more.
 KEPT_FOR = timedelta(days=7)  # Even if every cell has them, for one that is joining.
 _REPORT_SOURCE = ("url", "kind", "tape", "space_report")
-
-
-class Change(NamedTuple):
-    revision: int
-    table: str
-    text: str  # Its row of `grid_changes`, as JSON. The cell gets this, so that no number is rounded on the way.
-    was: dict[str, Any]  # Empty for a new row.
-    becomes: dict[str, Any]  # Empty for one that is deleted.
-
-    @classmethod
-    def of(cls, revision: int, table: str, text: str) -> "Change":
-        row = json.loads(text)
-        return cls(revision, table, text, row.get("was") or {}, row["becomes"] or {})
-
-    @property
-    def row(self) -> dict[str, Any]:
-        return self.becomes or self.was
-
-    def alters(self, *columns: str) -> bool:
-        return bool(self.was and self.becomes) and any(self.was[one] != self.becomes[one] for one in columns)
 
 
 async def revision(tx: Tx) -> int:
@@ -74,7 +54,22 @@ async def catch_up(db: Database, first: Database, wanted: int) -> None:
         if page and page[0].revision == ours + 1:
             await db.run(partial(_unless_overtaken, page=page))
         elif await db.read(revision) == ours:
-            raise Conflict(f"Cell 0 no longer has the changes to the grid that cell {db.grid.cell} lacks.")
+            async with first.snapshot() as tx:
+                whole = await copying.export(tx)
+            await db.run(partial(leap_to, wanted=whole), long=True)
+
+
+async def leap_to(tx: Tx, wanted: Export) -> None:
+    """Takes another cell's grid, if that is later, where the changes in between are not known."""
+    await tx.execute(SQL.begin)
+    if (ours := await copying.export(tx)).revision < wanted.revision:
+        await tx.execute(SQL.enter, wanted.revision)
+        for run in _runs(copying.changes(ours, wanted)):
+            for store in (one.was["id"] for one in run if one.table == "stores" and not one.becomes):
+                await store_removal.clear(tx, tx.grid.stores[store])
+            await _repeat(tx, run)
+        await copying.take_rights(tx, wanted)
+    await tx.execute(SQL.end)
 
 
 async def _unless_overtaken(tx: Tx, page: list[Change]) -> None:
@@ -91,10 +86,14 @@ async def apply(tx: Tx, page: list[Change]) -> None:
         for number, together in groupby(page, attrgetter("revision")):
             await tx.execute(SQL.enter, number)
             for run in _runs(together):
-                await _before(tx, run)
-                await write(tx, run)
-                await _after(tx, run)
+                await _repeat(tx, run)
         await tx.execute(SQL.end)
+
+
+async def _repeat(tx: Tx, run: list[Change]) -> None:
+    await _before(tx, run)
+    await write(tx, run)
+    await _after(tx, run)
 
 
 def _runs(ordered: Iterable[Change]) -> Iterator[list[Change]]:

@@ -3,10 +3,9 @@
 import asyncio
 import time
 from functools import partial
-from typing import Any, NamedTuple
 
-from kestrel.catalogue.cells import following, grid_changes
-from kestrel.catalogue.cells.following import Change
+from kestrel.catalogue.cells import copying, following, grid_changes
+from kestrel.catalogue.cells.copying import Export
 from kestrel.catalogue.cells.sides import COPIED, FIRST
 from kestrel.catalogue.db import timekeeping
 from kestrel.catalogue.db.database import DEADLINE, Database
@@ -20,15 +19,6 @@ from kestrel.model.events import Event
 SQL = statements_beside(__file__)
 
 LAST_CELL = 4095  # A path's suffix has room for 15 hexadecimal digits of a file's id.
-
-
-class Export(NamedTuple):
-    """Cell 0's grid at one revision."""
-
-    revision: int
-    tables: list[list[Change]]
-    rights: list[tuple[Any, ...]]
-    clock: timekeeping.Reading
 
 
 async def join(db: Database, first: Cell, new: Cell) -> None:
@@ -51,7 +41,7 @@ async def join(db: Database, first: Cell, new: Cell) -> None:
         if not filled:
             await _outlast_writers(db)
             async with db.snapshot() as tx:
-                export = await _export(tx)
+                export = await copying.export(tx)
             await other.run(partial(_fill, first=listed.get(0, first), new=new, export=export), long=True)
         await following.catch_up(other, db, await db.read(following.revision))
     finally:
@@ -108,28 +98,26 @@ async def _outlast_writers(db: Database) -> None:
         await asyncio.sleep(0.1)
 
 
-async def _export(tx: Tx) -> Export:
-    revision = await following.revision(tx)
-    tables = [[Change.of(revision, name, row) for row in await tx.column(one.export)] for name, one in COPIED.items()]
-    rights = [tuple(row) for row in await tx.rows(SQL.rights)]
-    return Export(revision, tables, rights, await timekeeping.read(tx.connection))
-
-
 async def _fill(tx: Tx, first: Cell, new: Cell, export: Export) -> None:
     await tx.execute(following.SQL.begin)
     if await _is_filled(tx, first, new):
         return
     await timekeeping.take_over(tx.connection, export.clock)
     await tx.execute("UPDATE scrubber SET moved_at = catalogue_now()")
-    await tx.execute(SQL.become, new.id)
+    await become(tx, new.id)
     await tx.execute(following.SQL.enter, export.revision)
-    await tx.execute(SQL.set_ranges, new.id << ID_BITS)
-    await tx.execute(SQL.leave_grid_ids)
     await tx.execute("DELETE FROM settings")
     await tx.execute("DELETE FROM signing_keys")
-    for rows in filter(None, export.tables):
+    for rows in filter(None, export.tables.values()):
         await following.write(tx, rows)
     await tx.for_all(SQL.add_rights, export.rights)
+
+
+async def become(tx: Tx, cell: int) -> None:
+    """In an empty database."""
+    await tx.execute(SQL.become, cell)
+    await tx.execute(SQL.set_ranges, cell << ID_BITS)
+    await tx.execute(SQL.leave_grid_ids)
     await tx.connection.execute(";".join(f"ALTER TABLE {one} ADD CONSTRAINT in_cell_0 CHECK (false)" for one in FIRST))
 
 

@@ -23,8 +23,5 @@ SELECT setval(pg_get_serial_sequence(name, 'id'), $1) FROM unnest('{dids, rules}
 -- A write that is not for this cell must meet its guard, and not pass for a duplicate.
 SELECT setval(pg_get_serial_sequence(name, 'id'), 1 << 30) FROM unnest('{accounts, stores, subscriptions}'::text[]) name;
 
--- name: rights
-SELECT account, kind, serial FROM rights_given;
-
 -- name: add_rights
 INSERT INTO rights_given (account, kind, serial) SELECT * FROM unnest($1::int[], $2::text[], $3::bigint[]);

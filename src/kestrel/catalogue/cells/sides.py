@@ -1,12 +1,34 @@
 """Where each table lives, as schema/sides.toml declares it, and the statements that copy rows by that."""
 
+import json
 import tomllib
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any, NamedTuple
 
 DECLARED = tomllib.loads((Path(__file__).parents[1] / "schema" / "sides.toml").read_text())
 FIRST: list[str] = DECLARED["first"]
+
+
+class Change(NamedTuple):
+    revision: int
+    table: str
+    text: str  # Its row of `grid_changes`, as JSON. The cell gets this, so that no number is rounded on the way.
+    was: dict[str, Any]  # Empty for a new row.
+    becomes: dict[str, Any]  # Empty for one that is deleted.
+
+    @classmethod
+    def of(cls, revision: int, table: str, text: str) -> "Change":
+        row = json.loads(text)
+        return cls(revision, table, text, row.get("was") or {}, row["becomes"] or {})
+
+    @property
+    def row(self) -> dict[str, Any]:
+        return self.becomes or self.was
+
+    def alters(self, *columns: str) -> bool:
+        return bool(self.was and self.becomes) and any(self.was[one] != self.becomes[one] for one in columns)
 
 
 @dataclass(frozen=True)
@@ -61,7 +83,8 @@ class Copied:
 
 def _by_our_clock(column: str) -> str:
     """In seconds, since a day of an interval need not have 24 hours."""
-    return f"n.{column} + make_interval(secs => extract(epoch FROM catalogue_now()) - extract(epoch FROM c.at))"
+    ahead = "extract(epoch FROM catalogue_now()) - extract(epoch FROM c.at)"
+    return f"n.{column} + make_interval(secs => coalesce({ahead}, 0))"
 
 
 COPIED = {name: Copied(name, **columns) for name, columns in DECLARED["copied"].items()}

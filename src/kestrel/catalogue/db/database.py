@@ -115,7 +115,7 @@ class Database:
             self._cells.setdefault(self.grid.cell, self)
             self._cells[number] = other = self.beside(self.grid.cells[number])
             other.pool.on_estranged, other.send, other._cells = self.pool.on_estranged, self.send, self._cells
-            other.grid = self.grid.lent_to(number)
+            other.grid, other.pool.listed = self.grid.lent_to(number), True
         return self._cells[number]
 
     @property
@@ -149,6 +149,7 @@ class Database:
         """A way of its own into that database, which need not be a cell yet. The process does not go by its clock."""
         other = Database(cell.url(self.url), self.name, self._size)
         other.pool.system, other.pool.cell, other._own = cell.system, cell.id, False
+        other.pool.enters_closed = self.pool.enters_closed
         other.pool.set_up = lambda connection: timekeeping.mark_moments(connection, other.clock)
         return other
 
@@ -422,7 +423,9 @@ class Database:
                 # The version is read first, so a change or a migration made meanwhile only causes another load.
                 version = await connection.fetchval("SELECT version FROM grid_version")
                 await self.pool.recognise(connection)
-                self.grid = await _read_grid(connection, version, self.grid, self.clock)
+                was, self.grid = self.grid.cells, await _read_grid(connection, version, self.grid, self.clock)
+                if self._own and any(one[:4] != self.grid.cells.get(id_, one)[:4] for id_, one in was.items()):
+                    self.pool.on_estranged("A cell is now another database, so this process must start afresh.")
 
 
 def not_answering(cell: int) -> ServiceUnavailable:

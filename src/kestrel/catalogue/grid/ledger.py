@@ -13,7 +13,8 @@ HANDED_ON = "SELECT replaced, at, compared FROM restores"  # An earlier release 
 ADD = """INSERT INTO restores (replaced, at, since, compared, covered, trusted)
     SELECT * FROM unnest($1::text[], $2::timestamptz[], $3::timestamptz[], $4::bool[], $5::bool[], $6::bool[])
     ON CONFLICT (replaced) DO UPDATE SET covered = excluded.covered"""
-NEWEST_NAME = "SELECT coalesce((SELECT created_at FROM dids ORDER BY id DESC LIMIT 1), 'epoch')"
+BORN_HERE = "id BETWEEN (SELECT id::bigint << 48 FROM this_cell) AND (SELECT id + 1::bigint << 48 FROM this_cell)"
+NEWEST_NAME = f"SELECT coalesce((SELECT created_at FROM dids WHERE {BORN_HERE} ORDER BY id DESC LIMIT 1), 'epoch')"
 COMPARED = "UPDATE restores SET compared = true WHERE replaced = ANY($1)"
 MISSING = " (missing)"  # Ends the name of a catalogue that went on after the backup, and that this server never had.
 

@@ -12,7 +12,7 @@ from kestrel.decisions.store_kinds import longest_overrun
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.links import LinkTerms
-from kestrel.model.settings import DELETE_TOKEN_LIFE, DELETION_PAUSED, LINKS, RESUME_AFTER, check_setting
+from kestrel.model.settings import DELETE_TOKEN_LIFE, DELETION_PAUSED, LINKS, RESTORED_AT, RESUME_AFTER, check_setting
 from kestrel.model.units import format_duration
 
 NOTE_TOKEN_LIFE = """
@@ -32,7 +32,7 @@ async def change(tx: Tx, values: Mapping[str, str]) -> None:
         raise UnsupportedOperation(
             f"Deletions decided before the restore may still land. Try again in {format_duration(left)}."
         )
-    if resuming and await ledger.uncompared(tx):
+    if resuming and await _is_uncompared(tx):
         raise UnsupportedOperation(
             "The last restore has not finished sparing what was saved since its backup. "
             "If it is no longer running, finish it on a catalogue machine: kestrel recover"
@@ -53,6 +53,10 @@ async def change_link(tx: Tx, ends: tuple[str, str], anew: Callable[[LinkTerms |
     if (terms := anew(stated.pop(ends, None))) and terms != LinkTerms(*ends):
         stated[ends] = terms
     await change(tx, {LINKS.key: msgspec.json.encode(list(stated.values())).decode()})
+
+
+async def _is_uncompared(tx: Tx) -> bool:
+    return any([await ledger.uncompared(each) for each in (await tx.everywhere() if tx.grid[RESTORED_AT] else [tx])])
 
 
 async def note_token_life(tx: Tx, values: Mapping[str, str]) -> None:

@@ -74,6 +74,18 @@ async def _remove(tx: Tx, name: str, this_try: tries.Try | None) -> None:
         tries.finish(tx, [this_try._replace(whole=True)])
 
 
+async def clear(tx: Tx, store: Store) -> None:
+    """For a cell that was restored to before the store's removal."""
+    try:
+        await _refuse_if_used(tx, store)
+    except UnsupportedOperation as refusal:
+        raise UnsupportedOperation(
+            f"The other cells have removed a store that the backup of cell {tx.grid.cell} needs. {refusal.message} "
+            "Restore a later backup of that cell, or all cells together."
+        ) from None
+    await tx.execute(SQL.clear, store.id)
+
+
 async def _refuse_if_used(tx: Tx, store: Store) -> None:
     rules, locks = await tx.value(SQL.rules_using, store.id), await tx.value(SQL.locks, store.id)
     replicas, _ = (await stores.contents(tx, [store.id]))[store.id]

@@ -51,6 +51,19 @@ async def follow(tx: Tx, ids: Collection[int]) -> None:
         await home.execute(SQL.forget_erased, own)
 
 
+async def take_own(source: Tx, home: Tx, ids: list[int]) -> None:
+    """With `take_upward`, the other way round: for a home that has gone back behind one of its parts."""
+    await home.execute(SQL.set_following, "on")
+    await _follow_own(source, home, ids)
+    await home.execute(SQL.set_following, "off")
+
+
+async def take_upward(source: Tx, home: Tx, ids: list[int]) -> None:
+    await home.execute(SQL.set_following, "on")
+    await _follow_upward(source, home, ids)
+    await home.execute(SQL.set_following, "off")
+
+
 async def _follow_own(home: Tx, part: Tx, ids: list[int]) -> None:
     await part.lock(Gate.FOLLOWING, ids)
     tables = rows.DIDS, rows.COLLECTIONS, rows.ERASURES, rows.RULES, rows.CLASHES
@@ -109,6 +122,6 @@ async def _follow_upward(home: Tx, part: Tx, ids: list[int]) -> None:
         windows.note_release(part, {row["child"] for row in gone})
         part.stirred.update(await part.column(SQL.rules_above, [row["parent"] for row in gone]))
     [placements] = await rows.differences(home, part, [rows.PLACEMENTS], ids)
-    await rows.drop(part, rows.PLACEMENTS, placements.gone)
+    await rows.drop(part, rows.PLACEMENTS, (row for row in placements.gone if parts.is_home(home, row["dataset"])))
     await rows.put(part, rows.PLACEMENTS, placed := placements.differing(["stores"]))
     await pending.add_walks(part, (Walk(row["dataset"], row["rule"]) for row in placed))

@@ -18,7 +18,10 @@ CREATE TABLE this_cell (
     serial_base bigint NOT NULL DEFAULT 0,  -- Where `orders_and_rights` stood when that revision came.
     -- Between these versions of the grid only the revision has changed, so no process need read the stores again.
     same_from   bigint NOT NULL DEFAULT 0,
-    same_until  bigint NOT NULL DEFAULT 0
+    same_until  bigint NOT NULL DEFAULT 0,
+    -- Until it has been mended after a restore: the cells that go back together, and the time of day that it reached.
+    restored_with integer[],
+    restored_to   timestamptz
 );
 CREATE TRIGGER changed BEFORE UPDATE OF id, revision ON this_cell EXECUTE FUNCTION raise_grid_version();
 

@@ -1,0 +1,101 @@
+"""Makes the parts of collections alike again, after some cells have gone back in time. See journal/restoring-cells.md.
+
+The cell that has come furthest is right, even against the home, and what is erased anywhere stays so. The cells that
+went back are closed meanwhile, so nothing that has a part in one of them can change.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection, Mapping
+from datetime import UTC, datetime
+from functools import partial
+from typing import NamedTuple
+
+from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.names import claims, homes, parts
+from kestrel.catalogue.parts import following, spreading
+from kestrel.model.cells import ID_BITS, home_of
+from kestrel.model.errors import Conflict
+from kestrel.model.timeline import WallTime
+
+SQL = statements_beside(__file__)
+
+PAGE = 100
+_PRESENT = datetime.max.replace(tzinfo=UTC)
+
+
+class _Held(NamedTuple):
+    cell: int
+    name: str
+    erased: bool
+
+
+class Mender:
+    def __init__(self, db: Database, reached: Mapping[int, WallTime]) -> None:
+        """`reached` says how far each of the cells that went back has come."""
+        self._db, self._reached = db, reached
+        self._containers: set[int] = set()  # Those that are mended.
+
+    async def mend_all(self) -> None:
+        for cell in self._db.grid.cells:
+            for home in self._db.grid.cells if cell in self._reached else self._reached:
+                await self._mend_pages(cell, SQL.spread if home == cell else SQL.parts, home)
+            if cell not in self._reached:
+                await self._mend_pages(cell, SQL.spread_to, cell, list(self._reached))
+
+    async def _mend_pages(self, cell: int, statement: str, home: int, *more: object) -> None:
+        after, end = home << ID_BITS, home + 1 << ID_BITS
+        while ids := await self._db.cell(cell).read(partial(_column, statement, (after, end, PAGE, *more))):
+            await self._mend(ids)
+            after = ids[-1]
+
+    async def _mend(self, ids: Collection[int]) -> None:
+        """Containers come before what is in them, so a link that is stale has gone before one comes that opposes it."""
+        held = await self._holders(list(ids))
+        groups: dict[tuple[int, int], list[int]] = defaultdict(list)
+        for id_, holders in held.items():
+            groups[home_of(id_), self._furthest(id_, holders)].append(id_)
+        for (home, furthest), some in groups.items():
+            above = await self._db.cell(furthest).read(partial(_column, SQL.parents, (some,)))
+            for container in set(above) - self._containers:
+                await self._mend([container])
+                self._containers.add(container)
+            holding = [(id_, one.cell) for id_ in some for one in held[id_] if one.cell != home and not one.erased]
+            await self._db.cell(home).run(partial(_make_alike, ids=some, furthest=furthest, holding=holding))
+
+    async def _holders(self, ids: list[int]) -> dict[int, list[_Held]]:
+        found = defaultdict(list)
+        for cell, rows in (await self._db.everywhere(lambda db: db.read(lambda tx: tx.rows(SQL.held, ids)))).items():
+            for id_, name, erased in rows:
+                found[id_].append(_Held(cell, name, erased))
+        return found
+
+    def _furthest(self, id_: int, holders: list[_Held]) -> int:
+        best = max(holders, key=lambda h: (h.erased, self._reached.get(h.cell, _PRESENT), h.cell == home_of(id_)))
+        for other in holders:
+            if other.name != best.name or (best.erased and not other.erased and other.cell not in self._reached):
+                raise Conflict(
+                    f"Cell {best.cell} has {best.name}{' erased' * best.erased} where cell {other.cell} has "
+                    f"{other.name}, so they are not of one history. Restore a backup that was made after the last "
+                    "restore, or restore all cells."
+                )
+        return best.cell
+
+
+async def _column(statement: str, arguments: tuple[object, ...], tx: Tx) -> list[int]:
+    return await tx.column(statement, *arguments)
+
+
+async def _make_alike(home: Tx, ids: list[int], furthest: int, holding: list[tuple[int, int]]) -> None:
+    if (source := await home.at(furthest)) is not home:
+        await claims.permit(home, await source.column(SQL.names, ids))
+        await following.take_own(source, home, ids)
+        await home.execute(SQL.note_stated, ids)
+        await spreading.spread(home, await source.column(SQL.parents, ids), home.grid.cell)
+        await following.take_upward(source, home, ids)
+    await home.for_all(SQL.add_parts, holding)
+    listed = await home.rows(parts.LISTED, ids)
+    for cell, some in homes.by_cell({(id_, cell): cell for id_, cell in listed}).items():
+        await spreading.spread(home, await home.column(SQL.parents, [id_ for id_, _ in some]), cell)
+    await following.follow(home, ids)

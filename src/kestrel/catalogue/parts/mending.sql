@@ -1,0 +1,26 @@
+-- name: parts
+SELECT id FROM dids WHERE id > $1 AND id < $2 ORDER BY id LIMIT $3;
+
+-- name: spread
+SELECT DISTINCT collection FROM parts WHERE collection > $1 AND collection < $2 ORDER BY collection LIMIT $3;
+
+-- name: spread_to
+SELECT DISTINCT collection FROM parts WHERE collection > $1 AND collection < $2 AND cell = ANY($4::int[])
+ORDER BY collection LIMIT $3;
+
+-- name: held
+SELECT id, scope || ':' || name, state = 'erased' FROM dids WHERE id = ANY($1::bigint[]);
+
+-- name: parents
+SELECT DISTINCT parent FROM links
+WHERE child = ANY($1::bigint[]) AND EXISTS (SELECT FROM names WHERE id = parent OFFSET 0);
+
+-- name: names
+SELECT scope || ':' || name FROM dids WHERE id = ANY($1::bigint[])
+UNION ALL SELECT uuid::text FROM rules WHERE did = ANY($1) AND NOT ended;
+
+-- name: note_stated
+INSERT INTO stated_rules SELECT uuid, did FROM rules WHERE did = ANY($1::bigint[]) AND NOT ended ON CONFLICT DO NOTHING;
+
+-- name: add_parts
+INSERT INTO parts SELECT * FROM unnest($1::bigint[], $2::int[]) ON CONFLICT DO NOTHING;

@@ -1,0 +1,157 @@
+"""Brings cells that have been restored to agree with each other and with the rest, and then opens them.
+
+Any step may be repeated. See journal/restoring-cells.md.
+"""
+
+import asyncio
+from collections.abc import AsyncIterator, Collection, Iterable, Iterator
+from contextlib import asynccontextmanager, closing, contextmanager, suppress
+from functools import partial
+from typing import Any, NamedTuple
+from uuid import UUID
+
+import asyncpg
+
+from kestrel.catalogue.cells import copying, following, grid_changes
+from kestrel.catalogue.db import verdicts
+from kestrel.catalogue.db.database import Database, side_by_side
+from kestrel.catalogue.db.directory import A_STATEMENT
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.erasure import restore
+from kestrel.catalogue.grid import store_removal
+from kestrel.catalogue.parts.following import send
+from kestrel.catalogue.parts.mending import Mender
+from kestrel.model.cells import ID_BITS, Cell
+from kestrel.model.directory import Name, mark_of
+from kestrel.model.errors import Conflict
+from kestrel.model.names import Did
+from kestrel.model.timeline import WallTime
+
+SQL = statements_beside(__file__)
+
+
+class Closure(NamedTuple):
+    fellows: list[int]  # The cells that were to be restored together, itself included.
+    reached: WallTime
+
+
+@contextmanager
+def opened(url: str) -> Iterator[Database]:
+    """A way into a cell, and from it into the others, whether or not they are closed."""
+    with closing(Database(url, "restore", size=1)) as db:
+        db.pool.enters_closed, db.send = True, send
+        yield db
+
+
+async def take_latest_grid(db: Database, others: Iterable[Database]) -> None:
+    """For a backup that has been loaded, since the others' rows may name stores and accounts that it lacks.
+
+    Cell 0 then leaves a gap in its revisions, so that each cell copies its grid whole, whatever it has followed so far.
+    """
+    exports: list[copying.Export] = []
+    for other in others:
+        async with other.snapshot() as tx:
+            exports = [max([*exports, await copying.export(tx)], key=lambda one: one.revision)]
+
+    async def work(tx: Tx) -> None:
+        for latest in exports:
+            tables = {name: rows for name, rows in latest.tables.items() if name != "cells"}
+            await following.leap_to(tx, latest._replace(tables=tables))
+        if not tx.grid.cell:
+            await tx.connection.execute(SQL.leave_gap)
+
+    await db.run(work, long=True)
+
+
+async def close(tx: Tx, fellows: Collection[int], reached: WallTime) -> None:
+    """From the commit on, the cell is silent to all but a restore."""
+    await tx.execute(SQL.close, sorted(fellows), reached)
+
+
+async def closure(tx: Tx) -> Closure | None:
+    row = await tx.row(SQL.closure)
+    return Closure(*row) if row else None
+
+
+async def note_places(tx: Tx, cells: Collection[Cell]) -> None:
+    """In one cell, since it cannot follow cell 0 before it knows where that is."""
+    await tx.execute("SELECT set_config('kestrel.following', 'on', true)")
+    await tx.for_all(SQL.note_places, (cell[:4] for cell in cells))
+
+
+async def awaited(db: Database) -> list[int]:
+    """The cells that have yet to be restored, with some that have been."""
+    closed = await _closed(db)
+    return sorted({cell for one in closed.values() for cell in one.fellows} - closed.keys())
+
+
+async def mend(db: Database) -> None:
+    """`db` is cell 0, as `opened` gives it."""
+    async with _alone(db):
+        if not (closed := await _closed(db)):
+            return
+        if left := await awaited(db):
+            raise Conflict(f"The restore has yet to be run for cell {', '.join(map(str, left))}.")
+        await db.everywhere(_settle_crossings)
+        await grid_changes.make(db, restore.outwait_old_tokens, long=True)
+        await _pass_used_ids(db)
+        await Mender(db, {cell: one.reached for cell, one in closed.items()}).mend_all()
+        if any(not cell or db.grid.cells[cell].directory for cell in closed):
+            await side_by_side(_claim_again(db.cell(cell)) for cell in db.grid.cells if cell)
+        await db.run(_open)
+
+
+@asynccontextmanager
+async def _alone(db: Database) -> AsyncIterator[None]:
+    """A second mender would go on after the first had opened the cells."""
+    connection = await db.pool.connect()
+    try:
+        await connection.execute("SET transaction_timeout = 0")
+        await connection.execute("SELECT pg_advisory_lock(hashtext('mending'))")
+        yield
+    finally:
+        connection.terminate()
+
+
+async def _closed(db: Database) -> dict[int, Closure]:
+    return {cell: one for cell, one in (await db.everywhere(lambda each: each.read(closure))).items() if one}
+
+
+async def _settle_crossings(db: Database) -> None:
+    """One whose leader has gone back to before its verdict is void. Those that are going on need no help."""
+    for branch in await db.read(lambda tx: verdicts.prepared(tx.connection)):
+        with suppress(asyncpg.LockNotAvailableError):
+            await verdicts.settle(db.reach, branch)
+
+
+async def _pass_used_ids(db: Database) -> None:
+    """Or a new collection or rule would get the id of one that another cell has a part of."""
+    starts = [cell << ID_BITS for cell in db.grid.cells]
+    seen = await db.everywhere(lambda each: each.read(lambda tx: tx.rows(SQL.last_ids, starts)))
+    for cell, rows in zip(db.grid.cells, zip(*seen.values(), strict=True), strict=True):
+        await db.cell(cell).run(partial(_execute, SQL.pass_ids, list(map(max, zip(*rows, strict=True)))))
+
+
+async def _execute(statement: str, arguments: list[Any], tx: Tx) -> list[asyncpg.Record]:
+    return await tx.rows(statement, *arguments)
+
+
+async def _claim_again(db: Database) -> None:
+    """Gives a directory that went back all the names of this cell, once none is being made on a claim that it lost."""
+    cell, since = db.grid.cell, await db.read(Tx.wall)
+    while await db.read(lambda tx: tx.value(store_removal.SQL.older_transactions, since)):
+        await asyncio.sleep(0.1)
+    # An early path becomes a file, so it is read before that.
+    for statement, after in (SQL.early_names, 0), (SQL.names, cell << ID_BITS), (SQL.rule_ids, UUID(int=0)):
+        while rows := await db.run(partial(_execute, statement, [after, A_STATEMENT]), long=True):
+            names: list[Name] = [Did(*name) if name else key for key, *name in rows if name or mark_of(key) != cell]
+            found = await db.insist(partial(db.directory.ask, dict.fromkeys(names, cell)))
+            if stray := next((name for name in names if isinstance(name, Did) and found[name] != cell), None):
+                raise Conflict(f"Both cell {cell} and cell {found[stray]} have {stray}. Restore all cells together.")
+            after = rows[-1][0]
+
+
+async def _open(tx: Tx) -> None:
+    for each in await tx.everywhere():
+        await each.execute(SQL.open)

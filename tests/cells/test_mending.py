@@ -1,0 +1,127 @@
+"""Any cells go back to any moments of a random history. Once mended they agree, and the history goes on."""
+
+import os
+import random
+from contextlib import AsyncExitStack, closing
+from dataclasses import replace
+from functools import partial
+from urllib.parse import urlsplit
+
+import pytest
+
+from kestrel.catalogue.cells import comparison
+from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.names import homes
+from kestrel.catalogue.restoring import mending
+from kestrel.launcher.postgres import connected, with_database
+from kestrel.model.errors import Conflict, ServiceUnavailable
+from tests.cells.test_against_one import answer, seen
+from tests.support.cells import cell_at, running_cells
+from tests.support.history import STORES, History, set_zone
+from tests.support.rig import Rig, did
+from tests.support.world import World
+
+SEEDS = range(*map(int, os.environ.get("KESTREL_SEEDS", "0 6").split()))
+SHARED = """SELECT jsonb_build_array(name, c.open, e.stage,
+    ARRAY(SELECT uuid FROM rules WHERE did = d.id AND NOT ended ORDER BY 1),
+    ARRAY(SELECT parent FROM links WHERE child = d.id ORDER BY 1),
+    ARRAY(SELECT file FROM contents WHERE dataset = d.id ORDER BY 1))
+    FROM names d JOIN collections c USING (id) LEFT JOIN erasures e ON e.did = d.id"""
+
+
+class Backups(AsyncExitStack):
+    def __init__(self, server):
+        super().__init__()
+        self._server, self._taken = server, {}
+
+    async def take(self, world, cell):
+        url, reached = world.rigs[cell].config.database_url, await world.rigs[cell].db.read(Tx.wall)
+        name = urlsplit(url).path[1:]
+        async with connected(self._server.url()) as admin:
+            await admin.execute("SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity WHERE datname = $1", name)
+            await admin.execute(f"CREATE DATABASE {name}_b TEMPLATE {name}")
+        self._taken[cell] = with_database(url, f"{name}_b"), reached
+
+    async def put_back(self, world, fellows=()):
+        """Returns the cells' URLs. Those that have a backup are closed."""
+        urls = [self._taken.get(cell, [rig.config.database_url])[0] for cell, rig in enumerate(world.rigs)]
+        for cell, url in enumerate(urls):
+            with closing(Database(url)) as db:
+                await db.run(partial(mending.note_places, cells=[cell_at(*each) for each in enumerate(urls)]))
+                if cell in self._taken:
+                    await db.run(partial(mending.close, fellows=fellows or self._taken, reached=self._taken[cell][1]))
+        if 0 in self._taken:
+            with mending.opened(urls[0]) as db:
+                await mending.take_latest_grid(db, [db.beside(cell_at(*each)) for each in enumerate(urls)][1:])
+        return urls
+
+    async def restore(self, world):
+        urls = await self.put_back(world)
+        with mending.opened(urls[0]) as db:
+            await mending.mend(db)
+        rigs = [Rig(replace(world.rigs[0].config, database_url=url), world.rigs[0].sites) for url in urls]
+        for rig in rigs:
+            self.push_async_callback(rig.context.close)
+            await rig.db.refresh_grid()
+        restored = World(rigs)
+        restored.ids = dict(world.ids)
+        return restored
+
+
+@pytest.fixture
+async def backups(postgres_server, cells):
+    async with Backups(postgres_server) as made:
+        yield made
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+async def test_cells_that_went_back_agree_again_and_the_others_lose_nothing(postgres_server, tmp_path, seed):
+    luck, steps = random.Random(seed), iter(History(2000 + seed))
+    back_to = {cell: luck.randrange(8, 60) for cell in luck.sample(range(3), 1 + seed % 3)}
+    async with (
+        running_cells(postgres_server, tmp_path, 3, {name: {} for name in STORES}) as rigs,
+        Backups(postgres_server) as backups,
+    ):
+        await set_zone(world := World(rigs), "CD")
+        for number, (what, act) in zip(range(60), steps, strict=False):
+            for cell in (cell for cell in back_to if back_to[cell] == number):
+                print("backup of", cell)
+                await backups.take(world, cell)
+            print(what, "->", await answer(act, world))
+            await world.evaluate()
+        had, world = await world.sql(SHARED), await backups.restore(world)
+        assert not await world.differences() and not await comparison.differences(world.db)
+        for cell, rows in enumerate(await world.sql(SHARED)):
+            assert cell in back_to or [row for row in had[cell] if row not in rows] == []
+        for cell, names in enumerate(await world.sql("SELECT name FROM dids d, this_cell c WHERE d.id >> 48 = c.id")):
+            assert await homes.locate(world.db, map(did, names)) == dict.fromkeys(map(did, names), cell)
+        for _, (what, act) in zip(range(25), steps, strict=False):
+            await seen(world)
+            print(what, "->", await answer(act, world))
+        await seen(world)
+        assert not await world.breaches()
+
+
+async def test_a_home_gets_back_what_it_had_spread_and_gives_none_of_its_ids_out_again(cells, backups):
+    await backups.take(world := World(cells), 1)
+    await world.create("d", cell=1)
+    await world.upload("f", "A", dataset="d", cell=2)
+    rule = await world.add_rule("d", "A")
+    world = await backups.restore(world)
+    await world.evaluate()
+    assert (await world.progress(rule)).ok == 1
+    assert await world.create("e", cell=1) > await world.id_of("d")
+    await world.attach("e", "f")
+    await world.add_rule("e", "B")
+    await world.evaluate()
+    assert await world.locked_at("f") == {"A", "B"} and not await world.breaches()
+
+
+async def test_a_cell_serves_nobody_until_all_that_go_back_with_it_have(cells, backups):
+    await backups.take(world := World(cells), 1)
+    urls = await backups.put_back(world, fellows=[1, 2])
+    with mending.opened(urls[0]) as db, pytest.raises(Conflict, match="yet to be run for cell 2"):
+        await mending.mend(db)
+    with closing(Database(urls[1])) as db, pytest.raises(ServiceUnavailable, match="being restored"):
+        await db.refresh_grid()
