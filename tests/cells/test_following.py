@@ -539,11 +539,20 @@ async def test_old_changes_go_once_every_cell_has_them(cells):
     assert await sql(cells[0], "SELECT becomes -> 'capacity' FROM grid_changes") == [(2,)]
 
 
-async def test_a_cell_follows_no_grid_with_a_gap_or_one_that_went_back(cells):
-    [latest, *_] = await revisions(cells)
+async def test_a_cell_takes_the_whole_grid_where_changes_are_missing(cells):
+    await cells[0].db.run(lambda tx: stores.change(tx, "A", capacity=2))
+    await cells[0].db.run(lambda tx: stores.save(tx, {"T": {"url": "https://localhost:1/t/", "tape": True}}))
+    await sql(cells[0], "DELETE FROM limits")
     await sql(cells[0], "DELETE FROM grid_changes")
-    for revision, complaint in ((latest - 1, "no longer has the changes"), (latest + 1, "later grid than cell 0")):
-        await sql(cells[1], "UPDATE this_cell SET revision = $1", revision)
-        with pytest.raises(Conflict, match=complaint):
-            await following.keep_up(cells[1].db)
+    for rig in cells:
+        await following.keep_up(rig.db)
+        assert await value(rig, "SELECT capacity FROM stores WHERE name = 'A'") == 2
+    assert not await comparison.differences(cells[0].db)
+
+
+async def test_a_cell_follows_no_grid_that_went_back(cells):
+    [latest, *_] = await revisions(cells)
+    await sql(cells[1], "UPDATE this_cell SET revision = $1", latest + 1)
+    with pytest.raises(Conflict, match="later grid than cell 0"):
+        await following.keep_up(cells[1].db)
     await sql(cells[1], "UPDATE this_cell SET revision = $1", latest)

@@ -53,7 +53,7 @@ class Backups(AsyncExitStack):
                     await db.run(partial(mending.close, fellows=fellows or self._taken, reached=self._taken[cell][1]))
         if 0 in self._taken:
             with mending.opened(urls[0]) as db:
-                await mending.take_latest_grid(db, [db.beside(cell_at(*each)) for each in enumerate(urls)][1:])
+                await mending.take_latest_grid(db, [cell_at(*each) for each in enumerate(urls)][1:])
         return urls
 
     async def restore(self, world):

@@ -13,7 +13,8 @@ import pytest
 from kestrel.catalogue.db import database
 from kestrel.catalogue.restoring import reprieves
 from kestrel.catalogue.views import feed
-from kestrel.launcher import restore
+from kestrel.launcher import restore, restore_source
+from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.plan import Plan
 from kestrel.model.errors import CannotAuthenticate, DataIdentifierNotFound, ServiceUnavailable
 
@@ -60,7 +61,7 @@ def resume(cluster):
 
 def restore_here(cluster, folder):
     """In this process, so that a test can step in."""
-    asyncio.run(restore.restore(Plan.load(cluster.directory), cluster.directory, folder))
+    asyncio.run(restore_source.restore(Plan.load(cluster.directory), cluster.directory, folder))
 
 
 def owner_of(cluster, did):
@@ -154,7 +155,7 @@ def test_a_restore_that_freezes_before_the_swap_lets_the_cluster_go_on(cluster, 
         return notes
 
     monkeypatch.setattr(restore, "_take_over", and_then_freeze)
-    with pytest.raises(restore.LaunchError, match="Nothing was changed"):
+    with pytest.raises(LaunchError, match="Nothing was changed"):
         restore_here(cluster, tmp_path / "backup")
     assert names_in(cluster, "demo:meanwhile") == []
 

@@ -9,7 +9,7 @@ import pytest
 
 from kestrel.launcher.plan import Plan
 from kestrel.launcher.postgres import with_database
-from kestrel.launcher.restore import restore
+from kestrel.launcher.restore_source import restore
 from tests.faults import clocks
 from tests.support.nodes import Nodes
 from tests.support.released import DATASETS, GRID, RELEASES, SETTINGS, ReleasedCluster
@@ -112,7 +112,7 @@ def test_a_restore_compares_with_its_catalogue_even_if_that_was_never_migrated(c
         cluster.cli("backup", tmp_path / "backup")
         cluster.cli("erase", "demo:set", "--undo")
         cluster.cli("upload", tmp_path / "newer", "--to", "A", "--dataset", "demo:set")
-        replaced, comparison = asyncio.run(
+        _, replaced, comparison, _ = asyncio.run(
             restore(Plan.load(cluster.directory), cluster.directory, tmp_path / "backup")
         )
         cluster.upgrade()

@@ -15,11 +15,18 @@ from kestrel.catalogue.restoring import reprieves
 from kestrel.launcher import backup, comparison, restore, tools
 from kestrel.launcher.plan import Plan
 from kestrel.launcher.postgres import connected
+from kestrel.launcher.restoring_cells import Fellowship
 from kestrel.model.errors import ServiceUnavailable
 from tests.support.cluster import wait_until
 
 GONE = Server("127.0.0.1", 1)
 WATCH = primary.Lookout._watch
+
+
+async def swap_in(plan, directory, folder):
+    alone = Fellowship(plan.groups(directory), ())
+    async with restore.staged_beside(plan, directory, folder, restore.Circumstances(), alone) as swap:
+        return await swap()
 
 
 @pytest.fixture
@@ -61,7 +68,7 @@ async def test_a_failover_ends_a_dump_or_a_restore_that_waits_for_its_server(
     await backup.back_up(cluster.database_url, tmp_path / "dump")
     monkeypatch.setattr(backup, "_run", deposed_and_silent)
     for work in (
-        lambda: restore.swap_in(plan, cluster.directory, tmp_path / "dump", restore.Circumstances()),
+        lambda: swap_in(plan, cluster.directory, tmp_path / "dump"),
         lambda: backup.back_up(plan.catalogue.url(cluster.directory), tmp_path / "another"),
     ):
         with pytest.raises(ServiceUnavailable, match="another primary"):
@@ -84,13 +91,13 @@ async def test_no_part_of_a_restore_turns_to_a_deposed_primary(cluster, plan, tm
 
     await backup.back_up(cluster.database_url, tmp_path / "dump")
     monkeypatch.setattr(restore, "_load", loaded)
-    retired, _ = await restore.swap_in(plan, cluster.directory, tmp_path / "dump", restore.Circumstances())
+    retired, _ = await swap_in(plan, cluster.directory, tmp_path / "dump")
     assert retired
 
 
 async def swapped(cluster, plan, tmp_path):
     await backup.back_up(cluster.database_url, tmp_path / "dump")
-    retired, _ = await restore.swap_in(plan, cluster.directory, tmp_path / "dump", restore.Circumstances())
+    retired, _ = await swap_in(plan, cluster.directory, tmp_path / "dump")
     return retired
 
 

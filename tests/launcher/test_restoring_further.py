@@ -211,6 +211,6 @@ def test_a_second_restore_that_dies_keeps_the_password_of_a_first_that_died(star
         time.sleep(1)  # A restore names the replaced catalogue by the second in which it began.
         monkeypatch.setattr(restore, "swapping", partial(dying, swaps))
         with pytest.raises(ServiceUnavailable, match="power"):
-            asyncio.run(restore.restore(Plan.load(cluster.directory), cluster.directory, tmp_path / "backup"))
+            asyncio.run(restore_source.restore(Plan.load(cluster.directory), cluster.directory, tmp_path / "backup"))
     assert "new password" in cluster.cli("recover").stderr
     cluster.cli("account", "list")

@@ -991,7 +991,7 @@ MUTATIONS = {
     ),
     "restore-unfinished": skipping(
         "catalogue/grid/settings.py",
-        "await ledger.uncompared(tx)",
+        "await _is_uncompared(tx)",
         f"{OF_RESTORE}deletion_stays_paused_until_a_restore_that_was_cut_short_is_finished",
     ),
     "restore-earlier-catalogues": Mutation(

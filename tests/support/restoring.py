@@ -26,7 +26,7 @@ async def restored_beside(rig, server, folder, minutes=0):
                 rights = await old.read(revocations.read)
                 await restored.db.run(lambda tx: revocations.repeat(tx, rights))
             async with witnesses.called(lambda _: rig.config.database_url, restores) as called:
-                print(*await reprieves.repeat(restored.db, called, print), sep="\n")
+                print(*await reprieves.repeat({restored.db: called}, print), sep="\n")
             yield restored
             assert await restored.breaches() == []
         finally:

@@ -11,7 +11,7 @@ from kestrel.catalogue.db.database import Database
 from kestrel.client import Client
 from kestrel.client.private_files import write_private
 from kestrel.client.profile import read_rucio_config
-from kestrel.launcher import cells, local
+from kestrel.launcher import local
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.locks import locked
@@ -34,7 +34,6 @@ async def add(directory: Directory, say: Callable[[str], None], *, wait: bool) -
         number = int(note.read_text()) if note.exists() else len(plan.cell_numbers)
         if number not in plan.cell_numbers:
             local.add_cell(plan)
-            cells.refuse_backup(plan)
             plan.added.append(number)
             write_private(note, str(number))
             plan.save(directory)

@@ -9,7 +9,7 @@ from functools import partial
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.restoring import reports
 from kestrel.launcher.archive.archiver import Job
-from kestrel.launcher.directory import Directory
+from kestrel.launcher.directory import Directory, cell_folder
 from kestrel.launcher.plan import Plan
 from kestrel.launcher.supervisor import Program, kestrel_run
 
@@ -19,28 +19,31 @@ _FIRST_CUT = 30.0  # A large catalogue's first base takes longer, and does not h
 
 
 def job(plan: Plan, directory: Directory) -> Job | None:
-    catalogue, options = plan.catalogue, plan.options
-    if not (catalogue and (admin_url := catalogue.admin_url(directory)) and options["backup.to"]):
+    """For the directory's cell. All report to cell 0."""
+    options = plan.options
+    if not (plan.catalogue and options["backup.to"] and (group := plan.groups(directory)[directory.cell]).admin_url):
         return None
-    policy = options["backup.to"], options["backup.every"], options["backup.keep"]
-    nodes = [directory.postgres_data(name) for name in catalogue.names()]
-    return Job(catalogue.names()[0], *policy, admin_url, catalogue.url(directory), nodes)
+    policy = cell_folder(options["backup.to"], directory.cell), options["backup.every"], options["backup.keep"]
+    writer, nodes = directory.program(group.catalogue.names()[0]), list(group.data_folders.values())
+    return Job(writer, *policy, group.admin_url, plan.database_url(directory.at(0)), nodes)
 
 
 def programs(plan: Plan, directory: Directory) -> list[Program]:
-    command = kestrel_run("backup", f"--dir={directory.root}")
-    return [Program("backup", "backup", command, patience=10)] if job(plan, directory) else []
+    command = kestrel_run("backup", f"--dir={directory.root}", f"--cell={directory.cell}")
+    return [Program("backup", directory.program("backup"), command, patience=10)] if job(plan, directory) else []
 
 
 async def declare(plan: Plan, directory: Directory) -> bool:
     """Says whether a backup is expected of this machine. Returns whether one is of any."""
-    if not (plan.catalogue and (nodes := plan.catalogue.names())):
+    if not (plan.catalogue and (nodes := plan.groups(directory)[directory.cell].catalogue.names())):
         return False
-    folder = plan.options["backup.to"]
-    work = partial(reports.expect, writer=nodes[0], folder=folder and str(folder), every=plan.options["backup.every"])
+    writer, folder = directory.program(nodes[0]), (to := plan.options["backup.to"]) and cell_folder(to, directory.cell)
+    work = partial(
+        reports.expect, writer=writer, folder=str(folder) if folder else None, every=plan.options["backup.every"]
+    )
     if "backup.to" not in plan.given_options:  # Only an empty value ends a backup. One that is merely dropped shows.
-        work = partial(reports.note_dropped, writer=nodes[0])
-    with closing(Database(plan.database_url(directory), "launcher", size=1)) as db:
+        work = partial(reports.note_dropped, writer=writer)
+    with closing(Database(plan.database_url(directory.at(0)), "launcher", size=1)) as db:
         return bool(await db.run(work))
 
 

@@ -11,13 +11,15 @@ from pathlib import Path
 import asyncpg
 
 from kestrel.catalogue.db import migrate
-from kestrel.catalogue.db.database import PATIENCE
+from kestrel.catalogue.db.database import PATIENCE, side_by_side
 from kestrel.catalogue.db.fences import FENCE
 from kestrel.client.private_files import move_durably, write_private
 from kestrel.launcher import binaries, tools
+from kestrel.launcher.directory import cell_folder
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.one_primary import one_primary
 from kestrel.launcher.postgres import connected
+from kestrel.model.cells import Cell
 
 _CHECKSUMS = "SHA256SUMS"  # pg_restore loads a table whose file is cut short without a word.
 _JOBS = "--jobs=4"
@@ -25,25 +27,43 @@ _TABLESPACES = "SELECT quote_ident(spcname) FROM pg_tablespace WHERE has_tablesp
 
 
 async def back_up(url: str, folder: Path, *, live: bool = True) -> None:
-    """One consistent view, taken while the cluster works. The folder appears only when it is complete."""
+    """One consistent view of each cell, taken while the cluster works. The folder appears only when it is complete."""
     if folder.exists():
         raise LaunchError(f"{folder} exists, and a backup is never overwritten. Name a new folder.")
-    draft = folder.with_name(f"{folder.name}.partial-{os.getpid()}")
+    urls = await _cells(url) if live else {0: url}
+    drafts = {cell: folder.with_name(f"{folder.name}.partial-{os.getpid()}-{cell}") for cell in urls}
     try:
-        async with one_primary(url, "No dump was kept: take it again.") as one, migrate.held_off(url := one.url(url)):
-            if live:
-                await _mark(url)
-            current = not live or await _is_current(url)
-            await _run("pg_dump", url, "--format=directory", "--compress=lz4", _JOBS, f"--file={draft}")
-        write_private(draft / _CHECKSUMS, _checksums(draft))
-        move_durably(draft, folder)
+        current = await side_by_side(_dump(urls[cell], drafts[cell], live) for cell in urls)
+        for cell in filter(None, urls):
+            cell_folder(drafts[0], cell).parent.mkdir(0o700, exist_ok=True)
+            move_durably(drafts[cell], cell_folder(drafts[0], cell))
+        move_durably(drafts[0], folder)
     finally:
-        shutil.rmtree(draft, ignore_errors=True)
-    if not current:
+        for draft in drafts.values():
+            shutil.rmtree(draft, ignore_errors=True)
+    if not all(current):
         raise LaunchError(
             f"The dump in {folder} is whole, but may lack acknowledged writes: no standby confirmed that its server "
             "is still the primary. Take another once the catalogue takes writes."
         )
+
+
+async def _cells(url: str) -> dict[int, str]:
+    async with connected(url) as connection:
+        several = await connection.fetchval("SELECT to_regclass('cells')")
+        cells = [Cell(*row) for row in await connection.fetch("SELECT * FROM cells")] if several else []
+    return {cell.id: cell.url(url) for cell in cells} or {0: url}
+
+
+async def _dump(url: str, folder: Path, live: bool) -> bool:
+    """Returns whether it is sure to have every acknowledged write."""
+    async with one_primary(url, "No dump was kept: take it again.") as one, migrate.held_off(url := one.url(url)):
+        if live:
+            await _mark(url)
+        current = not live or await _is_current(url)
+        await _run("pg_dump", url, "--format=directory", "--compress=lz4", _JOBS, f"--file={folder}")
+    write_private(folder / _CHECKSUMS, _checksums(folder))
+    return current
 
 
 async def _is_current(url: str) -> bool:

@@ -1,22 +1,37 @@
 """Makes the groups of a plan the cells of one catalogue. Each step may be repeated."""
 
+import asyncio
 import os
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from contextlib import closing
 from functools import partial
 
+import asyncpg
+
 from kestrel.catalogue.cells import grid_changes, joining, opening
+from kestrel.catalogue.db.connections import CONNECTION_ERRORS
 from kestrel.catalogue.db.database import Database, side_by_side
 from kestrel.catalogue.db.migrate import migrate
+from kestrel.catalogue.restoring import mending
 from kestrel.launcher import founding
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.group import Group
 from kestrel.launcher.plan import Plan
-from kestrel.launcher.postgres import connected
+from kestrel.launcher.postgres import OWNER, connected
 from kestrel.model.cells import Cell
 
 # A cell is asked about itself, so that one which is away keeps no other from starting.
 _JOINED = "SELECT EXISTS (SELECT FROM cells JOIN this_cell USING (id) WHERE id = $1)"
+_BEGUN = "SELECT id > 0 FROM this_cell"
+_LISTED = "SELECT EXISTS (SELECT FROM cells WHERE id = $1)"
+_CLOSED = "SELECT restored_with IS NOT NULL FROM this_cell"
+_EMPTY = "SELECT restored_with = '{}' FROM this_cell"
+_UNMADE = (
+    asyncpg.InvalidCatalogNameError,
+    asyncpg.InvalidAuthorizationSpecificationError,
+    asyncpg.UndefinedTableError,
+    asyncpg.UndefinedColumnError,
+)
 _CAN_CROSS = "SELECT current_setting('max_prepared_transactions') <> '0'"
 
 
@@ -25,15 +40,41 @@ def require_switch() -> None:
         raise LaunchError("Several cells are experimental. To try them, set KESTREL_EXPERIMENTAL_CELLS=1.")
 
 
-def refuse_backup(plan: Plan) -> None:
-    if plan.options["backup.to"] and plan.cells:
-        raise LaunchError("A catalogue of several cells cannot be backed up yet, and backup.to is set.")
+async def awaits_restore(first: Group, group: Group) -> str | None:
+    """Why the cell cannot work until then. Its machine starts all the same, since a restore needs its servers."""
+    cell = group.cell
+    if await _says(group, _EMPTY) or (cell and not await _says(group, _BEGUN) and await _says(first, _LISTED, cell)):
+        return f"Cell {cell} is empty. Restore it with: kestrel restore FOLDER --cell {cell}"
+    if await _says(group, _CLOSED):
+        return f"The restore of cell {cell} is not finished. Run `kestrel recover`, or the restore again."
+    return None
 
 
-async def require_one(url: str, what: str) -> None:
-    async with connected(url) as connection:
-        if await connection.fetchval("SELECT to_regclass('cells')") and await connection.fetch("SELECT FROM cells"):
-            raise LaunchError(f"A catalogue of several cells cannot be {what} yet. Nothing was changed.")
+async def close_if_new(groups: Sequence[Group]) -> str | None:
+    """A cell 0 that was founded in place of a lost one must not say that the other cells' names do not exist."""
+    if len(groups) < 2 or not groups[0].admin_url or await _says(groups[0], _LISTED, 1):
+        return None
+    if not await _says(groups[1], _JOINED, 1) or await _says(groups[0], _LISTED, 1):
+        return None
+    with mending.opened(groups[0].url) as db:
+        await db.run(mending.close_for_good)
+    return await awaits_restore(groups[0], groups[0])
+
+
+async def _says(group: Group, question: str, *arguments: object) -> bool:
+    """Not if it has yet to be made or migrated."""
+    while True:
+        try:
+            if group.admin_url:  # Among several nodes, a refused login looks like a silence.
+                async with connected(group.admin_url) as admin:
+                    if not await admin.fetch("SELECT FROM pg_database WHERE datname = $1", OWNER, timeout=5):
+                        return False
+            async with connected(group.url) as connection:
+                return bool(await connection.fetchval(question, *arguments, timeout=5))
+        except _UNMADE:
+            return False
+        except (asyncpg.InterfaceError, *CONNECTION_ERRORS):
+            await asyncio.sleep(0.05)
 
 
 async def has_joined(group: Group) -> bool:
@@ -69,9 +110,9 @@ async def wait_until_it_can_cross(first: Group) -> None:
 
 async def join(first: Group, new: Group, plan: Plan) -> None:
     directory = new.cell in plan.directories
-    cell = (await _cell(new))._replace(births=None if new.cell in plan.added else not directory, directory=directory)
+    cell = (await place_of(new))._replace(births=None if new.cell in plan.added else not directory, directory=directory)
     with closing(_database(first)) as db:
-        await joining.join(db, (await _cell(first))._replace(births=True), cell)
+        await joining.join(db, (await place_of(first))._replace(births=True), cell)
 
 
 async def spread(first: Group) -> None:
@@ -97,5 +138,5 @@ def _database(group: Group) -> Database:
     return Database(group.url, "launcher", size=1)
 
 
-async def _cell(group: Group) -> Cell:
+async def place_of(group: Group) -> Cell:
     return Cell.at(group.cell, group.url)._replace(system=await founding.system_of(group.url))

@@ -2,8 +2,8 @@
 
 import csv
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator
-from contextlib import closing, contextmanager
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import AsyncExitStack, contextmanager
 from functools import partial
 from hashlib import blake2b
 from itertools import chain, islice
@@ -14,7 +14,7 @@ from kestrel.catalogue.db.connections import CONNECTION_ERRORS
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.grid import ledger
 from kestrel.catalogue.grid.ledger import MISSING, Restore
-from kestrel.catalogue.restoring import differences, newer, origins, reprieves, witnesses
+from kestrel.catalogue.restoring import differences, mending, newer, origins, reprieves, witnesses
 from kestrel.catalogue.restoring.newer import Lost
 from kestrel.catalogue.restoring.replaced import Replaced
 from kestrel.client.private_files import sync, write_private
@@ -39,36 +39,65 @@ async def compare_after_swap(url: str, directory: Directory) -> Comparison:
 
 
 async def compare(url: str, directory: Directory) -> Comparison:
-    """Spares what those had spared, and lists what the backup lacks. Only then may deletion resume."""
-    with closing(Database(url, "restore", size=1)) as db:
-        if not (restores := await db.read(ledger.uncompared)):
+    """Spares what those had spared, and lists what the backup lacks. Only then may deletion resume.
+
+    `url` is cell 0's. Each cell that was restored is first mended, and then compared with its own earlier selves.
+    """
+    with mending.opened(url) as first:
+        await first.read(mending.closure)
+        await mending.mend(first)
+        uncompared = await first.everywhere(lambda db: db.read(ledger.uncompared))
+        if not (restored := {first.cell(cell): restores for cell, restores in uncompared.items() if restores}):
             return Comparison([], Counter(), None)
-        line = await db.read(witnesses.line_of)
-        path, counts = directory.root / f"lost-{restores[-1].at:%Y%m%d_%H%M%S}.csv", Counter[str]()
+        latest = max(restores[-1].at for restores in restored.values())
+        path, counts = directory.root / f"lost-{latest:%Y%m%d_%H%M%S}.csv", Counter[str]()
         with _listing(path, counts) as note:
-
-            async def list_losses(restore: Restore, old: Replaced) -> None:
-                related = await old.read(witnesses.line_of) == line
-                fork = await origins.fork_of(db, old) if related else None
-                lists = [newer.lost(db, old, restore._replace(since=fork.began) if fork else restore)]
-                for things in lists + ([differences.lost(db, old)] if related else []):
-                    async for thing in fork.own(things) if fork else things:
-                        note(thing)
-
-            async with one_primary(url, "It is safe to try again.") as one:
-                url_of = partial(with_database, one.url(url))
-                async with witnesses.called(url_of, restores, line) as sparing:
-                    notes = await reprieves.repeat(db, sparing, note)
-                    notes += chain(*await sparing.each(lambda _, old: differences.protect(db, old)))
-                async with witnesses.called(url_of, restores) as listing:
-                    await listing.each(list_losses)
-        await db.run(partial(ledger.note_compared, restores=restores))
-    notes += [
-        f"The replaced catalogue {one.replaced} cannot be read ({error}), so the list of losses may lack some."
-        for one, error in (listing.unreadable | sparing.unreadable).items()
-        if not one.replaced.endswith(MISSING)
-    ]
+            urls = {db: first.grid.cells[db.grid.cell].url(url) if db.grid.cell else url for db in restored}
+            notes = await _compare(restored, urls, note)
+        for db, restores in restored.items():
+            await db.run(partial(ledger.note_compared, restores=restores))
     return Comparison(notes, counts, str(path))
+
+
+async def _compare(
+    restored: Mapping[Database, list[Restore]], urls: Mapping[Database, str], note: Callable[[Lost], None]
+) -> list[str]:
+    async with AsyncExitStack() as primaries:
+        called, sparing = {}, {}
+        for db, restores in restored.items():
+            one = await primaries.enter_async_context(one_primary(urls[db], "It is safe to try again."))
+            called[db] = partial(witnesses.called, partial(with_database, one.url(urls[db])), restores)
+        async with AsyncExitStack() as stack:
+            for db in restored:
+                sparing[db] = await stack.enter_async_context(called[db](await db.read(witnesses.line_of)))
+            notes = await reprieves.repeat(sparing, note)
+            for db in restored:
+                notes += chain(*await sparing[db].each(partial(_protect, db)))
+        for db in restored:
+            async with called[db]() as listing:
+                await listing.each(partial(_list_losses, db, note))
+            of = f" of cell {db.grid.cell}" * bool(db.grid.cells)
+            notes += [
+                f"The replaced catalogue {old.replaced}{of} cannot be read ({why}), "
+                "so the list of losses may lack some."
+                for old, why in (listing.unreadable | sparing[db].unreadable).items()
+                if not old.replaced.endswith(MISSING)
+            ]
+    return notes
+
+
+async def _protect(db: Database, restore: Restore, old: Replaced) -> list[str]:
+    return await differences.protect(db, old)
+
+
+async def _list_losses(db: Database, note: Callable[[Lost], None], restore: Restore, old: Replaced) -> None:
+    line = await db.read(witnesses.line_of)
+    related = line and await old.read(witnesses.line_of) == line
+    fork = await origins.fork_of(db, old) if related else None
+    lists = [newer.lost(db, old, restore._replace(since=fork.began) if fork else restore)]
+    for things in lists + ([differences.lost(db, old)] if related else []):
+        async for thing in fork.own(things) if fork else things:
+            note(thing)
 
 
 @contextmanager

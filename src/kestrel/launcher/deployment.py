@@ -51,7 +51,6 @@ def deploy(cluster_file: Path, home: Directory) -> list[Directory]:
     for plan in plans.values():
         plan.directories, plan.added = directories, added
         _check_ports(plan)
-        cells.refuse_backup(plan)
 
     write_private(saved, msgspec.json.encode(passwords))
     for host, plan in plans.items():

@@ -5,6 +5,11 @@ from dataclasses import dataclass
 from pathlib import Path
 
 
+def cell_folder(root: Path, cell: int) -> Path:
+    """Within a machine's folder, or a backup's."""
+    return root / "cells" / str(cell) if cell else root
+
+
 @dataclass(frozen=True, slots=True)
 class Identity:
     """The files with which a process proves who it is and recognises its peers."""
@@ -32,7 +37,7 @@ class Directory:
     @property
     def home(self) -> Path:
         """Of this cell's catalogue."""
-        return self.root / "cells" / str(self.cell) if self.cell else self.root
+        return cell_folder(self.root, self.cell)
 
     def at(self, cell: int) -> "Directory":
         return Directory(self.root, cell)

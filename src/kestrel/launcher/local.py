@@ -53,7 +53,6 @@ def revise(previous: Plan | None, request: Request) -> tuple[Plan, Contents]:
             "backup.to needs a catalogue that Kestrel runs. Use your server's own backups, or `kestrel backup`."
         )
     _arrange_cells(plan, request.cells, new=not previous)
-    cells.refuse_backup(plan)
     if folder:  # A folder that fails later does not keep the cluster from starting.
         _require_writable(plan.options["backup.to"])
     changes = Contents(settings=settings)

@@ -78,7 +78,11 @@ class Machine:
             group.start(supervisor)
         supervisor.start(stores := programs.stores(plan, directory))
         await others.migrate()
+        if plan.cells and (why := await cells.awaits_restore(self._groups[0], self._groups[0])):
+            return self._start_unattended(supervisor, why)
         backed_up = [await self._prepare(first) for first in self._groups[:1]]
+        if why := await cells.close_if_new(self._groups):
+            return self._start_unattended(supervisor, why)
         self._awaited = "the other cells"
         await others.begin()
         supervisor.start(backing_up.programs(plan, directory))
@@ -92,6 +96,12 @@ class Machine:
         await others.wait_until_ready()
         self._awaited = "the backup"
         await backing_up.wait_for_first_cut(plan, directory)
+
+    def _start_unattended(self, supervisor: Supervisor, why: str) -> None:
+        """While cell 0 awaits a restore. The processes wait for that by themselves."""
+        log.warning("%s", why)
+        for each in backing_up.programs, programs.services:
+            supervisor.start([program for group in self._groups for program in each(self._plan, group.directory)])
 
     async def _prepare(self, group: Group) -> bool:
         """Returns whether any machine backs it up."""

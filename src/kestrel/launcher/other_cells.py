@@ -11,7 +11,7 @@ from functools import partial
 
 from kestrel.catalogue.db.database import side_by_side
 from kestrel.catalogue.db.migrate import migrate
-from kestrel.launcher import cells, programs
+from kestrel.launcher import backing_up, cells, programs
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.enlarging import enlarge
 from kestrel.launcher.errors import LaunchError
@@ -43,9 +43,11 @@ class OtherCells:
             return
         self._spawn(0, self._make_room)
         if not self._plan.deployed:
-            for group in self._groups[1:]:
+            sound = [group for group in self._groups[1:] if not await cells.awaits_restore(self._groups[0], group)]
+            for group in sound:
                 await self._admit(group)
-            await cells.spread(self._groups[0])
+            if sound == self._groups[1:]:
+                await cells.spread(self._groups[0])
         for group in self._groups[1:]:
             self._spawn(group.cell, partial(self._attend, group))
         await cells.wait_until_listed(self._groups[0], self._plan.directories)
@@ -105,12 +107,21 @@ class OtherCells:
             require_free(plan.bind, group.catalogue.ports())
             group.start(self._supervisor)
             self._started.add(group.cell)
+        if group.admin_url and (why := await cells.awaits_restore(self._groups[0], group)):
+            log.warning("%s", why)
+            await group.prepare(partial(migrate, group.url))
+            self._supervisor.start(backing_up.programs(plan, group.directory))
+            return self._supervisor.start(programs.services(plan, group.directory))
         await self._admit(group)
+        backed_up = "backup.to" in plan.given_options and await backing_up.declare(plan, group.directory)
+        self._supervisor.start(backing_up.programs(plan, group.directory))
         awaiting("its daemons")
         self._supervisor.start(daemons := programs.services(plan, group.directory))
         await wait_until_serving(plan, self._directory, [program.name for program in daemons])
         awaiting("its standbys")
-        await group.settle(backed_up=False)
+        await group.settle(backed_up=backed_up)
+        awaiting("its backup")
+        await backing_up.wait_for_first_cut(plan, group.directory)
         if group.cell in plan.added and not plan.deployed:
             await cells.open_if_new(self._groups[0], group.cell)
         awaiting("")

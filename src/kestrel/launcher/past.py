@@ -11,7 +11,7 @@ import asyncpg
 from kestrel.catalogue.db import timekeeping
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import ledger
-from kestrel.catalogue.grid.ledger import MISSING, Earlier
+from kestrel.catalogue.grid.ledger import BORN_HERE, MISSING, Earlier
 from kestrel.catalogue.migrations.frozen import keys as old_keys
 from kestrel.catalogue.people import revocations
 from kestrel.catalogue.restoring import doubts, downtimes, markers, replaced, stamps
@@ -21,7 +21,7 @@ from kestrel.launcher.postgres import with_database
 from kestrel.model.timeline import Timeline, WallTime
 from kestrel.storage.tokens import new_signing_key
 
-_NEWEST_NAME = "SELECT id, created_at FROM dids WHERE state = 'registered' ORDER BY id DESC LIMIT 1"
+_NEWEST_NAME = f"SELECT id, created_at FROM dids WHERE state = 'registered' AND {BORN_HERE} ORDER BY id DESC LIMIT 1"
 _NEWEST_ACCOUNT = "SELECT id, created_at FROM accounts ORDER BY id DESC LIMIT 1"
 _NEWEST_MARK = "SELECT id, created_at FROM dump_marks ORDER BY id DESC LIMIT 1"
 _HAS = "SELECT true FROM {} WHERE id = $1 AND created_at = $2"
@@ -126,6 +126,8 @@ class Past:
             earlier.append(Earlier(self._retired + MISSING, await tx.wall(), covered=False))
         await ledger.begin(tx, self._retired, earlier, trusted=self._trusted)
         await tx.execute(_HAND_ON_MARKS, self._marks[line])  # With their access, so that they may be dropped.
+        if tx.grid.cell:  # All the rest is of the grid.
+            return []
         notes = []
         for rights in served:
             notes += await revocations.repeat(tx, rights._replace(keys=[]) if stale else rights)

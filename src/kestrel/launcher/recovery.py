@@ -2,8 +2,8 @@
 
 import asyncio
 from collections import Counter, defaultdict
-from collections.abc import Callable, Container, Iterable
-from contextlib import suppress
+from collections.abc import Awaitable, Callable, Container, Iterable
+from contextlib import AsyncExitStack, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from uuid import UUID
@@ -11,12 +11,13 @@ from uuid import UUID
 from asyncpg import InvalidCatalogNameError
 
 from kestrel.catalogue.audit import findings
+from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import ledger, settings
 from kestrel.catalogue.grid.ledger import Restore
 from kestrel.catalogue.lifecycle import replicas
 from kestrel.catalogue.lifecycle.adoption import Existing
 from kestrel.catalogue.lifecycle.uploads import Upload
-from kestrel.catalogue.names import dids
+from kestrel.catalogue.names import dids, homes
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.restoring import differences, newer, refilling, reprieves, witnesses
 from kestrel.catalogue.restoring.replaced import Replaced
@@ -26,6 +27,7 @@ from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.one_primary import one_primary
 from kestrel.launcher.postgres import with_database
 from kestrel.model.audit import DarkState, did_in_path
+from kestrel.model.cells import home_of
 from kestrel.model.errors import Duplicate, FileConsistencyMismatch, KestrelError, ReplicaNotFound
 from kestrel.model.files import File, ReplicaState
 from kestrel.model.names import Did, incarnation_of, replica_path
@@ -37,6 +39,9 @@ from kestrel.storage.errors import StorageError
 from kestrel.verification.adoption import adopt
 from kestrel.verification.checks import fault_of
 from kestrel.verification.looks import MAY_BE_AWAY
+
+Pairs = list[tuple[int, int]]  # Files and stores.
+_ONLY_DARK = "so only dark files come back"
 
 
 @dataclass
@@ -53,22 +58,26 @@ async def recover(config: NodeConfig, say: Callable[[str], None]) -> Recovered:
     """It makes no rule, and so no copy. A repeat does no harm."""
     context = Context("recover", config)
     try:
-        if not (restores := await context.db.read(ledger.listed)):
+        ledgers = await context.db.everywhere(lambda db: db.read(ledger.listed))
+        if not any(ledgers.values()):
             raise LaunchError("This catalogue has not been restored, so there is nothing to recover.")
         while left := await context.db.read(settings.old_tokens_left):
             say(f"Waiting {format_duration(left)}, until no deletion from before the restore can land ...")
             await asyncio.sleep(left.total_seconds())
-        recovery = _Recovery(context, await context.db.read(newer.account_ids))
-        async with (
-            one_primary(config.database_url, "It is safe to try again.") as chosen,
-            witnesses.called(partial(with_database, chosen.url(config.database_url)), restores) as old,
-        ):
-            await recovery.from_catalogues(old)
-            await recovery.from_dark_files(old)
-        for one, error in old.unreadable.items():
-            dropped = isinstance(error.__cause__, InvalidCatalogNameError)  # As the manual says, once it is recovered.
-            if one is old.restore or not (dropped or one.replaced.endswith(ledger.MISSING)):
-                say(f"The replaced catalogue {one.replaced} cannot be read ({error}), so only dark files come back.")
+        recovery, cells = _Recovery(context, await context.db.read(newer.account_ids)), list[Witnesses]()
+        async with AsyncExitStack() as stack:
+            for cell in filter(ledgers.get, ledgers):
+                url = context.db.grid.cells[cell].url(config.database_url) if cell else config.database_url
+                chosen = await stack.enter_async_context(one_primary(url, "It is safe to try again."))
+                called = witnesses.called(partial(with_database, chosen.url(url)), ledgers[cell])
+                cells.append(await stack.enter_async_context(called))
+            await recovery.from_catalogues(cells)
+            await recovery.from_dark_files(cells)
+        for old in cells:
+            for one, error in old.unreadable.items():
+                dropped = isinstance(error.__cause__, InvalidCatalogNameError)  # As the manual says, once recovered.
+                if one is old.restore or not (dropped or one.replaced.endswith(ledger.MISSING)):
+                    say(f"The replaced catalogue {one.replaced} cannot be read ({error}), {_ONLY_DARK}.")
         return recovery.result
     finally:
         await context.close()
@@ -81,18 +90,20 @@ class _Recovery:
         self._ownerless: set[Did] = set()
         self._writable: set[str] = set()  # Paths that a client can still change.
         self._unfinished = 0
-        self._unshown: list[tuple[int, int]] = []  # Files and stores, yet to be probed.
+        self._unshown: Pairs = []  # Yet to be probed.
         self._left_out, self._spared = Counter[Did](), Counter[Did]()
 
-    async def from_catalogues(self, old: Witnesses) -> None:
+    async def from_catalogues(self, cells: list[Witnesses]) -> None:
         """All replicas come before any membership, or a dataset's rule would make the copies that are there.
 
         Datasets that are to be erased come last, when it is known which of their files another dataset keeps.
         """
-        await old.each(partial(self._replicas, old))
-        if any(await old.each(partial(self._memberships, old, False))):
+        for old in cells:
+            await old.each(partial(self._replicas, old))
+        for old in [old for old in cells if any(await old.each(partial(self._memberships, old, False)))]:
             await old.each(partial(self._memberships, old, True))
-        await old.each(lambda _, catalogue: differences.keep_monotonic(self._db, catalogue))
+        for old in cells:
+            await old.each(self._keep_monotonic)
         self.result.notes += reprieves.in_words(self._spared) + [
             f"The erasure of {dataset} was asked for since, so these files were not put back in it: {count:,}."
             for dataset, count in self._left_out.items()
@@ -100,9 +111,14 @@ class _Recovery:
         if self._unfinished:
             self.result.notes.append(f"Uploads that were cut short, and must be made again: {self._unfinished:,}.")
 
+    async def _keep_monotonic(self, restore: Restore, catalogue: Replaced) -> None:
+        """A dataset that was made again may have another home."""
+        for cell in self._db.grid.cells or [0]:
+            await differences.keep_monotonic(self._db.cell(cell), catalogue)
+
     async def _replicas(self, old: Witnesses, restore: Restore, catalogue: Replaced) -> None:
         async for rows in newer.replicas(catalogue, restore):
-            ended = await self._erased(old.after(restore), [Did(row["scope"], row["name"]) for row in rows])
+            ended = await self._erased([old.after(restore)], [Did(row["scope"], row["name"]) for row in rows])
             wanted, unchecked = [], set()
             for row in rows:
                 did = Did(row["scope"], row["name"])
@@ -121,9 +137,10 @@ class _Recovery:
         """Of the datasets that are to be erased, or of the others. Returns whether it has passed any over."""
         passed_over = False
         async for dataset, owner_name, files in newer.memberships(catalogue, restore):
-            if await self._db.read(partial(reprieves.is_threatened, did=dataset)) != threatened:
+            home = self._db.cell((await homes.locate(self._db, [dataset])).get(dataset, 0))
+            if await home.read(partial(reprieves.is_threatened, did=dataset)) != threatened:
                 passed_over = True
-            elif not await self._erased(later := old.after(restore), [dataset]) and (
+            elif not await self._erased([later := old.after(restore)], [dataset]) and (
                 owner := self._account(owner_name, dataset)
             ):
                 wanted = set(files).difference(
@@ -139,18 +156,19 @@ class _Recovery:
                     self._spared += done.spared
         return passed_over
 
-    async def _erased(self, old: Witnesses, names: list[Did]) -> set[Did]:
+    async def _erased(self, cells: list[Witnesses], names: list[Did]) -> set[Did]:
         erased = partial(newer.erased, names=names)
-        return (await self._db.read(erased)).union(*await old.ask(erased))
+        now = await self._db.everywhere(lambda db: db.read(erased))
+        return set[Did]().union(*now.values(), *[found for old in cells for found in await old.ask(erased)])
 
-    async def from_dark_files(self, old: Witnesses) -> None:
+    async def from_dark_files(self, old: list[Witnesses]) -> None:
         """Only a path says whose such a file is, so it goes to the owner of its scope."""
         for store in list(self._db.grid.stores.values()):
             for state in (DarkState.SUSPECTED, DarkState.CONFIRMED, DarkState.HELD, DarkState.CONDEMNED):
                 async for page in findings.pages(self._db, findings.dark_page, UUID(int=0), store.id, state):
                     await self._register_dark(store, [file.path for file in page], old)
 
-    async def _register_dark(self, store: Store, paths: list[str], old: Witnesses) -> None:
+    async def _register_dark(self, store: Store, paths: list[str], old: list[Witnesses]) -> None:
         named = [one for one in await asyncio.gather(*(self._name(store, path) for path in paths)) if one]
         names = [did for did, *_ in named]
         unwanted = self._ownerless | await self._erased(old, names)
@@ -192,7 +210,7 @@ class _Recovery:
             twice = [one for one in steady if isinstance(outcome_of[one.path], Duplicate)]
             if in_their_place := await self._unlist_stale(name, twice):
                 outcome_of |= await self._adopt(name, in_their_place)
-            safe = await self._db.read(partial(newer.accounted_for, wanted=some))
+            safe = await newer.accounted_for(self._db, some)
             passed_over = []
             for upload, path in some:
                 outcome = outcome_of.get(path, Duplicate("Its upload URL is still valid, so it cannot be checked yet."))
@@ -208,9 +226,15 @@ class _Recovery:
                 else:
                     self.result.failed[f"{upload.did} at {name}"] = outcome.message
             await asyncio.gather(*(self._note_if_unshown(file, path, name) for file, path in passed_over))
-            if self._unshown:
-                await self._db.run(partial(replicas.suspect, pairs=self._unshown))
-                self._unshown = []
+            await self._in_their_cells(self._unshown, replicas.suspect)
+            self._unshown = []
+
+    async def _in_their_cells(self, pairs: Pairs, work: Callable[[Tx, Pairs], Awaitable[object]]) -> None:
+        async def for_some(some: Pairs, tx: Tx) -> None:
+            await work(tx, some)
+
+        for cell, some in homes.by_cell({pair: home_of(pair[0]) for pair in pairs}).items():
+            await self._db.cell(cell).run(partial(for_some, some))
 
     async def _adopt(self, store: str, wanted: list[Existing]) -> dict[str, bool | KestrelError]:
         try:
@@ -225,7 +249,7 @@ class _Recovery:
         Unlisting that needs no proof, since its bytes go only once the newer copy has passed as a witness.
         """
         store = self._db.grid.store_named(name).id
-        known = await self._db.read(partial(newer.accounted_for, wanted=refused)) if refused else {}
+        known = await newer.accounted_for(self._db, refused) if refused else {}
 
         async def is_stale(file: File, path: str) -> bool:
             for replica in file.at(store, ReplicaState.AVAILABLE) if path not in map(file.path, file.replicas) else ():
@@ -237,7 +261,7 @@ class _Recovery:
         if stale := {path: file.id for (path, file), verdict in zip(known.items(), verdicts, strict=True) if verdict}:
             why = "the restored backup lists it, and the store has a newer copy in its place"
             pairs = [(id_, store) for id_ in set(stale.values())]
-            await self._db.run(lambda tx: replicas.declare_bad(tx, pairs, why, None))
+            await self._in_their_cells(pairs, lambda tx, some: replicas.declare_bad(tx, some, why, None))
         return [one for one in refused if one.path in stale]
 
     async def _note_if_unshown(self, file: File, path: str, store: str) -> None:

@@ -1,7 +1,7 @@
 """Restores a backup under a cluster that may be running."""
 
-from collections.abc import Awaitable, Callable
-from contextlib import AsyncExitStack, closing, suppress
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import AsyncExitStack, asynccontextmanager, closing, suppress
 from datetime import UTC, datetime, timedelta
 from functools import partial
 from pathlib import Path
@@ -12,28 +12,27 @@ import asyncpg
 
 from kestrel.catalogue.admin import draining
 from kestrel.catalogue.db.connections import CONNECTION_ERRORS
-from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db.database import Database, Work
 from kestrel.catalogue.db.migrate import migrate
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.erasure.restore import pause_deletion
+from kestrel.catalogue.erasure.restore import forget_doubtful, pause_deletion
 from kestrel.catalogue.grid import settings, stores
 from kestrel.catalogue.grid.ledger import Earlier
 from kestrel.catalogue.people import access, passwords
 from kestrel.catalogue.policy import quotas
-from kestrel.catalogue.restoring import origins, replaced, reports, stamps
+from kestrel.catalogue.restoring import mending, origins, replaced, reports, stamps
 from kestrel.catalogue.restoring.replaced import Replaced, Unreadable, attempt
 from kestrel.catalogue.views import feed
 from kestrel.client.private_files import write_private
 from kestrel.client.profile import read_rucio_config
 from kestrel.launcher import backing_up, backup
-from kestrel.launcher.comparison import Comparison, compare_after_swap
 from kestrel.launcher.credentials import new_password, write_client_config
 from kestrel.launcher.directory import Directory
-from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.one_primary import one_primary
 from kestrel.launcher.past import Past
 from kestrel.launcher.plan import Plan
 from kestrel.launcher.postgres import ADMIN, connected, quoted, with_database
+from kestrel.launcher.restoring_cells import Fellowship
 from kestrel.launcher.swap import swapping
 from kestrel.model.accounts import ROOT
 from kestrel.model.errors import KestrelError
@@ -44,6 +43,7 @@ _NAMED = "SELECT datname FROM pg_database WHERE starts_with(datname, $1)"
 _ROOT_HASH = "SELECT password_hash FROM identities WHERE name = $1"
 _ANY_TEXT = "TEMPLATE template0 ENCODING 'UTF8' LOCALE_PROVIDER libc LOCALE 'C'"  # Whatever the server's default.
 _AGAIN = "The restore was not confirmed: run it again."
+_NOT_WHOLE = "The backup's latest moment could not be loaded whole, so not all losses are known"
 _STAMP = "%Y%m%d_%H%M%S"
 
 
@@ -55,58 +55,56 @@ class Circumstances(NamedTuple):
     record: Callable[[bool, asyncpg.Connection], Awaitable[None]] | None = None
 
 
-async def restore(
-    plan: Plan, directory: Directory, folder: Path, given: Circumstances | None = None
-) -> tuple[str | None, Comparison]:
-    retired, notes = await swap_in(plan, directory, folder, given or Circumstances())
-    comparison = await compare_after_swap(plan.database_url(directory), directory)
-    comparison.notes[:0] = notes
-    return retired, comparison
+Swap = Callable[[], Awaitable[tuple[str | None, list[str]]]]  # Returns the old database's new name, and notes.
 
 
-async def swap_in(plan: Plan, directory: Directory, folder: Path, given: Circumstances) -> tuple[str | None, list[str]]:
-    """Loads a dump beside the catalogue, and swaps the two in one step. Returns the old database's new name."""
-    backup.verify(folder)
-    if not plan.catalogue or not plan.founding:
-        raise LaunchError("Restore on a machine that has a catalogue node.")
-    url = plan.catalogue.url(directory)
-    live = unquote(urlsplit(url).path[1:])
-    admin_url = plan.catalogue.admin_url(directory) or with_database(url, ADMIN)
+@asynccontextmanager
+async def staged_beside(
+    plan: Plan, directory: Directory, folder: Path | None, given: Circumstances, cells: Fellowship
+) -> AsyncIterator[Swap]:
+    """Loads a dump beside the directory's cell, or an empty one. What it yields swaps the two in one step."""
+    if folder:
+        backup.verify(folder)
+    group = plan.groups(directory)[directory.cell]
+    live = unquote(urlsplit(group.url).path[1:])
+    admin_url = group.admin_url or with_database(group.url, ADMIN)
     async with one_primary(admin_url, _AGAIN) as one, connected(admin_url := one.url(admin_url)) as admin:
-        url = one.url(url)
+        url = one.url(group.url)
         owner = await admin.fetchval(_OWNER, live, unquote(urlsplit(url).username or ""))
         await _drop_abandoned(admin, live)
         now = await _own_second(admin, live)
         staged, retired = f"{live}_restoring_{now:{_STAMP}}", f"{live}_until_{now:{_STAMP}}"
         names = {staged: live} | ({f"{staged}_b": f"{retired}_backup"} if given.later else {})
-        try:
-            for name in names:
-                await admin.execute("SELECT pg_advisory_lock(hashtext($1))", name)
-                await admin.execute(f"CREATE DATABASE {quoted(name)} OWNER {owner} {_ANY_TEXT}")
-            migrated = await _load(folder, staged_url := with_database(url, staged), plan)
-            past = Past(retired, await _kept_databases(admin, live), given.trusted, given.unseen, migrated)
-            unread = None
-            if given.later:
-                entry = Earlier(f"{retired}_backup", now, covered=True)
-                unread = await _load_later(given.later, with_database(url, f"{staged}_b"), past, entry)
+
+        async def swap() -> tuple[str | None, list[str]]:
             record = partial(given.record, not unread) if given.record else None
-            await past.read_earlier(url, staged_url)
             async with swapping(admin_url, url, live, retired, names, record), AsyncExitStack() as stack:
                 old = None
                 with suppress(Unreadable):
                     old = await stack.enter_async_context(replaced.opened(url))
-                kept = await _root_password(old, plan, directory)
-                notes = await _take_over(past, old, staged_url, plan, directory, password := kept or new_password())
-                if not kept:
-                    write_private(directory.next_password, password)
+                notes = await _take_over(past, old, staged_url, plan, directory, cells)
+            if unread:
+                notes.insert(0, f"{_NOT_WHOLE}: {unread}")
+            return retired if old else None, notes
+
+        try:
+            for name in names:
+                await admin.execute("SELECT pg_advisory_lock(hashtext($1))", name)
+                await admin.execute(f"CREATE DATABASE {quoted(name)} OWNER {owner} {_ANY_TEXT}")
+            staged_url = with_database(url, staged)
+            migrated = await _load(folder, staged_url, partial(cells.set_apart, group.cell, empty=not folder))
+            past = Past(retired, await _kept_databases(admin, live), given.trusted, given.unseen, migrated)
+            unread: str | None = None
+            if given.later:
+                entry = Earlier(f"{retired}_backup", now, covered=True)
+                unread = await _load_later(given.later, with_database(url, f"{staged}_b"), past, entry)
+            await past.read_earlier(url, staged_url)
+            yield swap
         except BaseException:
             with suppress(*CONNECTION_ERRORS):  # The next restore drops them, then.
                 for name in () if one.deposed else names:
                     await admin.execute(f"DROP DATABASE IF EXISTS {quoted(name)} WITH (FORCE)")
             raise
-    if unread:
-        notes.insert(0, f"The backup's latest moment could not be loaded whole, so not all losses are known: {unread}")
-    return retired if old else None, notes + await hand_over_password(directory)
 
 
 async def _load_later(folder: Path, url: str, past: Past, entry: Earlier) -> str | None:
@@ -125,7 +123,7 @@ async def hand_over_password(directory: Directory) -> list[str]:
     if not directory.next_password.exists():
         return []
     plan, password = Plan.load(directory), directory.next_password.read_text()
-    with closing(Database(plan.database_url(directory), "restore", size=1)) as database:
+    with mending.opened(plan.database_url(directory)) as database:
         current = await database.read(lambda tx: tx.value(_ROOT_HASH, ROOT))
     if not await passwords.matches(current, password.encode()):
         return []
@@ -161,13 +159,16 @@ async def _drop_abandoned(admin: asyncpg.Connection, live: str) -> None:
             await admin.execute(f"DROP DATABASE IF EXISTS {quoted(name)} WITH (FORCE)")
 
 
-async def _load(folder: Path, url: str, plan: Plan) -> list[str]:
+async def _load(folder: Path | None, url: str, set_apart: Callable[[str], Awaitable[None]]) -> list[str]:
     """The backup may come from another cluster. Returns the migrations that it lacked."""
-    await backup.load(folder, url)
+    if folder:
+        await backup.load(folder, url)
     migrated = await migrate(url)
+    await set_apart(url)
     with closing(Database(url, "restore", size=1)) as database:
         async with database.snapshot() as tx:  # It has no time limit, and the history may take hours to renumber.
-            await access.revoke_all(tx)  # Some may have been revoked since the backup.
+            if not tx.grid.cell:
+                await access.revoke_all(tx)  # Some may have been revoked since the backup.
             await origins.record(tx, had_clock=stamps.FIRST_WITH_A_CLOCK not in migrated)
             await feed.renumber(tx)
             await quotas.count_anew(tx)
@@ -177,17 +178,42 @@ async def _load(folder: Path, url: str, plan: Plan) -> list[str]:
 
 
 async def _take_over(
-    past: Past, old: Replaced | None, staged_url: str, plan: Plan, directory: Directory, root_password: str
+    past: Past, old: Replaced | None, staged_url: str, plan: Plan, directory: Directory, cells: Fellowship
 ) -> list[str]:
     """What must be in force from the first moment. The cluster waits meanwhile, so none of it grows with the data."""
-    assert plan.founding
     await past.read_live(old)
-    backups, stated = await attempt(old, reports.listed), await attempt(old, _settings)
     last_event = await attempt(old, feed.last_id)
-    founding, password_hash = plan.founding.contents.settings, await passwords.hashed(root_password)
+    in_grid = _in_later_cell if directory.cell else await _in_first_cell(old, plan, directory)
 
     async def work(tx: Tx) -> list[str]:
         await feed.restart(tx, last_event)
+        notes = await in_grid(tx) + await past.hand_on(tx)
+        await origins.begin(tx)
+        await cells.close(tx)
+        return notes
+
+    with closing(Database(staged_url, "restore", size=1)) as database:
+        await database.run(past.hand_on_clock, long=True)
+    await cells.take_latest_grid(directory.cell, staged_url)
+    with closing(Database(staged_url, "restore", size=1)) as database:  # Its first write sets that clock going.
+        if not directory.cell:  # Their kinds tell for how long deletion must pause.
+            await database.run(partial(_move_stand_ins, plan=plan))
+        return await database.run(work, long=True)
+
+
+async def _in_later_cell(tx: Tx) -> list[str]:
+    await forget_doubtful(tx)
+    return []
+
+
+async def _in_first_cell(old: Replaced | None, plan: Plan, directory: Directory) -> Work[list[str]]:
+    assert plan.founding
+    if not (root_password := await _root_password(old, plan, directory)):
+        write_private(directory.next_password, root_password := new_password())
+    backups, stated = await attempt(old, reports.listed), await attempt(old, _settings)
+    founding, password_hash = plan.founding.contents.settings, await passwords.hashed(root_password)
+
+    async def work(tx: Tx) -> list[str]:
         # Failing the replaced catalogue's word, the backup's is the newest, if it is this cluster's.
         own = stated is None and await _password_among(tx, plan, directory)
         issuer = (stated or (tx.grid.settings if own else founding)).get(TOKEN_ISSUER.key) or plan.api_url
@@ -200,15 +226,9 @@ async def _take_over(
         await reports.replace(tx, backups or [])
         if job := backing_up.job(plan, directory):  # Other machines' backups enter themselves, if they are running.
             await reports.expect(tx, job.writer, str(job.folder), job.every)
-        notes += await draining.doubt_deaths(tx) + await past.hand_on(tx)
-        await origins.begin(tx)
-        return notes
+        return notes + await draining.doubt_deaths(tx)
 
-    with closing(Database(staged_url, "restore", size=1)) as database:
-        await database.run(past.hand_on_clock, long=True)
-    with closing(Database(staged_url, "restore", size=1)) as database:  # Its first write sets that clock going.
-        await database.run(partial(_move_stand_ins, plan=plan))  # Their kinds tell for how long deletion must pause.
-        return await database.run(work, long=True)
+    return work
 
 
 async def _move_stand_ins(tx: Tx, plan: Plan) -> None:

@@ -1,8 +1,9 @@
 """`kestrel restore`, from either kind of folder. A continuous backup is first turned into a dump of the moment."""
 
 import shutil
-from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from collections import Counter
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from contextlib import AsyncExitStack, ExitStack, asynccontextmanager, contextmanager
 from datetime import datetime
 from functools import partial
 from pathlib import Path
@@ -15,12 +16,12 @@ from kestrel.launcher.archive import replay
 from kestrel.launcher.archive.folder import Series, series_in
 from kestrel.launcher.archive.source import follow_on, primary
 from kestrel.launcher.comparison import Comparison, compare_after_swap
-from kestrel.launcher.directory import Directory
+from kestrel.launcher.directory import Directory, cell_folder
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.locks import locked
 from kestrel.launcher.plan import Plan
-from kestrel.launcher.restore import Circumstances, swap_in
-from kestrel.launcher.restore import restore as restore_dump
+from kestrel.launcher.restore import Circumstances, hand_over_password, staged_beside
+from kestrel.launcher.restoring_cells import Fellowship
 from kestrel.model.errors import KestrelError
 
 _UNSEEN = (
@@ -33,11 +34,62 @@ class Restored(NamedTuple):
     moment: datetime | None
     replaced: str | None  # None if the catalogue had been dropped.
     comparison: Comparison
+    awaited: Sequence[int] = ()  # The cells that other machines have yet to restore.
+
+
+class _Dump(NamedTuple):
+    folder: Path | None  # None for a cell that is newer than the backup.
+    given: Circumstances
+    moment: datetime | None = None
+    notes: Sequence[str] = ()
 
 
 async def restore(
-    plan: Plan, directory: Directory, folder: Path, to: datetime | None, say: Callable[[str], None], trusted: bool
+    plan: Plan,
+    directory: Directory,
+    folder: Path,
+    to: datetime | None = None,
+    say: Callable[[str], None] = print,
+    trusted: bool = False,
+    cells: Sequence[int] = (),
 ) -> Restored:
+    """Of these `cells`, or of all, it restores those that have a node here. All are loaded before any is swapped in."""
+    if not plan.catalogue or not (plan.founding or plan.cells):
+        raise LaunchError("Restore on a machine that has a catalogue node.")
+    await (fellows := Fellowship(plan.groups(directory), cells)).look()
+    moments, notes, swaps, replaced = [], list[str](), [], None
+    async with AsyncExitStack() as stack:
+        for cell in fellows.here:
+            here, own = directory.at(cell), cell_folder(folder, cell)
+            if fellows.several:
+                say(f"Cell {cell} ...")
+            if fellows.is_newer_than_backup(cell):
+                dump = _Dump(
+                    None, Circumstances(trusted), notes=[f"Cell {cell} is newer than the backup, and is empty."]
+                )
+            else:  # One cell's own folder may be named.
+                source = folder if fellows.fellows == [cell] and not own.exists() else own
+                dump = await stack.enter_async_context(_dumped(plan, here, source, to, say, trusted))
+            swaps.append(await stack.enter_async_context(staged_beside(plan, here, dump.folder, dump.given, fellows)))
+            moments.append(dump.moment)
+            notes += dump.notes
+        await fellows.announce()
+        for swap in reversed(swaps):
+            name, more = await swap()
+            replaced, notes = name or replaced, notes + more
+    notes += await hand_over_password(directory)
+    moment, url = min(filter(None, moments), default=None), plan.database_url(directory)
+    if awaited := await fellows.awaited():
+        return Restored(moment, replaced, Comparison(notes, Counter(), None), awaited)
+    comparison = await compare_after_swap(url, directory)
+    comparison.notes[:0] = notes
+    return Restored(moment, replaced, comparison)
+
+
+@asynccontextmanager
+async def _dumped(
+    plan: Plan, directory: Directory, folder: Path, to: datetime | None, say: Callable[[str], None], trusted: bool
+) -> AsyncIterator[_Dump]:
     try:
         found = series_in(folder)
     except OSError as error:
@@ -45,14 +97,13 @@ async def restore(
     if not found:
         if to:
             raise LaunchError(f"{folder} is no continuous backup, so there is no moment to choose. Leave --to out.")
-        return Restored(None, *await restore_dump(plan, directory, folder, Circumstances(trusted)))
-    if not plan.catalogue or not plan.founding:
-        raise LaunchError("Restore on a machine that has a catalogue node.")
+        yield _Dump(folder, Circumstances(trusted))
+        return
     await replay.catch_up(folder, to)
     chosen = replay.choices(folder, to)[0].series  # It refuses what cannot be done.
     beside = series_in(chosen.root.parents[1]) or found  # A series that is named need not be the folder's last.
     ends = {one: [*one.cuts()] for one in beside if one == chosen or one.number > chosen.number}
-    unseen = await _unseen(admin_url := plan.catalogue.admin_url(directory), ends)
+    unseen = await _unseen(admin_url := plan.groups(directory)[directory.cell].admin_url, ends)
     if unseen and not trusted:
         say(_UNSEEN)
     with _workplace(directory) as work:
@@ -71,10 +122,7 @@ async def restore(
                 notes = [f"The backup's latest moment could not be read, so what was lost is not known: {error}"]
         say("Loading it beside the running catalogue ...")
         given = Circumstances(trusted, bool(unseen), later, partial(_note_read, read) if admin_url else None)
-        replaced, more = await swap_in(plan, directory, work / "dump", given)
-    comparison = await compare_after_swap(plan.database_url(directory), directory)
-    comparison.notes[:0] = notes + more
-    return Restored(moment, replaced, comparison)
+        yield _Dump(work / "dump", given, moment, notes)
 
 
 async def _note_read(read: dict[Series, list[Cut]], loaded: bool, admin: asyncpg.Connection) -> None:
@@ -92,7 +140,7 @@ async def _unseen(admin_url: str | None, ends: dict[Series, list[Cut]]) -> list[
 
 @contextmanager
 def _workplace(directory: Directory) -> Iterator[Path]:
-    work = directory.root / "restoring"
+    work = directory.home / "restoring"
     with ExitStack() as stack:
         try:
             stack.enter_context(locked(work.with_suffix(".lock"), wait=False))

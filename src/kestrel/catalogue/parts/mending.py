@@ -15,6 +15,8 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import claims, homes, parts
 from kestrel.catalogue.parts import following, spreading
+from kestrel.catalogue.policy import pending, revision
+from kestrel.catalogue.policy.pending import Walk
 from kestrel.model.cells import ID_BITS, home_of
 from kestrel.model.errors import Conflict
 from kestrel.model.timeline import WallTime
@@ -43,6 +45,8 @@ class Mender:
                 await self._mend_pages(cell, SQL.spread if home == cell else SQL.parts, home)
             if cell not in self._reached:
                 await self._mend_pages(cell, SQL.spread_to, cell, list(self._reached))
+        for cell in self._reached:
+            await _walk_again(self._db.cell(cell))
 
     async def _mend_pages(self, cell: int, statement: str, home: int, *more: object) -> None:
         after, end = home << ID_BITS, home + 1 << ID_BITS
@@ -81,6 +85,20 @@ class Mender:
                     "restore, or restore all cells."
                 )
         return best.cell
+
+
+async def _walk_again(db: Database) -> None:
+    """The cell has also lost walks that left no trace in a shared row, as when a store left a rule's expression."""
+    after = 0
+    while rules := await db.run(partial(_spread_rules, after=after), long=True):
+        for id_ in (id_ for id_, _, by_dataset in rules if by_dataset):
+            await db.run(partial(revision.replace, id_=id_), long=True)
+        await db.run(partial(pending.add_walks, walks=[Walk(did, id_) for id_, did, _ in rules]))
+        after = rules[-1][0]
+
+
+async def _spread_rules(tx: Tx, after: int) -> list[tuple[int, int, bool]]:
+    return list(map(tuple, await tx.rows(SQL.rules, after, PAGE, tx.grid.cell)))
 
 
 async def _column(statement: str, arguments: tuple[object, ...], tx: Tx) -> list[int]:

@@ -24,3 +24,7 @@ INSERT INTO stated_rules SELECT uuid, did FROM rules WHERE did = ANY($1::bigint[
 
 -- name: add_parts
 INSERT INTO parts SELECT * FROM unnest($1::bigint[], $2::int[]) ON CONFLICT DO NOTHING;
+
+-- name: rules
+SELECT id, did, EXISTS (SELECT FROM placements WHERE rule = r.id) FROM rules r
+WHERE id > $1 AND NOT ended AND (did >> 48 <> $3 OR EXISTS (SELECT FROM parts WHERE collection = did)) ORDER BY id LIMIT $2;

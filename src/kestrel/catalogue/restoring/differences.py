@@ -7,6 +7,7 @@ from functools import partial
 
 import asyncpg
 
+from kestrel.catalogue.cells import grid_changes
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
@@ -33,8 +34,9 @@ _STATED = [  # Of a store.
 
 async def protect(db: Database, replaced: Replaced) -> list[str]:
     """Keeps what has been closed to deletion or made monotonic. Returns what it has changed, in words."""
-    undeletable = await replaced.read(lambda tx: tx.column(SQL.undeletable))
-    notes = [f"{name} stays closed to deletion." for name in await db.run(partial(_forbid_deletion, names=undeletable))]
+    undeletable = [] if db.grid.cell else await replaced.read(lambda tx: tx.column(SQL.undeletable))
+    closed = await grid_changes.make(db, partial(_forbid_deletion, names=undeletable))
+    notes = [f"{name} stays closed to deletion." for name in closed]
     notes += [
         f"{name} is newer than the backup, and was closed to deletion. If you add it again, set it to --no-delete."
         for name in sorted(set(undeletable) - set(await db.read(lambda tx: tx.column(SQL.store_names))))
@@ -60,6 +62,12 @@ async def _forbid_deletion(tx: Tx, names: list[str]) -> list[str]:
 
 async def lost(db: Database, replaced: Replaced) -> AsyncIterator[Lost]:
     """Of names that both have. The others are lost as a whole."""
+    for things in [_in_grid] * (not db.grid.cell) + [_among_names]:
+        async for thing in things(db, replaced):
+            yield thing
+
+
+async def _in_grid(db: Database, replaced: Replaced) -> AsyncIterator[Lost]:
     then, now = await replaced.read(_settings), await db.read(_settings)
     for key in sorted(key for key in SETTINGS if then[key] != now[key]):
         yield Lost("setting", key, "", then[key])
@@ -77,6 +85,9 @@ async def lost(db: Database, replaced: Replaced) -> AsyncIterator[Lost]:
             yield Lost("store setup", *thing[1:], json.dumps(stated[thing], ensure_ascii=False))
     for kind, name, owner in sorted(restored.keys() - stated.keys()):
         yield Lost(kind.replace("change", "removal"), name, owner)
+
+
+async def _among_names(db: Database, replaced: Replaced) -> AsyncIterator[Lost]:
     began = await db.read(_restored_at)
     async for name, owner, rule, _ in _differing(db, replaced, SQL.older_rules, (0, 0), SQL.other_without_rule, began):
         yield Lost("rule removal", name, owner, rule)

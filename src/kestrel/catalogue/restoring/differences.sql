@@ -36,7 +36,7 @@ WHERE d.state = 'registered' OR EXISTS (SELECT FROM replicas r WHERE r.file = d.
 -- Those of the backup that will not end by themselves at once.
 SELECT r.id, 0, r.uuid, d.scope || ':' || d.name, a.name FROM rules r JOIN dids d ON d.id = r.did JOIN accounts a ON a.id = r.account
 WHERE (r.id, 0) > ($1, $2) AND NOT r.ended AND (r.expires_at IS NULL OR r.locked OR r.expires_at > catalogue_now())
-    AND r.created_at < $4
+    AND r.created_at < $4 AND r.did >> 48 = (SELECT id FROM this_cell)
 ORDER BY r.id LIMIT $3;
 
 -- name: other_without_rule
@@ -57,7 +57,7 @@ WHERE (c.id, 0) > ($1, $2) AND c.monotonic ORDER BY c.id LIMIT $3;
 
 -- name: make_monotonic
 UPDATE collections c SET monotonic = true FROM unnest($1::text[], $2::text[]) w (scope, name) JOIN names d USING (scope, name)
-WHERE c.id = d.id AND NOT c.monotonic RETURNING c.id;
+WHERE c.id = d.id AND NOT c.monotonic AND c.id >> 48 = (SELECT id FROM this_cell) RETURNING c.id;
 
 -- name: metadata
 SELECT m.did, m.key, d.scope, d.name, m.key, m.value::text FROM metadata m JOIN names d ON d.id = m.did

@@ -12,7 +12,8 @@ from uuid import UUID
 
 import asyncpg
 
-from kestrel.catalogue.cells import copying, following, grid_changes
+from kestrel.catalogue.cells import copying, following, grid_changes, lending
+from kestrel.catalogue.copies import path_cells
 from kestrel.catalogue.db import verdicts
 from kestrel.catalogue.db.database import Database, side_by_side
 from kestrel.catalogue.db.directory import A_STATEMENT
@@ -44,15 +45,16 @@ def opened(url: str) -> Iterator[Database]:
         yield db
 
 
-async def take_latest_grid(db: Database, others: Iterable[Database]) -> None:
+async def take_latest_grid(db: Database, others: Iterable[Cell]) -> None:
     """For a backup that has been loaded, since the others' rows may name stores and accounts that it lacks.
 
     Cell 0 then leaves a gap in its revisions, so that each cell copies its grid whole, whatever it has followed so far.
     """
     exports: list[copying.Export] = []
-    for other in others:
-        async with other.snapshot() as tx:
-            exports = [max([*exports, await copying.export(tx)], key=lambda one: one.revision)]
+    for cell in others:
+        with closing((other := db.beside(cell)).pool):
+            async with other.snapshot() as tx:
+                exports = [max([*exports, await copying.export(tx)], key=lambda one: one.revision)]
 
     async def work(tx: Tx) -> None:
         for latest in exports:
@@ -69,6 +71,11 @@ async def close(tx: Tx, fellows: Collection[int], reached: WallTime) -> None:
     await tx.execute(SQL.close, sorted(fellows), reached)
 
 
+async def close_for_good(tx: Tx) -> None:
+    """For an empty database in a cell's place. Only a restore replaces it."""
+    await close(tx, (), await tx.wall())
+
+
 async def closure(tx: Tx) -> Closure | None:
     row = await tx.row(SQL.closure)
     return Closure(*row) if row else None
@@ -83,7 +90,8 @@ async def note_places(tx: Tx, cells: Collection[Cell]) -> None:
 async def awaited(db: Database) -> list[int]:
     """The cells that have yet to be restored, with some that have been."""
     closed = await _closed(db)
-    return sorted({cell for one in closed.values() for cell in one.fellows} - closed.keys())
+    done = {cell for cell, one in closed.items() if one.fellows}
+    return sorted(set(closed).union(*(one.fellows for one in closed.values())) - done)
 
 
 async def mend(db: Database) -> None:
@@ -99,6 +107,8 @@ async def mend(db: Database) -> None:
         await Mender(db, {cell: one.reached for cell, one in closed.items()}).mend_all()
         if any(not cell or db.grid.cells[cell].directory for cell in closed):
             await side_by_side(_claim_again(db.cell(cell)) for cell in db.grid.cells if cell)
+        await path_cells.refill(db)
+        await lending.anew(db)
         await db.run(_open)
 
 

@@ -40,3 +40,6 @@ SELECT enter_revision(greatest(revision, next_serial() >> 32) + 1000) FROM this_
 SELECT setval(pg_get_serial_sequence(name, 'id'), greatest(used, nextval(pg_get_serial_sequence(name, 'id'))))
 FROM (VALUES ('accounts', (SELECT max(id) FROM accounts)), ('subscriptions', (SELECT max(id) FROM subscriptions)),
     ('stores', greatest((SELECT max(id) FROM stores), (SELECT max(id) FROM former_stores)))) each (name, used);
+
+-- name: add_cells
+INSERT INTO cells SELECT * FROM unnest($1::int[], $2::text[], $3::text[], $4::text[], $5::bool[], $6::bool[]);

@@ -14,13 +14,13 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid.ledger import Restore
 from kestrel.catalogue.lifecycle import collections
 from kestrel.catalogue.lifecycle.adoption import Existing
-from kestrel.catalogue.names import dids
+from kestrel.catalogue.names import dids, homes
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy import rules
 from kestrel.catalogue.restoring.replaced import Replaced
 from kestrel.model.files import DidKind, File
 from kestrel.model.names import Did
-from kestrel.net.clock import clock
+from kestrel.model.timeline import Timeline
 
 SQL = statements_beside(__file__)
 
@@ -35,19 +35,19 @@ class Lost(NamedTuple):
 
 
 async def lost(db: Database, replaced: Replaced, restore: Restore) -> AsyncIterator[Lost]:
-    people = set(map(tuple, await replaced.read(lambda tx: tx.rows(SQL.people))))
+    people = set(map(tuple, [] if db.grid.cell else await replaced.read(lambda tx: tx.rows(SQL.people))))
     for thing in sorted(people - set(map(tuple, await db.read(lambda tx: tx.rows(SQL.people))))):
         yield Lost(*thing)
     async for rows in _pages(replaced, SQL.names, (0,), restore):
-        known = await db.read(partial(dids.find, names=[Did(row[2], row[3]) for row in rows]))
+        known = await db.read(partial(dids.find_part, names=[Did(row[2], row[3]) for row in rows]))
         for _, kind, scope, name, owner, size in rows:
             if (did := Did(scope, name)) not in known:
                 yield Lost(kind, str(did), owner, "" if size is None else f"{size} bytes")
     async for rows in _pages(replaced, SQL.rules, (0,), restore):
         same = await db.read(partial(_rows, SQL.same_rules, [[row["uuid"] for row in rows]]))
-        older = {row["uuid"]: _in_words(row) for row in same}
+        older = {row["uuid"]: _in_words(row, db.grid.timeline) for row in same}
         for row in rows:
-            if older.get(row["uuid"]) != (terms := _in_words(row)):
+            if older.get(row["uuid"]) != (terms := _in_words(row, db.grid.timeline)):
                 kind = "rule change" if row["uuid"] in older else "rule"
                 yield Lost(kind, row["target"], row["owner"], f"{row['uuid'].hex}: {terms}")
 
@@ -69,10 +69,10 @@ async def memberships(replaced: Replaced, restore: Restore) -> AsyncIterator[tup
 
 async def fill(tx: Tx, dataset: Did, owner: int, files: Collection[Did]) -> int:
     """Makes the dataset if need be, and attaches those of the files that exist. Returns how many were not in it."""
-    found, author = await dids.find(tx, [dataset, *files]), Author(owner, admin=True)
+    found, author = await dids.find_part(tx, files), Author(owner, admin=True)
     if not (wanted := {found[file].id: file for file in files if file in found}):
         return 0
-    id_ = found[dataset].id if dataset in found else await collections.create(tx, dataset, DidKind.DATASET, author)
+    id_ = await made_again(tx, dataset, owner)
     for member in await tx.column(SQL.members_among, id_, list(wanted)):
         del wanted[member]
     attachment = collections.Attachment(dataset, list(wanted.values()), author, ignore_duplicates=True)
@@ -81,10 +81,16 @@ async def fill(tx: Tx, dataset: Did, owner: int, files: Collection[Did]) -> int:
     return len(wanted)
 
 
-async def accounted_for(tx: Tx, wanted: Collection[Existing]) -> dict[str, File]:
+async def made_again(tx: Tx, dataset: Did, owner: int) -> int:
+    """Unless it is there."""
+    if found := await dids.find_part(tx, [dataset]):
+        return found[dataset].id
+    return await collections.create(tx, dataset, DidKind.DATASET, Author(owner, admin=True))
+
+
+async def accounted_for(db: Database, wanted: Collection[Existing]) -> dict[str, File]:
     """The paths whose own file has them as a replica, or is listed elsewhere. That may be the backup's stale word."""
-    entries = await dids.find(tx, (one.upload.did for one in wanted))
-    found = {file.did: file for file in (await look(tx, (entry.id for entry in entries.values()))).values()}
+    found = await homes.read(db, {one.upload.did for one in wanted}, _files)
     return {
         path: file
         for upload, path in wanted
@@ -92,6 +98,11 @@ async def accounted_for(tx: Tx, wanted: Collection[Existing]) -> dict[str, File]
         and (file.bytes, file.adler32) == (upload.bytes, upload.adler32)
         and (file.available or path in map(file.path, file.replicas))
     }
+
+
+async def _files(tx: Tx, names: list[Did]) -> dict[Did, File]:
+    entries = await dids.find_part(tx, names)
+    return {file.did: file for file in (await look(tx, (entry.id for entry in entries.values()))).values()}
 
 
 async def erased(tx: Tx, names: Iterable[Did]) -> set[Did]:
@@ -102,9 +113,9 @@ async def account_ids(tx: Tx) -> dict[str, int]:
     return {row["name"]: row["id"] for row in await tx.rows(SQL.accounts)}
 
 
-def _in_words(row: asyncpg.Record) -> str:
+def _in_words(row: asyncpg.Record, timeline: Timeline) -> str:
     rule = rules.from_row(row)
-    date = rule.expires_at and clock.timeline.to_wall(rule.expires_at)
+    date = rule.expires_at and timeline.to_wall(rule.expires_at)
     end = f", {'delete' if rule.erases else 'ends'} at {date:%F %T} UTC" if date else ""
     return f"{rule.terms.wish}{', locked' * rule.terms.locked}{end}"
 

@@ -5,7 +5,7 @@ WHERE d.id > $1 AND d.created_at > $2 AND d.state IN ('provisional', 'registered
 -- name: rules
 SELECT r.*, d.scope || ':' || d.name AS target, a.name AS owner
 FROM rules r JOIN dids d ON d.id = r.did JOIN accounts a ON a.id = r.account
-WHERE r.id > $1 AND r.updated_at > $2 AND NOT r.ended ORDER BY r.id LIMIT $3;
+WHERE r.id > $1 AND r.updated_at > $2 AND NOT r.ended AND r.did >> 48 = (SELECT id FROM this_cell) ORDER BY r.id LIMIT $3;
 
 -- name: same_rules
 SELECT * FROM rules WHERE uuid = ANY($1::uuid[]) AND NOT ended;

@@ -8,10 +8,13 @@ from functools import partial
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid.ledger import Restore
-from kestrel.catalogue.names import dids
+from kestrel.catalogue.names import dids, homes
+from kestrel.catalogue.parts import spreading
 from kestrel.catalogue.restoring import newer, reprieves
 from kestrel.catalogue.restoring.replaced import Replaced
 from kestrel.catalogue.restoring.reprieves import Namesakes
+from kestrel.decisions.births import Birth
+from kestrel.model.cells import home_of
 from kestrel.model.names import Did
 
 RECOVERED = "SELECT file FROM recovered_members WHERE dataset = $1 AND file = ANY($2::bigint[])"
@@ -32,7 +35,19 @@ async def refill(
 ) -> Refilled:
     """`files` are in the dataset in the replaced catalogue."""
     known = await replaced.read(partial(reprieves.namesakes, names=[str(did) for did in (dataset, *files)]))
-    return await db.run(partial(_refill, restore=restore, dataset=dataset, owner=owner, files=files, known=known))
+    done = Refilled()
+    cells = {did: home_of(entry.id) for did, entry in (await homes.read(db, files, dids.find_part)).items()}
+    for cell, some in homes.by_cell(cells).items():
+        if (home := (await homes.claim(db, [Birth(dataset, some[0])]))[dataset]) != cell:
+            await db.cell(home).run(partial(_spread, dataset=dataset, owner=owner, cell=cell))
+        work = partial(_refill, restore=restore, dataset=dataset, owner=owner, files=some, known=known)
+        more = await db.cell(cell).run(work)
+        done = Refilled(done.attached + more.attached, done.left_out + more.left_out, done.spared + more.spared)
+    return done
+
+
+async def _spread(tx: Tx, dataset: Did, owner: int, cell: int) -> None:
+    await spreading.spread(tx, [await newer.made_again(tx, dataset, owner)], cell)
 
 
 async def detached(tx: Tx, dataset: Did, files: Collection[Did]) -> set[Did]:
@@ -50,7 +65,7 @@ async def _refill(
     tx: Tx, restore: Restore, dataset: Did, owner: int, files: Collection[Did], known: Namesakes
 ) -> Refilled:
     found = await dids.find_steady(tx, [dataset], exclusive=True)  # A detachment comes wholly before or after.
-    present = await dids.find(tx, set(files) - await detached(tx, dataset, files))
+    present = await dids.find_part(tx, set(files) - await detached(tx, dataset, files))
     ids = {entry.id for entry in present.values()}
     inside = set(await tx.column(newer.SQL.members_among, found[dataset].id, list(ids))) if found else set()
     then = known.get(str(dataset))
@@ -58,6 +73,6 @@ async def _refill(
         return Refilled(left_out=Counter({dataset: len(ids - inside)}))
     if not (attached := await newer.fill(tx, dataset, owner, list(present))) and not found:
         return Refilled()
-    await tx.execute(REMEMBER, (await dids.find(tx, [dataset]))[dataset].id, list(ids))
+    await tx.execute(REMEMBER, (await dids.find_part(tx, [dataset]))[dataset].id, list(ids))
     # A file comes back without its own rules, which may be all that kept it from its dataset's erasure.
     return Refilled(attached, spared=await reprieves.keep_saved_among(tx, ids - inside, [known], restore))

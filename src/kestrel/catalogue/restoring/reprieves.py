@@ -5,7 +5,7 @@ A repeat does no harm.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Mapping
 from functools import partial
 
 from kestrel.catalogue.db.database import Database
@@ -20,8 +20,8 @@ from kestrel.catalogue.restoring.replaced import Replaced
 from kestrel.catalogue.restoring.witnesses import Witnesses
 from kestrel.decisions.ending import Cause, Subject
 from kestrel.decisions.reprieving import Threat, Threatened, is_exposed, still_stands, was_saved
+from kestrel.model.cells import home_of
 from kestrel.model.names import Did, parse_did
-from kestrel.net.clock import clock
 
 SQL = statements_beside(__file__)
 
@@ -30,11 +30,19 @@ PAGE = 500
 Namesakes = dict[str, Threatened | None]  # None for one that has ended. A name that was never known is left out.
 
 
-async def repeat(db: Database, witnesses: Witnesses, note: Callable[[Lost], None]) -> list[str]:
-    """Returns what it has changed, in words. Orders that nobody can confirm are called off too, and given to `note`."""
+async def repeat(cells: Mapping[Database, Witnesses], note: Callable[[Lost], None]) -> list[str]:
+    """Returns what it has changed, in words. Orders that nobody can confirm are called off too, and given to `note`.
+
+    Files come last, since an order that is called off at its home threatens none in any cell.
+    """
+    notes = [one for db, witnesses in cells.items() for one in await _call_off_orders(db, witnesses, note)]
+    return notes + [one for db, witnesses in cells.items() for one in in_words(await _keep_saved(db, witnesses))]
+
+
+async def _call_off_orders(db: Database, witnesses: Witnesses, note: Callable[[Lost], None]) -> list[str]:
     notes: list[str] = []
     unconfirmed = 0
-    threatened = await _all_threatened(db)
+    threatened = [id_ for id_ in await _all_threatened(db) if home_of(id_) == db.grid.cell]
     names = {id_: name for name, id_ in (await db.read(account_ids)).items()}
     for start in range(0, len(threatened), PAGE):
         older = await db.read(partial(_threatened, ids=threatened[start : start + PAGE]))
@@ -46,7 +54,7 @@ async def repeat(db: Database, witnesses: Witnesses, note: Callable[[Lost], None
                 if not all(still_stands(threat, subject, one) for one in newer):
                     notes += await db.run(call_off)
                 elif _in_doubt(witnesses, name, answers):
-                    when = f"at {clock.timeline.to_wall(threat.begins):%F %T} UTC" if threat.begins else "under way"
+                    when = f"at {db.grid.timeline.to_wall(threat.begins):%F %T} UTC" if threat.begins else "under way"
                     note(Lost("erasure", name, names.get(threat.account, ""), f"{threat.cause}, {when}"))
                     notes += (await db.run(call_off))[1:]
                     unconfirmed += 1
@@ -138,7 +146,7 @@ async def _threatened(tx: Tx, ids: Collection[int]) -> dict[str, Threatened]:
 async def namesakes(tx: Tx, names: Iterable[str]) -> Namesakes:
     """Without the orders that have lapsed, and that the expirer had yet to see."""
     wanted = list(map(parse_did, names))
-    alive = await _threatened(tx, [entry.id for entry in (await dids.find(tx, wanted)).values()])
+    alive = await _threatened(tx, [entry.id for entry in (await dids.find_part(tx, wanted)).values()])
     standing = await orders.in_force(tx, {subject.id: subject for subject, threats in alive.values() if threats})
     ended: Namesakes = dict.fromkeys(map(str, await erased(tx, wanted)))
     return ended | {
@@ -170,9 +178,9 @@ async def _exposed(tx: Tx, ids: set[int]) -> list[tuple[Subject, list[tuple[int,
 
 async def _keep(tx: Tx, ids: list[int], restore: Restore) -> Counter[Did]:
     """Puts each file in a dataset of its owner, since a file that is in another dataset outlives an erasure."""
-    wanted = defaultdict(list)
+    wanted, cell = defaultdict(list), f".{tx.grid.cell}" * bool(tx.grid.cell)
     for scope, name, owner, owner_name in await tx.rows(SQL.owners, ids):
-        wanted[Did(scope, f"spared.{owner_name}.{restore.at:%Y%m%d_%H%M%S}"), owner].append(Did(scope, name))
+        wanted[Did(scope, f"spared.{owner_name}.{restore.at:%Y%m%d_%H%M%S}{cell}"), owner].append(Did(scope, name))
     for (dataset, owner), files in wanted.items():
         await fill(tx, dataset, owner, files)
     return Counter({dataset: len(files) for (dataset, _), files in wanted.items()})

@@ -28,7 +28,7 @@ FROM (
             HAVING count(was - became) > 0) END AS clause_ends
     FROM unnest($1::uuid[], $2::timestamptz[], $3::text[], $4::text[], $5::bool[])
         new (uuid, expires_at, clauses, clause_ends, locked)
-    JOIN rules r USING (uuid) WHERE NOT r.ended) later
+    JOIN rules r USING (uuid) WHERE NOT r.ended AND r.did >> 48 = (SELECT id FROM this_cell)) later
 WHERE rules.id = later.id
     AND (rules.expires_at, rules.clause_ends, rules.locked) IS DISTINCT FROM (later.expires_at, later.clause_ends, later.locked)
 RETURNING rules.id;

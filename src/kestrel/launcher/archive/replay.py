@@ -180,6 +180,7 @@ def _prepare(data: Path, choice: Choice, sizing: Sizing, sockets: str) -> None:
         "fsync": "off",
         "autovacuum": "off",
         "hot_standby": "off",
+        "max_prepared_transactions": max(2000, sizing.connections),  # The backup's cluster may have had more cells.
         "restart_after_crash": "off",
         "allow_in_place_tablespaces": "on",
         "lc_messages": "C",

@@ -11,7 +11,6 @@ from kestrel.cli import failures, output
 from kestrel.cli.arguments import Parsed
 from kestrel.launcher.commands import FOLDER, ServerCommand, directory_option, in_catalogue, node_config
 from kestrel.launcher.directory import Directory
-from kestrel.launcher.errors import LaunchError
 from kestrel.model.units import parse_time
 
 if TYPE_CHECKING:
@@ -26,9 +25,7 @@ MOMENT = Parsed("TIME", parse_time)
 def backup(directory: Directory, folder: Path) -> None:
     """Dump the running catalogue into a new folder, once. It holds signing keys and password hashes."""
     from kestrel.launcher.backup import back_up
-    from kestrel.launcher.cells import require_one
 
-    in_catalogue(require_one(node_config(directory).database_url, "backed up"))
     in_catalogue(back_up(node_config(directory).database_url, folder))
     size = sum(file.stat().st_size for file in folder.iterdir())
     output.show({"folder": str(folder), "bytes": size}, f"Saved {output.size(size)} in {folder}.")
@@ -44,8 +41,18 @@ def backup(directory: Directory, folder: Path) -> None:
     help="Keep the backup's erasures, accounts and keys even if no catalogue here can say what was undone or revoked "
     "since, as when moving to a new cluster. Otherwise erasures are then called off, and only root can sign in.",
 )
+@click.option(
+    "--cell",
+    "cells",
+    type=click.IntRange(0),
+    multiple=True,
+    metavar="N",
+    help="Restore only this cell, while the others work on. It may be repeated.",
+)
 @click.confirmation_option("--yes", prompt="All that was recorded since the backup will leave the catalogue. Go on?")
-def restore(directory: Directory, folder: Path, to: datetime | None, trust_backup: bool) -> None:
+def restore(
+    directory: Directory, folder: Path, to: datetime | None, trust_backup: bool, cells: tuple[int, ...]
+) -> None:
     """Replace the running cluster's catalogue with a backup, and pause all deletion.
 
     FOLDER is one that the setting backup.to has named, or one that `kestrel backup` has written.
@@ -54,10 +61,16 @@ def restore(directory: Directory, folder: Path, to: datetime | None, trust_backu
     from kestrel.launcher.plan import Plan
     from kestrel.launcher.restore_source import restore
 
-    if Plan.load(directory).cells:
-        raise LaunchError("A catalogue of several cells cannot be restored yet. Nothing was changed.")
-    restoring = restore(Plan.load(directory), directory, folder, to, output.warn, trust_backup)
-    moment, replaced, comparison = in_catalogue(restoring)
+    restoring = restore(Plan.load(directory), directory, folder, to, output.warn, trust_backup, cells)
+    moment, replaced, comparison, awaited = in_catalogue(restoring)
+    if awaited:
+        for note in comparison.notes:
+            output.warn(note)
+        return output.show(
+            {"replaced": replaced, "restored_to": moment and stamp(moment), "awaited": awaited},
+            "This machine's cells are in place, and stay closed until the same command has run on a machine of each "
+            f"of these: {', '.join(map(str, reversed(awaited)))}.{' Cell 0 comes last.' * (0 in awaited)}",
+        )
     kept = f" The catalogue that it replaced is kept as the database {replaced}." if replaced else ""
     output.show(
         {"replaced": replaced, "restored_to": moment and stamp(moment)} | comparison._asdict(),
@@ -78,13 +91,11 @@ def recover(directory: Directory) -> None:
     They are known from the replaced catalogues, and from the dark files that dumps have shown. Each is checked at its
     store, and goes back into its datasets. No rule is made. It first finishes a restore that was cut short.
     """
-    from kestrel.launcher.cells import require_one
     from kestrel.launcher.comparison import compare
     from kestrel.launcher.recovery import recover
     from kestrel.launcher.restore import hand_over_password
 
     config = node_config(directory)
-    in_catalogue(require_one(config.database_url, "recovered"))
     for note in in_catalogue(hand_over_password(directory)):
         output.warn(note)
     comparison = in_catalogue(compare(config.database_url, directory))

@@ -1,0 +1,136 @@
+"""What a restore does besides, if the catalogue has several cells. See journal/restoring-cells.md.
+
+A loaded backup names the servers of the cluster that it came from. So it is first made to forget all cells, and learns
+this cluster's only as it is closed and swapped in.
+"""
+
+from collections.abc import Sequence
+from functools import partial
+
+import asyncpg
+
+from kestrel.catalogue.cells import joining
+from kestrel.catalogue.db.connections import CONNECTION_ERRORS, SYSTEM
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.restoring import mending
+from kestrel.launcher.errors import LaunchError
+from kestrel.launcher.group import Group
+from kestrel.launcher.postgres import connected
+from kestrel.model.cells import Cell
+from kestrel.model.timeline import WallTime
+
+_UNGUARDED = "ALTER TABLE cells DISABLE TRIGGER USER; DELETE FROM cells; ALTER TABLE cells ENABLE TRIGGER USER"
+_STATE = "SELECT id, restored_with FROM this_cell"
+_UNCHANGED = "Nothing was changed."
+
+
+class Fellowship:
+    """The cells that go back together, and the cluster's others."""
+
+    def __init__(self, groups: Sequence[Group], chosen: Sequence[int]) -> None:
+        self._groups = groups
+        self.fellows = sorted(set(chosen)) or [group.cell for group in groups]
+        if unknown := [cell for cell in self.fellows if cell >= len(groups)]:
+            raise LaunchError(f"This cluster has no cell {unknown[0]}.")
+        self.here = [cell for cell in self.fellows if groups[cell].admin_url or len(groups) == 1]
+        if not self.here:
+            raise LaunchError(f"Restore on a machine that has a node of cell {self.fellows[0]}.")
+        self._places: dict[int, Cell] = {}
+        self._standing: dict[int, Cell] = {}  # As a cell that is not restored lists them.
+        self._backed_up: dict[int, dict[int, Cell]] = {}  # As each backup does.
+        self._reached: dict[int, WallTime] = {}
+        self._urls = {group.cell: group.url for group in groups}
+
+    @property
+    def several(self) -> bool:
+        return len(self._groups) > 1
+
+    def is_newer_than_backup(self, cell: int) -> bool:
+        """It is then emptied. Only cell 0's backup can say so, and only if all go back with that."""
+        first = self._backed_up.get(0)
+        return first is not None and not self._standing and cell not in first
+
+    async def look(self) -> None:
+        """Before anything is loaded."""
+        for group in self._groups if self.several else ():
+            try:
+                await self._look_at(group)
+            except (asyncpg.PostgresError, *CONNECTION_ERRORS) as error:
+                raise LaunchError(
+                    f"Cell {group.cell} cannot be read ({error}), and a restore needs every cell. If it is lost too, "
+                    f"start it empty, and restore both together. {_UNCHANGED}"
+                ) from None
+
+    async def _look_at(self, group: Group) -> None:
+        cell = group.cell
+        async with connected(group.admin_url or group.url) as connection:
+            self._places[cell] = Cell.at(cell, group.url)._replace(system=await connection.fetchval(SYSTEM))
+        if cell in self.here or (cell in self.fellows and 0 not in self.here):
+            return
+        async with connected(group.url) as connection:
+            [(id_, closed)], listed = await connection.fetch(_STATE), await _listed(connection)
+        if cell in self.fellows and not closed:
+            raise LaunchError(f"Cell 0 comes last. First run this command on a machine of cell {cell}. {_UNCHANGED}")
+        if id_ != cell or closed == []:
+            raise LaunchError(f"Cell {cell} is empty too. Add --cell {cell}. {_UNCHANGED}")
+        if cell not in self.fellows:
+            self._standing = self._standing or listed
+
+    async def set_apart(self, cell: int, url: str, *, empty: bool) -> None:
+        """For the database that has just been loaded and migrated."""
+        if empty:
+            with mending.opened(url) as db:
+                await db.run(partial(joining.become, cell=cell))
+        async with connected(url) as connection:
+            [(id_, _)], listed = await connection.fetch(_STATE), await _listed(connection)
+            self._reached[cell] = await connection.fetchval("SELECT reading FROM clock")
+            await connection.execute(f"{_UNGUARDED}; UPDATE this_cell SET restored_with = NULL")
+        self._backed_up[cell] = listed
+        if id_ != cell:
+            raise LaunchError(f"That is a backup of cell {id_}, and not of cell {cell}. {_UNCHANGED}")
+        if (count := max(2, len(listed)) if listed else 1) > len(self._groups):  # Or a second was joining.
+            raise LaunchError(
+                f"The backup has {count} cells, and this cluster {len(self._groups)}. "
+                f"Restore it in one that was started with --cells {count}. {_UNCHANGED}"
+            )
+        if self._standing and not {one.system for one in listed.values()} & {o.system for o in self._standing.values()}:
+            raise LaunchError(
+                f"That backup of cell {cell} is another cluster's, or from before this one had several cells. "
+                f"Restore all cells from it. {_UNCHANGED}"
+            )
+
+    async def take_latest_grid(self, cell: int, url: str) -> None:
+        """Just before its swap. Cell 0 comes last, so for that all others are in place."""
+        if self.several:
+            others = [one for one in self._urls if one != cell and not (cell and one in self.fellows)]
+            with mending.opened(url) as db:
+                await mending.take_latest_grid(db, [self._places[one] for one in others])
+
+    async def close(self, tx: Tx) -> None:
+        """The last step before its swap."""
+        if self.several:
+            roles = self._standing or self._backed_up.get(0, self._backed_up[tx.grid.cell])
+            await tx.execute("SELECT set_config('kestrel.following', 'on', true)")
+            rows = [
+                (*place[:4], *roles.get(id_, place._replace(births=True))[4:]) for id_, place in self._places.items()
+            ]
+            await tx.for_all(mending.SQL.add_cells, rows)
+            await mending.close(tx, self.fellows, self._reached[tx.grid.cell])
+
+    async def announce(self) -> None:
+        """Tells the other cells where the restored ones are, as a lost one comes back on another server."""
+        for cell in self._urls.keys() - self.fellows:
+            with mending.opened(self._urls[cell]) as db:
+                await db.run(partial(mending.note_places, cells=self._places.values()))
+
+    async def awaited(self) -> list[int]:
+        """Those that other machines have yet to restore."""
+        left = []
+        for cell in (cell for cell in self.fellows if cell not in self.here):
+            async with connected(self._urls[cell]) as connection:
+                left += [cell] * (not await connection.fetchval("SELECT restored_with FROM this_cell"))
+        return left
+
+
+async def _listed(connection: asyncpg.Connection) -> dict[int, Cell]:
+    return {row["id"]: Cell(*row) for row in await connection.fetch("SELECT * FROM cells")}

@@ -1,0 +1,166 @@
+"""Backup and restore of a catalogue of several cells, on real processes."""
+
+import asyncio
+import os
+import shutil
+
+import pytest
+
+from kestrel.launcher import restore, restore_source
+from kestrel.launcher.plan import Plan
+from kestrel.model.errors import DataIdentifierNotFound
+from tests.launcher.test_after_restore import GRID, SETTINGS, names_in, on_disk, resume
+from tests.support.backups import backup_problems, now
+
+pytestmark = [pytest.mark.slow, pytest.mark.timeout(600)]
+
+
+def upload(cluster, folder, dataset, stem, cells=(0, 1, 2)):
+    """Until each of these cells has one of its files. Returns their names."""
+    names = []
+    while set(cells) - set(cells_of(cluster, names).values()):
+        for _ in range(4):
+            (folder / (name := f"{stem}{len(names)}")).write_bytes(os.urandom(1000))
+            names.append(name)
+        cluster.client.upload([folder / name for name in names[-4:]], to="A", dataset=dataset)
+    return names
+
+
+def cells_of(cluster, names):
+    rows = cluster.sql("SELECT name, id >> 48 AS cell FROM dids WHERE kind = 'file' AND name = ANY(%s)", [names])
+    return {row["name"]: row["cell"] for row in rows}
+
+
+def dids(names):
+    return sorted(f"demo:{name}" for name in names)
+
+
+def wait_until_backed_up(cluster):
+    saved = "SELECT FROM backups WHERE reached > %s AND error IS NULL", [now(cluster)]
+    cluster.wait_until(lambda: len(cluster.sql(*saved)) == len(cluster.cell_numbers), 120, every=0.3)
+
+
+def works_on(cluster, folder, dataset):
+    before, added = names_in(cluster, dataset), upload(cluster, folder, dataset, "later")
+    cluster.cli("rule", "add", dataset, "--copies", "2", "--where", "A|B", "--wait")
+    assert names_in(cluster, dataset) == sorted(before + dids(added))
+    cluster.client.download(dataset, to=folder / "back")
+    cluster.check()
+
+
+def test_all_cells_go_back_to_a_dump_and_what_was_newer_or_spared_is_kept(start_cluster, tmp_path):
+    cluster = start_cluster(SETTINGS, grid=GRID, cells=3)
+    old, doomed = upload(cluster, tmp_path, "demo:set", "old"), upload(cluster, tmp_path, "demo:doomed", "doomed")
+    for name in "set", "doomed":
+        cluster.client.post(f"/v1/erasures/demo/{name}")
+    cluster.cli("backup", tmp_path / "backup")
+    cluster.cli("erase", "demo:set", "--undo")
+    new = upload(cluster, tmp_path, "demo:set", "new")
+    other = upload(cluster, tmp_path, "demo:other", "other")
+    saved = list({cell: name for name, cell in cells_of(cluster, doomed).items()}.values())
+    cluster.cli("dataset", "attach", "demo:other", *dids(saved))
+
+    restored = cluster.json("restore", tmp_path / "backup", "--yes")
+    assert (restored["lost"]["file"], restored["lost"]["dataset"]) == (len(new + other), 1)
+    assert names_in(cluster, "demo:set") == dids(old)
+    spared = [note.split()[0] for note in restored["notes"] if "now keeps" in note]
+    assert sorted(name for dataset in spared for name in names_in(cluster, dataset)) == dids(saved)
+    cluster.check()
+
+    cluster.cli("recover")
+    assert (names_in(cluster, "demo:set"), names_in(cluster, "demo:other")) == (dids(old + new), dids(other + saved))
+    cluster.wait_until(lambda: resume(cluster).returncode == 0, every=1)
+    works_on(cluster, tmp_path, "demo:set")
+    assert all(on_disk(cluster, name) for name in old + new + saved)
+
+
+@pytest.mark.parametrize("cell", [0, 2])
+def test_one_cell_is_lost_and_comes_back_from_its_continuous_backup(start_cluster, tmp_path, cell):
+    cluster = start_cluster(SETTINGS | {"backup.to": tmp_path / "live"}, grid=GRID, cells=3)
+    old = upload(cluster, tmp_path, "demo:set", "old")
+    wait_until_backed_up(cluster)
+    with cluster.held("backup"):
+        shutil.copytree(tmp_path / "live", tmp_path / "backup")
+    cluster.client.post("/accounts/newcomer", {})
+    new = cells_of(cluster, upload(cluster, tmp_path, "demo:new", "new"))
+    rule = cluster.json("rule", "add", "demo:set", "one copy at B", "--wait")["id"]
+    cluster.stop()
+    home = cluster.directory.at(cell)
+    shutil.rmtree(home.postgres_data("catalogue"))
+    home.catalogue_id.unlink()
+    cluster.start()
+    assert "--cell" in cluster.cli("restore", tmp_path / "backup", "--cell", 1, "--yes", check=False).stderr
+
+    cluster.cli("restore", tmp_path / "backup", "--cell", cell, "--yes", timeout=280)
+    assert names_in(cluster, "demo:set") == dids(old)
+    assert names_in(cluster, "demo:new") == dids(name for name in new if new[name] != cell)
+    assert cluster.client.get("/accounts/newcomer")
+    assert {row["value"] for row in cluster.sql("SELECT * FROM settings WHERE key = 'deletion.paused'", cell=1)} == {
+        "true"
+    }
+    cluster.cli("rule", "wait", rule)
+    works_on(cluster, tmp_path, "demo:new")
+
+
+def test_a_new_cluster_goes_to_a_moment_of_another_and_leaves_that_alone(start_cluster, tmp_path):
+    first = start_cluster(SETTINGS | {"backup.to": tmp_path / "backup"}, grid=GRID, cells=3)
+    old = upload(first, tmp_path, "demo:set", "old")
+    moment = now(first).isoformat()
+    new = upload(first, tmp_path, "demo:set", "new")
+    wait_until_backed_up(first)
+    assert not backup_problems(first)
+    refused = start_cluster(SETTINGS, grid=GRID).cli("restore", tmp_path / "backup", "--yes", check=False)
+    assert "--cells 3" in refused.stderr
+
+    second = start_cluster(SETTINGS, grid=GRID, cells=3)
+    second.cli("restore", tmp_path / "backup", "--to", moment, "--yes", timeout=400)
+    assert (names_in(second, "demo:set"), names_in(first, "demo:set")) == (dids(old), dids(old + new))
+    assert not first.sql("SELECT FROM settings WHERE key = 'deletion.paused'", cell=2)
+    second.check()
+    works_on(first, tmp_path, "demo:set")
+
+
+def test_a_backup_of_one_cell_empties_those_that_were_added_and_their_files_are_recovered(start_cluster, tmp_path):
+    cluster = start_cluster(SETTINGS | {"cells.births": "random", "backup.to": tmp_path / "live"}, grid=GRID, cells=1)
+    old = upload(cluster, tmp_path, "demo:set", "old", [0])
+    cluster.cli("backup", tmp_path / "backup")
+    cluster.cli("cell", "add", "--wait", timeout=280)
+    new = upload(cluster, tmp_path, "demo:new", "new", [0, 1])
+    wait_until_backed_up(cluster)
+    assert "Restore all" in cluster.cli("restore", tmp_path / "backup", "--cell", 0, "--yes", check=False).stderr
+
+    assert cluster.json("restore", tmp_path / "backup", "--yes")["lost"]["file"] == len(new)
+    assert names_in(cluster, "demo:set") == dids(old)
+    with pytest.raises(DataIdentifierNotFound):
+        names_in(cluster, "demo:new")
+    cluster.cli("recover")
+    assert names_in(cluster, "demo:new") == dids(new)
+    cluster.check()
+
+
+def test_a_restore_that_dies_between_two_swaps_serves_nothing_half_and_can_be_repeated(
+    start_cluster, tmp_path, monkeypatch
+):
+    cluster = start_cluster(SETTINGS, grid=GRID, cells=3)
+    old, take_over = upload(cluster, tmp_path, "demo:set", "old"), restore._take_over
+    cluster.cli("backup", tmp_path / "backup")
+    new = upload(cluster, tmp_path, "demo:set", "new")
+
+    async def but_for_cell_1(past, live, url, plan, directory, cells):
+        if directory.cell == 1:
+            raise RuntimeError("It has died.")
+        return await take_over(past, live, url, plan, directory, cells)
+
+    monkeypatch.setattr(restore, "_take_over", but_for_cell_1)
+    with pytest.raises(RuntimeError):
+        asyncio.run(restore_source.restore(Plan.load(cluster.directory), cluster.directory, tmp_path / "backup"))
+    cluster.stop()
+    cluster.start()
+    assert "Cell 2" in cluster.cli("status", check=False).stdout
+    assert "yet to be run for cell 0, 1" in cluster.cli("recover", check=False).stderr
+
+    cluster.cli("restore", tmp_path / "backup", "--yes")
+    assert names_in(cluster, "demo:set") == dids(old)
+    cluster.cli("recover")
+    assert names_in(cluster, "demo:set") == dids(old + new)
+    cluster.check()
