@@ -51,7 +51,6 @@ class Route:
     hashes: bool
     unbounded: bool
     whole: bool  # One transaction does it and it answers with no body, so a repeat need not do it again.
-    one_cell: bool  # Its module's ONE_CELL_ONLY is true, or names its handler. It then refuses if there are several.
 
     @property
     def writes(self) -> bool:
@@ -99,7 +98,6 @@ def route(
             raise ValueError(f"{method} {path} is declared twice.")
         hints = get_type_hints(handler, include_extras=True)
         parameters = {name: hints[name] for part in path.split("/") if (name := part.strip("{}")) != part}
-        unready = handler.__globals__.get("ONE_CELL_ONLY", ())
         _ROUTES[method, path] = Route(
             method,
             path,
@@ -118,7 +116,6 @@ def route(
             hashes,
             unbounded,
             method != "GET" and hints["return"] is type(None) and not in_steps,
-            unready is True or handler.__name__ in unready,
         )
         return handler
 
