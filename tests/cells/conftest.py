@@ -1,5 +1,6 @@
 import pytest
 
+from kestrel.catalogue.db import database
 from tests.cells.asking import asking
 from tests.cells.spread import FILES
 from tests.support.cells import running_cells
@@ -21,6 +22,11 @@ async def world(cells):
         await sql(rig, "SELECT setval('dids_id_seq', nextval('dids_id_seq') + $1)", 50 * cell)
     yield (world := World(cells))
     assert not await world.breaches()
+
+
+@pytest.fixture(params=[-1, 3600], ids=["borrows first", "tries first"])
+def either_way(request, monkeypatch):
+    monkeypatch.setattr(database, "CHEAP_TO_REPEAT", request.param)
 
 
 @pytest.fixture

@@ -73,7 +73,24 @@ async def test_three_cells_race_for_one_limit(world, size):
     assert outcomes == {type(None): 20, InsufficientAccountLimit: 25}
 
 
-async def test_a_charge_that_was_planned_before_another_cell_took_the_last_byte_is_refused(world):
+async def in_two_cells(world, first, second):
+    async def work(tx):
+        for cell, size in (1, first), (2, second):
+            await starting(f"in{cell}", size)(await tx.at(cell))
+
+    for cell in 1, 2:
+        await world.claim(f"in{cell}", cell)
+    await world.db.run(work)
+
+
+async def test_one_call_that_charges_in_two_cells_is_judged_as_a_whole(world):
+    await world.rigs[0].set_quota("*", 600)
+    with pytest.raises(InsufficientAccountLimit):
+        await in_two_cells(world, 590, 11)
+    await in_two_cells(world, 590, 10)
+
+
+async def test_a_charge_that_was_planned_before_another_cell_took_the_last_byte_is_refused(world, either_way):
     await world.rigs[0].set_quota("*", 600)
     await lending.anew(world.db)
     await world.claim("slow", 1)
@@ -118,7 +135,7 @@ async def test_a_lowered_limit_makes_allowances_lapse(world):
     await take(world, "b", 10, 2)
 
 
-async def test_a_limit_that_is_lowered_under_a_planned_charge_binds_it(world):
+async def test_a_limit_that_is_lowered_under_a_planned_charge_binds_it(world, either_way):
     await world.rigs[0].set_quota("*", 6000)
     await take(world, "a", 90, 2)
     await world.claim("slow", 1)

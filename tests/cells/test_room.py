@@ -20,7 +20,7 @@ from kestrel.daemons import evaluator, mover, reaper
 from kestrel.model.errors import ServiceUnavailable, UnsupportedOperation
 from kestrel.model.stores import FreeSpace, Seal
 from tests.cells.spread import uncommitted
-from tests.cells.test_quota import starting
+from tests.cells.test_quota import in_two_cells, starting
 from tests.support.cells import away
 from tests.support.rig import eventually
 from tests.support.rule_steps import change_store
@@ -57,12 +57,19 @@ async def test_uploads_in_three_cells_race_for_a_stores_last_bytes(world):
     await take(world, "last", 50, 1)
 
 
-async def test_room_that_another_cell_takes_meanwhile_is_not_taken_twice(world):
+async def test_room_that_another_cell_takes_meanwhile_is_not_taken_twice(world, either_way):
     await limit(world)
     await world.claim("slow", 1)
     with pytest.raises(UnsupportedOperation, match="0 B free"):
         async with uncommitted(world.rigs[1].db, starting("slow", 1)):
             await take(world, "quick", 600, 2)
+
+
+async def test_one_call_that_takes_room_in_two_cells_is_judged_as_a_whole(world):
+    await limit(world)
+    with pytest.raises(UnsupportedOperation):
+        await in_two_cells(world, 290, 11)
+    await in_two_cells(world, 290, 10)
 
 
 async def test_an_upload_within_the_allowance_asks_no_other_cell(world):

@@ -56,7 +56,10 @@ async def free_for(tx: Tx, needs: Mapping[int, int], *, surely: bool = False) ->
     if not tx.grid.cells:
         return free
     own = await allowances.balances(tx, [Fund.of_store(tx.grid.stores[id_]) for id_ in free])
-    short = [fund for fund, one in own.items() if one.allowance is None or one.unused < needs[-fund.payer]]
+    short = {fund for fund, one in own.items() if one.allowance is None or one.unused < needs[-fund.payer]}
+    for member in tx.crossing.members if tx.crossing else ():
+        if member is not tx:  # It may be counting on our allowance.
+            short.update(own.keys() & member.spending.claims.keys())
     others = await tx.elsewhere(partial(allowances.balances, funds=short), leaving_out_silent=True) if short else {}
     silent = sorted(tx.grid.cells.keys() - {tx.grid.cell, *others})
     for fund, balance in own.items():

@@ -13,7 +13,7 @@ import msgspec
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Retry, Tx, side_by_side
-from kestrel.model.funds import Balance, Claim, Fund, Key, Uncounted
+from kestrel.model.funds import Balance, Fund, Key, Uncounted
 
 SQL = statements_beside(__file__)
 
@@ -46,15 +46,15 @@ async def cover(tx: Tx) -> None:
                 short.add(member.grid.cell)
     if not keys:
         return
-    claims = {fund: one.spending.claims[fund] for one in tx.crossing.members for fund in one.spending.claimed()}
-    claimed = {fund.key: fund for fund in claims}
+    claimers = {fund: one for one in tx.crossing.members for fund in one.spending.claimed()}
+    claimed = {fund.key: fund for fund in claimers}
     funds = [claimed.get(fund.key, fund) for fund in await present(tx, keys)]
     if wanting := await _pool(await _take(tx, {0, *short}, payers, funds)):
         lenders = await _lenders(tx, wanting)
         wanting = await _pool(await _take(tx, {0, *short, *lenders}, payers, wanting)) if lenders else wanting
     if wanting:
         everywhere = await _take(tx, tx.grid.cells, payers, wanting)
-        if passed := [one for one in wanting if one in claims and not _holds(one, claims[one], everywhere[one], short)]:
+        if passed := [one for one in wanting if one in claimers and not _holds(one, claimers[one], everywhere[one])]:
             accounts = [fund.payer for fund in passed if fund.payer > 0]
             raise Uncounted(*accounts) if accounts else Retry("another cell took the room first")
         await _lend_anew(everywhere)
@@ -106,12 +106,12 @@ async def _lenders(tx: Tx, wanting: Balances) -> set[int]:
     return chosen
 
 
-def _holds(fund: Fund, claim: Claim, held: Mapping[Tx, Balance], own: Collection[int]) -> bool:
+def _holds(fund: Fund, claimer: Tx, held: Mapping[Tx, Balance]) -> bool:
+    claim = claimer.spending.claims[fund]
     drawn, locked = sum(one.drawn for one in held.values()), sum(one.locked for one in held.values())
     if fund.whole is None or (locked <= fund.whole and drawn <= fund.whole + claim.excess):
         return True
-    others = sum(one.drawn for there, one in held.items() if there.grid.cell not in own)
-    return claim.others_had is not None and others <= claim.others_had
+    return claim.others_had is not None and drawn - held[claimer].drawn <= claim.others_had
 
 
 async def _lend_anew(everywhere: Balances) -> None:

@@ -142,6 +142,8 @@ class Tx:
 
         async def ask(cell: int) -> None:
             assert self._glance
+            if cell in members:
+                await members[cell].flush()
             try:
                 answers[cell] = await (work(members[cell]) if cell in members else self._glance(cell, work))
             except Away:
