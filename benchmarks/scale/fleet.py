@@ -90,7 +90,7 @@ def describe(site, sizes, settings, store_processes, in_flight, rate, **given):
     ]
     tables = (clusters.store_table(rank, in_flight, f"processes = {n}{link}") for rank, n in enumerate(counts, 1))
     (site / "grid.toml").write_text("".join(tables))
-    shared = {"standin.sync": "false", "standin.synthetic": "true"} | dict(settings)
+    shared = {"standin.sync": "false", "standin.synthetic": "true", "backup.to": ""} | dict(settings)
     groups = {'"catalogue"': fleet.catalogue, '"api", "daemons"': fleet.services, '"stores"': fleet.stores}
     (site / "cluster.toml").write_text(
         'grid = "grid.toml"\n[settings]\n'

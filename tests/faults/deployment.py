@@ -28,7 +28,7 @@ def write_cluster_file(folder, layout, settings, ports, *, timed):
     grid += [f'[accounts.{FRIEND}]\nquotas = {{ "*" = "1PB" }}']
     grid += [f'[accounts.{name}]\nquotas = {{ "*" = "{TIGHT_QUOTA}B" }}' for name in TIGHT]
     lines = ['grid = "grid.toml"', "[ports]", *(f"{name} = {port}" for name, port in ports.items())]
-    lines += ["[settings]", *(f'{key} = "{value}"' for key, value in (SETTINGS | settings).items())]
+    lines += ["[settings]", *(f'{key} = "{value}"' for key, value in ({"backup.to": ""} | SETTINGS | settings).items())]
     for group, hosts in layout.items():
         lines += ["[[machines]]", f"hosts = {json.dumps(hosts)}", f"runs = {json.dumps(RUNS[group])}"]
     folder.mkdir(parents=True, exist_ok=True)

@@ -23,6 +23,7 @@ from tests.support.traffic import GRID, Traffic
 
 MACHINES = """
 grid = "grid.toml"
+settings = { backup.to = "" }
 [[machines]]
 hosts = ["127.0.0.11", "127.0.0.12", "127.0.0.13"]
 runs = ["catalogue"]
@@ -136,6 +137,7 @@ def test_a_file_saved_on_windows_gives_the_same_machines(tmp_path):
 @pytest.mark.parametrize(
     ("machines", "message"),
     [
+        (MACHINES.replace('backup.to = ""', ""), "does not say where 127.0.0.11 backs the catalogue up"),
         (MACHINES.encode("utf-16"), "not UTF-8"),
         (MACHINES.replace(', "127.0.0.13"', ""), "on 2 hosts. It needs exactly 3"),
         (MACHINES.replace("0.22", "0.21"), "127.0.0.21 2 times"),

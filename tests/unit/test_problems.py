@@ -18,9 +18,11 @@ from kestrel.model.measures import (
     Blockage,
     Contents,
     Crossings,
+    Disk,
     Failing,
     Hidden,
     Lost,
+    Machine,
     Measures,
     Queue,
     QuotaUse,
@@ -66,6 +68,12 @@ def two_cells(settings=None, **changes):
 
 
 WRONG = [
+    ("certificate_ending", {"machines": [Machine("db1", NOW + timedelta(days=59))]}),
+    ("catalogue_disk_filling", {"machines": [Machine("db1", NOW + timedelta(days=61), [Disk("catalogue", 9, 10)])]}),
+    (
+        "catalogue_disk_filling",
+        {"machines": [Machine("db1", NOW + timedelta(days=61), [Disk("catalogue", 99, 10, 7)])]},
+    ),
     ("cell_silent", {"cells": two_cells() | {1: None}}),
     ("pause_incomplete", {"grid": grid(PAUSED), "cells": two_cells(PAUSED)}),
     ("deletion_paused", {"grid": grid(PAUSED), "cells": two_cells(PAUSED, grid=grid(PAUSED))}),

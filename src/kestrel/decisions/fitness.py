@@ -50,6 +50,21 @@ class DiskTrend:
         return operations < BUSY_OPERATIONS and size < BUSY_BYTES
 
 
+class FreeTrend:
+    """How fast a disk fills. What it lost within hours may be one large job, and is not taken to go on."""
+
+    def __init__(self) -> None:
+        self._day: deque[tuple[float, int]] = deque()
+
+    def note(self, now: float, free: int) -> int:
+        """Returns the bytes that it has lost in the last day. The first hour, in which the WAL grows, shows none."""
+        self._day.append((now, free))
+        while self._day[0][0] < now - 86400:
+            self._day.popleft()
+        since, then = self._day[0]
+        return max(0, then - free) if now - since > 3600 else 0
+
+
 class StandbyTrend:
     """A standby lags if it lacks WAL that the other has had for long. In bytes, any large commit would look so."""
 

@@ -30,6 +30,8 @@ QUEUE_WAIT = 86400.0
 LONGEST_TRANSACTION = 7200.0
 OLDEST_XID = 10**9  # Half of what stops PostgreSQL.
 AUDITS_MISSED = 3
+CERTIFICATE_NOTICE = timedelta(days=60)
+DISK_NOTICE = 14  # Days.
 BACKUP_LAG = timedelta(minutes=1)
 _STILL_DARK = (DarkState.SUSPECTED, DarkState.CONFIRMED, DarkState.HELD, DarkState.CONDEMNED, DarkState.DELETING)
 
@@ -231,6 +233,22 @@ def backup_failing(now: Measures) -> Iterator[Case]:
             overdue = one.base_at and now.grid.timeline.to_wall(now.time) - one.base_at > 2 * one.every + BACKUP_LAG
             if one.error or overdue or _backup_is_late(one, now):
                 yield _backup_case(one, now)
+
+
+@_kind("warning", "The disk of {n} catalogue node{s} is filling", "kestrel status", "a-catalogue-disk-is-filling")
+def catalogue_disk_filling(now: Measures) -> Iterator[Case]:
+    for machine in now.machines:
+        for disk in machine.disks:
+            if disk.free < disk.wal + DISK_NOTICE * disk.daily_loss:
+                lost = f", {format_size(disk.daily_loss)} less than a day ago" if disk.daily_loss else ""
+                yield Case(f"{disk.node} on {machine.host}", f"{format_size(disk.free)} is free{lost}.")
+
+
+@_kind("warning", "A certificate ends soon on {n} machine{s}", "kestrel status", "a-certificate-ends-soon")
+def certificate_ending(now: Measures) -> Iterator[Case]:
+    for machine in now.machines:
+        if machine.certificates_end < now.grid.timeline.to_wall(now.time) + CERTIFICATE_NOTICE:
+            yield Case(machine.host, f"Nothing can connect to it after {machine.certificates_end:%F %H:%M} UTC.")
 
 
 @_kind("warning", "{n} sick store{s}", "kestrel store list", "a-store-is-sick")

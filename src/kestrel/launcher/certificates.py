@@ -84,6 +84,13 @@ def hosts_of(identity: Identity) -> set[str]:
     return {str(name.value) for name in extensions.get_extension_for_class(x509.SubjectAlternativeName).value}
 
 
+def end_of(identity: Identity) -> datetime:
+    """That of its certificate, or of the authority that signed it."""
+    own = x509.load_pem_x509_certificate(identity.cert_file.read_bytes())
+    trusted = x509.load_pem_x509_certificates(identity.ca_file.read_bytes())
+    return min(one.not_valid_after_utc for one in (own, *trusted) if one is own or one.subject == own.issuer)
+
+
 def _create(files: Identity) -> None:
     key = ec.generate_private_key(ec.SECP256R1())
     name = f"Kestrel authority {x509.random_serial_number() % 16**8:08x}"

@@ -52,6 +52,12 @@ def deploy(cluster_file: Path, home: Directory) -> list[Directory]:
         plan.directories, plan.added = directories, added
         _check_ports(plan)
 
+    if unsaid := [host for host in cluster.hosts("catalogue") if "backup.to" not in plans[host].given_options]:
+        raise InvalidObject(
+            f"{cluster_file} does not say where {unsaid[0]} backs the catalogue up. Under [settings], add "
+            'backup.to = "/var/backups/kestrel", or backup.to = "" to have no backup.'
+        )
+
     write_private(saved, msgspec.json.encode(passwords))
     for host, plan in plans.items():
         plan.save(home.machine(host))

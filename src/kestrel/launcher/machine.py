@@ -9,7 +9,7 @@ from contextlib import aclosing, suppress
 
 import psutil
 
-from kestrel.launcher import backing_up, belonging, cells, founding, programs, roster
+from kestrel.launcher import backing_up, belonging, cells, founding, programs, roster, vitals
 from kestrel.launcher.contents import Contents
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
@@ -52,7 +52,9 @@ class Machine:
                 others.watch_plan()
                 supervisor.declare_ready()
                 on_ready()
+                reporting = asyncio.create_task(vitals.keep_reporting(self._directory)) if self._groups else stopped
                 await stopped
+                reporting.cancel()
         finally:
             clear_leftovers(self._directory, self._plan)
 

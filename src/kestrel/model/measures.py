@@ -107,6 +107,21 @@ class Crossings(NamedTuple):
     leader: int | None = None  # Of that one.
 
 
+class Disk(NamedTuple):
+    """A catalogue node's, in bytes."""
+
+    node: str
+    free: int
+    wal: int  # What ordinary work may take.
+    daily_loss: int = 0
+
+
+class Machine(NamedTuple):
+    host: str
+    certificates_end: datetime
+    disks: Sequence[Disk] = ()
+
+
 class Backup(NamedTuple):
     """One machine's continuous backup."""
 
@@ -215,6 +230,7 @@ class Measures:
     held: Amount = field(default_factory=Amount)
     server: Server = field(default_factory=Server)
     backups: Sequence[Backup] = ()
+    machines: Sequence[Machine] = ()
     stored: Mapping[int, Contents] = field(default_factory=dict)  # Every store's.
     recalls: Mapping[int, Recalling] = field(default_factory=dict)
     broken_links: Sequence[Break] = ()

@@ -106,7 +106,7 @@ class Lab:
     def dir(self, name):
         return self.top / name
 
-    def deploy(self, settings="", grid=GRID, runs=("catalogue",)):
+    def deploy(self, settings='backup.to = ""', grid=GRID, runs=("catalogue",)):
         (self.top / "grid.toml").write_text(grid)
         (self.top / "cluster.toml").write_text(
             f'grid = "grid.toml"\n[settings]\n{settings}\n'

@@ -153,6 +153,14 @@ CREATE TABLE backups (
     error   text
 );
 
+-- What each machine's supervisor has seen of it.
+CREATE TABLE machines (
+    host             text PRIMARY KEY,
+    seen_at          timestamptz NOT NULL,
+    certificates_end timestamptz NOT NULL,  -- The first of them, by the time of day.
+    disks            jsonb NOT NULL  -- Of its catalogue nodes.
+);
+
 -- Removed stores. Rules go on naming them, and go to their heirs.
 CREATE TABLE former_stores (
     id         integer PRIMARY KEY,

@@ -14,7 +14,7 @@ from kestrel.catalogue.policy import quotas, subscriptions
 from kestrel.catalogue.queues import recalls
 from kestrel.catalogue.queues.workers import SILENCE
 from kestrel.catalogue.restoring import reports
-from kestrel.catalogue.views import overview
+from kestrel.catalogue.views import machines, overview
 from kestrel.model.counts import Occupancy
 from kestrel.model.measures import (
     Amount,
@@ -66,6 +66,7 @@ async def take(tx: Tx, survey: Survey) -> Measures:
         held=Amount(*(await tx.rows(SQL.held))[0]),
         server=Server(*(await tx.rows(SQL.server, BACKUP_CLIENT))[0]),
         backups=await reports.listed(tx),
+        machines=await machines.listed(tx),
         stored=await stored(tx, tx.grid.stores),
         recalls=await recalls.totals(tx),
         broken_links=list(tx.grid.network.broken.values()),
