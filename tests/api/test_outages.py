@@ -1,5 +1,6 @@
 import asyncio
 import time
+from unittest.mock import Mock
 
 import asyncpg
 import pytest
@@ -34,3 +35,13 @@ async def test_refusals_end_even_if_the_catalogue_breaks_its_silence_with_an_err
         with pytest.RaisesGroup(asyncpg.InvalidPasswordError):
             await watching
     outages.enter(Waiting(), time.monotonic())
+
+
+async def test_a_far_catalogue_is_not_called_silent_while_a_connection_to_it_is_opened(monkeypatch):
+    db = Database("postgresql://127.0.0.1:1/none")
+    db.pool._round_trips.append(1.0)
+    monkeypatch.setattr(db, "await_fence", lambda: asyncio.sleep(2))
+    outages, request = Outages(db), Mock(headers={})
+    outages.enter(request, time.monotonic() - 1)
+    await outages.watch()
+    request.dismiss.assert_not_called()

@@ -64,6 +64,7 @@ def main():
 @OF_A_RUN
 @SETTINGS
 @click.option("--wide/--narrow", default=True, help=WIDE)
+@click.option("--distance", default=0, metavar="MS", help="The round trip to one catalogue and one service machine.")
 @click.option("--plant", help="A bug from planted/sitecustomize.py.")
 @click.option("--patience", default=240.0, help="Seconds in which the cluster must come to rest.")
 def run(folder, **options):

@@ -74,6 +74,7 @@ def run_here(
     without=(),
     sick=False,
     lost_site=False,
+    distance=0,
     timed=False,
     wide=False,
     patience=240,
@@ -101,8 +102,11 @@ def run_here(
         (logs := folder / "logs" / host).mkdir(parents=True)
         (home.machine(host).root / "logs").symlink_to(logs)
 
+    far = [layout["catalogue"][-1], layout["services"][-1]] if distance else []
+    assert isolated or not far, "A distance needs root and network namespaces."
+    together = nullcontext(dict.fromkeys(hosts, ()))
     with (
-        network.machines(hosts) if isolated else nullcontext(dict.fromkeys(hosts, ())) as prefixes,
+        network.machines(hosts, far, distance / 1000) if isolated else together as prefixes,
         bucket.serving(prefixes[s3_at[0]], home.machine(s3_at[0]).root, *s3_at, folder)
         if s3
         else nullcontext(lambda **_: None) as gather_bucket,

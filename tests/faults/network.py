@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import sys
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
@@ -33,11 +34,17 @@ def _namespace():
 
 
 @contextmanager
-def machines(hosts):
-    """Yields each host's command prefix. The hosts are addresses of one /24 network."""
+def machines(hosts, far=(), round_trip=0.0):
+    """Yields each host's command prefix. The hosts are addresses of one /24 network. Those `far` are a second site."""
     with ExitStack() as stack:
         _, switch = stack.enter_context(_namespace())
         _ip(switch, "link add name switch type bridge", "link set dev switch up")
+        if far:
+            _ip(switch, "link add name far type bridge", "link set dev far up")
+            argv = [*switch, sys.executable, "-m", "tests.faults.long_line", str(round_trip / 2)]
+            line = stack.enter_context(subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+            line.stdout.readline()
+            _ip(switch, "link set dev line0 master switch up", "link set dev line1 master far up")
         prefixes = {}
         for number, host in enumerate(hosts):
             pid, prefixes[host] = stack.enter_context(_namespace())
@@ -45,7 +52,7 @@ def machines(hosts):
             _ip(
                 switch,
                 f"link add name port{number} type veth peer name {_DEVICE} netns {pid}",
-                f"link set dev port{number} master switch up",
+                f"link set dev port{number} master {'far' if host in far else 'switch'} up",
             )
             _ip(
                 prefixes[host],

@@ -23,10 +23,10 @@ from tests.support.traffic import GRID, Traffic
 
 MACHINES = """
 grid = "grid.toml"
-settings = { backup.to = "" }
 [[machines]]
 hosts = ["127.0.0.11", "127.0.0.12", "127.0.0.13"]
 runs = ["catalogue"]
+settings = { backup.to = "" }
 [[machines]]
 hosts = ["127.0.0.21", "127.0.0.22"]
 runs = ["api", "daemons"]

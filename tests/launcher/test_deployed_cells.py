@@ -21,7 +21,8 @@ def _switch(monkeypatch):
 
 
 def team(cell, *lasts, runs=("catalogue", "daemons")):
-    return f"[[machines]]\nhosts = {[f'127.0.0.{last}' for last in lasts]}\nruns = {list(runs)}\ncells = [{cell}]\n"
+    hosts = [f"127.0.0.{last}" for last in lasts]
+    return f'[[machines]]\nhosts = {hosts}\nruns = {list(runs)}\ncells = [{cell}]\nsettings.backup.to = ""\n'
 
 
 def test_cells_that_no_group_names_share_the_other_machines(tmp_path):

@@ -8,7 +8,7 @@ import asyncio
 import math
 import time
 from collections import Counter
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import ExitStack, asynccontextmanager
 from contextvars import ContextVar
 from dataclasses import dataclass
@@ -22,6 +22,7 @@ from kestrel.model.errors import TookTooLong
 
 CONNECTIONS = 7  # Of the pool's ten.
 SLOW_CONNECTIONS = 5  # Of those, for work that has run for over a beat.
+_USUAL_TRIPS = 15  # Work that takes no longer than so many round trips is far away, not slow.
 _NEARLY = 0.75  # Of a loan's deadline. The catalogue's own limit comes a little before ours.
 _TOO_LONG = (
     "This call needed more time in the catalogue than one may have, so it was stopped. "
@@ -38,8 +39,8 @@ class _Terms:
 
 
 class Loans:
-    def __init__(self, outages: Outages) -> None:
-        self._outages = outages
+    def __init__(self, outages: Outages, round_trip: Callable[[], float] = float) -> None:
+        self._outages, self._round_trip = outages, round_trip
         self._turns, self._slow_turns = Turns(CONNECTIONS), Turns(SLOW_CONNECTIONS)
         self._running: dict[Loan, _Terms] = {}  # Oldest first.
         self._known_slow: Counter[Turn] = Counter()  # While such work is there, more of its kind joins the slow queue.
@@ -105,7 +106,7 @@ class Loans:
 
     def _recall_due(self) -> None:
         """A recall costs the connection, so work that has only just begun is left to end by itself."""
-        lasting, wanted = time.monotonic() - BEAT, self._turns.starving
+        lasting, wanted = time.monotonic() - BEAT - _USUAL_TRIPS * self._round_trip(), self._turns.starving
         for loan, terms in self._running.items():
             if loan.since > lasting:
                 continue

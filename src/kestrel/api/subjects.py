@@ -18,7 +18,7 @@ from kestrel.model.names import Did
 
 
 async def files_by_id(tx: Tx, ids: list[int]) -> list[File | None]:
-    found = await files.look(tx, ids)
+    found = await files.look(tx, ids, last=True)
     return [found.get(id_) for id_ in ids]
 
 

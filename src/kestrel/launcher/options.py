@@ -6,6 +6,7 @@ from datetime import timedelta
 from pathlib import Path
 from typing import Any
 
+from kestrel.decisions.roles import WISHES
 from kestrel.model.errors import InvalidObject
 from kestrel.model.node import ALL_ROLES, STEWARD
 from kestrel.model.settings import SETTINGS, check_setting
@@ -69,6 +70,12 @@ def _silence(text: str) -> timedelta:
     return duration
 
 
+def _role(text: str) -> str:
+    if text not in WISHES:
+        raise InvalidObject(f"{text!r} is not one of {', '.join(WISHES)}.")
+    return text
+
+
 def _folder(text: str) -> Path | None:
     if text and not (Path(text).is_absolute() and text.isprintable()):
         raise InvalidObject(f"{text!r} is not the whole path of a folder, such as /var/backups/kestrel.")
@@ -88,6 +95,7 @@ KEYS: dict[str, tuple[Callable[[str], Any], str]] = {
     "catalogue.memory": (_memory, "512MiB"),
     "catalogue.spare_connections": (_count(10, 5000), "100"),
     "catalogue.failover_after": (_silence, "3s"),
+    "catalogue.role": (_role, "auto"),
     "catalogue.kept_wal": (_kept_wal, "auto"),
     "cells.directories": (_count(0, 64), "0"),
     "backup.to": (_folder, ""),

@@ -133,10 +133,16 @@ class Database:
         """Finds out whether the cell is `silent`. It waits in steps, so that a pause of our own does not count."""
         async with asyncio.TaskGroup() as tasks:
             fence = tasks.create_task(self.await_fence())
+            await self.allow_for_distance(fence)
             for _ in range(4):
                 await asyncio.wait([fence], timeout=SILENT_AFTER / 4)
             self.silent = not fence.done()
         self.silent = False
+
+    async def allow_for_distance(self, fence: asyncio.Task[None]) -> None:
+        """Before a fence's silence is timed."""
+        if (seconds := self.pool.allowance) > 0.01:
+            await asyncio.wait([fence], timeout=seconds)
 
     async def know_of(self, cells: Iterable[int]) -> None:
         """For cells that may have joined since this process last read the grid."""
@@ -362,7 +368,7 @@ class Database:
         if (db := self.cell(cell)).silent:
             raise Away(cell)
         try:
-            async with asyncio.timeout(FENCE_DEADLINE), AsyncExitStack() as loan:
+            async with asyncio.timeout(FENCE_DEADLINE + db.pool.allowance), AsyncExitStack() as loan:
                 with for_everyone(queue=False):
                     connection = await loan.enter_async_context(db.pool.borrow(LONG_DEADLINE if long else DEADLINE))
                 await db._keep_time(connection)

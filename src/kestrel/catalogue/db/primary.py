@@ -7,7 +7,10 @@ so a server of an earlier era than any other has named is never chosen.
 """
 
 import asyncio
+import socket
+import struct
 import time
+from collections import deque
 from collections.abc import Callable
 from contextlib import closing, suppress
 from functools import partial
@@ -22,6 +25,8 @@ CONNECT_TIMEOUT = 5.0
 ISOLATION = {"default_transaction_isolation": "read committed"}
 _EVERY = 0.3
 _PATIENCE = 2.0
+_TO_CONNECT = 4.0  # That takes seven round trips.
+_ROUND_TRIP = struct.Struct("=68xI")  # In Linux's tcp_info, in microseconds.
 _STRAGGLERS = 1.0
 ERA = "coalesce(current_setting('kestrel.era', true), '0')::bigint"  # Each take-over begins a later one.
 _TIMELINE = f"SELECT CASE WHEN NOT pg_is_in_recovery() THEN left(pg_walfile_name(pg_current_wal_lsn()), 8) END, {ERA}"
@@ -57,15 +62,28 @@ def at_server(url: str, server: Server) -> str:
     return parts._replace(netloc=f"{login}{at}{f'[{host}]' if ':' in host else host}:{port}").geturl()
 
 
+def round_trip_of(connection: asyncpg.Connection) -> float:
+    """In seconds, as the kernel has timed it. So it does not grow while this process is busy."""
+    with suppress(OSError, struct.error, AttributeError):
+        own = connection._transport.get_extra_info("socket")  # type: ignore[attr-defined]
+        return int(_ROUND_TRIP.unpack(own.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _ROUND_TRIP.size))[0]) / 1e6
+    return 0.0
+
+
 class Lookout:
     def __init__(self, url: str, on_change: Callable[[], None], name: str = "kestrel") -> None:
         self._url, self._on_change, self._settings = url, on_change, {"application_name": name}
         self._timelines: dict[Server, str] = {}  # Of the servers that say now that they are primary.
         self._primary: Server | None = None
         self._era, self._began = 0, time.monotonic()
+        self._round_trips = deque[float](maxlen=5)
         self._found = asyncio.Event()
         self._unheard, self._all_heard = set(servers_in(url)), asyncio.Event()
         self._watching = [asyncio.create_task(self._watch(server)) for server in servers_in(url)]
+
+    @property
+    def round_trip(self) -> float:
+        return min(self._round_trips, default=0.0)
 
     async def primary(self) -> Server:
         """Waits while no server says that it is."""
@@ -95,12 +113,14 @@ class Lookout:
         while True:
             with suppress(OSError, asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.InternalClientError):
                 connection = await asyncpg.connect(
-                    self._url, host=server.host, port=server.port, timeout=_PATIENCE, server_settings=self._settings
+                    self._url, host=server.host, port=server.port, timeout=_TO_CONNECT, server_settings=self._settings
                 )
                 try:
                     while True:
                         [row] = await connection.fetch(_TIMELINE, timeout=_PATIENCE)
                         self._note(server, *row)
+                        if server == self._primary:
+                            self._round_trips.append(round_trip_of(connection))
                         await asyncio.sleep(_EVERY)
                 finally:
                     connection.terminate()

@@ -39,7 +39,7 @@ class Session(NamedTuple):
 
 async def version(tx: Tx) -> UUID:
     """Changes whenever a token that was good may have stopped being so."""
-    found: UUID = await tx.value(SQL.version)
+    found: UUID = (await tx.last_rows(SQL.version) or await tx.rows(SQL.version))[0][0]
     return found
 
 

@@ -7,6 +7,7 @@ confirmation of other commits. So where Patroni would let any standby confirm, o
 
 import time
 from contextlib import suppress
+from pathlib import Path
 from typing import Any
 
 from patroni.exceptions import PostgresConnectionException  # type: ignore[import-untyped]
@@ -17,6 +18,7 @@ from patroni.psycopg import Error  # type: ignore[import-untyped]
 from patroni.utils import RetryFailedError  # type: ignore[import-untyped]
 
 from kestrel.decisions.fitness import StandbyTrend
+from kestrel.launcher.ha import placing
 from kestrel.launcher.ha.node import NODE_NAMES
 
 _NOBODY = "nobody"
@@ -77,6 +79,10 @@ def _only_followers(server: Postgresql) -> Any:
     followers = dict(server.query(_FOLLOWERS)) if standbys else {}
     standbys = [each for each in standbys if each["pid"] in followers and each["flush_lsn"]]
     behind = _trend.laggards(time.monotonic(), {each["pid"]: each["flush_lsn"] for each in standbys})
+    wanted = placing.wanted_standby(Path(server.data_dir))
+    for each in standbys:
+        if each["application_name"] == wanted and each["pid"] not in behind and each["sync_state"] != "sync":
+            return [one | {"sync_state": "potential" if one is each else "async"} for one in standbys]
     return [each | {"sync_state": "async"} if each["pid"] in behind else each for each in standbys]
 
 

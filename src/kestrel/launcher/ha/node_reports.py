@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -11,6 +12,7 @@ from kestrel.decisions.fitness import NodeReport, count_unfed
 from kestrel.launcher.ha.node import Address, Node
 from kestrel.model.node import ALL_ROLES
 
+SAMPLES = 40  # Of a round trip. The least counts, since load only adds to it.
 _EVERY = 0.5
 _PATIENCE = 2.0
 # A watchdog tells the others of its disk through the name of its connection to its own server.
@@ -35,6 +37,7 @@ class NodeReports:
     def __init__(self, node: Node, quick_disk: Callable[[], bool], successor: Callable[[], str | None]) -> None:
         self._node, self._quick_disk, self._successor = node, quick_disk, successor
         self.latest: dict[str, NodeReport] = {}  # Of the nodes that answer.
+        self.round_trips = {address.name: deque[float](maxlen=SAMPLES) for address in node.group}
 
     async def run(self) -> None:
         await asyncio.gather(*map(self._follow, self._node.group))
@@ -42,7 +45,7 @@ class NodeReports:
     async def _follow(self, address: Address) -> None:
         while True:
             with suppress(OSError, asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.InternalClientError):
-                connection = await asyncpg.connect(self._node.admin_url(address), timeout=_PATIENCE)
+                connection = await asyncpg.connect(self._node.admin_url(address), timeout=2 * _PATIENCE)
                 try:
                     while True:
                         self.latest[address.name] = await self._ask(connection, address)
@@ -59,7 +62,9 @@ class NodeReports:
             name += _QUICK * self._quick_disk() + _VOUCHES * all_quick
             name += _FOLLOWS * (self._successor() in self.latest) + _ROOMY * (not self._node.disk_is_full)
         own = self.latest.get(self._node.name)
+        began = time.monotonic()
         [row] = await connection.fetch(_REPORT, ALL_ROLES, name, timeout=_PATIENCE)
+        self.round_trips[address.name].append(time.monotonic() - began)
         quick, replicating, now, callers, room, vouches, follows, position, _ = row
         unfed = count_unfed(self.latest.get(address.name), position, own)
         return NodeReport(quick, replicating, now - time.time(), callers, room, vouches, position, unfed, follows)

@@ -24,6 +24,7 @@ from kestrel.launcher.ha.consensus import Consensus, Unanswered, View
 from kestrel.launcher.ha.copying import copies_into
 from kestrel.launcher.ha.node import Address, Node, ask_patroni
 from kestrel.launcher.ha.node_reports import NodeReports
+from kestrel.launcher.ha.placing import Placing
 from kestrel.launcher.ha.stepping_out import SteppingOut
 from kestrel.launcher.ha.succession import name_successor_if_due
 
@@ -37,7 +38,7 @@ _FAILED_STARTS = 6  # In a row, some seconds apart.
 _LOOKS_WITHOUT_SERVER = 30  # While Patroni tries to start one.
 
 
-async def watch(node: Node, silence: timedelta) -> None:
+async def watch(node: Node, silence: timedelta, role: str, api_urls: list[str]) -> None:
     if not eras.is_whole(node):
         return await eras.keep_learning(node)
     async with node.session() as session:
@@ -55,6 +56,7 @@ async def watch(node: Node, silence: timedelta) -> None:
             watchdog.give_way_when_full(stepping_out.reports),
             stuck.end_stuck_processes(node, watchdog.leader_now),
             stepping_out.run(),
+            Placing(node, session, stepping_out.reports, lambda: watchdog.view).run(role, api_urls),
         )
 
 
