@@ -42,5 +42,5 @@ to delete what an unfinished copy needs as its source. That check now knows of l
 A destination that fails from everywhere would draw the file to every store in turn, so the search ends after four sources.
 
 ## Tape
-Cancelling only what a slow destination still awaits would not help: what it has staged fills the buffer for as long as all those copies take. So it gives back half, which are recalled again.
+Cancelling only what a slow destination still awaits would not help: what it has staged fills the buffer for as long as all those copies take. So it gives back an eighth, which are recalled again.
 That is done only while others wait and the drives bring nothing, and only if files lie in the buffer for longer than a recall takes to begin.

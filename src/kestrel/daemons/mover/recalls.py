@@ -121,7 +121,7 @@ class Recalls:
         return sum(request.size for request, _, _ in self._running.values() if request.link == link)
 
     async def share_buffers(self) -> None:
-        """A destination whose files linger in a buffer, while others wait there, gives back half and asks for less."""
+        """A destination whose files linger in a buffer, while others wait there, gives back some and asks for less."""
         now, by_link = time.monotonic(), defaultdict(list)
         for request, _, _ in self._running.values():
             by_link[request.link].append(request)

@@ -1,7 +1,7 @@
 """Holds a copy back while the file is on its way to a store from which it would come cheaper, or much quicker."""
 
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from itertools import islice
 
@@ -69,10 +69,8 @@ class Crossings:
             for peer in spreading.wanting(grid, file, lane.store, allowed):
                 if price(peer) < ours and (price(lane.source, peer) < ours or grid.stores[lane.store].tape):
                     return peer
-        if not (arriving and file.holders) or any(self.is_thin(lane, id_, file.bytes) for id_ in newer):
-            return None  # An upload that is not yet saved waits for no guess.
-        for peer in arriving:
-            if price(peer) == ours and self.is_thin(lane, peer, file.bytes):
+        for peer in arriving if file.holders else ():  # An upload that is not yet saved waits for no guess.
+            if price(peer) == ours and self.is_thin(lane, peer, file.bytes) and not self._would_do(newer, peer, lane):
                 onward = self._links.lane(peer, copy.task.flow, now)
                 return None if self._has_waited_enough(lane, onward, file, wait, now) else peer
         return None
@@ -84,11 +82,19 @@ class Crossings:
             return True
         return ours * cost_of(size) > QUICK and ours > THINNER * (theirs or 0)
 
-    def better_than(self, lane: Lane, sources: Collection[int], known: Collection[int]) -> list[int]:
-        """Those of the sources that have got the file since it was queued, and are not known to be slower."""
-        paces = self._links.paces
+    def _would_do(self, holders: Collection[int], peer: int, lane: Lane) -> bool:
+        """Whether one of them is about as quick as the peer, or as little known."""
+        theirs, *others = (self._links.paces.get((id_, lane.store)) for id_ in (peer, *holders))
+        return any(not theirs or (pace and pace <= THINNER * theirs) for pace in others)
+
+    def sparing(self, lane: Lane, sources: Sequence[int], known: Collection[int]) -> Sequence[int]:
+        """The sources without the lane's own, if one that may be quicker has got the file since it was queued."""
+        paces, quickest = self._links.paces, lane.inlet.quickest
         ours = paces.get((lane.source, lane.store), math.inf)
-        return [id_ for id_ in sources if id_ not in known and paces.get((id_, lane.store), 0) < ours]
+        guess = THINNER * (quickest.pace or 0) if quickest and lane.inlet.uneven else 0
+        if any(id_ not in known and paces.get((id_, lane.store), guess) < ours for id_ in sources):
+            return [id_ for id_ in sources if id_ != lane.source]
+        return sources
 
     def _has_waited_enough(self, lane: Lane, onward: Lane, file: File, wait: _Wait, now: float) -> bool:
         """The other store may be what is slow. Only a copy on our own link can show that, so one goes ahead.

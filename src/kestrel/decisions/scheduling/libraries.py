@@ -11,7 +11,7 @@ from kestrel.model.links import Ends
 MOST_REMEMBERED = 100_000  # Datasets.
 FILES_IN_A_FOLDER = 4096  # Of those that are in no dataset.
 LINGERING, MARGIN = 2.0, 2  # Seconds in a buffer, and times as long as a recall takes to begin.
-RATIONED_FOR = 600.0
+KEPT, RATIONED_FOR = 7 / 8, 600.0  # Others need little room, and what is given back is recalled again.
 
 
 class Libraries:
@@ -75,5 +75,5 @@ class Rations:
         if not self.lingers(link[0], now - seen.since):
             return None
         del self._seen[link]
-        self._files[link] = max(1, staged // 2), now + RATIONED_FOR
+        self._files[link] = max(1, int(staged * KEPT)), now + RATIONED_FOR
         return self._files[link][0]

@@ -171,6 +171,8 @@ class Links:
             lane.pace = pace if lane.pace is None else lane.pace + SMOOTHING * (pace - lane.pace)
             if not lane.inlet.quickest or lane.pace < (lane.inlet.quickest.pace or math.inf):
                 lane.inlet.quickest = lane
+            elif lane.pace > pacing.PATIENCE * (lane.inlet.quickest.pace or math.inf):
+                lane.inlet.uneven = True
             self.paces[lane.source, lane.store], lane.last = lane.pace, (copy.since, now - copy.since, done)
 
     def tick(self, seconds: float) -> None:

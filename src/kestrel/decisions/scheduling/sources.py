@@ -12,7 +12,7 @@ from kestrel.decisions.scheduling.links import Links
 TAIL = 0.5  # Seconds. A link that would be done sooner keeps its file.
 FIRST_JUDGED = 4.0  # Seconds after which a copy may leave a slow source. Stores report progress every five.
 MOST_FORFEITED = 0.25  # Of its bytes, by doing so. The destination may be what is slow, and then nothing is gained.
-GUESS = 2  # Times as slow as its destination's quickest link: one that is being measured.
+GUESS = 2  # Times as slow as its destination's quickest link: one that has not been measured.
 BLIND_AFTER = 600.0  # Seconds left, beyond which a copy tries a dearer source that has not been measured.
 UNMEASURED = 1e9  # Ranks after every measured pace, but before a lane that is failing.
 
@@ -79,6 +79,6 @@ def _time_for(links: Links, lane: Lane, size: int, now: float) -> float:
     """The pace alone would mislead on a full link, where it depends on how many copies happen to share it."""
     owed = lane.meter.time_for(size) or 0.0
     pace, quickest = links.pace(lane, now), lane.inlet.quickest
-    if not pace and lane.meter.owed and quickest:  # One copy is enough to measure it.
+    if not pace and quickest and (lane.meter.owed or lane.inlet.uneven):  # It is being measured, or may be thin too.
         pace = GUESS * (quickest.pace or 0.0)
     return max(pace, owed if owed > TAIL else 0.0)
