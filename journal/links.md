@@ -30,7 +30,12 @@ The timeline showed why. The peer's copies queued at the peer, so one that went 
 | 314d8600 | 1.77 | 1.45 | 6.1 s, 26 s |
 | Continents known | 1.05 | 1.00 | 3.6 s, 19 s |
 | `--unnamed`, an unmeasured link counting as the quickest | 1.47 | 1.00 | 6.8 s, 28 s |
-| `--unnamed`, and only until it has one copy in flight | 1.30 | 1.00 | 6.8 s, 31 s |
+| `--unnamed`, and only until it has one copy in flight | 1.30, then 1.46 | 1.00 | 6.8 s, 31 s |
+| `--unnamed`, nor once the store has met a thin link | 1.43 | 1.02 | 8.2 s, 30 s |
+| `--unnamed`, and a new holder no longer beats one that is known to be near | 1.30 | 1.00 | 6.5 s, 26 s |
+
+The last three differ by no more than two runs of one do. That is a cold start, with some twenty files for each link: with five times the traffic it is 1.09.
+`busiest --files 15000`, in three alternating pairs: the mover used 544, 547 and 482 µs a copy before these mechanisms, and 476, 518 and 463 with them. That is within the noise.
 
 ## Caps
 A pull cannot be throttled from outside, and a limit on copies in flight is no rate. So starts are paced, by one row for each cap that is changed in the transaction
@@ -42,5 +47,5 @@ to delete what an unfinished copy needs as its source. That check now knows of l
 A destination that fails from everywhere would draw the file to every store in turn, so the search ends after four sources.
 
 ## Tape
-Cancelling only what a slow destination still awaits would not help: what it has staged fills the buffer for as long as all those copies take. So it gives back an eighth, which are recalled again.
+Cancelling only what a slow destination still awaits would not help: what it has staged fills the buffer for as long as all those copies take. So it gives back an eighth, which are recalled again. In the longer `--unnamed` run, giving back half cost 1.13 recalls a file and 1.02 mounts a dataset, and an eighth 1.05 and 1.24.
 That is done only while others wait and the drives bring nothing, and only if files lie in the buffer for longer than a recall takes to begin.
