@@ -31,6 +31,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [The cells follow the grid](following-the-grid.md)
 - [Which cell has a name](directory.md)
 - [Quota, room and slots over several cells](allowances.md)
+- [Starting and adding cells](adding-cells.md)
 - [Taking names, uploads and listings to their cells](names-in-cells.md)
 - [Reading rules, totals and events from several cells](reading-cells.md)
 - [The home decides, and parts follow](parts.md)

@@ -1,12 +1,16 @@
 """`kestrel cell add` on one machine."""
 
+import asyncio
 import subprocess
 import sys
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 
 import psycopg
 import pytest
 
+from kestrel.launcher.ha.consensus import Consensus, Unanswered
+from kestrel.launcher.ha.node import NODE_NAMES
+from kestrel.launcher.plan import Plan
 from kestrel.launcher.roster import Roster, wait_until_gone
 from tests.support.cluster import Cluster
 from tests.support.released import RELEASE_0_3, ReleasedCluster
@@ -60,10 +64,55 @@ def test_a_supervisor_that_is_killed_at_any_step_finishes_the_cell_at_its_next_s
         wait_for_step(cluster, step)
         if step == "daemons":
             assert births(cluster) == ["open", "not yet"]
-        (supervisor := Roster.load(cluster.directory).find_supervisor()).kill()
-        wait_until_gone([supervisor])
+        kill_supervisor(cluster)
     cluster.start()
-    assert births(cluster) == ["open", "open"]
+    cluster.wait_until(lambda: births(cluster) == ["open", "open"], 120, every=0.5)
+
+
+def kill_supervisor(cluster):
+    (supervisor := Roster.load(cluster.directory).find_supervisor()).kill()
+    wait_until_gone([supervisor])
+
+
+@pytest.mark.slow
+@pytest.mark.timeout(600)
+@pytest.mark.parametrize("victim", ["founder", "machine"])
+def test_a_founding_that_is_cut_short_begins_again(start_cluster, victim):
+    cluster = start_cluster(grid=GRID, ha=True, cells=1)
+    with ExitStack() as holds:
+        for name in NODE_NAMES:
+            holds.enter_context(unable_to_start(cluster, f"cell1-{name}-patroni"))
+        cluster.cli("cell", "add")
+        founder = Plan.load(cluster.directory).groups(cluster.directory)[1].nodes[NODE_NAMES[0]]
+        cluster.wait_until(lambda: asyncio.run(claim_founding(founder)))
+        if victim == "founder":  # It had begun its disk, and the others never stopped.
+            founder.data.mkdir()
+            (founder.data / "PG_VERSION").touch()
+            (cluster.directory.holds / f"cell1-{founder.name}-patroni").unlink()
+            cluster.wait_until(lambda: cluster.processes(f"cell1-{founder.name}"), 120, every=0.5)
+    cluster.wait_until(lambda: Roster.load(cluster.directory).cells.get(1) == "", 400)
+
+
+async def claim_founding(node):
+    """As a Patroni leaves etcd if it dies while founding."""
+    with suppress(Unanswered):
+        async with node.session() as session:
+            for name in NODE_NAMES:
+                await Consensus(session, node.group).note(f"founders/{name}", b"yes")
+            return await Consensus(session, node.group).note("initialize", b"")
+
+
+@pytest.mark.slow
+def test_a_new_cell_that_cannot_start_holds_up_no_start(start_cluster):
+    cluster = start_cluster(grid=GRID, cells=1)
+    (obstacle := cluster.directory.at(1).home / "catalogue").parent.mkdir(parents=True)
+    obstacle.touch()
+    cluster.cli("cell", "add")
+    cluster.stop()
+    cluster.start()
+    assert births(cluster) == ["open"]
+    obstacle.unlink()
+    cluster.wait_until(lambda: births(cluster) == ["open", "open"], 120, every=0.5)
 
 
 @pytest.mark.slow

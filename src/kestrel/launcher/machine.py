@@ -14,7 +14,7 @@ from kestrel.launcher.contents import Contents
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.group import Group
-from kestrel.launcher.other_cells import OtherCells
+from kestrel.launcher.other_cells import OtherCells, needed_at_start
 from kestrel.launcher.plan import Plan
 from kestrel.launcher.ports import require_free
 from kestrel.launcher.readiness import wait_until_serving
@@ -27,7 +27,7 @@ log = logging.getLogger(__name__)
 class Machine:
     def __init__(self, directory: Directory, plan: Plan, changes: Contents) -> None:
         self._directory, self._plan, self._changes = directory, plan, changes
-        self._groups = plan.groups(directory)
+        self._groups = needed_at_start(plan, directory)
         self._awaited = "the catalogue"
 
     async def run(self, on_ready: Callable[[], None], owner: Running | None) -> None:

@@ -24,18 +24,25 @@ from kestrel.launcher.supervisor import Supervisor
 log = logging.getLogger(__name__)
 
 
+def needed_at_start(plan: Plan, directory: Directory) -> list[Group]:
+    """A cluster on one machine turns to a cell that is still being added only once it is ready."""
+    unfinished = [cell for cell in plan.added if not plan.deployed and not directory.at(cell).knew_catalogue.exists()]
+    return [group for group in plan.groups(directory) if group.cell not in unfinished]
+
+
 class OtherCells:
     def __init__(self, directory: Directory, plan: Plan, supervisor: Supervisor) -> None:
         self._directory, self._plan, self._supervisor = directory, plan, supervisor
         self._groups = plan.groups(directory)
-        self._started = {group.cell for group in self._groups}
+        self._started = {group.cell for group in needed_at_start(plan, directory)}
         self._tasks: dict[int, asyncio.Task[None]] = {}  # By cell. That of cell 0 makes room in all.
         self._watching: list[asyncio.Task[None]] = []
+        self._needed = [group for group in self._groups[1:] if group.cell in self._started and group.admin_url]
 
     async def migrate(self) -> None:
         """Before a change to cell 0's grid needs them."""
         if not self._plan.deployed:
-            await side_by_side(group.prepare(partial(migrate, group.url)) for group in self._groups[1:])
+            await side_by_side(group.prepare(partial(migrate, group.url)) for group in self._needed)
 
     async def begin(self) -> None:
         """Returns when the API may start, which is once the directory has its cells."""
@@ -43,20 +50,20 @@ class OtherCells:
             return
         self._spawn(0, self._make_room)
         if not self._plan.deployed:
-            sound = [group for group in self._groups[1:] if not await cells.awaits_restore(self._groups[0], group)]
+            sound = [group for group in self._needed if not await cells.awaits_restore(self._groups[0], group)]
             for group in sound:
                 await self._admit(group)
             if sound == self._groups[1:]:
                 await cells.spread(self._groups[0])
-        for group in self._groups[1:]:
-            self._spawn(group.cell, partial(self._attend, group))
+        for cell in sorted(self._started - {0}):
+            self._spawn(cell, partial(self._attend, self._groups[cell]))
         await cells.wait_until_listed(self._groups[0], self._plan.directories)
 
     async def wait_until_ready(self) -> None:
-        """For the cells that have a node here."""
-        await asyncio.gather(*(self._tasks[group.cell] for group in self._groups[1:] if group.admin_url))
+        await asyncio.gather(*(self._tasks[group.cell] for group in self._needed))
 
     def watch_plan(self) -> None:
+        self._attend_to_rest()
         self._watching.append(asyncio.create_task(self._watch()))
 
     async def aclose(self) -> None:
@@ -75,10 +82,14 @@ class OtherCells:
             await asyncio.sleep(0.5)
 
     def _grow(self, plan: Plan) -> None:
-        known, self._plan, self._groups = len(self._groups), plan, plan.groups(self._directory)
+        self._plan, self._groups = plan, plan.groups(self._directory)
         self._spawn(0, partial(self._make_room, after=self._tasks.get(0)))
-        for group in self._groups[known:]:
-            self._spawn(group.cell, partial(self._attend, group))
+        self._attend_to_rest()
+
+    def _attend_to_rest(self) -> None:
+        for group in self._groups[1:]:
+            if group.cell not in {*self._tasks, *self._started}:
+                self._spawn(group.cell, partial(self._attend, group))
 
     def _spawn(self, cell: int, work: Callable[[], Awaitable[None]]) -> None:
         async def persist() -> None:
@@ -137,7 +148,8 @@ class OtherCells:
             await cells.require_same_servers(group)
             if not await cells.has_joined(group):
                 awaiting("the other cells to restart with higher limits, for which each needs all its nodes")
-                await self._tasks[0]
+                if making_room := self._tasks.get(0):
+                    await making_room
                 await cells.wait_until_it_can_cross(first)
                 awaiting("its copy of the grid")
                 await cells.join(first, group, self._plan)

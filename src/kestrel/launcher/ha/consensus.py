@@ -72,6 +72,11 @@ class Consensus:
         pairs = _pair("initialize", system.encode()), _pair("sync", sync)
         await self._change(View(), *({"request_put": pair} for pair in pairs))
 
+    async def drop_founders_claim(self, view: View) -> None:
+        key = {"key": _encode(f"{_PREFIX}initialize")}
+        unchanged = key | {"target": "MOD", "mod_revision": view.revisions["initialize"]}
+        await self.call("kv/txn", {"compare": [unchanged], "success": [{"request_delete_range": key}]})
+
     async def leave_parcel(self, content: bytes) -> None:
         await self.call("kv/put", {"key": _encode(_PARCEL), "value": b64encode(content).decode()})
 

@@ -43,6 +43,7 @@ class _DiskCheck:
         self._looks = 0
         self._question = 0
         self._held_mark = -1
+        self._own_claim = 0
         self._end: WalEnd | None = None
 
     async def run(self) -> None:
@@ -73,6 +74,19 @@ class _DiskCheck:
             return f"a catalogue is founded only once {' and '.join(missing)} has said that it never had one"
         if has_disk:
             await self._set_aside(view, "is from a founding that was cut short")
+            self._own_claim = view.revisions.get("initialize", 0)
+        return await self._drop_dead_claim(view)
+
+    async def _drop_dead_claim(self, view: View) -> str | None:
+        """A founder's claim outlives its Patroni. That is dead if it was ours, or if all three have been down since."""
+        if not (claim := view.revisions.get("initialize")):
+            return None
+        node = self._node
+        if claim == self._own_claim or all(view.revisions[_consent(each.name)] > claim for each in node.group):
+            await self._consensus.drop_founders_claim(view)
+        elif view.revisions[_consent(node.name)] < claim:
+            await self._consensus.note(_consent(node.name), b"yes")
+            return "a founding has begun"
         return None
 
     async def _join(self, view: View) -> str | None:
