@@ -15,6 +15,7 @@ from kestrel.launcher import backing_up, cells, programs
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.enlarging import enlarge
 from kestrel.launcher.errors import LaunchError
+from kestrel.launcher.founding import system_of
 from kestrel.launcher.group import Group
 from kestrel.launcher.plan import Plan
 from kestrel.launcher.ports import require_free
@@ -22,6 +23,9 @@ from kestrel.launcher.readiness import wait_until_serving
 from kestrel.launcher.supervisor import Supervisor
 
 log = logging.getLogger(__name__)
+
+_ITS_SERVER = "the new cell's PostgreSQL"
+_RESTARTS = "the other cells to restart with higher limits, for which each needs all its nodes"
 
 
 def needed_at_start(plan: Plan, directory: Directory) -> list[Group]:
@@ -118,6 +122,10 @@ class OtherCells:
             require_free(plan.bind, group.catalogue.ports())
             group.start(self._supervisor)
             self._started.add(group.cell)
+            if group.admin_url:
+                awaiting(_ITS_SERVER)
+                await system_of(group.admin_url)
+                awaiting(_RESTARTS)
         if group.admin_url and (why := await cells.awaits_restore(self._groups[0], group)):
             log.warning("%s", why)
             await group.prepare(partial(migrate, group.url))
@@ -139,7 +147,7 @@ class OtherCells:
 
     async def _admit(self, group: Group) -> None:
         first, awaiting = self._groups[0], partial(self._supervisor.note_cell, group.cell)
-        awaiting("the new cell's PostgreSQL")
+        awaiting(_ITS_SERVER)
         if not group.admin_url:
             return await cells.wait_until_joined(group)
 
@@ -147,7 +155,7 @@ class OtherCells:
             await migrate(group.url)
             await cells.require_same_servers(group)
             if not await cells.has_joined(group):
-                awaiting("the other cells to restart with higher limits, for which each needs all its nodes")
+                awaiting(_RESTARTS)
                 if making_room := self._tasks.get(0):
                     await making_room
                 await cells.wait_until_it_can_cross(first)
