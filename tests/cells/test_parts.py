@@ -7,6 +7,7 @@ import asyncpg
 import pytest
 
 from kestrel.catalogue.names import dids
+from kestrel.catalogue.names.claims import Elsewhere
 from kestrel.catalogue.parts import following, rows
 from kestrel.catalogue.policy import planning, rules, subscriptions
 from kestrel.daemons import evaluator
@@ -114,7 +115,7 @@ async def test_a_part_refuses_a_change_and_a_reader_that_would_take_it_for_the_w
     rule = await spread.add_rule("d", "A")
     with pytest.raises(asyncpg.RaiseError, match="only in cell 1"):
         await spread.rig(0).remove_rule(rule)
-    with pytest.raises(asyncpg.RaiseError, match="only in cell 1"):
+    with pytest.raises(Elsewhere, match="only a part in cell 0"):
         await spread.rig(0).add_rule("d", "B")
     for rig in spread.rigs:
         with pytest.raises(UnsupportedOperation, match="several cells"):

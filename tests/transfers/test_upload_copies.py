@@ -290,12 +290,14 @@ def calling(rig):
     """A call to the API by the rig's account."""
     shared = {}
 
-    async def write(work):
+    async def write(work, at=0):
         return await rig.db.run(work)
 
-    call = Mock(author=rig.author, grid=rig.db.grid, context=rig.context, read=rig.db.read, write=write)
-    call.caller.id, call.caller.person = 1, None
-    call.shared = lambda make: shared.get(make) or shared.setdefault(make, make(rig.context))
+    call = Mock(
+        author=rig.author, grid=rig.db.grid, context=rig.context, read=lambda work, at=0: rig.db.read(work), write=write
+    )
+    call.caller.id, call.caller.person, call.refused_early = 1, None, False
+    call.shared = lambda make, at=0: shared.get(make) or shared.setdefault(make, make(rig.context))
     return call
 
 
@@ -307,7 +309,7 @@ async def tickets_for(rig, data=b"a", times=1, **options):
 
     wanted = routes.NewFile(did="t:f", bytes=len(data), adler32=f"{zlib.adler32(data):08x}")
     body, call = routes.Starting(store="A", files=[wanted], **options), calling(rig)
-    with patch.object(upload_places, "STARTS", Mock(each=each)):
+    with patch.object(upload_places, "_start", each):
         return [only(await routes.start_uploads(call, body)) for _ in range(times)]
 
 

@@ -133,4 +133,4 @@ async def test_an_upload_that_has_outgrown_its_file_is_not_waited_for(start):
 
 async def test_rucios_wait_succeeds_for_a_file_that_has_moved_on_between_two_looks(start):
     rig = await start()
-    await rucio_uploads._await_safety(Mock(grid=rig.db.grid), rig.store("A"), await rig.upload("f", "B", DATA))
+    await rucio_uploads._await_safety(Mock(context=rig.context), rig.store("A"), await rig.upload("f", "B", DATA))

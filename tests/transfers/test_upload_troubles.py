@@ -333,7 +333,12 @@ async def claim_by_rucio(rig, monkeypatch, file, check):
 
     monkeypatch.setattr(rucio_uploads, "STEPS", Mock(one=note))
     monkeypatch.setattr(rucio_uploads, "FILES", Mock(one=look))
-    call = Mock(shared=lambda _: Mock(check=check), grid=rig.db.grid, read=rig.db.read, read_at=time.monotonic())
+    call = Mock(
+        shared=lambda *_: Mock(check=check),
+        context=rig.context,
+        read=lambda work, at: rig.db.read(work),
+        read_at=time.monotonic(),
+    )
     await rucio_uploads._await_safety(call, rig.store("A"), await rucio_uploads._checked(call, rig.store("A"), file))
 
 
@@ -460,7 +465,7 @@ async def test_rucios_wait_ends_while_an_issuers_token_can_still_attach(start, t
     await rig.change("A", settling=timedelta(hours=1))
     file, replica = await rig.start_upload("f", "A", b"x", dataset)
     file = await rig.step(file, replica, Promised(written=True))
-    call = Mock(grid=rig.db.grid, read_at=time.monotonic(), caller=Mock(id=file.owner))
+    call = Mock(context=rig.context, read_at=time.monotonic(), caller=Mock(id=file.owner))
     call.request = Mock(method="PUT", headers={b"x-rucio-auth-token": token.encode()})
     call.signed_in.expires_at = time.monotonic() + left
     call.require_caller.side_effect = InterruptedError("It has begun to wait.")
@@ -474,7 +479,7 @@ async def test_rucios_wait_goes_on_if_the_token_outlasts_the_settling(start):
     await rig.change("A", settling=timedelta(seconds=2))
     file, replica = await rig.start_upload("f", "A", b"x", None)
     file = await rig.step(file, replica, Promised(written=True))
-    call = Mock(grid=rig.db.grid, read_at=time.monotonic(), caller=Mock(id=file.owner))
+    call = Mock(context=rig.context, read_at=time.monotonic(), caller=Mock(id=file.owner))
     call.request = Mock(method="PUT", headers={b"x-rucio-auth-token": b"a.b.c"})
     call.signed_in.expires_at = time.monotonic() + 19
     call.require_caller.side_effect = InterruptedError("It has begun to wait.")
