@@ -24,7 +24,7 @@ Each now grows with the round trip, as the kernel has timed it. Our own timing w
 Allowing for a new connection only while none was idle was not enough: a cold start still had refusals.
 
 One caller that hung up had its batch tried in halves, one after another, at a second each. More callers then gave up, and 4 of 10 batches were rolled back.
-The batch is now first repeated whole without that caller. The gains of this and of the longer limit for batches were not measured apart. Together they left no rollback.
+The batch is now first repeated whole without that caller. The gains of this and of the longer limit for batches were not measured apart. Together they left no rollback, and the API at 150 ms then finished all its uploads, in 3.8 s.
 
 ## Round trips
 Three reads now carry their own fence: the poll for revocations, and the two of an upload's finish. Each fell from 0.39 to 0.23 s at 100 ms.
@@ -34,5 +34,5 @@ Three reads now carry their own fence: the poll for revocations, and the two of 
 | Start | 7 | 1 |
 | Finish: the file, its MD5, the step | 1 + 1 + 4 | 3 |
 
-**The aim is not reached.** It was a median under 1.5 s at K = 5, with sites 100 ms apart and half the calls at the far API. It is 2.2 s. Runs that showed 1.3 s were misleading: their clients had begun to shun the far API.
+**The aim is not reached.** It was a median under 1.5 s at K = 5, with sites 100 ms apart and half the calls at the far API. It is 2.1 s, with no call refused. Runs that showed 1.3 s were misleading: their clients had begun to shun the far API.
 Left to try: read the MD5 with the file; send `BEGIN` and the last write with their neighbours; more than three lanes for a far batcher; and keep far daemons off the files that an upload's step must hold.

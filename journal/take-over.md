@@ -26,3 +26,8 @@ command names the time for the operator to judge. Two guesses at what evidence w
 - *The role in an etcd that has a majority.* Two empty replacements can make a majority for that same old copy.
 
 So only a loss that the watchdog saw happen counts. A cut in the backup that is later than the survivor's last commit overrules it.
+
+## Several cells
+
+At first each cell's take-over paused deletion through cell 0 before it served. But a lost site takes two nodes of every cell. So each now changes only its own cell, one that may lack writes
+closes itself, and the last command mends them as after [a restore](restoring-cells.md). Asking whether a cell has a primary was not enough to tell which is the last: a lone primary answers, and commits nothing.

@@ -6,7 +6,8 @@ import shutil
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import ExitStack, closing
+from functools import partial
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -192,6 +193,32 @@ def test_one_cell_of_several_is_taken_over(start_cluster):
         assert cluster.sql("SELECT value FROM settings WHERE key = 'deletion.paused'", cell=1) == [{"value": "true"}]
     wait_until(lambda: sum("whole" in era.read_text() for era in cluster.dir.glob("cells/1/*.era")) == 3, 240)
     assert not list(cluster.dir.glob("*.era"))
+
+
+@pytest.mark.slow
+def test_all_cells_are_taken_over_one_by_one_from_nodes_that_are_behind(start_cluster, tmp_path):
+    """Only cell 2's survivor has the last writes."""
+    cluster = start_cluster(grid=GRID + ADA, ha=True, cells=3)
+    upload(cluster.client, tmp_path, "demo:set", *(f"early-{number}" for number in range(12)))
+    cluster.client.post("/v1/erasures/demo/set")
+    third = "SELECT application_name AS name FROM pg_stat_replication WHERE sync_state = %s AND flush_lsn >= %s"
+    survivors = {}
+    for cell, state in enumerate(("async", "async", "sync")):
+        [written] = cluster.sql("SELECT pg_current_wal_flush_lsn() AS lsn", cell=cell)
+        [row] = wait_until(partial(cluster.sql, third, [state, written["lsn"]], cell=cell))
+        survivors[cell] = row["name"]
+    kept = [cluster.directory.at(cell).program(name) for cell, name in survivors.items()]
+    with ExitStack() as lost:
+        with cluster.held(*kept[:2]):
+            cluster.cli("erase", "demo:set", "--undo")
+            cluster.cli("settings", "set", "history.keep=9d")
+            lost.enter_context(cluster.held(*{row["name"] for row in cluster.processes("catalogue")} - set(kept)))
+        done = [cluster.json("take-over", "--yes", f"--cell={cell}", "--node", survivors[cell]) for cell in (1, 0, 2)]
+        assert [one["complete"] for one in done] == [False, False, True]
+        assert cluster.json("erase", "--list") == []
+        assert cluster.sql("SELECT value FROM settings WHERE key = 'history.keep'") == [{"value": "9d"}]
+        assert cluster.sql("SELECT status FROM accounts WHERE name = 'ada'", cell=2) == [{"status": "suspended"}]
+        cluster.check()
 
 
 async def test_no_process_goes_back_to_an_earlier_era(monkeypatch):

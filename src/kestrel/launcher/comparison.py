@@ -14,7 +14,7 @@ from kestrel.catalogue.db.connections import CONNECTION_ERRORS
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.grid import ledger
 from kestrel.catalogue.grid.ledger import MISSING, Restore
-from kestrel.catalogue.restoring import differences, mending, newer, origins, reprieves, witnesses
+from kestrel.catalogue.restoring import differences, mending, newer, origins, reprieves, taking_over, witnesses
 from kestrel.catalogue.restoring.newer import Lost
 from kestrel.catalogue.restoring.replaced import Replaced
 from kestrel.client.private_files import sync, write_private
@@ -45,7 +45,7 @@ async def compare(url: str, directory: Directory) -> Comparison:
     """
     with mending.opened(url) as first:
         await first.read(mending.closure)
-        await mending.mend(first)
+        await taking_over.mend(first)
         uncompared = await first.everywhere(lambda db: db.read(ledger.uncompared))
         if not (restored := {first.cell(cell): restores for cell, restores in uncompared.items() if restores}):
             return Comparison([], Counter(), None)

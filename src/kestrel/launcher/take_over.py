@@ -3,8 +3,8 @@
 import asyncio
 import threading
 import time
-from collections.abc import Callable
-from contextlib import closing, suppress
+from collections.abc import Callable, Collection, Sequence
+from contextlib import suppress
 from datetime import UTC, datetime
 from functools import partial
 from pathlib import Path
@@ -13,17 +13,15 @@ from typing import NamedTuple, TypeVar
 import asyncpg
 
 from kestrel.catalogue.cells import grid_changes
-from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.migrate import migrate
 from kestrel.catalogue.db.primary import Server, at_server
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.erasure import restore
-from kestrel.catalogue.grid import ledger, settings
-from kestrel.catalogue.people import access
-from kestrel.catalogue.restoring import doubts, markers
+from kestrel.catalogue.restoring import mending, taking_over
 from kestrel.catalogue.views import feed
 from kestrel.launcher import belonging, data_folder, founding
 from kestrel.launcher.archive.folder import series_in
+from kestrel.launcher.comparison import Comparison, compare
+from kestrel.launcher.directory import cell_folder
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.group import Group
 from kestrel.launcher.ha import eras, half_rewound, last_contact
@@ -31,8 +29,6 @@ from kestrel.launcher.ha.eras import Era, Stage
 from kestrel.launcher.ha.node import Address, Node
 from kestrel.launcher.postgres import connected
 from kestrel.launcher.roster import Roster
-from kestrel.model.events import Event
-from kestrel.model.settings import RESTORED_AT, TAKEN_OVER_AT
 
 T = TypeVar("T")
 
@@ -61,7 +57,7 @@ def examine(group: Group, node: Node, backups: Path | None, *, ran_on: bool) -> 
         time.sleep(0.1)
     when = contact and f"when it last heard from the others, at {datetime.fromtimestamp(contact.at, UTC):%F %T} UTC"
     reached = data_folder.last_commit(node.data)
-    if later := _promptly(partial(_later_backup, backups, found.system, reached)):
+    if later := _promptly(partial(_later_backup, backups and cell_folder(backups, group.cell), found.system, reached)):
         doubt = f"the backup in {later[1]} goes further, to {later[0]:%F %T} UTC, and can be restored afterwards"
     elif not contact:
         doubt = "it was not in touch with the others when they were lost"
@@ -74,7 +70,7 @@ def examine(group: Group, node: Node, backups: Path | None, *, ran_on: bool) -> 
     else:
         holds = "So it has every acknowledged write, unless they worked on after that: if they may have, give --ran-on"
         return Survivor(group, node, True, f"{name} was {contact.role} {when}. {holds}.")
-    lacks = f"what was acknowledged after {reached}" if reached else "the last acknowledged writes"
+    lacks = f"what was acknowledged after {reached:%F %T} UTC" if reached else "the last acknowledged writes"
     return Survivor(group, node, False, f"{name} may lack {lacks}: {doubt}.")
 
 
@@ -129,29 +125,38 @@ async def protect(group: Group, node: Node, private: Address) -> None:
     """What must be in force before the first call is served."""
     era, url = eras.of(node), at_server(group.url, Server(private.host, private.postgres))
     await migrate(url)
-    with closing(Database(url, "take-over", size=1)) as db:
-        await grid_changes.note(db, partial(_protect_grid, era=era, name=node.directory.program(node.name)))
+    async with connected(url) as connection:
+        reached = await connection.fetchval("SELECT reading FROM clock")
+
+    async def work(tx: Tx) -> None:
+        if not tx.grid.cells or (era.complete and not group.cell):
+            await taking_over.claim(tx)
         if not era.complete:
-            await db.run(_doubt_own, long=True)
+            await feed.restart(tx)
+            await taking_over.doubt(tx, era.number, reached, trusted=era.trusted)
+
+    with mending.opened(url) as db:
+        await db.run(work, long=True)
     if not era.complete:  # The backup may have cuts that this server lacks, and would then refuse it for a stranger.
         with suppress(asyncpg.UndefinedTableError):
             async with connected(node.admin_url(private)) as admin:
                 await admin.execute("UPDATE backup_series SET inherited = true")
 
 
-async def _protect_grid(tx: Tx, era: Era, name: str) -> None:
-    await restore.outwait_old_tokens(tx)
-    now = await tx.value("SELECT value FROM settings WHERE key = $1", RESTORED_AT.key)
-    await settings.change(tx, {TAKEN_OVER_AT.key: now})
-    await markers.take_over(tx, {}, renew=True)
-    tx.events.append(Event("deletion.paused", detail=f"{name} took over from two nodes that were lost"))
-    if not era.complete:
-        await ledger.begin(tx, f"before {name} took over {era.number}{ledger.MISSING}", [], trusted=era.trusted)
-        if not era.trusted:
-            await access.revoke_all(tx)
-            await doubts.withhold_access(tx, await doubts.keys(tx))
+async def finish(groups: Sequence[Group], taken: Collection[int]) -> Comparison | list[int]:
+    """What needs other cells. Returns those that do not answer, whose own take-over will then finish it."""
 
+    async def answers(group: Group) -> bool:
+        with suppress(TimeoutError), mending.opened(group.url) as db:
+            await asyncio.wait_for(db.await_fence(), 10)
+            return True
+        return False
 
-async def _doubt_own(tx: Tx) -> None:
-    await restore.forget_doubtful(tx)
-    await feed.restart(tx)
+    silent = [cell for cell, heard in enumerate(await asyncio.gather(*map(answers, groups))) if not heard]
+    if 0 not in (*taken, *silent):
+        with mending.opened(groups[0].url) as first:
+            if not await first.read(mending.closure):
+                await first.run(taking_over.claim)
+                if not silent:
+                    await grid_changes.spread(first)
+    return silent or await compare(groups[0].url, groups[0].directory)

@@ -36,7 +36,6 @@ def take_over(
     acknowledged may be missing.
     """
     from kestrel.launcher import take_over as steps
-    from kestrel.launcher.comparison import compare
     from kestrel.launcher.ha import eras
     from kestrel.launcher.plan import Plan
     from kestrel.launcher.roster import Roster
@@ -72,15 +71,19 @@ def take_over(
         in_catalogue(steps.wait_until_serving(survivor, output.warn))
     lines = ["Took over. The catalogue has no standby until the lost machines are replaced."]
     notes, listed = [survivor.finding for survivor in survivors], None
-    if complete := all(survivor.complete for survivor in survivors):
-        lines.append("Expiry, erasure and deletion are paused until `kestrel deletion resume`.")
+    complete = all(survivor.complete for survivor in survivors)
+    outcome = in_catalogue(steps.finish(plan.groups(directory), [one.group.cell for one in survivors]))
+    if isinstance(outcome, list):
+        silent = ", ".join(map(str, outcome))
+        lines.append(f"Cell {silent} does not answer. Take it over too, or run `kestrel recover` once it is back.")
+        lines += ["A cell that may lack writes serves only then."] * (not complete)
     else:
-        comparison = in_catalogue(compare(plan.database_url(directory), directory))
-        notes, listed = notes + comparison.notes, comparison.lost_list
-        lines += comparison.notes + [f"They are listed in {listed}."] * bool(comparison.lost)
-        if not all(eras.of(one.node).trusted for one in survivors if not one.complete):
-            lines.append("Access may have been taken away in what is missing, so only root can sign in.")
-        lines.append("Expiry, erasure and deletion are paused, because the stores may be ahead of the catalogue.")
+        notes, listed = notes + outcome.notes, outcome.lost_list
+        lines += outcome.notes + [f"They are listed in {listed}."] * bool(outcome.lost)
+    if not all(one.complete or one.group.cell or eras.of(one.node).trusted for one in survivors):
+        lines.append("Access may have been taken away in what is missing, so only root can sign in.")
+    why = " until `kestrel deletion resume`" if complete else ", because the stores may be ahead of the catalogue"
+    lines.append(f"Expiry, erasure and deletion are paused{why}.")
     output.show(
         {"cells": [one.group.cell for one in survivors], "complete": complete, "notes": notes, "lost_list": listed},
         "\n".join([*lines, _RUNBOOK]),

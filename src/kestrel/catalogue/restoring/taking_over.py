@@ -1,0 +1,54 @@
+"""A take-over's changes. A lost site may take two nodes of every cell, so none waits for another."""
+
+from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.erasure import restore
+from kestrel.catalogue.grid import ledger, settings
+from kestrel.catalogue.people import access
+from kestrel.catalogue.restoring import doubts, markers, mending
+from kestrel.model.events import Event
+from kestrel.model.settings import RESTORED_AT, TAKEN_OVER_AT
+from kestrel.model.timeline import WallTime
+
+_LOST = "lost nodes"
+
+
+async def claim(tx: Tx) -> None:
+    """In cell 0. It pauses deletion, and has the stores claimed at once."""
+    await restore.outwait_old_tokens(tx)
+    now = await tx.value("SELECT value FROM settings WHERE key = $1", RESTORED_AT.key)
+    await settings.change(tx, {TAKEN_OVER_AT.key: now})
+    await markers.take_over(tx, {}, renew=True)
+    tx.events.append(Event("deletion.paused", detail="A catalogue node took over from two that were lost"))
+
+
+async def doubt(tx: Tx, era: int, reached: WallTime, *, trusted: bool) -> None:
+    """In a cell that may lack writes. If there are others, it is closed until a comparison has mended it."""
+    await restore.forget_doubtful(tx)
+    await ledger.begin(tx, f"{_LOST} {era}{ledger.MISSING}", [], trusted=trusted)
+    if tx.grid.cells:
+        await mending.close(tx, [tx.grid.cell], reached)
+    elif not trusted:
+        await _withhold_access(tx)
+
+
+async def mend(first: Database) -> None:
+    """Like `mending.mend`, with what take-overs have left to it."""
+    owed = await first.everywhere(lambda db: db.read(_owed))
+    closed = await first.read(mending.closure)
+    if closed and (own := owed[0]):
+        await mending.take_latest_grid(first, [cell for cell in first.grid.cells.values() if cell.id])
+        if not own.trusted:
+            await first.run(_withhold_access, long=True)
+    await mending.mend(first)
+    if first.grid.cells and any(owed.values()):
+        await first.run(claim)
+
+
+async def _owed(tx: Tx) -> ledger.Restore | None:
+    return next((one for one in (await ledger.uncompared(tx))[-1:] if one.replaced.startswith(_LOST)), None)
+
+
+async def _withhold_access(tx: Tx) -> None:
+    await access.revoke_all(tx)
+    await doubts.withhold_access(tx, await doubts.keys(tx))
