@@ -17,7 +17,7 @@ from concurrent.futures import ProcessPoolExecutor
 from contextlib import closing
 from datetime import UTC, datetime, timedelta
 from functools import partial
-from itertools import product, zip_longest
+from itertools import cycle, product, zip_longest
 from pathlib import Path
 from typing import NamedTuple
 
@@ -46,6 +46,7 @@ from kestrel.model.rules import DEFAULT_ACTIVITY
 from kestrel.standin import synthetic
 
 CHUNK = 50_000  # Files and datasets in one transaction.
+SPREAD_AT_ONCE = 100
 COLUMNS = {
     "dids": "id created_at bytes adler32 owner kind state scope name",
     "collections": "id open",
@@ -66,13 +67,24 @@ class Dataset(NamedTuple):
     expression: str | None = None  # The rule's, if it is to allow other stores too.
     open: bool = True
     attached: bool = True  # If not, its files are in no dataset, which takes a quarter less disk. It has no rule then.
+    lenders: int = 0  # If there are several cells, its files are in so many others than its home.
 
     def file(self, number):
         return f"{self.name}.{number:08d}"
 
 
+class Piece(NamedTuple):
+    """Some of a dataset's files, in one cell."""
+
+    numbers: range
+    first_id: int
+
+    def id_of(self, number):
+        return self.first_id + number - self.numbers.start
+
+
 class Loaded(NamedTuple):
-    """A dataset with its ids. Its files have the ids that follow its own."""
+    """A dataset with its ids. With one cell, its files have the ids that follow its own."""
 
     dataset: Dataset
     scope: str
@@ -80,33 +92,42 @@ class Loaded(NamedTuple):
     owner: int
     store_ids: tuple[int, ...]
     rule: int
+    pieces: tuple[Piece, ...]
 
     def path(self, number, store):
         incarnation = self.store_ids[self.dataset.stores.index(store)]
-        return replica_path(self.scope, self.dataset.file(number), self.id + 1 + number, incarnation)
+        [id_] = (piece.id_of(number) for piece in self.pieces if number in piece.numbers)
+        return replica_path(self.scope, self.dataset.file(number), id_, incarnation)
+
+    @property
+    def other_cells(self):
+        return {home_of(piece.first_id) for piece in self.pieces if self.dataset.attached} - {home_of(self.id)}
 
 
-def load(database_url, scope, datasets, *, container=None, jobs=None):
+def load(database_url, scope, datasets, *, container=None, jobs=None, only=None, skip=()):
     """Returns a Loaded for each Dataset. The stores and owners must exist; the cluster may be running.
 
     `container` names a new container of them all. It starts processes, so a script needs a `__main__` guard.
-    With several cells, the datasets are dealt out over those that take births, each with its files.
+    With several cells, the datasets are dealt out over those that take births, and large ones get parts.
+    It then leaves out those whose names are in `skip`, and those that are not dealt to the cell `only`.
     """
     datasets = list(datasets)
     if any(len(each.stores) != 1 and not (each.ruled and each.stores) for each in datasets):
         raise ValueError("A dataset needs a store, and a rule if it has several: spare replicas would be deleted.")
     urls = asyncio.run(_with_catalogue(database_url, _prepare, scope))
-    shares, size = {}, -(-len(datasets) // len(urls))
-    for url, start in zip(urls, range(0, len(datasets), size), strict=False):
-        with psycopg.connect(url, target_session_attrs="primary") as connection:
-            shares[url] = _number(connection, scope, datasets[start : start + size])
-    loaded = [each for share in shares.values() for each in share]
+    dealt = zip(datasets, cycle(urls), strict=False)
+    loaded = _number(urls, scope, [(one, at) for one, at in dealt if only in (None, at) and one.name not in skip])
+    if not loaded:
+        return []
     parent = container and asyncio.run(_with_catalogue(database_url, _add_container, Did(scope, container), loaded))
-    chunks = [chunk for turn in zip_longest(*map(_chunks, shares.values())) for chunk in turn if chunk]
+    spread = [each for each in loaded if each.other_cells]
+    chunks = _chunks((each, piece) for each in loaded for piece in [None] * (not each.other_cells) + [*each.pieces])
+    filled = {urls[_cell_of(*chunk[0])] for chunk in chunks}
     jobs = min(jobs or max(1, len(os.sched_getaffinity(0)) // 2), len(chunks))
     with ProcessPoolExecutor(jobs, multiprocessing.get_context("spawn")) as pool:
+        list(pool.map(partial(_write, database_url, parent), _chunks((each, None) for each in spread)))
         list(pool.map(partial(_write, database_url, parent), chunks))
-        list(pool.map(_vacuum, *zip(*product(shares, [*COLUMNS, "counters", "store_files"]), strict=True)))
+        list(pool.map(_vacuum, *zip(*product([*COLUMNS, "counters", "store_files"], filled), strict=True)))
     return loaded
 
 
@@ -118,20 +139,48 @@ async def _with_catalogue(database_url, step, *arguments):
 
 
 async def _prepare(db, scope):
-    """Returns the URLs of the cells to fill."""
+    """Returns the URL of each cell to fill."""
     statement = "INSERT INTO scopes SELECT $1, id FROM accounts WHERE name = 'root' ON CONFLICT DO NOTHING"
     await grid_changes.make(db, lambda tx: tx.execute(statement, scope))
-    return [db.cell(cell).url for cell in births.open_cells(db.grid.cells.values())]
+    return {cell: db.cell(cell).url for cell in births.open_cells(db.grid.cells.values())}
 
 
-def _number(connection, scope, datasets):
-    accounts = dict(connection.execute("SELECT name, id FROM accounts").fetchall())
-    stores = dict(connection.execute("SELECT name, id FROM stores").fetchall())
-    did = _take_ids(connection, "dids", sum(each.files + 1 for each in datasets))
+def _deal(dataset, home, cells):
+    """The numbers of its files, in ranges, each with its cell."""
+    turns, size = [*cells[cells.index(home) :], *cells[: cells.index(home)]], births.LARGE_PART
+    if len(cells) == 1:
+        size = dataset.files
+    elif dataset.lenders:
+        turns, size = turns[1 : 1 + dataset.lenders], -(-dataset.files // dataset.lenders)
+    return zip(_cut(range(dataset.files), size), cycle(turns), strict=False)
+
+
+def _cut(numbers, size):
+    return [numbers[start : start + size] for start in range(0, len(numbers), size or 1)]
+
+
+def _number(urls, scope, homed):
+    cells, names, rules = list(urls), defaultdict(int), defaultdict(int)
+    for dataset, home in homed:
+        names[home], rules[home] = names[home] + 1, rules[home] + 1
+        for numbers, cell in _deal(dataset, home, cells):
+            names[cell] += len(numbers)
+    for cell in names:  # From here on, each has the next free id.
+        with psycopg.connect(urls[cell], target_session_attrs="primary") as connection:
+            accounts = dict(connection.execute("SELECT name, id FROM accounts").fetchall())
+            stores = dict(connection.execute("SELECT name, id FROM stores").fetchall())
+            names[cell] = _take_ids(connection, "dids", names[cell])
+            rules[cell] = _take_ids(connection, "rules", rules[cell])
+
+    def draw(free, cell, count=1):
+        free[cell] += count
+        return free[cell] - count
+
     loaded = []
-    for rule, each in enumerate(datasets, _take_ids(connection, "rules", len(datasets))):
-        loaded.append(Loaded(each, scope, did, accounts[each.owner], tuple(stores[s] for s in each.stores), rule))
-        did += each.files + 1
+    for one, home in homed:
+        id_, store_ids = draw(names, home), tuple(stores[store] for store in one.stores)
+        pieces = tuple(Piece(numbers, draw(names, cell, len(numbers))) for numbers, cell in _deal(one, home, cells))
+        loaded.append(Loaded(one, scope, id_, accounts[one.owner], store_ids, draw(rules, home), pieces))
     return loaded
 
 
@@ -153,18 +202,22 @@ async def _add_container(db, did, loaded):
     return id_
 
 
-def _chunks(loaded):
-    """Lists of datasets, each with a range of its files' numbers."""
-    chunk, size = [], 0
-    for each in loaded:
-        for first in range(0, max(1, each.dataset.files), CHUNK):
-            numbers = range(first, min(first + CHUNK, each.dataset.files))
-            chunk.append((each, numbers))
-            if (size := size + len(numbers) + 1) >= CHUNK:
-                yield chunk
-                chunk, size = [], 0
-    if chunk:
-        yield chunk
+def _cell_of(loaded, piece):
+    return home_of(piece.first_id if piece else loaded.id)
+
+
+def _chunks(wanted):
+    """Lists of one cell's datasets, each with a piece, or with None for its own rows. The cells take turns."""
+    chunks, sizes = defaultdict(list), defaultdict(lambda: CHUNK)
+    for each, whole in wanted:
+        cell = _cell_of(each, whole)
+        for piece in [Piece(some, whole.id_of(some.start)) for some in _cut(whole.numbers, CHUNK)] if whole else [None]:
+            if sizes[cell] >= CHUNK:
+                chunks[cell].append([])
+                sizes[cell] = 0
+            chunks[cell][-1].append((each, piece))
+            sizes[cell] += len(piece.numbers) if piece else 1
+    return [chunk for turn in zip_longest(*chunks.values()) for chunk in turn if chunk]
 
 
 class _Rows:
@@ -175,6 +228,7 @@ class _Rows:
         self.counts = defaultdict(lambda: [0, 0])
         self.arrivals = []  # Of a store and a file.
         self.names, self.rule_ids = [], []
+        self.parts = defaultdict(list)  # By cell, the datasets that are to have one there.
 
     def add(self, table, *fields):
         self.text[table].append(_tabbed(fields))
@@ -184,6 +238,8 @@ class _Rows:
         self.add("dids", id_, born, r"\N", r"\N", owner, "dataset", "registered", loaded.scope, dataset.name)
         self.names.append(Did(loaded.scope, dataset.name))
         self.add("collections", id_, dataset.open)
+        for cell in loaded.other_cells:
+            self.parts[cell].append(id_)
         if parent:
             self.add("links", parent, id_)
         if dataset.ruled:
@@ -194,9 +250,9 @@ class _Rows:
             self.rule_ids.append(marked(uuid.uuid4(), home_of(id_)) if home_of(id_) else uuid.uuid4())
             self.add("rules", loaded.rule, self.rule_ids[-1], id_, owner, *terms, born, "OK")
 
-    def add_files(self, loaded, born, numbers):
-        dataset, owner = loaded.dataset, loaded.owner
-        ids = [str(loaded.id + 1 + number) for number in numbers]
+    def add_files(self, loaded, born, piece):
+        dataset, owner, numbers = loaded.dataset, loaded.owner, piece.numbers
+        ids = list(map(str, range(piece.first_id, piece.first_id + len(numbers))))
         names = list(map(dataset.file, numbers))
         self.names += [Did(loaded.scope, name) for name in names]
         facts = list(map(synthetic.facts, names))
@@ -249,6 +305,9 @@ class _Rows:
             await connection.execute("SET LOCAL enable_hashjoin = off; SET LOCAL enable_mergejoin = off")
             await connection.execute(by_store.SQL.fold, by_store.FOLDED_AT_ONCE)
         await connection.close()
+        for there, ids in self.parts.items():
+            for some in _cut(ids, SPREAD_AT_ONCE):
+                await db.cell(cell).run(partial(spreading.spread, ids=some, cell=there))
 
 
 def _tabbed(fields):
@@ -257,16 +316,16 @@ def _tabbed(fields):
 
 def _write(database_url, parent, chunk):
     rows = _Rows()
-    for loaded, numbers in chunk:
+    for loaded, piece in chunk:
         born = f"{datetime.now(UTC) - timedelta(days=30 + loaded.id % 701):%Y-%m-%d}"
-        if numbers.start == 0:
+        if piece:
+            rows.add_files(loaded, born, piece)
+        else:
             rows.add_dataset(loaded, born, parent)
-        if numbers:
-            rows.add_files(loaded, born, numbers)
-    asyncio.run(_with_catalogue(database_url, rows.write, home_of(chunk[0][0].id)))
+    asyncio.run(_with_catalogue(database_url, rows.write, _cell_of(*chunk[0])))
 
 
-def _vacuum(database_url, table):
+def _vacuum(table, database_url):
     """Old rows were frozen long ago, so that work must not fall into a measurement."""
     with psycopg.connect(database_url, target_session_attrs="primary", autocommit=True) as connection:
         connection.execute(f"VACUUM (FREEZE, ANALYZE) {table}")

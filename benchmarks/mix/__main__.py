@@ -41,10 +41,12 @@ def _size(name, least, meaning, most=None):
 @_size("lifetime", 6, "Seconds that a rule lives. The warm-up is half as long again.")
 @_size("seed", 0, "Of the traffic. Names are new in every run.")
 @click.option("--large", is_flag=True, help="K for large files: every file is over verify.read_directly.")
+@click.option("--borrowing", is_flag=True, help="A third of the rules are on datasets with other cells' files.")
 @click.option("--without", type=click.Choice(PARTS), multiple=True, help="Leave a part out, to see what it costs.")
 @click.option("--set", "settings", type=PAIR, multiple=True, help="KEY=VALUE, for `kestrel up`.")
 @click.option("--ha", is_flag=True, help="Use the three-node catalogue.")
-@click.option("--catalogue-cores", type=click.IntRange(1), help="Confine it to so many, to see it overloaded.")
+@click.option("--cells", type=click.IntRange(1, 256), default=1, help="Of the catalogue. With several, 0 has no files.")
+@click.option("--catalogue-cores", type=click.IntRange(1), help="Confine each cell to so many, to see it overloaded.")
 @click.option("--loads", type=click.IntRange(1), help="Parts of the load.  [default: by K]")
 @click.option("--folder", type=FOLDER, help="Put the cluster in FOLDER/cluster, and keep its logs in FOLDER/logs.")
 @click.option("--stores-folder", type=EXISTING, help="Put the stores' files under this folder.")
@@ -54,18 +56,19 @@ def _size(name, least, meaning, most=None):
 def main(
     context, search, quick, settings, ha, catalogue_cores, loads, folder, stores_folder, existing, timeline, **given
 ):
+    cells = given.pop("cells")
     shape = Shape(**(QUICK if quick else {}) | {name: value for name, value in given.items() if value is not None})
     context.obj = shape, existing, timeline
     if context.invoked_subcommand:
         return
-    if existing and (settings or shape.large or ha or folder or stores_folder or search):
+    if existing and (settings or shape.large or ha or cells > 1 or folder or stores_folder or search):
         raise click.UsageError(
-            "--set, --large, --ha, --folder, --stores-folder and --search need new clusters: leave out --dir."
+            "--set, --large, --ha, --cells, --folder, --stores-folder and --search need new clusters: leave out --dir."
         )
 
     def holds(k):
         sized = replace(shape, k=k)
-        own = clusters.own_cluster(sized, dict(settings), folder, stores_folder, ha)
+        own = clusters.own_cluster(sized, dict(settings), folder, stores_folder, ha, cells=cells)
         with nullcontext(Cluster(existing)) if existing else own as cluster, tempfile.TemporaryDirectory() as shared:
             run = _prepare(cluster, sized, run_file := Path(shared, "run"))
             if catalogue_cores:
@@ -138,6 +141,16 @@ def _cluster_at(existing):
     if not existing:
         raise click.UsageError("This step needs --dir, on a machine that reaches the catalogue.")
     return Cluster(existing)
+
+
+@main.command()
+@click.argument("cell", type=click.IntRange(0))
+@click.pass_obj
+def fill(options, cell):
+    """Before step 1, on each cell's machine at once: load most of that cell's background."""
+    shape, existing, _ = options
+    staging.add_accounts(cluster := _cluster_at(existing), shape)
+    print(f"Cell {cell} has gained {sum(each.dataset.files for each in staging.fill(cluster, shape, cell)):,} files.")
 
 
 @main.command()

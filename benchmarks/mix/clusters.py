@@ -56,9 +56,12 @@ def layout(shape):
 
 
 @contextmanager
-def own_cluster(shape, given, folder, stores_folder, ha, python_stores=False):
+def own_cluster(shape, given, folder, stores_folder, ha, python_stores=False, cells=1):
     """Unless it is given a `folder`, nothing is left afterwards. If it is, the logs are."""
     settings, grid = layout(shape)
+    if cells > 1:
+        daemons = {key for key in settings if key.startswith("processes.")} - {"processes.api"}
+        settings |= {key: math.ceil(settings[key] / (cells - 1)) for key in daemons} | {"cells.births": "together"}
     with ExitStack() as stack:
         if not python_stores:
             stack.enter_context(patch.dict(os.environ, {programs.HOOK: str(programs.program("store"))}))
@@ -70,15 +73,18 @@ def own_cluster(shape, given, folder, stores_folder, ha, python_stores=False):
         stack.callback(_keep_logs, folder)
         stores = _scratch(stack, stores_folder or folder)
         (folder / "cluster" / "stores").symlink_to(stores)
-        cluster = Cluster(folder / "cluster", settings | given, grid=grid, ha=ha)
+        several = {"cells": cells} if cells > 1 else {}  # The checkouts that other.py times may know of none.
+        cluster = Cluster(folder / "cluster", settings | given, grid=grid, ha=ha, **several)
         stack.callback(cluster.cli, "down", check=False, timeout=600)
         yield cluster.__enter__()
 
 
 def confine_catalogue(cluster, cores):
-    """Its later processes inherit this. The other programs may still use the same cores."""
-    allowed = sorted(os.sched_getaffinity(0))[:cores]
+    """Each cell gets others. Its later processes inherit this. The other programs may still use the same cores."""
+    usable = sorted(os.sched_getaffinity(0))
     for row in cluster.processes("catalogue"):
+        if len(allowed := usable[row.get("cell", 0) * cores :][:cores]) < cores:
+            raise ValueError(f"This machine's {len(usable)} cores are too few to give each cell {cores}.")
         server = psutil.Process(row["pid"])
         for process in (server, *server.children()):
             with suppress(psutil.NoSuchProcess):

@@ -13,7 +13,7 @@ from pathlib import Path
 import msgspec
 import psutil
 
-from benchmarks.mix import load, records
+from benchmarks.mix import cells, load, records
 from benchmarks.mix.records import Change, Evidence, Machine, Run, name_in
 from kestrel.launcher.listing import list_processes
 from kestrel.launcher.plan import Plan
@@ -45,8 +45,10 @@ def play(run_file, start, directory, parts, all_parts, await_other_loads=lambda:
             watched = [*rows, *({"role": "load", "pid": each.pid} for each in loads)]
             _sleep_until(start + window.start, loads)
             before, tally_before = cpu_by_role(watched), _tally(specs)
+            cells_before = _by_cell(plan, directory, rows)
             _sleep_until(start + window.stop, loads)
             cpu, tally = cpu_by_role(watched) - before, _tally(specs) - tally_before
+            by_cell = cells.between(cells_before, _by_cell(plan, directory, rows))
             _sleep_until(start + scenario.shape.end + 1, loads)
             for each in loads:
                 each.wait()
@@ -59,7 +61,18 @@ def play(run_file, start, directory, parts, all_parts, await_other_loads=lambda:
                 set_fault(hung.state, "ok")
     earlier = {row["program"]: row["restarts"] for row in rows}
     later = {row["program"]: row["restarts"] for row in (asyncio.run(list_processes(directory)) if directory else [])}
-    return Machine(start, cores, dict(cpu), dict(Counter(later) - Counter(earlier)), seen, evidence, dict(tally))
+    restarts = dict(Counter(later) - Counter(earlier))
+    return Machine(start, cores, dict(cpu), restarts, seen, evidence, dict(tally), by_cell)
+
+
+def _by_cell(plan, directory, rows):
+    found = {}
+    for cell, own in cells.processes(rows).items() if getattr(plan, "cells", None) else ():
+        primary, cpu = any(row.get("primary") for row in own), cpu_by_role(own)
+        totals, levels = cells.count(plan.database_url(directory.at(cell))) if primary else ({}, {})
+        del cpu[OTHERS]
+        found[cell] = totals | {"catalogue": cpu.pop("catalogue", 0), "daemons": cpu.total()}, levels
+    return found
 
 
 def _sleep_until(moment, loads):

@@ -82,6 +82,7 @@ class Machine(Struct):
     loads: list[Seen]
     stores: dict[str, Evidence]
     tally: dict[str, int] = {}  # Its stores' work within the measured time, as go/store/tally.go counts it.
+    cells: dict[int, dict[str, float]] = {}  # Its part in each, if there are several: see cells.py.
 
 
 @contextmanager

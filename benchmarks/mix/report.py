@@ -7,6 +7,7 @@ from collections import Counter, defaultdict
 from datetime import datetime
 from typing import NamedTuple
 
+from benchmarks.mix import cells
 from benchmarks.mix.machine import OTHERS
 from benchmarks.mix.records import NEVER
 from benchmarks.mix.scenario import COPIES, OLDEST, RULE_LIMIT, SMALL
@@ -191,6 +192,7 @@ def summary(ledger, machines, verdicts):
         f"The mix asked for {offered:,.1f} copies a second, of which {ledger.left_out / shape.duration:,.1f} needed "
         f"the hung store and are left out. The load opened {ledger.seen.connections:,} connections."
     )
+    yield from cells.table(machines, shape.duration)
     yield from _in_short(ledger, machines, verdicts)
 
 

@@ -21,6 +21,7 @@ RULE_LIMIT = 5
 SMALL = 100  # Files.
 SIZES = (1, 2, 3, 6, 12, 25, 50, 100, 200, 400, 800)
 SHARING = 50  # At least one rule in so many has the big rule's account and destination.
+LENDERS = 2  # Cells from which a borrowing dataset has its files.
 LEAD = 3  # A dataset is made this long before its first upload.
 SCOPE = "mix"
 PAUPER = "pauper"  # An account whose quota is too small for any rule.
@@ -41,6 +42,7 @@ class Shape(Struct, frozen=True):
     dataset_size: int = 1000
     seed: int = 1
     large: bool = False  # Kestrel treats every file as it does one of real size.
+    borrowing: bool = False  # A third of the datasets that get rules have their files from other cells.
     without: tuple[str, ...] = ()
 
     @property
@@ -170,6 +172,11 @@ def draw(shape, stores):
     return _Drawing(shape, stores).scenario()
 
 
+def archive(shape, stores):
+    """That of `draw`, without the time that its traffic takes to draw."""
+    return _Drawing(shape, stores).datasets()[1]
+
+
 class _Drawing:
     def __init__(self, shape, stores):
         self.shape, self.store_names, self.account_names = shape, stores, account_names(shape)
@@ -177,13 +184,18 @@ class _Drawing:
         self.chance = random.Random(shape.seed)
         self.run = secrets.token_hex(4)  # Names and ids are new in each run, whatever the seed.
 
+    def datasets(self):
+        popular = self._popular()
+        return popular, self._archive(self.shape.files - sum(dataset.files for dataset in popular))
+
     def scenario(self):
         shape, stores, owner = self.shape, self.store_names, self.account_names[0]
-        popular = self._popular()
-        archive = self._archive(shape.files - sum(dataset.files for dataset in popular))
+        popular, archive = self.datasets()
         big = Dataset(self._name("big", 0), 0 if "big" in shape.without else shape.big, (stores[1], stores[3]), owner)
         big_rule = Rule(secrets.token_hex(16), LEAD, owner, SCOPE, big.name, stores[0], LEAD, shape.end + 5, big.files)
         rules = list(self._rules(popular, big_rule))
+        if shape.borrowing:
+            popular[::3] = [dataset._replace(lenders=LENDERS) for dataset in popular[::3]]
         streams = [] if "uploads" in shape.without else [self._stream(n) for n in range(max(30, round(3 * shape.k)))]
         losses = [
             Loss(at, self._dataset(self._name("lost", number), 1, self.chance))

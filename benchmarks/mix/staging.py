@@ -11,7 +11,7 @@ import psycopg
 
 from benchmarks import background
 from benchmarks.mix.records import Run
-from benchmarks.mix.scenario import PAUPER, SCOPE, account_names, draw, scope_of
+from benchmarks.mix.scenario import PAUPER, SCOPE, account_names, archive, draw, scope_of
 from kestrel.launcher.plan import Plan
 from tests.support.cluster import wait_until
 
@@ -29,32 +29,48 @@ def unusual_settings(cluster):
     return plan.given_options | hot | caps | shared | {"python": platform.python_version()}
 
 
-def prepare(cluster, shape):
-    client, accounts = cluster.client, account_names(shape)
-    stores = sorted(store["name"] for store in client.get("/v1/stores") if store["type"].lower() == "disk")
+def _stores(cluster, shape):
+    stores = sorted(store["name"] for store in cluster.client.get("/v1/stores") if store["type"].lower() == "disk")
     if len(stores) < shape.stores:
         raise ValueError(f"The cluster has {len(stores)} disk stores, and --stores asks for {shape.stores}.")
-    scenario = draw(shape, stores[: shape.stores])
-    quotas = dict.fromkeys(accounts, "10TB") | {PAUPER: "1000B"}
+    return stores[: shape.stores]
+
+
+def add_accounts(cluster, shape):
+    quotas = dict.fromkeys(account_names(shape), "10TB") | {PAUPER: "1000B"}
     grid = "".join(
         f'[accounts.{name}]\nscopes = ["{scope_of(name)}"]\nquotas = {{ "*" = "{quota}" }}\n'
         for name, quota in quotas.items()
     )
-    client.call("POST", "/v1/apply", {"grid": grid}, timeout=600)
-    _load_background(cluster.database_url, scenario)
+    cluster.client.call("POST", "/v1/apply", {"grid": grid}, timeout=600)
+    return list(quotas)
+
+
+def fill(cluster, shape, cell):
+    """Loads one cell's share of the files that no run changes. `prepare` then finds them there."""
+    datasets = archive(shape, _stores(cluster, shape))
+    return background.load(cluster.database_url, SCOPE, datasets, only=cell, skip=_present(cluster, cell))
+
+
+def prepare(cluster, shape):
+    scenario, accounts = draw(shape, _stores(cluster, shape)), add_accounts(cluster, shape)
+    _load_background(cluster, scenario)
     with suppress(psycopg.errors.InsufficientPrivilege):  # A deployed machine has no superuser's password.
-        cluster.sql("CHECKPOINT")  # Or the bulk load would be written out during the measured time.
+        for cell in cluster.cell_numbers:
+            cluster.sql("CHECKPOINT", cell=cell)  # Or the bulk load would be written out during the measured time.
     # A loss is believed only at a store that has its marker.
     wait_until(lambda: not cluster.sql("SELECT 1 FROM stores WHERE marker IS NULL AND can_write"), 120, every=1)
-    tokens = client.post("/v1/tokens", {"accounts": list(quotas)})["tokens"]
+    tokens = cluster.client.post("/v1/tokens", {"accounts": accounts})["tokens"]
     return Run(scenario, list(cluster.profile.urls), Path(cluster.ca_file).read_text(), tokens)
 
 
-def _load_background(database_url, scenario):
-    with psycopg.connect(database_url, target_session_attrs="primary") as connection:
-        rows = connection.execute("SELECT name FROM collections JOIN dids USING (id) WHERE scope = %s", [SCOPE])
-        present = {name for (name,) in rows}
-    new = (dataset for dataset in scenario.background if dataset.name not in present)
-    loaded = {each.dataset.name: each for each in background.load(database_url, SCOPE, new)}
+def _present(cluster, cell=None):
+    rows = cluster.sql("SELECT name FROM collections JOIN dids USING (id) WHERE scope = %s", [SCOPE], cell=cell)
+    return {row["name"] for row in rows}
+
+
+def _load_background(cluster, scenario):
+    new = background.load(cluster.database_url, SCOPE, scenario.background, skip=_present(cluster))
+    loaded = {each.dataset.name: each for each in new}
     for loss in scenario.losses:
         loss.path = loaded[loss.dataset.name].path(0, loss.dataset.stores[0])

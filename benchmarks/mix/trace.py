@@ -52,15 +52,17 @@ def key_of(path):
 
 
 def install(cluster):
-    cluster.sql(INSTALL)
+    for cell in cluster.cell_numbers:
+        cluster.sql(INSTALL, cell=cell)
 
 
 def collect(cluster, start):
     """Ends the tracing. Returns each replica's steps by the key of its path, or nothing if the run was not traced."""
     steps = defaultdict(list)
-    with psycopg.connect(cluster.database_url, target_session_attrs="primary", autocommit=True) as connection:
-        if connection.execute("SELECT to_regclass('mix.steps')").fetchone()[0]:
-            connection.execute("DROP TRIGGER IF EXISTS mix_note ON file_states")
-            for key, *step in connection.execute(READ, [start]):
-                steps[key].append(Step(*step))
+    for url in map(cluster.url_of, cluster.cell_numbers):
+        with psycopg.connect(url, target_session_attrs="primary", autocommit=True) as connection:
+            if connection.execute("SELECT to_regclass('mix.steps')").fetchone()[0]:
+                connection.execute("DROP TRIGGER IF EXISTS mix_note ON file_states")
+                for key, *step in connection.execute(READ, [start]):
+                    steps[key].append(Step(*step))
     return dict(steps)

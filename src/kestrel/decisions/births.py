@@ -10,6 +10,7 @@ from kestrel.model.cells import Cell
 from kestrel.model.names import Did
 
 COMFORTABLE = 0.7  # Of the load that a cell can bear.
+LARGE_PART = 100_000  # Files.
 
 
 class Birth(NamedTuple):
