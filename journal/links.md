@@ -49,3 +49,4 @@ A destination that fails from everywhere would draw the file to every store in t
 ## Tape
 Cancelling only what a slow destination still awaits would not help: what it has staged fills the buffer for as long as all those copies take. So it gives back an eighth, which are recalled again. In the longer `--unnamed` run, giving back half cost 1.13 recalls a file and 1.02 mounts a dataset, and an eighth 1.05 and 1.24.
 That is done only while others wait and the drives bring nothing, and only if files lie in the buffer for longer than a recall takes to begin.
+That time is learnt by steps. Taken from one request, it included the wait for the buffer itself, and on three cells, each waiting for the last, others were held up for over two minutes.

@@ -187,8 +187,8 @@ def test_a_library_that_brings_nothing_is_named_and_left(site):
     wait_until(lambda: 'kestrel_recall_awaited_files{store="JAMMED"} 4' in site.metrics())
     site.client.put("/v1/settings", {"transfer.relocate_after": "3s"})
     wait_until(lambda: "JAMMED to B" in site.failing())
+    site.meet(rule)  # Each cell finds it out for itself.
     site.client.put("/v1/settings", {"transfer.relocate_after": "12h"})
-    site.meet(rule)
 
 
 def test_a_slow_destination_does_not_hold_the_buffer_against_others(site):

@@ -54,7 +54,9 @@ class Rations:
         self._files: dict[Ends, tuple[int, float]] = {}  # That a link may have open, and until when.
 
     def note_delay(self, tape: int, seconds: float) -> None:
-        self._delays[tape] = max(seconds, 0.8 * self._delays.get(tape, 0))
+        """It grows by steps, since one long wait may have been for room in the buffer, and not for a drive."""
+        known = self._delays.get(tape, 0)
+        self._delays[tape] = max(min(seconds, max(LINGERING, 4 * known)), 0.8 * known)
 
     def lingers(self, tape: int, seconds: float) -> bool:
         return seconds > max(LINGERING, MARGIN * self._delays.get(tape, 0))
