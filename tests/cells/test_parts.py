@@ -10,6 +10,7 @@ from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.claims import Elsewhere
 from kestrel.catalogue.parts import following, rows
 from kestrel.catalogue.policy import planning, rules, subscriptions
+from kestrel.catalogue.queues import steps
 from kestrel.daemons import evaluator
 from kestrel.model.errors import DataIdentifierNotFound, UnsupportedOperation
 from kestrel.model.rules import Clause, Grouping
@@ -270,5 +271,7 @@ async def test_only_the_home_matches_a_spread_dataset_with_a_subscription(spread
     for rig in spread.rigs:
         while await evaluator.apply_subscriptions(rig.db):
             pass
+        for step in evaluator.MATCHING:  # A rule that crosses gets a try of its own.
+            await steps.retry(rig.db, step)
     assert await spread.sql("SELECT did FROM matches") == [[], [spread.ids["d"]], []]
     assert await locks(spread) == [{"B"}] * 3

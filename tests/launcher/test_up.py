@@ -10,7 +10,7 @@ import psutil
 import pytest
 
 from kestrel.client import Client
-from kestrel.launcher.roster import Roster
+from kestrel.launcher.roster import Roster, Running
 
 GRID = """
 [stores.HOT]
@@ -29,11 +29,12 @@ def kestrel(*arguments):
 
 
 def pids(cluster, which=None):
-    return {row["pid"] for row in cluster.processes(which)}
+    """Each with its start, since a busy machine gives an id out again within a minute."""
+    return {Running.of(row["pid"]) for row in cluster.processes(which)} - {None}
 
 
-def alive(pid):
-    return psutil.pid_exists(pid) and psutil.Process(pid).status() != psutil.STATUS_ZOMBIE
+def alive(running):
+    return running.find() is not None
 
 
 def signs_in(cluster):
@@ -60,7 +61,7 @@ def test_other_users_can_read_neither_the_files_nor_the_logs(cluster):
 
 def test_no_password_shows_in_a_command_line_or_a_log(cluster):
     secrets = [urlsplit(cluster.database_url).password, cluster.profile.password]
-    seen = [" ".join(psutil.Process(pid).cmdline()) for pid in pids(cluster)]
+    seen = [" ".join(psutil.Process(one.pid).cmdline()) for one in pids(cluster)]
     seen += [path.read_text() for path in (cluster.dir / "logs").iterdir()]
     assert not [text for text in seen for secret in secrets if secret in text]
 
@@ -119,9 +120,9 @@ def test_a_grid_that_the_catalogue_refuses_changes_nothing(cluster, tmp_path):
 
 def test_up_clears_what_a_killed_supervisor_left(cluster):
     orphans = pids(cluster)
-    supervisor = Roster.load(cluster.directory).find_supervisor()
+    supervisor = Roster.load(cluster.directory).supervisor
     os.kill(supervisor.pid, signal.SIGKILL)
-    cluster.wait_until(lambda: not alive(supervisor.pid))
+    cluster.wait_until(lambda: not alive(supervisor))
     cluster.start()
     assert not any(map(alive, orphans))
     assert signs_in(cluster)
