@@ -3,14 +3,14 @@
 from random import Random
 from uuid import uuid4
 
-from kestrel.decisions.births import Birth, choose, needed, open_cells, scatter
+from kestrel.decisions.births import LARGE_CELL, LARGE_PART, Birth, Load, Part, choose, needed, open_cells, scatter
 from kestrel.model.cells import Cell
 from kestrel.model.directory import draw_id, key_of, mark_of, marked
 from kestrel.model.names import Did
 
 CELLS = [Cell(n, "", "", births=n != 5, directory=n == 1) for n in range(6)]
 KEY = -3940036651530276367
-BUSY = dict.fromkeys(range(6), 0.6)
+BUSY = dict.fromkeys(range(6), Load(100))
 FILES, SET, BOX = [Did("t", f"f{n}") for n in range(60)], Did("t", "set"), Did("t", "box")
 
 
@@ -25,12 +25,42 @@ def test_cell_0_and_the_directory_take_births_only_while_no_other_cell_does():
 
 
 def test_as_few_cells_are_used_as_the_load_needs():
-    assert needed([2, 3, 4], {}) == needed([2, 3, 4], {2: 0.6}) == [2]
-    assert needed([2, 3, 4], {2: 0.8}) == [2, 3]
-    assert needed([2, 3, 4], {2: 1.0}) == [3]
-    assert needed([2, 3], {2: 1.0, 3: 2.0}) == [2, 3]
+    assert needed([2, 3, 4], {}) == needed([2, 3, 4], {2: Load(190)}) == [2]
+    assert needed([2, 3, 4], {2: Load(210)}) == needed([2, 3, 4], {2: Load(105), 3: Load(105)}) == [2, 3]
+    assert needed([2, 3], {2: Load(5000)}) == [2, 3]
     apart = [Birth(file, call=file) for file in FILES]
     assert chosen(apart, load={}) == {2} and chosen(apart) == {2, 3, 4}
+
+
+def test_cells_fill_by_turns_and_a_silent_one_is_passed_over():
+    assert needed([2, 3], {2: Load(files=LARGE_CELL - 1)}) == [2]
+    assert needed([2, 3], {2: Load(files=LARGE_CELL)}) == needed([2, 3, 4], {2: Load(900, silent=True)}) == [3]
+    assert needed([2], {2: Load(silent=True)}) == [2]
+
+
+def test_a_full_cell_takes_no_births_unless_all_are():
+    full, filling = Load(room=10**8), [Birth(file, SET, call=file) for file in FILES]
+    assert chosen([*filling, Birth(BOX)], {SET: 2}, {2: full, 3: Load(room=10**10)}) == {3}
+    assert chosen(filling, {SET: 4}, dict.fromkeys(range(6), full)) == {4}
+
+
+def test_a_busy_dataset_gets_as_many_cells_as_it_needs_and_only_if_one_cell_is_too_few():
+    def cells_at(rate, others=BUSY):
+        loads = others | {4: Load(100, parts={"t:set": Part(rate)})}
+        assert len(chosen([Birth(file, SET) for file in FILES], {SET: 4}, loads)) == 1
+        return chosen([Birth(file, SET, call=file) for file in FILES], {SET: 4}, loads)
+
+    assert {4} == cells_at(90, {}) == cells_at(40) < cells_at(90) < cells_at(1000) == {2, 3, 4}
+
+
+def test_a_large_dataset_fills_one_cell_after_another():
+    sizes, order = dict.fromkeys((2, 3, 4), 0), []
+    for _ in range(4):
+        loads = {cell: Load(parts={"t:set": Part(1, size)}) for cell, size in sizes.items()}
+        [cell] = chosen([Birth(file, SET, call=file) for file in FILES], {SET: 4}, loads)
+        sizes[cell] += LARGE_PART
+        order.append(cell)
+    assert order == [4, 2, 3, 4]
 
 
 def test_a_file_is_born_with_its_dataset_and_a_collection_with_its_first_member():

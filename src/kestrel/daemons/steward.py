@@ -11,6 +11,7 @@ from kestrel.catalogue.cells import following, lending, tallies
 from kestrel.catalogue.db import verdicts
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.verdicts import Branch, Verdict
+from kestrel.catalogue.names import loads
 from kestrel.runner.context import Context
 from kestrel.runner.process import together
 
@@ -26,6 +27,7 @@ async def main(context: Context) -> None:
         context.repeat(partial(following.keep_up, context.db), every=FOLLOW_EVERY),
         context.repeat(partial(tallies.exchange, context.db), every=EVERY),
         context.repeat(lending.Lender(context.db).renew_lapsed, every=EVERY),
+        context.repeat(loads.Meter(context.db).report, every=loads.EVERY),
         context.repeat(partial(following.trim, context.db), every=3600),
     )
 

@@ -6,11 +6,34 @@ from hashlib import blake2b
 from random import Random
 from typing import NamedTuple
 
+from msgspec import Struct
+
 from kestrel.model.cells import Cell
 from kestrel.model.names import Did
 
-COMFORTABLE = 0.7  # Of the load that a cell can bear.
-LARGE_PART = 100_000  # Files.
+BUSY_CELL, BUSY_PART = 200, 50  # Files a second, beyond which one more cell is used.
+LARGE_CELL, LARGE_PART = 10_000_000, 100_000  # Files, after which another cell has its turn.
+ROOM_A_FILE = 100  # Bytes of disk that a cell keeps for the further replicas and locks of the files that it has.
+
+
+class Part(NamedTuple):
+    rate: float = 0.0
+    files: int = 0
+
+
+class Load(Struct, frozen=True):
+    rate: float = 0.0  # Files born a second.
+    files: int = 0
+    parts: dict[str, Part] = {}  # By name, of the datasets that are busy there, or large and growing.
+    silent: bool = False
+    room: int | None = None  # Bytes, on the fullest of its nodes' disks, beyond what the WAL may take.
+
+    @property
+    def full(self) -> bool:
+        return self.room is not None and self.room < ROOM_A_FILE * max(self.files, LARGE_CELL)
+
+
+_UNKNOWN, _NO_PART = Load(), Part()
 
 
 class Birth(NamedTuple):
@@ -25,18 +48,21 @@ def open_cells(cells: Collection[Cell]) -> list[int]:
     return sorted([cell.id for cell in willing if cell.id and not cell.directory] or [c.id for c in willing] or [0])
 
 
-def needed(open_: Sequence[int], load: Mapping[int, float]) -> list[int]:
-    """As few as bear the load in comfort. At a load of 1 a cell can bear no more."""
-    spare = [cell for cell in open_ if load.get(cell, 0) < 1] or list(open_)
-    return spare[: max(1, math.ceil(sum(load.get(cell, 0) for cell in spare) / COMFORTABLE))]
+def needed(open_: Sequence[int], loads: Mapping[int, Load]) -> list[int]:
+    """As few as the births need, the emptiest first."""
+    heard = [cell for cell in open_ if not loads.get(cell, _UNKNOWN).silent] or list(open_)
+    heard.sort(key=lambda cell: loads.get(cell, _UNKNOWN).files // LARGE_CELL)
+    return heard[: math.ceil(sum(load.rate for load in loads.values() if not load.silent) / BUSY_CELL) or 1]
 
 
 def choose(
-    births: Sequence[Birth], homes: Mapping[Did, int], cells: Collection[Cell], load: Mapping[int, float]
+    births: Sequence[Birth], homes: Mapping[Did, int], cells: Collection[Cell], loads: Mapping[int, Load]
 ) -> dict[Did, int]:
     """`homes` has the cells of the names that have one. Those keep it."""
     open_ = open_cells(cells)
-    few, first = needed(open_, load), {birth.did: birth for birth in reversed(births)}
+    open_ = [cell for cell in open_ if not loads.get(cell, _UNKNOWN).full] or open_
+    few, first = needed(open_, loads), {birth.did: birth for birth in reversed(births)}
+    beside: dict[tuple[Did, Hashable], int] = {}
     leaders: dict[Hashable, Did] = {}
     chosen: dict[Did, int] = {}
     for birth in births:
@@ -45,9 +71,28 @@ def choose(
         while did in first and not (did in homes or did in chosen or did in line):
             line[did] = None
             did = first[did].beside or leaders.setdefault(first[did].call, did)
-        cell = homes.get(did, chosen.get(did))
-        chosen |= dict.fromkeys(line, cell if cell is not None and cell in open_ else _drawn_by(did, few))
+        if line and did not in chosen and (did, birth.call) not in beside:
+            some = _beside(did, homes[did], open_, few, loads) if did in homes else [_drawn_by(did, few)]
+            beside[did, birth.call] = _drawn_by(birth.did, some)
+        if line:
+            chosen |= dict.fromkeys(line, chosen[did] if did in chosen else beside[did, birth.call])
     return chosen | {did: homes[did] for did in first if did in homes}
+
+
+def _beside(did: Did, home: int, open_: Sequence[int], few: Sequence[int], loads: Mapping[int, Load]) -> list[int]:
+    """Its home, as a rule. A busy dataset gets more cells, and a large one gets those where its part is smallest."""
+    name = str(did)
+    parts = {cell: load.parts[name] for cell, load in loads.items() if name in load.parts}
+    rate = sum(part.rate for cell, part in parts.items() if not loads[cell].silent)
+    width = min(math.ceil(rate / BUSY_PART) or 1, len(few))
+    if width == 1 and home in open_ and parts.get(home, _NO_PART).files < LARGE_PART:
+        return [home]
+
+    def rank(cell: int) -> tuple[bool, int, bool, bool, bytes]:
+        heard, turns = not loads.get(cell, _UNKNOWN).silent, parts.get(cell, _NO_PART).files // LARGE_PART
+        return heard, -turns, cell == home, cell in few, _lot(did, cell)
+
+    return sorted(open_, key=rank)[-width:]
 
 
 def scatter(births: Sequence[Birth], cells: Collection[Cell], chance: Random) -> dict[Did, int]:
@@ -58,4 +103,8 @@ def scatter(births: Sequence[Birth], cells: Collection[Cell], chance: Random) ->
 
 def _drawn_by(did: Did, cells: Sequence[int]) -> int:
     """Every process draws the same, and one more cell changes the draw only in its own favour."""
-    return max(cells, key=lambda cell: blake2b(f"{cell} {did}".encode(), digest_size=8).digest())
+    return cells[0] if len(cells) == 1 else max(cells, key=lambda cell: _lot(did, cell))
+
+
+def _lot(did: Did, cell: int) -> bytes:
+    return blake2b(f"{cell} {did}".encode(), digest_size=8).digest()

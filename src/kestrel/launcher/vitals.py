@@ -41,6 +41,7 @@ def _measure(plan: Plan, directory: Directory, trends: dict[str, FreeTrend]) -> 
             with suppress(OSError):  # It is being cloned.
                 free = min(shutil.disk_usage(one).free for one in (data, data / "pg_wal", *data.glob("pg_tblspc/*")))
                 trend = trends.setdefault(node := group.directory.program(name), FreeTrend())
-                disks.append(Disk(node, free, group.sizing.wal_megabytes << 20, trend.note(time.monotonic(), free)))
+                loss = trend.note(time.monotonic(), free)
+                disks.append(Disk(node, free, group.sizing.wal_megabytes << 20, loss, group.cell))
     identities = [one for one in (directory.identity, directory.consensus_identity) if one.cert_file.exists()]
     return Machine(plan.host, min(map(certificates.end_of, identities)), disks)

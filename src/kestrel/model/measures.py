@@ -114,6 +114,7 @@ class Disk(NamedTuple):
     free: int
     wal: int  # What ordinary work may take.
     daily_loss: int = 0
+    cell: int = 0
 
 
 class Machine(NamedTuple):

@@ -10,6 +10,7 @@ from kestrel.catalogue.db import database
 from kestrel.catalogue.db.database import Database, side_by_side
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.names import loads
 from kestrel.model.cells import Cell
 from kestrel.model.errors import ServiceUnavailable
 
@@ -34,11 +35,12 @@ async def take(db: Database) -> list[CellReport]:
     await db.read(following.revision)
     cells = list(db.grid.cells.values()) or [Cell(0, "", "", births=True)]
     directories = [cell.id for cell in cells if cell.directory] or [0]
-    return await side_by_side(_report(db.cell(cell.id), cell, cell.id in directories) for cell in cells)
+    full = {cell for cell, load in (await loads.of_cells(db)).items() if load.full}
+    return await side_by_side(_report(db.cell(one.id), one, one.id in directories, one.id in full) for one in cells)
 
 
-async def _report(db: Database, cell: Cell, directory: bool) -> CellReport:
-    births = {True: "open", False: "closed", None: "not yet"}[cell.births]
+async def _report(db: Database, cell: Cell, directory: bool, full: bool) -> CellReport:
+    births = {True: "full" if full else "open", False: "closed", None: "not yet"}[cell.births]
     report = CellReport(str(cell.id), births, directory, cell.servers.split(",") if cell.servers else [])
     if not db.silent:
         with suppress(TimeoutError, ServiceUnavailable):

@@ -1,8 +1,11 @@
 """Opens uploads, each in its file's cell. With one cell it does what `uploads.start` does."""
 
+import asyncio
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import dataclass, field
 from functools import partial
+from weakref import WeakValueDictionary
 
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.lifecycle import spread_collections, uploads
@@ -14,6 +17,16 @@ from kestrel.decisions.births import Birth
 from kestrel.model.errors import DataIdentifierNotFound, KestrelError
 
 Make = Callable[[Sequence[Upload]], Awaitable[list[Opening | KestrelError]]]
+
+
+@dataclass
+class _Spreading:
+    turn: asyncio.Lock = field(default_factory=asyncio.Lock)
+    done: bool = False
+    failure: KestrelError | None = None
+
+
+_under_way: WeakValueDictionary[tuple[Database, int, int], _Spreading] = WeakValueDictionary()
 
 
 async def start(db: Database, wanted: Sequence[Upload], make: Make | None = None) -> list[Opening | KestrelError]:
@@ -39,7 +52,7 @@ async def start(db: Database, wanted: Sequence[Upload], make: Make | None = None
     again: list[int] = []
     for (id_, cell), indexes in parts.items():
         try:
-            await spread_collections.change(db, id_, partial(spreading.spread, ids=[id_], cell=cell))
+            await _give_part(db, id_, cell)
             again += indexes
         except KestrelError as failure:
             for index in indexes:
@@ -48,6 +61,21 @@ async def start(db: Database, wanted: Sequence[Upload], make: Make | None = None
     for index, outcome in zip(again, second, strict=True):
         outcomes[index] = outcome
     return outcomes
+
+
+async def _give_part(db: Database, id_: int, cell: int) -> None:
+    """Many uploads miss a busy dataset's new part at once. They share one crossing, or each would wait at its gate."""
+    shared = _under_way.setdefault((db, id_, cell), _Spreading())
+    async with shared.turn:
+        if not shared.done:
+            try:
+                await spread_collections.change(db, id_, partial(spreading.spread, ids=[id_], cell=cell))
+            except KestrelError as failure:
+                shared.failure = failure
+            shared.done = True
+            del _under_way[db, id_, cell]
+    if shared.failure:
+        raise shared.failure
 
 
 def birth(upload: Upload) -> Birth:

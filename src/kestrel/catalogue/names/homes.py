@@ -10,7 +10,7 @@ from typing import TypeVar
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.directory import N
 from kestrel.catalogue.db.transaction import Retry, Tx
-from kestrel.catalogue.names import claims
+from kestrel.catalogue.names import claims, loads
 from kestrel.catalogue.names.claims import Elsewhere
 from kestrel.decisions import births
 from kestrel.decisions.births import Birth
@@ -36,10 +36,8 @@ async def locate(db: Database, names: Iterable[N]) -> dict[N, int]:
     return await ask(db, dict.fromkeys(names))
 
 
-async def claim(
-    db: Database, wanted: Sequence[Birth], load: Mapping[int, float] | None = None, asking: Ask[Did] | None = None
-) -> dict[Did, int]:
-    """The cell of each name, for good. `load` is as in `births.needed`."""
+async def claim(db: Database, wanted: Sequence[Birth], asking: Ask[Did] | None = None) -> dict[Did, int]:
+    """The cell of each name, for good."""
     if not db.grid.cells:
         return {birth.did: 0 for birth in wanted}
     asking = asking or partial(ask, db)
@@ -48,7 +46,7 @@ async def claim(
     beside = {birth.beside for birth in wanted if birth.beside}
     homes = db.directory.hints(beside)
     homes |= await asking(dict.fromkeys(beside - homes.keys()))
-    return await asking(births.choose(wanted, homes, db.grid.cells.values(), load or {}))
+    return await asking(births.choose(wanted, homes, db.grid.cells.values(), await loads.of_cells(db)))
 
 
 async def ask(db: Database, wishes: Mapping[N, int | None]) -> dict[N, int]:

@@ -32,3 +32,6 @@ CREATE TABLE verdicts (
     subjects bigint[] NOT NULL  -- The collections that it changed.
 ) WITH (autovacuum_vacuum_cost_delay = 0, autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 1000,
     vacuum_truncate = false);
+
+-- In cell 0: what each cell last said of its births and its size, as a `Load`. It only guides where names are born.
+CREATE TABLE cell_loads (cell integer PRIMARY KEY, seen_at timestamptz NOT NULL, load jsonb NOT NULL) WITH (fillfactor = 50);

@@ -1,0 +1,91 @@
+"""Births follow what the stewards measure."""
+
+import asyncio
+from datetime import UTC, datetime
+from functools import partial
+from itertools import count
+from types import SimpleNamespace
+
+import pytest
+
+from kestrel.catalogue.cells import census
+from kestrel.catalogue.lifecycle import spread_uploads, uploads
+from kestrel.catalogue.names import loads
+from kestrel.catalogue.views import machines
+from kestrel.decisions import births
+from kestrel.model.cells import home_of
+from kestrel.model.measures import Disk, Machine
+from tests.support.cells import change_grid
+from tests.support.rig import did
+from tests.support.rule_steps import sql
+
+
+@pytest.fixture
+async def report(world, monkeypatch):
+    """Has every steward report. Cells 1 and 2 take births, and half a second passes at each look at the time."""
+    monkeypatch.setattr(loads, "time", SimpleNamespace(monotonic=count(step=loads.EVERY).__next__))
+    monkeypatch.setattr(loads, "SILENCE", 3600)
+    await change_grid(world.rigs, "UPDATE cells SET births = true")
+    meters = [loads.Meter(rig.db) for rig in world.rigs]
+
+    async def report():
+        for meter in meters:
+            await meter.report()
+
+    await world.create("d", cell=1)
+    await report()
+    return report
+
+
+async def fill(world, *names):
+    for name in names:
+        await world.upload(name, "A", dataset="d", cell=None)
+    return {home_of(world.ids[name]) for name in names}
+
+
+async def test_a_busy_dataset_spreads_until_it_is_calm(world, report, monkeypatch):
+    monkeypatch.setattr(births, "BUSY_CELL", 0.2)
+    monkeypatch.setattr(births, "BUSY_PART", 1)
+    monkeypatch.setattr(loads, "BUSY_PART", 1)
+    assert await fill(world, *"efghij") == {1}
+    await report()
+    assert await fill(world, *"klmnop") == {await world.claim(name, None) for name in "ABCDEF"} == {1, 2}
+    for _ in range(30):
+        await report()
+    assert await fill(world, *"qrstuv") == {await world.claim(name, None) for name in "GHIJKL"} == {1}
+
+
+async def test_a_large_dataset_goes_on_in_the_next_cell(world, report, monkeypatch):
+    monkeypatch.setattr(births, "LARGE_PART", 2)
+    monkeypatch.setattr(loads, "LARGE_PART", 2)
+    for name, cell in zip("efghi", (1, 1, 2, 2, 1), strict=True):
+        assert await fill(world, name) == {cell}
+        await report()
+
+
+async def test_a_cell_with_a_full_disk_takes_no_births(world, report):
+    disks = [Disk("a", 2**40, 2**30, cell=1), Disk("b", 2**30, 2**30, cell=1), Disk("c", 2**40, 2**30, cell=2)]
+    await world.db.peek(partial(machines.report, machine=Machine("here", datetime(2100, 1, 1, tzinfo=UTC), disks)))
+    assert await fill(world, "e") == {await world.claim("f", None)} == {2}
+    assert [one.births for one in await census.take(world.db)] == ["open", "full", "open"]
+
+
+async def test_a_silent_cell_takes_only_what_is_born_beside_its_own(world, report):
+    await sql(world.rig(0), "UPDATE cell_loads SET seen_at = seen_at - interval '2h' WHERE cell = 1")
+    assert (await world.claim("e", None), await world.claim("f", None, "d")) == (2, 1)
+
+
+async def test_uploads_that_miss_one_part_share_a_crossing(world, report, monkeypatch):
+    await change_grid(world.rigs, "UPDATE cells SET births = id = 2")
+    all_missed, give, change = asyncio.Barrier(5), spread_uploads._give_part, spread_uploads.spread_collections.change
+    changes = []
+
+    async def together(*arguments):
+        await all_missed.wait()
+        await give(*arguments)
+
+    monkeypatch.setattr(spread_uploads, "_give_part", together)
+    monkeypatch.setattr(spread_uploads.spread_collections, "change", lambda *all_: changes.append(1) or change(*all_))
+    wanted = [uploads.Upload(did(name), 1, 1, "A", world.author, did("d")) for name in "efghi"]
+    opened = await asyncio.gather(*(spread_uploads.start(world.db, [one]) for one in wanted))
+    assert {home_of(one.file.id) for [one] in opened} == {2} and len(changes) == 1
