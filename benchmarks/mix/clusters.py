@@ -80,15 +80,17 @@ def own_cluster(shape, given, folder, stores_folder, ha, python_stores=False, ce
 
 
 def confine_catalogue(cluster, cores):
-    """Each cell gets others. Its later processes inherit this. The other programs may still use the same cores."""
-    usable = sorted(os.sched_getaffinity(0))
-    for row in cluster.processes("catalogue"):
-        if len(allowed := usable[row.get("cell", 0) * cores :][:cores]) < cores:
-            raise ValueError(f"This machine's {len(usable)} cores are too few to give each cell {cores}.")
-        server = psutil.Process(row["pid"])
-        for process in (server, *server.children()):
-            with suppress(psutil.NoSuchProcess):
-                process.cpu_affinity(allowed)
+    """Each cell gets so many of its own, and the cluster's other programs get the rest. Children inherit this."""
+    usable, rows = sorted(os.sched_getaffinity(0)), cluster.processes()
+    if not (rest := usable[(1 + max(row.get("cell", 0) for row in rows)) * cores :]):
+        raise ValueError(f"This machine's {len(usable)} cores are too few to give each cell {cores}.")
+    for row in rows:
+        allowed = usable[row.get("cell", 0) * cores :][:cores] if row["role"] == "catalogue" else rest
+        parent = psutil.Process(row["pid"])
+        for process in (parent, *parent.children()) if row["role"] not in ("supervisor", "patroni") else ():
+            with suppress(psutil.NoSuchProcess, ProcessLookupError):
+                for thread in process.threads():
+                    os.sched_setaffinity(thread.id, allowed)
 
 
 def _scratch(stack, inside):
