@@ -206,8 +206,6 @@ def check_the_report(result):
         "identity: email": 1,
         "DID: closed_at": 3,
         "rule: created_at": 3,
-        "rule: notification": 1,
-        "rule: meta": 1,
         "subscription: created_at": 1,
         "distances": 1,
     }

@@ -162,7 +162,8 @@ def test_a_subscription_gets_only_what_rucios_has_not_seen_and_that_once(rucio):
 def test_a_subscription_follows_rucio_unless_it_was_changed_here(rucio):
     client, path, thing = rucio.cluster.client, f"/subscriptions/{rucio.name}/aod", f"subscription aod of {rucio.name}"
     theirs = rucio.add_subscription({}, [{"copies": "1", "rse_expression": "B", "lifetime": None, "notify": "C"}])
-    assert rucio.run() == rucio.run() == {} and "subscription's rule: notify" in rucio.report["not_imported"]
+    assert rucio.run() == rucio.run() == {}
+    assert json.loads(client.get(path)[0]["replication_rules"])[0]["notify"] == "C"
     theirs |= {"policyid": 1, "state": "UPDATED", "lifetime": date(5 * DAY)}
     assert rucio.run() == {}
     [ours] = client.get(path)

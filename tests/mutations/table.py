@@ -24,6 +24,7 @@ def skipping(file: str, condition: str, caught_by: str) -> Mutation:
 
 
 DOOMING = "decisions/dooming.py"
+OF_COMPLETION = "cells/test_completion.py::test_"
 OF_DOOMING = "unit/test_dooming.py::test_"
 NAMES_GUARD, OF_DIRECTORY = "catalogue/migrations/0620_directory.sql", "cells/test_directory.py::test_"
 ACROSS, OF_ACROSS = "catalogue/db/across.py", "cells/test_across.py::test_"
@@ -702,6 +703,24 @@ MUTATIONS = {
         f"{OF_ACROSS}a_migration_settles_what_is_prepared",
     ),
     # Reading several cells.
+    "complete-is-told-once": Mutation(
+        "catalogue/policy/progress.py",
+        ' and not row["completed"]',
+        "",
+        OF_COMPLETION + "each_home_announces_its_rule_once_all_beneath_is_closed_and_never_again",
+    ),
+    "complete-needs-every-part": Mutation(
+        "catalogue/policy/progress.py",
+        "all(one.complete",
+        "any(one.complete",
+        OF_COMPLETION + "a_copy_that_one_part_lacks_holds_it_up",
+    ),
+    "complete-needs-closed-members": Mutation(
+        "catalogue/policy/progress.sql",
+        " AND all_closed(did)",
+        "",
+        OF_COMPLETION + "a_container_is_complete_when_its_last_open_member_has_gone",
+    ),
     "poll-passes-homes-gates": Mutation(
         "catalogue/policy/readings.py",
         "rule.did not in shut",

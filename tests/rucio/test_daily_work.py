@@ -311,12 +311,26 @@ def test_only_a_spare_replica_can_be_removed(cluster, mei, new_file):
     assert stored(cluster, "GENEVA_DISK", path) == [path.read_bytes()]
 
 
-@pytest.mark.parametrize("option", [{"ask_approval": True}, {"delay_injection": 5}, {"meta": "{}"}, {"notify": "P"}])
+@pytest.mark.parametrize("option", [{"ask_approval": True}, {"delay_injection": 5}, {"notify": "P"}])
 def test_a_rule_option_that_kestrel_lacks_is_refused_by_name(mei, dataset, option):
     mei.add_dataset("mei", dataset)
     with pytest.raises(RucioError, match=rf"(?s)^UnsupportedOperation.*{min(option)}"):
         mei.add_replication_rule([did(dataset)], 1, "LYON_DISK", **option)
     assert mei.list_did_rules("mei", dataset) == []
+
+
+def test_notify_and_meta_are_kept_and_come_back_when_the_rule_is_complete(cluster, mei, dataset):
+    mei.add_dataset("mei", dataset)
+    [rule] = mei.add_replication_rule([did(dataset)], 1, "LYON_DISK", notify="C", meta="task 7")
+    shown = mei.get_replication_rule(rule)
+    assert (shown["notification"], shown["meta"]) == ("CLOSE", '"task 7"')  # As Rucio 41 answers.
+    mei.update_replication_rule(rule, {"meta": {"task": 8}})
+    mei.update_replication_rule(rule, {"comment": "It leaves the meta."})
+    mei.close("mei", dataset)
+    [event] = cluster.wait_until(
+        lambda: [one for one in cluster.json("events", "--kind", "rule.complete") if one["rule"] == rule]
+    )
+    assert event["meta"] == {"task": 8}
 
 
 def test_the_catalogue_adds_up_afterwards(cluster):

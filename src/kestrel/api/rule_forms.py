@@ -10,7 +10,7 @@ from kestrel.api.table import Input
 from kestrel.catalogue.people import accounts
 from kestrel.model.errors import RequestTooLarge, UnsupportedOperation
 from kestrel.model.names import Did
-from kestrel.model.rules import DEFAULT_ACTIVITY, DEFAULT_PRIORITY, Clause, Grouping, RuleRequest, Terms
+from kestrel.model.rules import DEFAULT_ACTIVITY, DEFAULT_PRIORITY, Clause, Grouping, RuleRequest, Terms, meta_text
 from kestrel.model.units import format_size, lifetime_of
 
 
@@ -27,7 +27,7 @@ class RucioRule(Input, kw_only=True):
     locked: bool | None = None
     purge_replicas: bool | None = None
     comment: str | None = None
-    notify: Literal["N", "Y", "C", "P"] | None = None  # The event feed tells of every rule that turns OK.
+    notify: Literal["N", "Y", "C", "P"] | None = None
     asynchronous: bool | None = None  # Locks always follow the answer.
     ask_approval: bool | None = None
     ignore_availability: bool | None = None
@@ -36,9 +36,9 @@ class RucioRule(Input, kw_only=True):
     meta: Any = None
 
     def terms(self) -> Terms:
-        refuse_options(self, "ask_approval", "ignore_availability", "split_container", "delay_injection", "meta")
-        if self.notify in ("C", "P"):
-            raise UnsupportedOperation(f"Kestrel does not support the option notify={self.notify}, only N and Y.")
+        refuse_options(self, "ask_approval", "ignore_availability", "split_container", "delay_injection")
+        if self.notify == "P":
+            raise UnsupportedOperation("Kestrel does not support the option notify=P, only N, Y and C.")
         return Terms(
             (Clause(self.copies, self.rse_expression),),
             self.grouping or Grouping.DATASET,
@@ -49,6 +49,8 @@ class RucioRule(Input, kw_only=True):
             bool(self.locked),
             bool(self.purge_replicas),
             self.comment,
+            self.notify or "N",
+            meta_text(self.meta),
         )
 
     async def requests(self, call: Call, dids: list[Did]) -> list[RuleRequest]:

@@ -19,7 +19,7 @@ from kestrel.catalogue.policy.readings import Reading
 from kestrel.model.cells import home_of
 from kestrel.model.grid import Grid
 from kestrel.model.names import Did
-from kestrel.model.rules import Progress, Rule
+from kestrel.model.rules import NOTIFICATIONS, Progress, Rule
 from kestrel.net.clock import clock
 
 
@@ -58,7 +58,7 @@ class RuleInfo(msgspec.Struct, kw_only=True):
     notification: str = "NO"
     eol_at: None = None
     child_rule_id: None = None
-    meta: None = None
+    meta: str | None = None
 
 
 class Seen(NamedTuple):
@@ -75,7 +75,7 @@ async def see(tx: Tx, rules: Sequence[Rule]) -> list[Seen]:
     """A rule that has gone meanwhile is left out, as is one of another home."""
     if not rules:
         return []
-    found = await readings.at_home(tx, rules)
+    found = await readings.at_home(tx, rules, deep=False)
     owners = await accounts.names_of(tx, (rule.account for rule in rules))
     subjects = await rule_listings.subjects(tx, (rule.did for rule in rules))
     return [
@@ -142,6 +142,8 @@ def _info(rule: Rule, now: Progress, grid: Grid, account: str, did: Did, did_typ
         locked=terms.locked,
         purge_replicas=terms.purge,
         comments=terms.comment,
+        notification=NOTIFICATIONS[terms.notify],
+        meta=terms.meta,
         subscription_id=None if rule.subscription is None else rucio_id(rule.subscription),
         expires_at=rucio_date(rule.expires_at),
         created_at=rucio_date(rule.created_at),

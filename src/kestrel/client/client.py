@@ -255,16 +255,25 @@ class Client(Transport):
         raise RuleNotFound(f"Rule {rule_id} has ended, or never existed.")
 
     def wait(
-        self, rule_id: str, *, timeout: float | None = None, watch: Callable[[RuleProgress], object] | None = None
+        self,
+        rule_id: str,
+        *,
+        closed: bool = False,
+        timeout: float | None = None,
+        watch: Callable[[RuleProgress], object] | None = None,
     ) -> RuleProgress:
-        """Returns when the rule is OK or `timeout` seconds have passed. A stuck rule may yet recover by itself."""
+        """Returns when the rule is OK or `timeout` seconds have passed. A stuck rule may yet recover by itself.
+
+        With `closed`, the rule must be complete: its DID and all beneath must be closed too.
+        """
         started = time.monotonic()
         while True:
             progress = self.progress(rule_id)
             if watch:
                 watch(progress)
             waited = time.monotonic() - started
-            if progress.state == "OK" or (timeout is not None and waited >= timeout):
+            done = progress.complete if closed else progress.state == "OK"
+            if done or (timeout is not None and waited >= timeout):
                 return progress
             time.sleep(min(0.05 + waited / 20, 2))
 

@@ -1,5 +1,6 @@
 """What the client's calls take and return."""
 
+import json
 from collections.abc import Mapping
 from datetime import datetime
 from email.utils import parsedate_to_datetime
@@ -47,6 +48,7 @@ class RuleProgress(Struct):
     bytes_ok: int
     pending: bool  # More copies are still to be worked out.
     error: str | None
+    complete: bool = False  # It is OK, and its DID and all beneath are closed.
 
 
 class Rule(Struct):
@@ -70,6 +72,7 @@ class Rule(Struct):
     wish: str  # Every clause, in words.
     erases: bool  # Its expiry erases the DID.
     heirs: list[str] = []  # The stores that it has been given in the place of drained ones.
+    meta: Any = None
 
     @classmethod
     def from_rucio(cls, rule: Mapping[str, Any]) -> Self:
@@ -90,6 +93,7 @@ class Rule(Struct):
             **{key: rule[key] for key in same},
             did=f"{rule['scope']}:{rule['name']}",
             where=rule["rse_expression"],
+            meta=json.loads(rule.get("meta") or "null"),
             heirs=rule.get("heirs", []),
             ok=rule["locks_ok_cnt"],
             replicating=rule["locks_replicating_cnt"],

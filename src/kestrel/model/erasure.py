@@ -26,13 +26,14 @@ class EndedRule(msgspec.Struct):
     unrecorded: bool = True  # As in `CameBack`.
     moves: Moves = ()  # Those of drains.
     worded_at: datetime | None = None
+    completed: bool = False
 
     @classmethod
     def of(cls, rule: Rule, now: datetime, *, by_upload: bool) -> "EndedRule":
         kept = rule.expires_at, rule.subscription, by_upload, rule.clause_ends, rule.stores, now
         unrecorded = bool(rule.came_back and rule.came_back.unrecorded)
         moves = tuple(move for move in rule.moves if move.reason is Reason.DRAIN)
-        return cls(rule.uuid, rule.account, rule.terms, *kept, unrecorded, moves, rule.worded_at)
+        return cls(rule.uuid, rule.account, rule.terms, *kept, unrecorded, moves, rule.worded_at, rule.completed)
 
 
 class Undoable(NamedTuple):

@@ -1,15 +1,18 @@
 """A rule: an account's wish for copies of everything beneath a DID."""
 
+import json
 from collections.abc import Mapping
 from dataclasses import dataclass, field, fields, replace
 from datetime import UTC, datetime, timedelta
 from enum import StrEnum
 from itertools import repeat
+from typing import Literal
 from uuid import UUID
 
 from msgspec import Struct
 
 from kestrel.model.directory import draw_id
+from kestrel.model.errors import InvalidObject
 from kestrel.model.names import Did
 from kestrel.model.stores import Store
 from kestrel.model.timeline import Timeline
@@ -17,6 +20,22 @@ from kestrel.model.timeline import Timeline
 DEFAULT_ACTIVITY = "User Subscriptions"
 DEFAULT_PRIORITY = 3
 LONG_AGO = datetime.fromtimestamp(0, UTC)  # For a rule of whose age nothing is known.
+LONGEST_META, DEEPEST_META = 4000, 20
+
+Notify = Literal["N", "Y", "C"]
+NOTIFICATIONS: dict[Notify, str] = {"N": "NO", "Y": "YES", "C": "CLOSE"}  # As Rucio shows them.
+
+
+def meta_text(meta: object) -> str | None:
+    """A caller's own note on a rule, as Rucio keeps it. Every reader of the feed must be able to parse it."""
+    level = [meta]
+    for _ in range(DEEPEST_META):
+        nested = (one.values() if isinstance(one, dict) else one for one in level if isinstance(one, dict | list))
+        if not (level := [inner for one in nested for inner in one]):
+            break
+    if level or len(text := json.dumps(meta)) > LONGEST_META:
+        raise InvalidObject(f"A rule's meta may have {LONGEST_META:,} characters as JSON, in {DEEPEST_META} levels.")
+    return None if meta is None else text
 
 
 class Grouping(StrEnum):
@@ -84,6 +103,8 @@ class Terms:
     locked: bool = False
     purge: bool = False
     comment: str | None = None
+    notify: Notify = "N"  # Only kept and shown: the feed tells of every rule.
+    meta: str | None = None  # From `meta_text`.
 
     @property
     def copies(self) -> int:
@@ -186,6 +207,7 @@ class RuleRequest:
     giver: int | None = None  # The account that asks, which may be an administrator's. By default the rule's own.
     # If an end was given as a date: the time of day less the catalogue's, when it was read. Both must reach that end.
     wall_ahead: timedelta | None = None
+    completed: bool = False  # It comes back, and was announced as complete before.
 
 
 @dataclass(frozen=True, slots=True)
@@ -207,6 +229,7 @@ class Rule:
     clause_ends: tuple[datetime | None, ...] | None = None  # When the clause lifetimes are over.
     worded_at: datetime | None = None  # When its owner chose its expressions.
     by_upload: bool = False
+    completed: bool = False  # It has been announced as complete.
 
     @property
     def avoid(self) -> tuple[int, ...]:
@@ -267,3 +290,4 @@ class Progress(Struct, frozen=True):
     bytes_ok: int
     pending: bool  # Some locks are still to be worked out.
     error: str | None
+    complete: bool = False  # It is OK, and its DID and all beneath are closed.

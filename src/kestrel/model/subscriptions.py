@@ -11,7 +11,7 @@ import msgspec
 
 from kestrel.model.errors import InvalidObject, InvalidRSEExpression, KestrelError
 from kestrel.model.grid import Grid
-from kestrel.model.rules import DEFAULT_ACTIVITY, DEFAULT_PRIORITY, Clause, Grouping, Terms
+from kestrel.model.rules import DEFAULT_ACTIVITY, DEFAULT_PRIORITY, Clause, Grouping, Notify, Terms, meta_text
 from kestrel.model.sentences import Sentence, parse_sentence
 from kestrel.model.sentences.lifetimes import FOREVER
 from kestrel.model.units import lifetime_of
@@ -42,6 +42,8 @@ class Template(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
     locked: bool = False
     purge_replicas: bool = False
     comment: str | None = None
+    notify: Notify = "N"
+    meta: Any = None
 
     def read(self, grid: Grid, now: datetime, earlier: Sequence[tuple["Template", Reading]] = ()) -> Reading:
         """A sentence among the `earlier` ones keeps its meaning, unless no rule can be made of that any more."""
@@ -90,7 +92,9 @@ class Template(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
         if not clauses:
             raise InvalidObject(f"The date in {self.sentence!r} has passed.")
         options = (self.grouping, self.weight, self.source_replica_expression, self.activity, self.priority)
-        terms = Terms(tuple(clauses), *options, self.locked, self.purge_replicas, self.comment)
+        terms = Terms(
+            tuple(clauses), *options, self.locked, self.purge_replicas, self.comment, self.notify, meta_text(self.meta)
+        )
         return terms, Sentence.lasting(terms.clauses, lengths)
 
 

@@ -103,4 +103,5 @@ def _request(
         worded_at=ended.worded_at or LONG_AGO,
         stores=ended.stores,
         placements=placements,
+        completed=ended.completed,
     )

@@ -10,7 +10,7 @@ from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.catalogue.names import claims, dids, parts
 from kestrel.catalogue.names.dids import Author, Entries, Entry
 from kestrel.catalogue.parts import spreading
-from kestrel.catalogue.policy import keepers, pending, windows
+from kestrel.catalogue.policy import keepers, pending, progress, windows
 from kestrel.model.errors import (
     DataIdentifierAlreadyExists,
     DataIdentifierNotFound,
@@ -96,6 +96,7 @@ async def set_status(tx: Tx, did: Did, author: Author, *, open: bool | None = No
     await tx.execute(SQL.set_status, entry.id, open, monotonic)
     if open is not None and open != entry.open:
         tx.events.append(Event(f"{entry.kind}.{'opened' if open else 'closed'}", entry.id, actor=author.person))
+        tx.wakes.add(progress.QUEUE)
 
 
 async def _unfinished(tx: Tx, id_: int) -> list[str]:
@@ -168,7 +169,6 @@ async def detach(tx: Tx, did: Did, names: Sequence[Did], author: Author) -> None
     if parent.kind is DidKind.CONTAINER:
         removed = set(await tx.column(SQL.unlink, parent.id, ids))
         await pending.add_walks(tx, [pending.Walk(child, releasing=True) for child in ids])
-        tx.stirred.update(await tx.column(SQL.rules_above, parent.id))
     else:
         async with files.hold(tx, ids) as held:
             removed = {file.id for file in held.values() if parent.id in file.datasets}

@@ -22,9 +22,6 @@ UPDATE collections SET open = coalesce($2, open), monotonic = monotonic OR $3 WH
 -- name: ancestors
 SELECT ancestor FROM above(ARRAY[$1::bigint]);
 
--- name: rules_above
-SELECT r.id FROM above(ARRAY[$1::bigint]) a JOIN rules r ON r.did = a.ancestor AND NOT r.ended;
-
 -- name: linked
 SELECT child FROM links WHERE parent = $1 AND child = ANY($2::bigint[]);
 

@@ -120,7 +120,6 @@ async def _follow_upward(home: Tx, part: Tx, ids: list[int]) -> None:
         await rows.drop(part, rows.LINKS, gone)
         await pending.add_walks(part, (Walk(child, releasing=True) for child in {row["child"] for row in gone}))
         windows.note_release(part, {row["child"] for row in gone})
-        part.stirred.update(await part.column(SQL.rules_above, [row["parent"] for row in gone]))
     [placements] = await rows.differences(home, part, [rows.PLACEMENTS], ids)
     await rows.drop(part, rows.PLACEMENTS, (row for row in placements.gone if parts.is_home(home, row["dataset"])))
     await rows.put(part, rows.PLACEMENTS, placed := placements.differing(["stores"]))

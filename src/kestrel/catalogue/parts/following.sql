@@ -31,6 +31,3 @@ SELECT id FROM dids WHERE id = ANY($1::bigint[]) AND state::text = 'erased';
 
 -- name: above
 SELECT DISTINCT ancestor FROM above($1::bigint[]);
-
--- name: rules_above
-SELECT r.id FROM above($1::bigint[]) a JOIN rules r ON r.did = a.ancestor AND NOT r.ended;

@@ -47,9 +47,9 @@ async def of(tx: Tx, rules: Collection[int]) -> dict[int, Progress]:
     }
 
 
-async def here(tx: Tx, rules: Collection[int]) -> dict[int, Progress]:
-    """Like `of`, for what this cell alone has of each."""
-    return {row["id"]: progress for row, progress in await _read(tx, rules) if not row["ended"]}
+async def here(tx: Tx, rules: Collection[int], *, deep: bool = True) -> dict[int, Progress]:
+    """Like `of`, for what this cell alone has of each. Unless `deep`, no container's rule is found complete."""
+    return {row["id"]: progress for row, progress in await _read(tx, rules, deep=deep) if not row["ended"]}
 
 
 async def _whole(tx: Tx, rules: Collection[int]) -> list[tuple[asyncpg.Record, Progress]]:
@@ -74,13 +74,14 @@ def summed(*all_: Progress) -> Progress:
     ok, replicating, stuck, size, size_ok = (sum(getattr(one, name) for one in all_) for name in SUMMED)
     errors = [one.error for one in sorted(all_, key=lambda one: not one.stuck) if one.error]
     pending = any(one.pending for one in all_)
-    return Progress(state, ok, replicating, stuck, size, size_ok, pending, errors[0] if errors else None)
+    complete = all(one.complete for one in all_)
+    return Progress(state, ok, replicating, stuck, size, size_ok, pending, errors[0] if errors else None, complete)
 
 
-async def _read(tx: Tx, rules: Collection[int]) -> list[tuple[asyncpg.Record, Progress]]:
+async def _read(tx: Tx, rules: Collection[int], *, deep: bool = True) -> list[tuple[asyncpg.Record, Progress]]:
     closed = closures(tx.grid, clock.of(tx.grid.cell).now())
     hindrances = STUCK_AFTER, list(closed.unwritable), list(closed.unreadable)
-    rows = await tx.rows(SQL.progress, list(rules), *hindrances, FEW_PENDING, drift.STEP)
+    rows = await tx.rows(SQL.progress, list(rules), *hindrances, FEW_PENDING, drift.STEP, deep)
     return [(row, _progress(row, tx.grid, closed)) async for row in tx.paced(rows)]
 
 
@@ -116,7 +117,8 @@ def _progress(row: asyncpg.Record, grid: Grid, closed: Closures) -> Progress:
         )
     )
     state = RuleState.STUCK if stuck else RuleState.REPLICATING if replicating or pending else RuleState.OK
-    return Progress(state, ok, replicating - failing, stuck, sum(size), size[LockStatus.OK], pending, error)
+    complete = state is RuleState.OK and row["closed"]
+    return Progress(state, ok, replicating - failing, stuck, sum(size), size[LockStatus.OK], pending, error, complete)
 
 
 async def announce(tx: Tx, limit: int, share: Share = WHOLE) -> bool:
@@ -158,11 +160,13 @@ async def _announce(tx: Tx, ids: list[int]) -> None:
                 arrived[row["id"]] = (row["updated_at"], record), reasons
         short = any(status == LockStatus.UNPLACED and files for status, files, _ in row["locks"])
         short = short or bool(row["walking"] and row["shortfall"])  # The reason may come before the locks.
-        if progress.state != row["announced"] or short != bool(row["shortfall"]):
-            changed.append((row["id"], progress.state, short, UNPLACED, row["shortfall"]))
+        completes = at_home and progress.complete and not row["completed"]
+        if completes or progress.state != row["announced"] or short != bool(row["shortfall"]):
+            changed.append((row["id"], progress.state, short, UNPLACED, row["shortfall"], completes))
         if at_home and progress.state != row["announced"] and progress.state is not RuleState.REPLICATING:
             tx.events.append(Event(f"rule.{progress.state.lower()}", row["did"], row["uuid"], detail=progress.error))
-    await tx.for_all(SQL.announce, sorted(changed))
+    told = await tx.for_all(SQL.announce, sorted(changed))
+    tx.events += [Event("rule.complete", did, uuid, detail=meta) for complete, did, uuid, meta in told if complete]
     await _end_moves(tx, arrived)
     await tx.for_all(SQL.forget_runs, walked)
     await tx.execute(SQL.refund, ids)

@@ -7,8 +7,9 @@ unsettled AS MATERIALIZED (
     SELECT ancestor AS did FROM above(ARRAY(SELECT DISTINCT did FROM few)) WHERE (SELECT count(*) FROM few) <= $5
     UNION ALL
     SELECT did FROM containers c WHERE (SELECT count(*) FROM few) > $5 AND EXISTS (
-        SELECT FROM beneath(c.did) b, LATERAL (SELECT FROM pending WHERE did = b.did AND rule IS NULL LIMIT 1) p OFFSET 0))
-SELECT r.id, r.uuid, r.did, r.ended, r.announced, r.shortfall, r.grouping, r.moves, r.updated_at,
+        SELECT FROM beneath(c.did) b, LATERAL (SELECT FROM pending WHERE did = b.did AND rule IS NULL LIMIT 1) p OFFSET 0)),
+closed AS MATERIALIZED (SELECT did FROM containers WHERE $7 AND all_closed(did))
+SELECT r.id, r.uuid, r.did, r.ended, r.announced, r.shortfall, r.grouping, r.moves, r.updated_at, r.completed,
     failures.files AS failing, failures.error AS failure,
     ARRAY(SELECT (part, sum(files)::bigint, sum(bytes)::bigint) FROM counters
           WHERE kind = 'rule' AND subject = r.id GROUP BY part) AS locks,
@@ -18,6 +19,10 @@ SELECT r.id, r.uuid, r.did, r.ended, r.announced, r.shortfall, r.grouping, r.mov
     buffered.files AS buffered, buffered.store AS buffered_at,
     (SELECT coalesce(error, '') FROM set_aside WHERE step = $6 AND item > ARRAY[r.id] AND item < ARRAY[r.id + 1] LIMIT 1) AS unfollowed,
     own.walking,
+    CASE WHEN (SELECT open FROM collections WHERE id = r.did) THEN false
+        WHEN r.did NOT IN (SELECT did FROM containers) THEN true
+        WHEN (SELECT sum(files) FROM counters WHERE kind = 'rule' AND subject = r.id AND part > 0) > 0 THEN false  -- Not OK anyway.
+        ELSE r.did IN (SELECT did FROM closed) END AS closed,
     own.walking OR CASE WHEN (SELECT true FROM links WHERE parent = r.did LIMIT 1)
         THEN r.did IN (SELECT did FROM unsettled)
         ELSE EXISTS (SELECT FROM pending WHERE did = r.did AND rule IS NULL OFFSET 0) END AS pending
@@ -36,7 +41,10 @@ WHERE r.id = ANY($1::bigint[]);
 SELECT id, did FROM rules WHERE id = ANY($1::bigint[]) AND ended IS NOT TRUE;
 
 -- name: oldest_stirred
-SELECT id, rules FROM stirred ORDER BY id LIMIT $1;
+SELECT id, CASE WHEN collection IS NULL THEN rules ELSE ARRAY(
+    SELECT r.id FROM above(ARRAY[collection]) a,
+        LATERAL (SELECT id FROM rules WHERE did = a.ancestor AND NOT ended OFFSET 0) r) END
+FROM stirred ORDER BY id LIMIT $1;
 
 -- name: pass_stirred
 DELETE FROM stirred WHERE id = ANY($1::bigint[]);
@@ -44,9 +52,11 @@ DELETE FROM stirred WHERE id = ANY($1::bigint[]);
 -- name: announce
 -- The stuck clock runs until the rule is OK, so that retries do not reset it. A shortfall that was not seen is newer.
 UPDATE rules r SET announced = state, shortfall = CASE WHEN short THEN coalesce(shortfall, reason) ELSE nullif(shortfall, seen) END,
-    stuck_since = CASE state WHEN 'OK' THEN NULL WHEN 'STUCK' THEN coalesce(stuck_since, catalogue_now()) ELSE stuck_since END
-FROM unnest($1::bigint[], $2::text[], $3::boolean[], $4::text[], $5::text[]) new (id, state, short, reason, seen)
-WHERE r.id = new.id AND r.ended IS NOT TRUE;
+    stuck_since = CASE state WHEN 'OK' THEN NULL WHEN 'STUCK' THEN coalesce(stuck_since, catalogue_now()) ELSE stuck_since END,
+    completed = completed OR completes
+FROM unnest($1::bigint[], $2::text[], $3::boolean[], $4::text[], $5::text[], $6::boolean[])
+    new (id, state, short, reason, seen, completes)
+WHERE r.id = new.id AND r.ended IS NOT TRUE RETURNING completes, r.did, r.uuid, r.meta;
 
 -- name: refund
 DELETE FROM reservations r WHERE rule = ANY($1::bigint[]) AND NOT EXISTS (SELECT FROM pending p WHERE p.rule = r.rule);

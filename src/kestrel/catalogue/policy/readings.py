@@ -29,15 +29,17 @@ class Reading(NamedTuple):
     sure: bool = True  # If not, a change is being committed, and it must be read again.
 
 
-async def at_home(tx: Tx, found: Collection[Rule]) -> list[Reading]:
+async def at_home(tx: Tx, found: Collection[Rule], *, deep: bool = True) -> list[Reading]:
     """In a read. It leaves out the rules that have ended meanwhile, and those of other homes."""
     cells: dict[int, list[int]] = {}
     shut: Collection[int] = ()
+    dids: list[int] = []
     if tx.grid.cells and (found := [rule for rule in found if parts.is_home(tx, rule.id)]):
         shut = await _pass_gates(tx, dids := list({rule.did for rule in found}))
-        for did, cell in await tx.rows(parts.LISTED, dids):
-            cells.setdefault(did, []).append(cell)
-    states = await progress.here(tx, [rule.id for rule in found])
+    states = await progress.here(tx, [rule.id for rule in found], deep=deep)
+    # Afterwards, so that what was found closed has no part that is not listed.
+    for did, cell in await tx.rows(parts.LISTED, dids) if dids else ():
+        cells.setdefault(did, []).append(cell)
     return [
         Reading(rule, states[rule.id], cells.get(rule.did, ()), rule.did not in shut)
         for rule in found

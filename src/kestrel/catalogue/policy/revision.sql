@@ -3,10 +3,10 @@ SELECT * FROM rules WHERE id = $1 AND ended IS NOT TRUE FOR NO KEY UPDATE;
 
 -- name: set_terms
 UPDATE rules SET account = $2, clauses = $3::text::jsonb, grouping = $4, weight = $5, source_expression = $6,
-    activity = $7, priority = $8, locked = $9, purge = $10, comment = $11, updated_at = catalogue_now(),
+    activity = $7, priority = $8, locked = $9, purge = $10, comment = $11, notify = $12, meta = $13, updated_at = catalogue_now(),
     erases = erases AND account = $2,
     clause_ends = CASE WHEN cardinality(clause_ends) = jsonb_array_length($3::text::jsonb) THEN clause_ends END,
-    by_upload = by_upload AND clauses = $3::text::jsonb, worded_at = CASE WHEN $12 THEN catalogue_now() ELSE worded_at END
+    by_upload = by_upload AND clauses = $3::text::jsonb, worded_at = CASE WHEN $14 THEN catalogue_now() ELSE worded_at END
 WHERE id = $1;
 
 -- name: take_with_clause_due

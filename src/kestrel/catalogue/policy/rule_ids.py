@@ -23,7 +23,10 @@ class Stated(NamedTuple):
 
 
 def digest(request: RuleRequest) -> int:
-    asked = msgspec.json.encode((request.account, request.terms, request.sentence or request.lifetime, request.erases))
+    terms = msgspec.to_builtins(request.terms)
+    if (terms["notify"], terms["meta"]) == ("N", None):  # Stored digests are older than these two.
+        del terms["notify"], terms["meta"]
+    asked = msgspec.json.encode((request.account, terms, request.sentence or request.lifetime, request.erases))
     return int.from_bytes(blake2b(asked, digest_size=8).digest(), signed=True)
 
 

@@ -61,14 +61,14 @@ class Accepted(NamedTuple):
 
 
 def columns_of(terms: Terms) -> tuple[object, ...]:
-    """The values of the columns from `clauses` to `comment`."""
+    """The values of the columns from `clauses` to `meta`."""
     clauses = msgspec.to_builtins(terms.clauses)
     for clause in clauses:
         if clause["apart_by"] == "site":  # Duplicates are told by this text, and older rules do not have the key.
             del clause["apart_by"]
     return (
         msgspec.json.encode(clauses).decode(), terms.grouping, terms.weight, terms.source_expression,
-        terms.activity, terms.priority, terms.locked, terms.purge, terms.comment,
+        terms.activity, terms.priority, terms.locked, terms.purge, terms.comment, terms.notify, terms.meta,
     )  # fmt: skip
 
 
@@ -325,6 +325,7 @@ async def _store(tx: Tx, accepted: Sequence[tuple[RuleRequest, Entry, Plan]]) ->
     older = ((one, plan) for one, _, plan in accepted if plan.moves or (one.worded_at and tx.grid.heirs))
     past = ((ids[one.uuid], moves.as_text(plan.moves), one.worded_at) for one, plan in older)
     await tx.for_all(SQL.note_past, past)
+    await tx.for_all(SQL.note_completed, ((ids[one.uuid],) for one, _, _ in accepted if one.completed))
     await tx.for_all(
         SQL.note_shortfall, ((ids[one.uuid], plan.shortfall) for one, _, plan in accepted if plan.shortfall)
     )

@@ -22,17 +22,18 @@ UPDATE rules SET clauses = $2::text::jsonb WHERE id = $1;
 
 -- name: add
 WITH stated AS (
-    INSERT INTO stated_rules SELECT * FROM unnest($1::uuid[], $2::bigint[], $18::bigint[]) ON CONFLICT DO NOTHING RETURNING uuid)
+    INSERT INTO stated_rules SELECT * FROM unnest($1::uuid[], $2::bigint[], $20::bigint[]) ON CONFLICT DO NOTHING RETURNING uuid)
 INSERT INTO rules (uuid, did, account, clauses, grouping, weight, source_expression, activity, priority, locked, purge,
-                   comment, stores, subscription, expires_at, erases, by_upload, order_giver, order_person, order_serial)
+                   comment, notify, meta, stores, subscription, expires_at, erases, by_upload,
+                   order_giver, order_person, order_serial)
 SELECT uuid, did, account, clauses::jsonb, grouping, weight, source_expression, activity, priority, locked, purge,
-    comment, stores::int[], subscription, catalogue_now() + lifetime, erases, by_upload, giver, person,
+    comment, notify, meta, stores::int[], subscription, catalogue_now() + lifetime, erases, by_upload, giver, person,
     CASE WHEN erases THEN next_serial() END
 FROM unnest($1::uuid[], $2::bigint[], $3::int[], $4::text[], $5::text[], $6::text[], $7::text[], $8::text[],
-            $9::smallint[], $10::boolean[], $11::boolean[], $12::text[], $13::text[], $14::bigint[], $15::interval[],
-            $16::boolean[], $17::boolean[], $19::int[], $20::text[])
+            $9::smallint[], $10::boolean[], $11::boolean[], $12::text[], $13::text[], $14::text[], $15::text[],
+            $16::bigint[], $17::interval[], $18::boolean[], $19::boolean[], $21::int[], $22::text[])
     new (uuid, did, account, clauses, grouping, weight, source_expression, activity, priority, locked, purge,
-         comment, stores, subscription, lifetime, erases, by_upload, giver, person)
+         comment, notify, meta, stores, subscription, lifetime, erases, by_upload, giver, person)
 WHERE uuid = ANY(ARRAY(SELECT uuid FROM stated))
 ON CONFLICT DO NOTHING RETURNING id, uuid;
 
@@ -44,6 +45,9 @@ WHERE r.id = new.id AND r.id = ANY($1);
 UPDATE rules r SET moves = new.moves::jsonb, worded_at = new.worded_at
 FROM unnest($1::bigint[], $2::text[], $3::timestamptz[]) new (id, moves, worded_at)
 WHERE r.id = new.id AND r.id = ANY($1);
+
+-- name: note_completed
+UPDATE rules SET completed = true WHERE id = ANY($1::bigint[]);
 
 -- name: unchanged
 SELECT FROM rules JOIN unnest($1::bigint[], $2::timestamptz[]) seen (id, updated_at) USING (id, updated_at)

@@ -37,7 +37,10 @@ CREATE TABLE rules (
     -- then. That clock may have been fast, so such a rule's ends come only once the time of day has reached them too.
     wall_ahead        interval,
     moves             jsonb,  -- A list of `model.rules.Move`, or NULL. They change with the rule's row, and go where it goes.
-    worded_at         timestamptz  -- When its owner chose its expressions, if not at `created_at`.
+    worded_at         timestamptz,  -- When its owner chose its expressions, if not at `created_at`.
+    notify            text NOT NULL DEFAULT 'N',
+    meta              text,  -- JSON.
+    completed         boolean NOT NULL DEFAULT false  -- The feed has had its `rule.complete`. Only its home knows.
 ) WITH (fillfactor = 80);
 CREATE UNIQUE INDEX rules_did ON rules (did, account, md5(clauses::text)) WHERE NOT ended;
 CREATE INDEX rules_account ON rules (account, id);
@@ -118,7 +121,9 @@ CREATE TABLE stirred (
     id    bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
     rules bigint[] NOT NULL,
     -- How long the evaluator's work has waited shows an evaluator that runs and gets nowhere.
-    since timestamptz NOT NULL DEFAULT catalogue_now()
+    since timestamptz NOT NULL DEFAULT catalogue_now(),
+    -- In place of `rules`: all above this. They are looked up later, since one may be stated while this row commits.
+    collection bigint
 ) WITH (autovacuum_vacuum_cost_delay = 0, autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 1000,
     vacuum_truncate = false);
 
@@ -293,3 +298,28 @@ END $$;
 
 CREATE TRIGGER given_away BEFORE UPDATE OF account ON rules FOR EACH ROW WHEN (OLD.account <> NEW.account)
 EXECUTE FUNCTION number_gain();
+
+-- Whether a collection and all beneath it are closed. Being stable, it reads its caller's snapshot.
+CREATE FUNCTION all_closed(top bigint) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN NOT EXISTS (SELECT FROM beneath(top) b WHERE (SELECT open FROM collections WHERE id = b.did));
+END $$;
+
+-- A rule can become complete though none of its locks changes: when something beneath it closes, or leaves.
+CREATE FUNCTION stir_above_closed() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+    INSERT INTO stirred (rules, collection) VALUES ('{}', NEW.id);
+    RETURN NULL;
+END $$;
+
+CREATE TRIGGER closed AFTER UPDATE ON collections FOR EACH ROW WHEN (OLD.open AND NOT NEW.open)
+EXECUTE FUNCTION stir_above_closed();
+
+CREATE FUNCTION stir_above_unlinked() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+    INSERT INTO stirred (rules, collection) SELECT '{}', parent FROM ended GROUP BY parent;
+    RETURN NULL;
+END $$;
+
+CREATE TRIGGER unlinked AFTER DELETE ON links REFERENCING OLD TABLE AS ended
+    FOR EACH STATEMENT EXECUTE FUNCTION stir_above_unlinked();

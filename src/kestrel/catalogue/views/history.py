@@ -3,6 +3,7 @@
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Sequence
 from datetime import datetime, timedelta
 from functools import partial
+from typing import Any
 
 import asyncpg
 import msgspec
@@ -42,6 +43,7 @@ class Happening(msgspec.Struct):
     store: str | None
     actor: str
     detail: str | None
+    meta: Any = None  # Of rule.complete: what the rule was given.
 
 
 async def describe(tx: Tx, rows: Sequence[asyncpg.Record]) -> list[Happening]:
@@ -56,6 +58,7 @@ async def describe(tx: Tx, rows: Sequence[asyncpg.Record]) -> list[Happening]:
                 row["rule"] and row["rule"].hex,
             ),
             *(_store_name(tx, row["store"]), row["actor"], row["detail"]),
+            msgspec.json.decode(row["detail"] or "null") if row["kind"] == "rule.complete" else None,
         )
         for row in rows
     ]

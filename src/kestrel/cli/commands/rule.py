@@ -1,3 +1,4 @@
+import json
 import time
 from datetime import timedelta
 from itertools import islice
@@ -14,6 +15,7 @@ from kestrel.model.names import Did
 from kestrel.model.units import format_duration
 
 SHORT_ID = 12  # Unique among ten million rules for all but a few.
+STILL_OPEN = "Its DID, or something beneath, is still open."
 
 timeout_option = click.option("--timeout", type=DURATION, help="Give up waiting after this long, with exit code 75.")
 
@@ -81,6 +83,7 @@ def _describe(one: Rule) -> None:
             "Activity": one.activity,
             "Locked": one.locked or None,
             "Comment": one.comment,
+            "Meta": None if one.meta is None else json.dumps(one.meta, ensure_ascii=False),
             "Made": output.when(one.created_at),
             "Expires": f"{output.when(one.expires_at)}, on {one.expires_at:%F %R} UTC" if one.expires_at else "never",
             "Then": f"{one.did} is ERASED" if one.erases else None,
@@ -92,35 +95,42 @@ def _describe(one: Rule) -> None:
 
 @rule.command()
 @click.argument("rule_id", metavar="ID")
+@click.option("--closed", is_flag=True, help="Also wait until its DID and everything beneath are closed.")
 @timeout_option
-def wait(rule_id: str, timeout: timedelta | None) -> None:
+def wait(rule_id: str, closed: bool, timeout: timedelta | None) -> None:
     """Wait until a rule is OK.
 
     A stuck rule is waited for too, since Kestrel keeps trying.
     """
-    wait_and_show(connect().rule_id(rule_id), timeout, {})
+    wait_and_show(connect().rule_id(rule_id), timeout, {}, closed=closed)
 
 
-def wait_and_show(rule_id: str, timeout: timedelta | None, result: dict[str, object]) -> None:
+def wait_and_show(rule_id: str, timeout: timedelta | None, result: dict[str, object], *, closed: bool = False) -> None:
     """Shows progress, and then `result` with the rule's last state. Exits if the time runs out."""
     started = time.monotonic()
     with Progress("Verified", unit="copies") as line:
 
         def watch(now: RuleProgress) -> None:
             line.note = f"{now.state}: {now.error}" if now.error else ""
+            if closed and now.state == "OK" and not now.complete:
+                line.note = STILL_OPEN
             line.expect(now.ok + now.replicating + now.stuck, now.bytes)
             line.reach(now.ok, now.bytes_ok)
 
-        last = connect().wait(rule_id, timeout=None if timeout is None else timeout.total_seconds(), watch=watch)
+        last = connect().wait(
+            rule_id, closed=closed, timeout=None if timeout is None else timeout.total_seconds(), watch=watch
+        )
     waited = format_duration(timedelta(seconds=time.monotonic() - started))
     text = (
         f"Rule {rule_id[:SHORT_ID]} is {last.state} after {waited}: {last.ok:,} of "
         f"{output.plural(last.ok + last.replicating + last.stuck, 'file copy', 'file copies')} verified."
     )
-    text = output.inline(f"{text} {last.error or ''}".rstrip())
+    unclosed = closed and last.state == "OK" and not last.complete
+    text = output.inline(f"{text} {STILL_OPEN if unclosed else last.error or ''}".rstrip())
     output.show(msgspec.structs.asdict(last) | result | {"id": rule_id}, text)
     if last.state != "OK":
         output.warn(f"Kestrel carries on. To see what it waits for: kestrel rule explain {rule_id[:SHORT_ID]}")
+    if last.state != "OK" or unclosed:
         click.get_current_context().exit(Exit.TRY_AGAIN)
 
 

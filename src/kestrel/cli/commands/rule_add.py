@@ -14,6 +14,13 @@ from kestrel.model.names import Did
 from kestrel.model.units import format_duration, parse_duration
 
 
+def _meta(context: click.Context, option: click.Parameter, text: str | None) -> object:
+    try:
+        return msgspec.json.decode(text) if text and text.lstrip().startswith(("{", "[")) else text
+    except (ValueError, RecursionError) as error:
+        raise click.BadParameter(f"It begins like JSON, and is not: {error}") from None
+
+
 def term_options(command: Callable[..., None]) -> Callable[..., None]:
     """The options that adding and changing a rule share."""
     groupings = click.Choice(["ALL", "DATASET", "NONE"], case_sensitive=False)
@@ -21,6 +28,7 @@ def term_options(command: Callable[..., None]) -> Callable[..., None]:
         timeout_option,
         click.option("--wait", is_flag=True, help="Wait until the rule is OK."),
         click.option("--dry-run", is_flag=True, help="Show the stores, the bytes and the quota, and change nothing."),
+        click.option("--meta", callback=_meta, help="A JSON object, or text, that the event rule.complete carries."),
         click.option("--comment"),
         click.option("--purge/--no-purge", default=None, help="Delete released copies even at caches."),
         click.option("--locked/--unlocked", default=None, help="Protect the rule from removal and expiry."),

@@ -5,6 +5,8 @@ from datetime import datetime
 from email.utils import parsedate_to_datetime
 from typing import Any
 
+import msgspec
+
 from kestrel.client.batches import batches
 from kestrel.client.importing.accounts import AccountImport
 from kestrel.client.importing.dates import SAME_TIME, seconds_until
@@ -12,6 +14,8 @@ from kestrel.client.importing.expressions import Expressions
 from kestrel.client.importing.job import Job
 from kestrel.client.importing.source import did_of
 from kestrel.client.transport import route
+from kestrel.model.errors import InvalidObject
+from kestrel.model.rules import NOTIFICATIONS, meta_text
 
 BATCH = 500
 EXPRESSIONS = {"where": "rse_expression", "source": "source_replica_expression"}
@@ -26,7 +30,16 @@ class RuleImport:
         self._accounts, self._expressions = accounts, expressions
 
     def run(self, left_out: Container[str]) -> None:
-        kept = ("account", "copies", "locked", "expires_at", *EXPRESSIONS.values(), *NOT_FOLLOWED)
+        kept = (
+            "account",
+            "copies",
+            "locked",
+            "expires_at",
+            "notification",
+            "meta",
+            *EXPRESSIONS.values(),
+            *NOT_FOLLOWED,
+        )
         ours = {rule["id"]: {key: rule[key] for key in kept} for rule in self._kestrel.stream("GET", "/rules")}
         for batch in batches(self._job.rucio.values("/rules/"), BATCH):
             for rule in batch:
@@ -100,6 +113,11 @@ class RuleImport:
             if change:
                 self._job.put(path, change)
             self._note([rule])
+        if (told := self._for_the_workflow(rule)) != (had := self._for_the_workflow(ours)):
+            if had == self._for_the_workflow({}):
+                self._job.put(path, told)
+            else:
+                self._ledger.leave("rule: notification or meta, where Kestrel has another", rule["id"])
         if rule["account"] != ours["account"]:  # Either side may have handed it over.
             self._report(rule, f"It is {rule['account']}'s in Rucio, and {ours['account']}'s in Kestrel.")
         if ours["copies"] < rule["copies"]:
@@ -131,7 +149,24 @@ class RuleImport:
             "purge": bool(rule["purge_replicas"]),
             "comment": rule["comments"],
             "lifetime": _lifetime(rule),
+            **self._for_the_workflow(rule),
         }
+
+    def _for_the_workflow(self, rule: Rule) -> dict[str, Any]:
+        """Its `notify` and `meta`. Neither is worth losing the rule for."""
+        letters = {word: letter for letter, word in NOTIFICATIONS.items()}
+        if (word := rule.get("notification") or "NO") not in letters:
+            self._ledger.leave(f"rule: notification {word}", rule["id"])
+        try:
+            meta = msgspec.json.decode(rule.get("meta") or "null")
+        except (ValueError, RecursionError):
+            meta = rule["meta"]
+        try:
+            meta_text(meta)
+        except InvalidObject:
+            self._ledger.leave("rule: meta", rule["id"])
+            meta = None
+        return {"notify": letters.get(word, "N"), "meta": meta}
 
 
 def _end(rule: Rule) -> datetime | None:

@@ -16,6 +16,7 @@ from kestrel.client.importing.job import Job
 from kestrel.client.importing.source import named
 from kestrel.client.transport import route
 from kestrel.model.errors import InvalidObject, SubscriptionNotFound
+from kestrel.model.rules import NOTIFICATIONS
 from kestrel.model.subscriptions import Template
 
 DAY = 86400
@@ -23,7 +24,7 @@ AT_ONCE = 100
 RULES = list[dict[str, Any]]
 LIVE = ("ACTIVE", "UPDATED")
 # Options of a subscription's rule that change neither where its copies go nor who pays. Any other is refused.
-PASSED_OVER = ("notify", "meta", "asynchronous", "ignore_availability", "delay_injection", "wildcard")
+PASSED_OVER = ("asynchronous", "ignore_availability", "delay_injection", "wildcard")
 
 
 class SubscriptionImport:
@@ -76,6 +77,8 @@ class SubscriptionImport:
         for key in PASSED_OVER:
             if rule.pop(key, None):
                 self._ledger.leave(f"subscription's rule: {key}", subscription["name"])
+        if rule.get("notify", "N") not in NOTIFICATIONS:
+            self._ledger.leave(f"subscription's rule: notify {rule.pop('notify')}", subscription["name"])
         if rule.get("account") == subscription["account"]:
             del rule["account"]
         if "comments" in rule:
