@@ -23,7 +23,7 @@ from kestrel.api.loans import CONNECTIONS, SLOW_CONNECTIONS
 from kestrel.api.merging import MOST_MERGED, SHARED_FOR
 from kestrel.api.routes.policy.rule_lists import FEW_RULES
 from tests.support.api import WAITING, locked, running_api
-from tests.support.cluster import wait_until
+from tests.support.cluster import Cluster, wait_until
 from tests.support.database import fresh_database
 
 LOOK_UP = {"dids": names(1)}
@@ -77,7 +77,7 @@ def test_slow_calls_leave_connections_for_others_and_stop_when_their_caller_goes
                 calls.enter_context(sent(heavy, SLOW))
             await_waiter()
             assert light.ok("GET", "/scopes", timeout=10) and heavy.ok("GET", "/scopes", timeout=10)
-            assert waiting(catalogue_url) <= 3
+            assert waiting(catalogue_url) <= 3 * Cluster.cells
         wait_until(lambda: not waiting(catalogue_url), 10)
 
 
@@ -191,7 +191,11 @@ def test_work_that_runs_out_of_time_is_not_repeated_or_called_an_outage(postgres
         root.ok("POST", "/accounts/root/scopes/s")
         with locked(url, "scopes"), locked(url, "dids"), locked(url, "rules"):
             many = {"dids": [{"scope": "s", "name": f"f{number}"} for number in range(MANY_VALUES)]}
-            for reply in (root("GET", "/rules"), root("POST", "/dids/bulkmeta", many)):
+            # With several cells, that lock stops the directory, which is an outage.
+            for reply in (
+                root("GET", "/rules"),
+                *([root("POST", "/dids/bulkmeta", many)] if Cluster.cells == 1 else []),
+            ):
                 assert (reply.status_code, reply.headers["ExceptionClass"]) == (422, "TookTooLong")
             for reply in (root("GET", "/scopes"), root("POST", "/accounts/root/scopes/new")):
                 assert reply.status_code == 503, "a call that cannot ask for less was told to"

@@ -4,6 +4,8 @@ import secrets
 
 import pytest
 
+from tests.support.cluster import Cluster
+
 ADDRESS = {"scheme": "https", "hostname": "127.0.0.1", "port": 1}
 
 
@@ -67,7 +69,10 @@ def twice(root, method, path, body, between):
         answers.append(root(method, path, body, headers={"X-Kestrel-Try": f"{call}/{number}"}).json())
         if not number:
             between()
-    assert answers[0] == answers[1]
+    if Cluster.cells > 1 and "quiet_at" in answers[0]:  # A cell may have heard of the pause only since.
+        assert answers[0]["quiet_at"] <= answers[1]["quiet_at"]
+    else:
+        assert answers[0] == answers[1]
 
 
 def test_a_repeated_apply_gives_no_right_back(root):

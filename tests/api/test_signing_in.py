@@ -9,6 +9,7 @@ import pytest
 from kestrel.api.origins import nearest_stranger
 from kestrel.model.units import parse_networks
 from kestrel.storage.tokens import new_signing_key
+from tests.support.api import cell_urls
 from tests.support.bearers import bearer
 from tests.support.cluster import wait_until
 from tests.support.rucio import Rucio
@@ -140,7 +141,8 @@ def test_a_groups_changes_are_recorded_under_the_person(root, person, catalogue_
     group, own = root.log_in(person, "secret", "top"), root.log_in(person, "secret")
     group.ok("POST", "/dids/top/run1", {"type": "DATASET"})
     assert group.ok("GET", "/dids/top/run1")["account"] == "top"
-    assert sql(catalogue_url, "SELECT actor FROM events WHERE kind = 'dataset.created'") == [(person,)]
+    created = "SELECT actor FROM events WHERE kind = 'dataset.created'"
+    assert [row for url in cell_urls(catalogue_url) for row in sql(url, created)] == [(person,)]
     root.ok("DELETE", "/accounts/top/identities", {"identity": person})
     wait_until(lambda: not works(group))
     assert works(own)

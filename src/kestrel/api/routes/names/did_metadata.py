@@ -141,10 +141,15 @@ def _is_set(flag: object) -> bool:
     return flag not in (None, 0, "0") and (flag in (1, "1") or parse_flag(as_text(flag)))
 
 
-async def change_metadata(tx: Tx, did: Did, values: Metadata, author: Author) -> None:
-    """Two of Rucio's keys are orders: `lifetime` schedules an erasure, and `is_new` wakes the subscriptions."""
+def _without_orders(values: Metadata) -> Metadata:
     own = {key: values[key] for key in values.keys() - {"lifetime", "is_new"}}
     metadata.check_count(sum(value is not None for value in own.values()))
+    return own
+
+
+async def change_metadata(tx: Tx, did: Did, values: Metadata, author: Author) -> None:
+    """Two of Rucio's keys are orders: `lifetime` schedules an erasure, and `is_new` wakes the subscriptions."""
+    own = _without_orders(values)
     tx = await homes.of(tx, did)
     entry = (await dids.find_part(tx, [did]))[did]
     await metadata.put(tx, entry, own, author)
@@ -171,6 +176,8 @@ async def set_metadata(call: Call, scope: str, name: str, body: Values) -> None:
 @route("POST", "/dids/bulkdidsmeta", Who.OWNER, status=201, adds=nothing)
 async def set_metadata_of_many(call: Call, body: ManyValues) -> None:
     refuse_options(body, "recursive")
+    for one in body.dids:  # Too many are refused before the directory is asked.
+        _without_orders(one.meta)
 
     async def work(tx: Tx) -> None:
         for one in sorted(body.dids, key=lambda one: (one.scope, one.name)):
