@@ -19,7 +19,14 @@ def lost(w):
     return f"mei:{w.file}"
 
 
+def lying(w):
+    w.cluster.client.put("/v1/grants", {"scope": "mei", "account": "mei", "store": "A"})
+    (w.cluster.store_root("A") / w.unused).write_bytes(b"a")
+    return {"did": f"mei:{w.unused}", "path": w.unused, "bytes": 1, "adler32": "00620062"}
+
+
 OWNER_CALLS = {
+    "POST /v1/registrations": lambda w: {"store": "A", "files": [lying(w)]},
     "POST /v1/lost/write-off": lambda w: {"dids": [lost(w)]},
     "POST /dids/{scope}/{name}/meta/{key}": lambda w: {"value": "red"},
     "POST /dids/{scope}/{name}/meta": lambda w: {"meta": {"colour": "red"}},

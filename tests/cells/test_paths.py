@@ -3,6 +3,7 @@
 import asyncio
 import os
 import shutil
+from dataclasses import replace
 
 import pytest
 
@@ -10,7 +11,7 @@ from kestrel.catalogue.copies import path_cells, paths
 from kestrel.catalogue.copies.paths import Claim, Standing
 from kestrel.catalogue.lifecycle import adoption, late_bytes
 from kestrel.model.cells import home_of
-from kestrel.model.errors import Duplicate, ServiceUnavailable, UnsupportedOperation
+from kestrel.model.errors import AccessDenied, Duplicate, ServiceUnavailable, UnsupportedOperation
 from kestrel.model.names import replica_path
 from kestrel.model.tasks import Later
 from kestrel.verification.adoption import adopt
@@ -180,3 +181,10 @@ async def test_a_silent_cell_stops_deleting_adopted_copies_and_counts_as_a_refus
             await audit.adopt("g", "new", 2)
     assert audit.paths("A") == ["old"]
     assert await audit.sql("SELECT store FROM refused_registrations") == [(audit.rig.store("A").id,)]
+
+
+async def test_the_right_to_register_is_checked_again_as_the_file_is_listed(audit):
+    one = audit.existing("f", "A", "old", DATA)
+    one = one._replace(upload=replace(one.upload, by_grant=True))
+    [outcome] = await adopt(audit.rig.context, audit.rig.store("A"), [one])
+    assert isinstance(outcome, AccessDenied)

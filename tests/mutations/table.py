@@ -721,6 +721,30 @@ MUTATIONS = {
         "",
         OF_COMPLETION + "a_container_is_complete_when_its_last_open_member_has_gone",
     ),
+    "webhook-needs-acknowledgement": Mutation(
+        "runner/webhooks.py",
+        "200 <= reply.status < 300",
+        "reply.status < 400",
+        "catalogue/test_webhooks.py::test_a_backlog_goes_on_from_the_body_that_was_refused",
+    ),
+    "trimming-waits-for-webhooks": Mutation(
+        "catalogue/views/feed.sql",
+        "(after_tx, after_id) < (tx, last_id)",
+        "false",
+        "catalogue/test_webhooks.py::test_no_event_is_trimmed_before_it_is_sent",
+    ),
+    "webhooks-are-renumbered": Mutation(
+        "catalogue/views/feed.sql",
+        "after_tx = '1', ",
+        "",
+        "catalogue/test_webhooks.py::test_its_place_holds_in_a_backup_from_a_server_with_later_transactions",
+    ),
+    "right-to-register-is-rechecked": Mutation(
+        "catalogue/lifecycle/adoption.py",
+        "if upload.by_grant",
+        "if False",
+        "cells/test_paths.py::test_the_right_to_register_is_checked_again_as_the_file_is_listed",
+    ),
     "poll-passes-homes-gates": Mutation(
         "catalogue/policy/readings.py",
         "rule.did not in shut",

@@ -1,6 +1,6 @@
 """The expirer: ends the rules whose time has come, carries out erasures and drains, and trims history.
 
-It also folds the stores' lists of files.
+It also folds the stores' lists of files, and sends the cell's events to the webhooks.
 """
 
 import asyncio
@@ -25,6 +25,7 @@ from kestrel.model.settings import DELETION_PAUSED, HISTORY_KEEP
 from kestrel.runner.context import Context
 from kestrel.runner.process import together
 from kestrel.runner.retrying import retry_set_aside
+from kestrel.runner.webhooks import Sender
 
 
 def unless_paused(name: str, kind: Kind, work: Callable[[Tx, Share], Awaitable[bool]]) -> Step:
@@ -82,6 +83,7 @@ async def main(context: Context) -> None:
 
     await together(
         *map(repeated, STEPS),
+        Sender(context).run(),
         retry_set_aside(context, *STEPS, *draining.STEPS, ENDING_MOVES),
         poll(partial(draining.advance, context.db), every=1),
         poll(partial(steps.attempt, context.db, ENDING_MOVES), every=1),

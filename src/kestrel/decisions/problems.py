@@ -426,3 +426,10 @@ def link_failing(now: Measures) -> Iterator[Case]:
         source, store = now.grid.stores.get(link.source), now.grid.stores.get(link.destination)
         if source and store and not (source.sick or store.sick):
             yield Case(f"{source.name} to {store.name}", link.error, store=(source if link.of_recall else store).name)
+
+
+@_kind("warning", "{n} failing webhook{s}", "kestrel webhook list", "a-webhook-fails")
+def webhook_failing(now: Measures) -> Iterator[Case]:
+    for one in now.webhooks:
+        if one.error or one.behind_seconds > BULK_WAIT:
+            yield Case(f"{one.id} to {one.url}", f"{one.error or ''} It is {_span(one.behind_seconds)} behind.".strip())

@@ -1,6 +1,6 @@
 """What happened, for `kestrel history` and the event feed."""
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import NamedTuple
 from uuid import UUID
 
@@ -27,13 +27,14 @@ _BY_NOUN = {
     "replica": "written uploaded registered copied archived rewritten suspected bad recovered hidden evicted released "
     "deleted forgotten",
     "rule": "added ok complete stuck changed replaced expired removed erased abandoned refused",
-    "scope": "assigned",
+    "scope": "assigned granted revoked",
     "setting": "changed",
     "link": "broken reset",
     "store": "added changed sick recovered overlapping accepted draining drained removed",
     "subscription": "changed removed",
     "token": "minted revoked",
     "upload": "failed",
+    "webhook": "added changed removed",
 }
 KINDS = frozenset(f"{noun}.{what}" for noun, words in _BY_NOUN.items() for what in words.split())
 
@@ -52,3 +53,7 @@ def check_kinds(asked: Iterable[str]) -> None:
     known = KINDS.union(_BY_NOUN)
     if unknown := sorted(set(asked) - known):
         raise InvalidObject(f"{unknown[0][:100]!r} is no kind of event.{suggestion(unknown[0], known)}")
+
+
+def kinds_meant(asked: Collection[str]) -> set[str]:
+    return {kind for kind in KINDS if kind in asked or kind.partition(".")[0] in asked}

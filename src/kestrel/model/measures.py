@@ -1,6 +1,6 @@
 """A reading of the whole cluster: what the metrics show, and what its problems are decided from."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import datetime, timedelta
 from typing import Literal, NamedTuple
@@ -215,6 +215,24 @@ class Survey:
     spread: Sequence[SpreadStuck] = ()
 
 
+@dataclass(frozen=True, slots=True)
+class Delivery:
+    """How a webhook stands."""
+
+    id: str
+    url: str  # Without its path.
+    kinds: list[str]
+    behind_seconds: float  # The age of the next event that it has yet to take or pass over.
+    error: str | None  # Of its last try.
+
+
+def worst_deliveries(of_cells: Iterable[Iterable[Delivery]]) -> list[Delivery]:
+    all_ = sorted(
+        (one for own in of_cells for one in own), key=lambda one: (one.id, bool(one.error), one.behind_seconds)
+    )
+    return list({one.id: one for one in all_}.values())
+
+
 @dataclass(frozen=True)
 class Measures:
     grid: Grid
@@ -235,6 +253,7 @@ class Measures:
     stored: Mapping[int, Contents] = field(default_factory=dict)  # Every store's.
     recalls: Mapping[int, Recalling] = field(default_factory=dict)
     broken_links: Sequence[Break] = ()
+    webhooks: Sequence[Delivery] = ()
     inflows: Mapping[int, Inflow] = field(default_factory=dict)
     survey: Survey = field(default_factory=Survey)
     crossings: Crossings = field(default_factory=Crossings)

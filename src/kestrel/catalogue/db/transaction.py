@@ -61,6 +61,7 @@ class Gate(IntEnum):
     SCRATCH_LOANS = 53
     STORE_FILES = 62
     CHECK = 63
+    WEBHOOKS = 86
 
 
 def _keys(ids: Iterable[int]) -> list[int]:

@@ -21,6 +21,7 @@ from kestrel.catalogue.lifecycle.uploads import Upload
 from kestrel.catalogue.names import dids, homes, md5s
 from kestrel.catalogue.names.dids import Entries
 from kestrel.catalogue.parts import spreading
+from kestrel.catalogue.people import registrars
 from kestrel.catalogue.policy import pending, quotas, rules, windows
 from kestrel.decisions import ending, transitions
 from kestrel.decisions.births import Birth
@@ -101,6 +102,8 @@ async def register(
     """
     datasets = await dids.find_steady(tx, {one.upload.dataset for one in checked if one.upload.dataset})
     owners = await dids.scope_owners(tx, (one.upload.did.scope for one in checked))
+    grantees = {one.upload.author.account for one in checked if one.upload.by_grant}
+    granted = {account: await registrars.scopes_at(tx, account, store) for account in grantees}
     known = await uploads.known_names(tx, (one.upload.did for one in checked))
     created = await uploads.register(tx, {one.upload.did: one.upload for one in checked if one.upload.did not in known})
     stated = (one.upload.did for one in checked if one.upload.md5 and not one.checks_md5(store, tx.grid))
@@ -124,7 +127,10 @@ async def register(
         fit: dict[int, File] = {}
         for index, (upload, path) in enumerate(checked):
             try:
-                dids.check_scope(owners, upload.did.scope, upload.author)
+                if upload.by_grant:
+                    registrars.check(granted[upload.author.account], upload.did.scope, store)
+                else:
+                    dids.check_scope(owners, upload.did.scope, upload.author)
                 file = created.get(upload.did) or uploads.existing(held, upload.did, known[upload.did])
                 uploads.check_same(file, upload, known[upload.did].md5 if upload.did in known else None)
                 _check(tx, file, upload, datasets)

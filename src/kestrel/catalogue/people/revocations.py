@@ -27,13 +27,19 @@ class Access(NamedTuple):
     accounts: Rows
     members: Rows
     leavers: Rows
+    registrars: Rows
+    webhooks: Rows
     trust: dict[str, str]  # The settings that say whose word on a caller is believed.
 
 
 async def read(tx: Tx) -> Access:
-    queries = (SQL.keys, SQL.accounts, SQL.members, SQL.leavers)
-    keys, accounts, members, leavers = [list(map(tuple, await tx.rows(query))) for query in queries]
-    return Access(await tx.value(SQL.founded_at, ROOT), keys, accounts, members, leavers, await _trust(tx))
+    queries = (SQL.keys, SQL.accounts, SQL.members, SQL.leavers, SQL.registrars, SQL.webhooks)
+    keys, accounts, members, leavers, registrars, webhooks = [
+        list(map(tuple, await tx.rows(query))) for query in queries
+    ]
+    return Access(
+        await tx.value(SQL.founded_at, ROOT), keys, accounts, members, leavers, registrars, webhooks, await _trust(tx)
+    )
 
 
 async def repeat(tx: Tx, newer: Access) -> list[str]:
@@ -47,16 +53,24 @@ async def repeat(tx: Tx, newer: Access) -> list[str]:
     await tx.for_all(SQL.note_leavers, newer.leavers)
     # With no hash at all, the grid file's first password would be set again.
     unknown = await passwords.hashed(secrets.token_hex())
-    identities, accounts, hashes = ([row[column] for row in newer.members] for column in range(3))
+    identities, accounts, hashes = _columns(newer.members, 3)
     locked = await tx.column(SQL.lock, identities, hashes, unknown, ROOT)
     locked += await tx.column(SQL.add_locked, identities, hashes, unknown)
+    revoked = await tx.rows(SQL.drop_registrars, *_columns(newer.registrars, 3))
+    removed = await tx.column(SQL.drop_webhooks, *_columns(newer.webhooks, 3))
     return [
         *(f"{name} stays shut out." for (name,) in (*newcomers, *await tx.for_all(SQL.shut_out, newer.accounts))),
         *(f"{name} is still no administrator." for (name,) in await tx.for_all(SQL.demote, newer.accounts)),
         *(f"{who} stays out of {name}." for who, name in await tx.rows(SQL.drop_members, identities, accounts, ROOT)),
         *(f"{who} needs a new password." for who in locked),
+        *(f"{who} still may not register files of {scope} at {store}." for who, scope, store in revoked),
+        *(f"Webhook {id_} is removed, since it was removed or given another URL after the backup." for id_ in removed),
         *await _distrust(tx, newer.trust),
     ]
+
+
+def _columns(rows: Rows, count: int) -> list[list[object]]:
+    return [[row[column] for row in rows] for column in range(count)]
 
 
 async def _trust(tx: Tx) -> dict[str, str]:

@@ -56,3 +56,20 @@ WHERE i.id = m.identity AND a.id = m.account AND (i.name, a.name) <> ($3, $3)
 UPDATE identities SET password_hash = $3 WHERE name <> $4 AND password_hash IS NOT NULL
     AND (name, password_hash) NOT IN (SELECT name, coalesce(hash, '') FROM unnest($1::text[], $2::text[]) n (name, hash))
 RETURNING name;
+
+-- name: registrars
+SELECT a.name, r.scope, s.name FROM registrars r JOIN accounts a ON a.id = r.account JOIN stores s ON s.id = r.store;
+
+-- name: drop_registrars
+DELETE FROM registrars r USING accounts a, stores s WHERE a.id = r.account AND s.id = r.store
+    AND (a.name, r.scope, s.name) NOT IN (SELECT * FROM unnest($1::text[], $2::text[], $3::text[]))
+RETURNING a.name, r.scope, s.name;
+
+-- name: webhooks
+SELECT id, url, secret FROM webhooks;
+
+-- name: drop_webhooks
+-- The others get their newer secrets, since an older one may have leaked.
+WITH newer AS (SELECT * FROM unnest($1::text[], $2::text[], $3::text[]) n (id, url, secret)),
+kept AS (UPDATE webhooks w SET secret = n.secret FROM newer n WHERE (w.id, w.url) = (n.id, n.url))
+DELETE FROM webhooks WHERE (id, url) NOT IN (SELECT id, url FROM newer) RETURNING id;

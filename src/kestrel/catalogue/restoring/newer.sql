@@ -14,6 +14,9 @@ SELECT * FROM rules WHERE uuid = ANY($1::uuid[]) AND NOT ended;
 SELECT 'account', name, name FROM accounts WHERE status <> 'deleted'
 UNION ALL SELECT 'scope', s.name, a.name FROM scopes s JOIN accounts a ON a.id = s.account
 UNION ALL SELECT 'subscription', s.name, a.name FROM subscriptions s JOIN accounts a ON a.id = s.account WHERE s.active
+UNION ALL SELECT 'right to register', r.scope || ' at ' || s.name, a.name
+    FROM registrars r JOIN accounts a ON a.id = r.account JOIN stores s ON s.id = r.store
+UNION ALL SELECT 'webhook', id || ' to ' || split_part(url, '/', 3), '' FROM webhooks
 UNION ALL SELECT 'store', name, '' FROM stores;
 
 -- name: replicas

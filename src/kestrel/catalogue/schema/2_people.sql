@@ -14,6 +14,14 @@ CREATE TABLE accounts (
 CREATE TABLE scopes (name text PRIMARY KEY, account integer NOT NULL REFERENCES accounts);
 CREATE INDEX ON scopes (account);
 
+-- The account may register files of the scope that lie at the store. A removed store's rows mean nothing.
+CREATE TABLE registrars (
+    account integer NOT NULL REFERENCES accounts,
+    store   integer NOT NULL,
+    scope   text NOT NULL,
+    PRIMARY KEY (account, store, scope)
+);
+
 CREATE TABLE limits (
     account    integer NOT NULL REFERENCES accounts,
     expression text NOT NULL,  -- A store's name is an expression too.

@@ -20,18 +20,19 @@ SELECT epoch, pg_snapshot_xmin(pg_current_snapshot()) FROM feed;
 SELECT trimmed_tx, trimmed_id FROM feed FOR UPDATE SKIP LOCKED;
 
 -- name: last_old
--- The end of the run of old events with which the feed begins. Deletions are not old before $5.
+-- The end of the run of old events with which the feed begins. Deletions are not old before $5, nor is what a webhook awaits.
 SELECT tx, id FROM (
     SELECT tx, id, bool_and(old) OVER (ORDER BY tx, id) AS all_old FROM (
         SELECT tx, last_id AS id,
-            at < catalogue_now() - $3::interval AND (at < catalogue_now() - $5::interval OR NOT words ? 'replica.deleted') AS old
+            at < catalogue_now() - $3::interval AND (at < catalogue_now() - $5::interval OR NOT words ? 'replica.deleted')
+                AND NOT EXISTS (SELECT FROM webhooks WHERE (after_tx, after_id) < (tx, last_id)) AS old
         FROM event_batches WHERE (tx, last_id) > ($1::xid8, $2::bigint)
             AND tx < pg_snapshot_xmin(pg_current_snapshot())
         ORDER BY tx, last_id LIMIT $4) first) run
 WHERE all_old ORDER BY tx DESC, id DESC LIMIT 1;
 
 -- name: begins_old
-SELECT at < catalogue_now() - $1::interval FROM event_batches
+SELECT at < catalogue_now() - $1::interval AND (tx, last_id) <= ALL(SELECT after_tx, after_id FROM webhooks) FROM event_batches
 WHERE (tx, last_id) > ((SELECT trimmed_tx FROM feed), (SELECT trimmed_id FROM feed)) ORDER BY tx, last_id LIMIT 1;
 
 -- name: trim
@@ -42,8 +43,18 @@ moved AS (UPDATE feed SET trimmed_tx = $3, trimmed_id = $4)
 SELECT count(*) FROM gone;
 
 -- name: renumber
--- Another server's transaction ids may lie in this one's future.
-UPDATE event_batches SET tx = '1' WHERE (SELECT max(tx) FROM event_batches) >= pg_current_xact_id();
+-- Another server's transaction ids may lie in this one's future. Events are then in the order of their ids, and each
+-- webhook goes back to before the first that it lacks.
+WITH ahead AS MATERIALIZED (
+    SELECT greatest((SELECT max(tx) FROM event_batches), max(after_tx), max(pg_snapshot_xmax(added_in))) >= pg_current_xact_id() AS so
+    FROM webhooks),
+places AS (
+    UPDATE webhooks w SET after_tx = '1', added_in = NULL, after_id = coalesce(
+        (SELECT min(last_id - cardinality(dids)) FROM event_batches
+         WHERE (tx, last_id) > (w.after_tx, w.after_id) AND pg_visible_in_snapshot(tx, w.added_in) IS NOT TRUE),
+        (SELECT max(last_id) FROM event_batches), 0)
+    WHERE (SELECT so FROM ahead))
+UPDATE event_batches SET tx = '1' WHERE (SELECT so FROM ahead);
 
 -- name: last_id
 SELECT pg_sequence_last_value('event_batches_last_id_seq');

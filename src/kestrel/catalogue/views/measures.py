@@ -14,7 +14,7 @@ from kestrel.catalogue.policy import quotas, subscriptions
 from kestrel.catalogue.queues import recalls
 from kestrel.catalogue.queues.workers import SILENCE
 from kestrel.catalogue.restoring import reports
-from kestrel.catalogue.views import machines, overview
+from kestrel.catalogue.views import machines, overview, webhooks
 from kestrel.model.counts import Occupancy
 from kestrel.model.measures import (
     Amount,
@@ -70,6 +70,7 @@ async def take(tx: Tx, survey: Survey) -> Measures:
         stored=await stored(tx, tx.grid.stores),
         recalls=await recalls.totals(tx),
         broken_links=list(tx.grid.network.broken.values()),
+        webhooks=await webhooks.standing(tx),
         inflows={store: Inflow(*rates) for store, *rates in await tx.rows(SQL.copies)},
         survey=survey,
     )

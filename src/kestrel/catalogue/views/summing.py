@@ -7,7 +7,7 @@ from dataclasses import replace
 from datetime import datetime
 
 from kestrel.model.grid import Grid
-from kestrel.model.measures import Lost, Measures, Server, Stuck, Survey
+from kestrel.model.measures import Lost, Measures, Server, Stuck, Survey, worst_deliveries
 from kestrel.model.stores import Store
 from kestrel.model.sums import added, added_by_key, folded
 from kestrel.net.clock import clock
@@ -35,6 +35,7 @@ def measures(first: Measures, others: Mapping[int, Measures | None], joint: Surv
         stored=added_by_key(one.stored for one in all_),
         recalls=added_by_key(one.recalls for one in all_),
         broken_links=list({link[:2]: link for one in all_ for link in one.broken_links}.values()),
+        webhooks=worst_deliveries(one.webhooks for one in all_),
         inflows=added_by_key(one.inflows for one in all_),
         survey=_survey([one.survey for one in all_], joint),
     )

@@ -23,3 +23,33 @@ def add(name: str, owner: str | None) -> None:
     owner = owner or connect().whoami()
     connect().post(route("accounts", owner, "scopes", name))
     output.show({"scope": name, "account": owner}, f"Added the scope {name}, owned by {owner}.")
+
+
+@scope.command()
+@click.argument("name", metavar="SCOPE")
+@click.argument("account")
+@click.option("--at", "store", metavar="STORE", required=True)
+def grant(name: str, account: str, store: str) -> None:
+    """Let an account register files in this scope that already lie at a store.
+
+    It can then take any file there that Kestrel does not list, and erase it as its own.
+    """
+    connect().put("/v1/grants", right := {"scope": name, "account": account, "store": store})
+    output.show(right, f"{account} may register files of {name} at {store}.")
+
+
+@scope.command()
+@click.argument("name", metavar="SCOPE")
+@click.argument("account")
+@click.option("--at", "store", metavar="STORE", required=True)
+def revoke(name: str, account: str, store: str) -> None:
+    """Take back the right to register. What was registered stays."""
+    connect().delete("/v1/grants", **(right := {"scope": name, "account": account, "store": store}))
+    output.show(right, f"{account} may no longer register files of {name} at {store}.")
+
+
+@scope.command()
+def grants() -> None:
+    """List who may register files, besides administrators."""
+    headings = ["scope", "account", "store"]
+    output.listing(connect().get("/v1/grants"), headings, lambda one: [one[key] for key in headings], empty="Nobody.")

@@ -10,6 +10,7 @@ import msgspec
 
 from kestrel.api.call import Call
 from kestrel.api.merging import attempt
+from kestrel.api.registering import registrar_at
 from kestrel.api.replies import Failure
 from kestrel.api.routes.copies.uploads import Md5, Size
 from kestrel.api.table import Input, Who, route
@@ -60,10 +61,13 @@ class Unlisted(msgspec.Struct):
     adler32: str
 
 
-@route("POST", "/v1/registrations", Who.ADMIN, adds=lambda body: len(body.files))
+@route("POST", "/v1/registrations", Who.OWNER, adds=lambda body: len(body.files))
 async def register_existing(call: Call, body: Adoption) -> list[Adopted]:
     """Checks each file's size and checksum at the store, and lists it only then. A repeat does no harm."""
     store, author = await call.store(body.store), call.author
+    if body.imported or body.account not in (None, call.caller.account):
+        call.caller.require_admin()
+    registrar = await registrar_at(call, store)
     if name := body.account:
         try:
             author = author._replace(account=(await call.read(lambda tx: accounts.named(tx, name))).id)
@@ -75,7 +79,7 @@ async def register_existing(call: Call, body: Adoption) -> list[Adopted]:
         did, dataset = parse_did(file.did), parse_did(file.dataset) if file.dataset else None
         md5 = bytes.fromhex(file.md5) if file.md5 else None
         upload = Upload(did, file.bytes, parse_adler32(file.adler32), store.name, author, dataset, md5, file.guid)
-        return Existing(replace(upload, afresh=not body.imported), file.path)
+        return registrar.existing(replace(upload, afresh=not body.imported), file.path)
 
     given = [attempt(existing, file) for file in body.files]
     if body.refused or any(isinstance(one, KestrelError) for one in given):

@@ -4,14 +4,22 @@ import msgspec
 
 from kestrel.api.call import Call
 from kestrel.api.rucio_repeats import note_scope_listing
-from kestrel.api.table import Who, route
+from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.people import accounts, scopes
+from kestrel.catalogue.people import accounts, registrars, scopes
 
 
 class ScopeInfo(msgspec.Struct):
     scope: str
     account: str
+
+
+class Grant(Input):
+    """The account may register files of the scope that lie at the store."""
+
+    scope: str
+    account: str
+    store: str
 
 
 @route("GET", "/scopes", Who.USER)
@@ -45,3 +53,18 @@ async def hand_over_scope(call: Call, account: str, scope: str) -> None:
         await scopes.assign(tx, {scope: account})
 
     await call.change_grid(work)
+
+
+@route("GET", "/v1/grants", Who.USER)
+async def list_grants(call: Call) -> list[Grant]:
+    return [Grant(*one) for one in await call.read(registrars.everything)]
+
+
+@route("PUT", "/v1/grants", Who.ADMIN)
+async def grant_registering(call: Call, body: Grant) -> None:
+    await call.change_grid(lambda tx: registrars.grant(tx, body.scope, body.account, body.store))
+
+
+@route("DELETE", "/v1/grants", Who.ADMIN)
+async def revoke_registering(call: Call, query: Grant) -> None:
+    await call.change_grid(lambda tx: registrars.revoke(tx, query.scope, query.account, query.store))
