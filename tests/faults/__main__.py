@@ -11,9 +11,10 @@ import click
 
 from tests.faults import clocks, machine, report, schedule
 from tests.faults.checker import judge
-from tests.faults.deployment import RUNS, read_layout, write_cluster_file
+from tests.faults.deployment import read_layout, write_cluster_file
 from tests.faults.history import History
 from tests.faults.inflict import Inflicter
+from tests.faults.layout import RUNS
 from tests.faults.local import named_if_it_fails, run_here, whereabouts
 from tests.faults.record import Fault, Recorder, read_record
 from tests.support.cluster import Cluster
@@ -64,6 +65,7 @@ def main():
 @OF_A_RUN
 @SETTINGS
 @click.option("--wide/--narrow", default=True, help=WIDE)
+@click.option("--cells", default=1, type=click.IntRange(1, 20), help="Each has five machines. Births are random.")
 @click.option("--distance", default=0, metavar="MS", help="The round trip to one catalogue and one service machine.")
 @click.option("--plant", help="A bug from planted/sitecustomize.py.")
 @click.option("--patience", default=240.0, help="Seconds in which the cluster must come to rest.")
@@ -119,6 +121,7 @@ def play(
     without = [*without, *schedule.OUTSIDE * ("outside" in without), *schedule.WIDE_STORIES * (timed or not wide)]
     plan = schedule.one_at_a_time if timed else partial(schedule.draw, seed, wide=wide)
     faults = plan(layout, seconds, without, sick=sick)
+    faults = faults if timed else schedule.with_long_absences(faults, seed, layout, seconds, without)
     faults = schedule.ending_with_a_lost_site(faults, seed, layout, seconds) if lost_site else faults
     set_clock = clocks.system_clock(record) if system_clock else clocks.file_clock(os.environ.get("SKEWED_CLOCK"))
     until = start + seconds + CALM_SECONDS

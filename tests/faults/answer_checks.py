@@ -4,15 +4,16 @@ from bisect import bisect
 from collections import defaultdict
 from itertools import pairwise
 
+from tests.faults.bystanders import other_cells_work_on
 from tests.faults.record import NEVER
-from tests.faults.schedule import MENUS, SICK, WIDE
+from tests.faults.schedule import MENUS, OF_CELLS, SICK, WIDE
 from tests.faults.session import LATE, PATIENCE_SECONDS, TRY_SECONDS, UNNUMBERED
 
 WRITES = ("upload", "add rule", "create")
 FINISHES = ("finish", "sole finish")  # They ask for nothing but a check of the one attempt that they name.
 OUTAGE_SECONDS = 30  # Three times the goal for a failover.
 PASSED_OVER_SECONDS = PATIENCE_SECONDS // 2
-_OF_THE_CATALOGUE = {part for _, part in MENUS["catalogue"] + WIDE["catalogue"]}
+_OF_THE_CATALOGUE = {part for _, part in MENUS["catalogue"] + WIDE["catalogue"] + OF_CELLS["catalogue"]}
 _OF_THE_CATALOGUE |= {part for group, _, part in SICK if group == "catalogue"}
 
 
@@ -64,4 +65,4 @@ def late_tries_are_refused(h):
             yield "Late tries are refused", taken and f"{late}, after {call}"
 
 
-OF_WAITS = [no_call_is_passed_over, writes_go_on]
+OF_WAITS = [no_call_is_passed_over, writes_go_on, other_cells_work_on]

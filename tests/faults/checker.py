@@ -10,6 +10,7 @@ from itertools import combinations
 
 from tests.faults import (
     answer_checks,
+    bystanders,
     further_checks,
     leaving_checks,
     operator_stories,
@@ -368,6 +369,7 @@ CHECKS = [
     *leaving_checks.CHECKS,
     *side_checks.CHECKS,
     answer_checks.late_tries_are_refused,
+    bystanders.refusals_name_a_cell_that_is_needed,
     *operator_stories.CHECKS,
     restoring.a_restore_loses_no_file,
     single_tries.single_tries_are_told_the_truth,

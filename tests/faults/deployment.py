@@ -3,10 +3,10 @@
 import json
 import tomllib
 
+from tests.faults.layout import RUNS, cells_of, groups_of
 from tests.faults.terms import ARCHIVE_DELAY, DRAINED, SETTINGS, TIGHT_QUOTA
 from tests.faults.user import FRIEND, OWNER, SCOPE, TIGHT
 
-RUNS = {"catalogue": ["catalogue"], "services": ["api", "daemons"], "lookups": ["api"], "stores": ["stores"]}
 STORE_RATE = "2MB"  # A second. A large file is then on its way for long enough to be cut off.
 
 
@@ -28,9 +28,13 @@ def write_cluster_file(folder, layout, settings, ports, *, timed):
     grid += [f'[accounts.{FRIEND}]\nquotas = {{ "*" = "1PB" }}']
     grid += [f'[accounts.{name}]\nquotas = {{ "*" = "{TIGHT_QUOTA}B" }}' for name in TIGHT]
     lines = ['grid = "grid.toml"', "[ports]", *(f"{name} = {port}" for name, port in ports.items())]
+    if (cells := len(cells_of(layout))) > 1:
+        lines, settings = [f"cells = {cells}", *lines], {"cells.births": "random"} | settings
     lines += ["[settings]", *(f'{key} = "{value}"' for key, value in ({"backup.to": ""} | SETTINGS | settings).items())]
     for group, hosts in layout.items():
-        lines += ["[[machines]]", f"hosts = {json.dumps(hosts)}", f"runs = {json.dumps(RUNS[group])}"]
+        part, _, cell = group.partition(" ")
+        lines += ["[[machines]]", f"hosts = {json.dumps(hosts)}", f"runs = {json.dumps(RUNS.get(part, [part]))}"]
+        lines += [f"cells = [{cell}]"] * bool(cell)
     folder.mkdir(parents=True, exist_ok=True)
     (folder / "grid.toml").write_text("\n".join(grid))
     (folder / "cluster.toml").write_text("\n".join(lines))
@@ -38,5 +42,6 @@ def write_cluster_file(folder, layout, settings, ports, *, timed):
 
 
 def read_layout(cluster_file):
-    machines = tomllib.loads(cluster_file.read_text())["machines"]
-    return {group: machine["hosts"] for group, machine in zip(RUNS, machines, strict=True)}
+    cluster = tomllib.loads(cluster_file.read_text())
+    groups = groups_of(cluster.get("cells", 1))
+    return {group: machine["hosts"] for group, machine in zip(groups, cluster["machines"], strict=True)}

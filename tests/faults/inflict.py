@@ -13,9 +13,13 @@ from kestrel.launcher.ha.node import NODE_NAMES
 from kestrel.launcher.plan import Plan
 from kestrel.launcher.roster import Roster, find_postmaster
 from tests.faults import network, power, sickness
+from tests.faults.layout import RUNS, all_hosts, cells_of, daemons_of, machines_of, nodes_of
 from tests.faults.record import Fault, Rejoined
 from tests.faults.schedule import (
+    APART,
     BARE,
+    CELL_CUT_OFF,
+    CELL_KILLED,
     CHILDREN,
     CUTS,
     DAEMONS,
@@ -35,6 +39,7 @@ from tests.support.cluster import wait_until
 from tests.support.nodes import Nodes
 
 REJOIN_SECONDS = 180
+_OF_A_NODE = ["catalogue", "patroni", "etcd", "watchdog"]
 
 
 @contextmanager
@@ -48,22 +53,30 @@ def _signalled_child(kind, child):
             child.resume()
 
 
+def _overlap(one, other):
+    return one.at < other.at + other.seconds + 1 and other.at < one.at + one.seconds + 1
+
+
 class Inflicter:
     def __init__(self, machine, layout, recorder, set_clock):
         """`set_clock` takes the seconds by which this machine's clock is to be wrong."""
         self._machine, self._layout, self._recorder, self._set_clock = machine, layout, recorder, set_clock
         self._host = Plan.load(machine.directory).host
-        self._node = dict(zip(layout["catalogue"], NODE_NAMES, strict=True)).get(self._host)
+        self._cell = next((cell for cell in cells_of(layout) if self._host in machines_of(layout, cell)), 0)
+        self._node = dict(zip(nodes_of(layout, self._cell), NODE_NAMES, strict=True)).get(self._host)
         self._has_old_disk = False
 
     def run(self, faults, start, *, timed):
         self._heal()
         zero = time.monotonic() + start - time.time()  # The wall clock is among the things that go wrong.
         names = (self._host, *["primary", "standby", "catalogue"] * bool(self._node))
-        mine = [fault for fault in faults if fault.host in names]
+        mine = [fault for fault in faults if fault.host in names and fault.cell == self._cell]
+        if self._host in machines_of(self._layout, self._cell):
+            shared = [fault for fault in faults if (fault.host, fault.cell) == ("cell", self._cell)]
+            mine = sorted(shared + [f for f in mine if not any(_overlap(f, s) for s in shared)], key=lambda f: f.at)
         for number, fault in enumerate(mine):
             if not self._has_old_disk and "old disk" in (each.kind for each in mine[number:]) and self._redundant():
-                Nodes(self._machine).copy_disk(self._node)
+                Nodes(self._machine, self._cell).copy_disk(self._node)
                 self._has_old_disk = True
             if (wait := zero + fault.at - time.monotonic()) < -1:
                 continue
@@ -80,7 +93,9 @@ class Inflicter:
                 action, detail = prepared
                 began = time.monotonic()
                 seconds = max(zero + fault.at + fault.seconds - began, 0.5)
-                self._recorder.write(Fault(fault.kind, fault.part, self._host, start + began - zero, seconds, detail))
+                if fault.host != "cell" or self._node == NODE_NAMES[0]:
+                    at = start + began - zero
+                    self._recorder.write(Fault(fault.kind, fault.part, self._host, at, seconds, detail, self._cell))
                 with action:
                     time.sleep(max(began + seconds - time.monotonic(), 0))
                 if timed and self._node and self._redundant(REJOIN_SECONDS):
@@ -102,16 +117,21 @@ class Inflicter:
 
         if fault.kind == "skew":
             return self._skewed(pick(SKEWS)), pick(SKEWS)
-        catalogue, services, lookups, stores = ([h for h in of if h != self._host] for of in self._layout.values())
+        if fault.part == "cell":
+            return self._of_the_cell(fault.kind, rows, pick([c for c in cells_of(self._layout) if c != self._cell]))
+        layout = self._layout | {"catalogue": nodes_of(self._layout, self._cell)}
+        layout["services"] = [host for cell in cells_of(layout) for host in daemons_of(self._layout, cell)]
+        catalogue, services, lookups, stores = ([h for h in layout[group] if h != self._host] for group in RUNS)
+        everyone = [host for host in all_hosts(self._layout) if host != self._host]
         if fault.kind == STALE:
             return self._unsupervised(catalogue), catalogue
         if fault.kind in (*CUTS, SPLIT):
             services += lookups
-            sides = [catalogue + services + stores, catalogue, services, *([catalogue[:1]] if self._node else [stores])]
+            sides = [everyone, catalogue, services, *([catalogue[:1]] if self._node else [stores])]
             peers = catalogue if fault.kind == SPLIT else pick(sides)
             return network.cut(peers, incoming=fault.kind != "mute", outgoing=fault.kind != "deaf"), peers
         if fault.kind in SICK_CUTS:
-            peers = [host for group in SICK_CUTS[fault.kind] for host in self._layout[group]]
+            peers = [host for group in SICK_CUTS[fault.kind] for host in layout[group]]
             return network.cut(peers, incoming=True, outgoing=True), peers
         if fault.kind in SICK_DISKS:
             disk = sickness.hung_disk if fault.kind == "hung disk" else sickness.crawling_disk
@@ -121,7 +141,7 @@ class Inflicter:
         if fault.part == "migration":
             return sickness.frozen_migration(self._machine.database_url), None
         if fault.kind in POWER:
-            destroyed, everyone = fault.kind == "destroyed", catalogue + services + lookups + stores
+            destroyed = fault.kind == "destroyed"
             possible = Roster.load(self._machine.directory).find_supervisor() and (not destroyed or self._redundant())
             return possible and (self._without_power(everyone, destroyed), self._node)
         if fault.kind == LOST_SITE:
@@ -130,7 +150,7 @@ class Inflicter:
             time.sleep(3)  # Until the other two have looked.
             if self._node == pick(named := [view.leader, view.synchronous]):
                 return self._taking_over(), self._node
-            return self._without_power(catalogue + services + lookups + stores, self._node not in named), self._node
+            return self._without_power(everyone, self._node not in named), self._node
         if fault.kind in DISKS:
             possible = (fault.kind == "empty disk" or self._has_old_disk) and self._redundant()
             return possible and (self._other_disk(fault.kind), self._node)
@@ -146,10 +166,7 @@ class Inflicter:
         if fault.kind in (*STORE_MODES, BARE):
             store = pick(self._machine.stores)
             return self._machine.faulty(store, "down" if fault.kind == "refuse" else fault.kind), store
-        whole = {
-            "catalogue machine": ["catalogue", "patroni", "etcd", "watchdog"],
-            "service machine": ["api", *DAEMONS],
-        }
+        whole = {"catalogue machine": _OF_A_NODE, "service machine": ["api", *DAEMONS, "steward"]}
         roles = whole.get(fault.part) or ["catalogue" if fault.part == "postgres" else fault.part]
         if not (rows := [row for row in rows if row["role"] in roles]):
             return None
@@ -158,6 +175,19 @@ class Inflicter:
         if fault.kind in ("down", "pause"):
             return (self._machine.held if fault.kind == "down" else self._machine.paused)(*names), names
         return self._signalled(fault.kind, rows[0]), names
+
+    def _of_the_cell(self, kind, rows, other):
+        """This machine's share in it. The API is no part of any cell."""
+        own = machines_of(self._layout, self._cell) if self._cell else nodes_of(self._layout, 0)
+        if kind == CELL_CUT_OFF:
+            peers = [host for host in all_hosts(self._layout) if host not in own]
+            return self._host in own and (network.cut(peers, incoming=True, outgoing=True), None)
+        if kind == APART:
+            between = self._layout["services"][-1]
+            peers = [host for host in machines_of(self._layout, other) if host != between]
+            return self._host != between and (network.cut(peers, incoming=True, outgoing=True), other)
+        names = [row["name"] for row in rows if row["role"] in (*_OF_A_NODE, *DAEMONS, "steward")]
+        return (self._machine.held if kind == CELL_KILLED else self._machine.paused)(*names), None
 
     def _children(self):
         """One process of this node's PostgreSQL for each kind that it has."""
@@ -217,13 +247,14 @@ class Inflicter:
 
     def _redundant(self, patience=2):
         """The promises allow for the loss of one catalogue disk at a time."""
-        node = Plan.load(self._machine.directory).catalogue.node(self._machine.directory, self._node)
+        group = Plan.load(self._machine.directory).groups(self._machine.directory)[self._cell]
+        node = group.catalogue.node(group.directory, self._node)
         with suppress(TimeoutError):
             return asyncio.run(asyncio.wait_for(wait_until_redundant(node, NODE_NAMES), patience))
 
     @contextmanager
     def _other_disk(self, kind):
-        nodes = Nodes(self._machine)
+        nodes = Nodes(self._machine, self._cell)
         with nodes.down(self._node):
             if kind == "old disk":
                 nodes.put_back_old_disk(self._node)

@@ -9,7 +9,9 @@ import tempfile
 import time
 import warnings
 from contextlib import contextmanager, nullcontext
+from itertools import chain
 from pathlib import Path
+from unittest.mock import patch
 
 from kestrel.launcher import binaries
 from kestrel.launcher.deployment import deploy
@@ -17,8 +19,9 @@ from kestrel.launcher.directory import Directory
 from kestrel.launcher.ports import free_ports
 from tests.faults import bucket, clocks, network, power, restoring
 from tests.faults.deployment import store_names, write_cluster_file
+from tests.faults.layout import all_hosts, nodes_of, on_network
 from tests.faults.record import Recorder
-from tests.faults.schedule import CUTS, OVERLOAD, POWER, SICK_CUTS, SICK_DISKS, SPLITS
+from tests.faults.schedule import CELL_CUTS, CUTS, OVERLOAD, POWER, SICK_CUTS, SICK_DISKS, SPLITS
 from tests.faults.terms import BUCKET, DRAINED
 
 
@@ -29,7 +32,7 @@ class FaultsLeftOut(UserWarning):
 def impossible(isolated, own_disks, skewed):
     """The kinds of fault that this machine cannot inflict. It warns of them."""
     needs = [
-        (isolated, "root and network namespaces", [*CUTS, *SPLITS, *SICK_CUTS]),
+        (isolated, "root and network namespaces", [*CUTS, *SPLITS, *SICK_CUTS, *CELL_CUTS]),
         (own_disks, "root and a loop device", [*POWER, *SICK_DISKS]),
         (skewed, "a C compiler", ["skew"]),
     ]
@@ -70,6 +73,7 @@ def run_here(
     seed,
     seconds,
     k,
+    cells=1,
     settings=None,
     without=(),
     sick=False,
@@ -82,10 +86,8 @@ def run_here(
 ):
     """Leaves the record in folder/record. Partitions and power losses need root, and clock skew a C compiler."""
     folder, isolated, skewed = Path(folder).resolve(), network.available(), shutil.which("cc")
-    net = "192.0.2" if isolated else "127.0.0"
-    layout = {"catalogue": [11, 12, 13], "services": [21, 22], "lookups": [23], "stores": [31, 32]}
-    layout = {group: [f"{net}.{last}" for last in lasts] for group, lasts in layout.items()}
-    hosts = [host for group in layout.values() for host in group]
+    layout = on_network("192.0.2" if isolated else "127.0.0", cells)
+    hosts, nodes = all_hosts(layout), [nodes_of(layout, cell) for cell in range(cells)]
     ports = dict(zip(("api", "postgres", "patroni", "etcd", "etcd_peer", "stores"), free_ports(6), strict=True))
     home = Directory(folder / "home")
     restores = wide and not timed and "restore" not in without
@@ -94,7 +96,8 @@ def run_here(
     s3_at = layout["stores"][0], *free_ports(1)
     with (folder / "grid.toml").open("a") as grid:
         grid.write(bucket.grid_entry(*s3_at) * s3)
-    deploy(cluster_file, home)
+    with patch.dict(os.environ, KESTREL_EXPERIMENTAL_CELLS="1"):
+        deploy(cluster_file, home)
     without = [*without, OVERLOAD, *impossible(isolated, own_disks := isolated and power.available(), skewed)]
     for program in ("postgres", "etcd"):  # The machines reach no network from which to install them.
         binaries.program(program)
@@ -138,7 +141,7 @@ def run_here(
             planted = {"PYTHONPATH": os.pathsep.join(path), "PLANTED_BUG": plant} if plant else {}
             return planted | (clocks.preloaded(folder, host) if skewed else {})
 
-        everywhere(layout["catalogue"] if own_disks else [], lambda _, root: ["tests.faults.power", root])
+        everywhere([*chain(*nodes)] if own_disks else [], lambda _, root: ["tests.faults.power", root])
         try:
             up = ["kestrel", "up", "--detach", f"--until-exit-of={os.getpid()}", "--dir"]
             everywhere(hosts, lambda _, root: [*up, root], environment)
@@ -152,9 +155,7 @@ def run_here(
                 gather_bucket()
             if restores:
                 moment = start + seconds * random.Random(f"{seed}/restore").uniform(0.3, 0.9)
-                operator = restoring.Operator(
-                    prefixes[hosts[0]], home, hosts[0], Recorder(folder / "record", "restore")
-                )
+                operator = restoring.Operator(prefixes, home, nodes, Recorder(folder / "record", "restore"))
                 if operator.restore(
                     settings["backup.to"], moment, [*store_names(layout), DRAINED, *[BUCKET] * s3], patience
                 ):

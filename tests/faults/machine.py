@@ -7,8 +7,10 @@ import zlib
 
 from kestrel.standin.log import read_log
 from tests.faults import restoring
+from tests.faults.bystanders import Bystander
 from tests.faults.census import take_census
 from tests.faults.deployment import store_names
+from tests.faults.layout import cells_of
 from tests.faults.operator_stories import OperatorStories
 from tests.faults.record import BareEvent, Kept, OnDisk, Recorder, StoreEvent, read_record
 from tests.faults.session import Session
@@ -41,7 +43,13 @@ def start_users(machine, layout, config_file, record, *, k, seed, until, timed, 
 
         _as_user(config_file, record, play, proxy="proxy" not in without)
 
-    processes = [multiprocessing.get_context("fork").Process(target=work, args=[number]) for number in range(count)]
+    def stand_by():
+        rng, disks = random.Random(f"{seed}/{min(roots)}/bystander"), store_names(layout)[:-1]
+        _as_user(config_file, record, lambda user: Bystander(user.session, rng, disks).run(until))
+
+    forked = multiprocessing.get_context("fork").Process
+    processes = [forked(target=work, args=[number]) for number in range(count)]
+    processes += [forked(target=stand_by)] if roots and cells_of(layout)[1:] else []
     for process in processes:
         process.start()
     return processes

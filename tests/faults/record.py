@@ -39,6 +39,7 @@ class Fault(msgspec.Struct, tag="fault"):
     began: float
     seconds: float
     detail: Any = None
+    cell: int = 0
 
 
 class Rejoined(msgspec.Struct, tag="rejoined"):

@@ -13,6 +13,7 @@ import subprocess
 import sys
 import time
 from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
 
 from tests.faults.census import each
@@ -29,44 +30,54 @@ _TO_MAKE_AGAIN = {  # All that the stories change of a store.
 
 
 class Operator:
-    def __init__(self, prefix, home, host, recorder):
-        """`prefix` runs a command on that catalogue machine."""
-        self._prefix, self._home, self._folder = prefix, home, home.machine(host).root
+    def __init__(self, prefixes, home, nodes, recorder):
+        """`nodes` are each cell's catalogue machines. A host's prefix runs a command there."""
+        self._home, self._prefixes = home, [prefixes[hosts[0]] for hosts in nodes]
+        self._folders = [home.machine(hosts[0]).root for hosts in nodes]
         self._recorder, self._numbers = recorder, itertools.count()
 
     def restore(self, backup, moment, stores, patience):
         """Returns whether deletion goes on again. That must be safe even if some files could not be recovered."""
         to = datetime.fromtimestamp(moment, UTC).isoformat()
-        if not (restored := self._run(["restore", backup, "--to", to, "--yes", "--dir", self._folder], 0)).done:
+
+        def restore(cell):
+            return self._run(["restore", backup, "--to", to, "--yes", "--dir", self._folders[cell]], 0, cell)
+
+        with ThreadPoolExecutor() as threads:
+            others = list(threads.map(restore, range(1, len(self._folders))))
+        if not (all(call.done for call in others) and (restored := restore(0)).done):
             return False
-        for store, changes in self._lost_changes(restored.answer).items():
+        return self._go_on(restored, stores, patience)
+
+    def _go_on(self, restored, stores, patience):
+        for store, changes in self._lost_changes(restored.answer, restored.about["cell"]).items():
             for key, value in changes.items():
                 if words := _TO_MAKE_AGAIN.get((key, json.dumps(value))):
                     self._run(["store", words[0], store, *words[1:]], patience)
         for store in stores:
             self._run(["audit", "collect", store], patience)
-        self._run(["recover", "--dir", self._folder], 0)  # It waits for the old catalogue's tokens.
+        self._run(["recover", "--dir", self._folders[0]], 0)  # It waits for the old catalogue's tokens.
         return self._run(["deletion", "resume"], patience).done
 
-    def _lost_changes(self, said):
+    def _lost_changes(self, said, cell):
         """Those to stores, from the list that the restore names."""
         sent, lists = time.time(), re.findall(r"(\S+/lost-\w+\.csv)", said)[:1]
-        texts = (subprocess.check_output([*self._prefix, "cat", path], text=True) for path in lists)
+        texts = (subprocess.check_output([*self._prefixes[cell], "cat", path], text=True) for path in lists)
         rows = (row for text in texts for row in csv.DictReader(text.splitlines()))
         changes = {row["name"]: json.loads(row["detail"]) for row in rows if row["kind"] == "store change"}
         return self._note("lost changes", {}, sent, 200, changes).answer
 
-    def _run(self, arguments, patience):
+    def _run(self, arguments, patience, cell=0):
         """It is repeated until it succeeds. Only its last outcome is recorded."""
         arguments, sent = [str(each) for each in arguments], time.time()
-        command = [*self._prefix, sys.executable, "-m", "kestrel", *arguments]
+        command = [*self._prefixes[cell], sys.executable, "-m", "kestrel", *arguments]
         environment = os.environ | {"KESTREL_DIR": str(self._home.root)}
         while (ran := subprocess.run(command, env=environment, capture_output=True, text=True)).returncode:
             if time.time() > sent + patience:
                 break
             time.sleep(3)
         outcome = 400 if ran.returncode else 200
-        return self._note("command", {"words": arguments}, sent, outcome, ran.stdout + ran.stderr)
+        return self._note("command", {"words": arguments, "cell": cell}, sent, outcome, ran.stdout + ran.stderr)
 
     def _note(self, op, about, sent, outcome, answer):
         id_ = f"{self._recorder.name}-{next(self._numbers)}"

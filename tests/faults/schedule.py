@@ -1,7 +1,10 @@
 """Draws the faults of a run from its seed. Every machine draws the same list, and carries out its own share."""
 
+import itertools
 import random
 from dataclasses import dataclass
+
+from tests.faults.layout import cells_of, daemons_of, nodes_of
 
 DAEMONS = ["evaluator", "mover", "verifier", "expirer", "reaper", "auditor"]
 SIGNALS = ["kill", "restart", "down", "pause"]
@@ -78,6 +81,20 @@ LOST_SITE = "lost site"  # One catalogue machine is destroyed and one loses powe
 LOST_SITE_SECONDS = 100  # At the end of a run, in which the catalogue has no other fault.
 WIDE_STORIES = ["proxy", "downtime", "write-off", "restore"]
 
+# Only runs with several cells have these.
+CELL_KILLED, CELL_FROZEN, CELL_CUT_OFF = ABSENCES = ["cell killed", "cell frozen", "cell cut off"]  # With its daemons.
+APART = "cells apart"  # Two cells' machines do not reach each other, but an API still reaches both.
+CELL_CUTS = [CELL_CUT_OFF, APART]
+OF_CELLS = {
+    "catalogue": _each([*ABSENCES, APART, APART] * 2, ["cell"]),
+    "services": _each(SIGNALS * 2, ["steward"]),
+    "stores": [],
+}
+OUTSIDE += CELL_CUTS
+LONG_ABSENCE_SECONDS = 25  # Longer than any call waits for a cell, and than its shares of the stores' slots last.
+LONG_ABSENCE_EVERY = 120
+CALM_BEFORE_SECONDS = 20
+
 
 @dataclass(frozen=True)
 class Planned:
@@ -87,31 +104,62 @@ class Planned:
     part: str
     host: str  # Or "primary" or "standby", for whichever catalogue machine then is, or "catalogue" for all three.
     dice: float  # Picks among the processes, peers or amounts.
+    cell: int = 0  # Whose primary, standby or catalogue is meant. The host "cell" is all of its machines.
 
 
 def draw(seed, layout, seconds, without=(), *, sick=False, wide=False):
-    """The catalogue has one fault at a time, and so has each other machine. Those lanes overlap freely."""
-    lanes = [("catalogue", ["primary"] * 3 + layout["catalogue"])]
-    lanes += [(group, [host]) for group in ("services", "stores") for host in layout[group]]
+    """Each cell's catalogue has one fault at a time, and so has each other machine. Those lanes overlap freely.
+
+    The cells' catalogues together have as many faults as one alone, or a call that needs them all would never end.
+    """
+    lanes = [("catalogue", ["primary"] * 3 + layout["catalogue"], 0)]
+    lanes += [(group, [host], 0) for group in ("services", "stores") for host in layout[group]]
+    for cell in (others := cells_of(layout)[1:]):
+        lanes += [("catalogue", ["primary"] * 3 + nodes_of(layout, cell), cell)]
+        lanes += [("services", [host], cell) for host in daemons_of(layout, cell)]
     faults = []
-    for number, (group, hosts) in enumerate(lanes):
+    for number, (group, hosts, cell) in enumerate(lanes):
         rng, now, deck = random.Random(f"{seed}/{number}"), 0.0, []
         extra = [(kind, part) for of, kind, part in SICK if sick and of == group and kind != OVERLOAD]
-        menu = [entry for entry in MENUS[group] + 3 * extra + WIDE[group] * wide if not {group, *entry} & set(without)]
+        menu = MENUS[group] + 3 * extra + WIDE[group] * wide + OF_CELLS[group] * bool(others)
+        menu = [entry for entry in menu if not {group, *entry} & {*without, *["api"] * bool(cell)}]
         while menu:
+            if others and group == "catalogue":
+                now += rng.uniform(0, len(others) * (sum(GAPS[group]) + sum(SECONDS[group])))
             deck = deck or rng.sample(menu, len(menu))  # Dealt, not drawn, so that a run meets every kind soon.
             at, lasts = now + rng.uniform(*GAPS[group]), rng.uniform(*SECONDS[group])
             kind, part = deck.pop()
             host, lasts = ("primary", SECONDS[group][1]) if kind in SPLITS else (rng.choice(hosts), lasts)
-            host = "catalogue" if kind == BLACKOUT else host
+            host = "catalogue" if kind == BLACKOUT else "cell" if part == "cell" else host
             if kind != "skew" and (kind, part) in extra:  # Long enough to be noticed and acted on.
                 host, lasts = part if group == "catalogue" else host, SECONDS[group][1] + lasts
             if (kind, part) == ("pause", "child of postgres"):
                 lasts += SECONDS[group][1]
             if (now := at + lasts) > seconds:
                 break
-            faults.append(Planned(at, lasts, kind, part, host, rng.random()))
+            faults.append(Planned(at, lasts, kind, part, host, rng.random(), cell))
             now += BOOT_SECONDS * (kind in POWER)
+    return sorted(faults, key=lambda fault: fault.at)
+
+
+def _calm(faults, layout, start, end):
+    """Without those that any cell's catalogue has in that time, or is still booting from."""
+    nodes = ["primary", "standby", "catalogue", "cell", *(h for c in cells_of(layout) for h in nodes_of(layout, c))]
+    return [
+        f
+        for f in faults
+        if f.host not in nodes or end <= f.at or f.at + f.seconds + BOOT_SECONDS * (f.kind in POWER) <= start
+    ]
+
+
+def with_long_absences(faults, seed, layout, seconds, without=()):
+    """Of a cell other than 0, and with no other fault of a catalogue, so that the other cells have no excuse."""
+    rng, others = random.Random(f"{seed}/absences"), cells_of(layout)[1:]
+    kinds = [kind for kind in rng.sample(ABSENCES, len(ABSENCES)) if not {kind, "cell", "catalogue"} & set(without)]
+    starts = range(CALM_BEFORE_SECONDS, int(seconds) - LONG_ABSENCE_SECONDS, LONG_ABSENCE_EVERY)
+    for at, kind in zip(starts if others else (), itertools.cycle(kinds)):
+        faults = _calm(faults, layout, at - CALM_BEFORE_SECONDS, at + LONG_ABSENCE_SECONDS + 3)
+        faults.append(Planned(at, LONG_ABSENCE_SECONDS, kind, "cell", "cell", 0.0, rng.choice(others)))
     return sorted(faults, key=lambda fault: fault.at)
 
 

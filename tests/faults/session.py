@@ -26,6 +26,7 @@ QUESTIONS = ("look up", "files", "progress", "quotas", "labels", "events", "its 
 QUESTIONS += ("held", "lost files", "written off", "sole copies", "problems")
 UNNUMBERED = ("add rule", "erase")  # Their own ids must be enough to make a late try harmless.
 ONCE = "single try"
+PROBE = "probe"  # It is not repeated either.
 LATE = "late try"
 MEDDLED_SHARE = 0.06  # Of the tries of writes, behind a proxy.
 HELD_SECONDS = (0.05, 0.5, 3, 8, 15, 40)
@@ -125,13 +126,13 @@ class Session:
                 if self._proxy and writes and random.random() < MEDDLED_SHARE:
                     await self._meddle(call, send)
                 response, content = await send()
-                if response.status not in REPEATED or call.op == ONCE:
+                if response.status not in REPEATED or call.op in (ONCE, PROBE):
                     call.answered, call.status, call.answer = time.time(), response.status, _decode(response, content)
                     return call
                 call.failed_tries.append(str(response.status))
             except (aiohttp.ClientError, OSError) as error:
                 call.failed_tries.append(type(error).__name__)
-            if call.op == ONCE:
+            if call.op in (ONCE, PROBE):
                 return call
             if time.time() > call.sent + PATIENCE_SECONDS:
                 call.given_up = time.time()

@@ -14,9 +14,10 @@ from tests.support.cluster import wait_until
 
 
 class Nodes:
-    def __init__(self, cluster):
-        self._cluster = cluster
-        self._node = Plan.load(cluster.directory).catalogue.node(cluster.directory, NODE_NAMES[0])
+    def __init__(self, cluster, cell=0):
+        self._cluster, self._directory = cluster, cluster.directory.at(cell)
+        group = Plan.load(cluster.directory).groups(cluster.directory)[cell]
+        self._node = group.catalogue.node(self._directory, NODE_NAMES[0])
 
     def settle(self, timeout=120):
         """Waits until all three are in step, and returns the primary, the synchronous standby and the other."""
@@ -76,27 +77,31 @@ class Nodes:
 
     def child(self, name, title):
         """The first process of that node's server with these words in its title."""
-        server = find_postmaster(self._cluster.directory.postgres_data(name))
+        server = find_postmaster(self._directory.postgres_data(name))
         return next(each for each in server.children() if title in " ".join(each.cmdline()))
 
     def down(self, *names):
-        return self._cluster.held(*(part for name in names for part in self._cluster.node(name)))
+        return self._cluster.held(*(part for name in names for part in self._parts(name)))
 
     def frozen(self, name):
-        return self._cluster.paused(*self._cluster.node(name))
+        return self._cluster.paused(*self._parts(name))
+
+    def _parts(self, name):
+        return self._cluster.node(self._directory.program(name))
 
     def copy_disk(self, name):
         """As a snapshot of the machine would."""
         shutil.rmtree(self._copy(name), ignore_errors=True)
         with self.frozen(name):
-            shutil.copytree(self._cluster.dir / name, self._copy(name), ignore=shutil.ignore_patterns("postgres.old"))
+            old = shutil.ignore_patterns("postgres.old")
+            shutil.copytree(self._directory.home / name, self._copy(name), ignore=old)
 
     def wipe_disk(self, name):
-        shutil.rmtree(self._cluster.dir / name)
+        shutil.rmtree(self._directory.home / name)
 
     def put_back_old_disk(self, name):
         self.wipe_disk(name)
         self._copy(name).rename(self._cluster.dir / name)
 
     def _copy(self, name):
-        return self._cluster.dir / f"{name}.snapshot"
+        return self._directory.home / f"{name}.snapshot"
