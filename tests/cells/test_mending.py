@@ -2,22 +2,27 @@
 
 import os
 import random
-from contextlib import AsyncExitStack, closing
+from contextlib import AsyncExitStack, closing, nullcontext
 from dataclasses import replace
 from functools import partial
+from unittest.mock import Mock, patch
 from urllib.parse import urlsplit
 
 import pytest
 
 from kestrel.catalogue.cells import comparison
+from kestrel.catalogue.db.across import Crossing
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.names import homes
-from kestrel.catalogue.restoring import mending
+from kestrel.catalogue.lifecycle import collections
+from kestrel.catalogue.names import claims, homes
+from kestrel.catalogue.names.dids import Author
+from kestrel.catalogue.restoring import mending, refilling, replaced
 from kestrel.launcher.postgres import connected, with_database
-from kestrel.model.errors import Conflict, ServiceUnavailable
+from kestrel.model.errors import Conflict, ServiceUnavailable, UnsupportedOperation
+from kestrel.model.files import DidKind
 from tests.cells.test_against_one import answer, seen
-from tests.support.cells import cell_at, running_cells
+from tests.support.cells import cell_at, change_grid, running_cells
 from tests.support.history import STORES, History, set_zone
 from tests.support.rig import Rig, did
 from tests.support.world import World
@@ -125,3 +130,65 @@ async def test_a_cell_serves_nobody_until_all_that_go_back_with_it_have(cells, b
         await mending.mend(db)
     with closing(Database(urls[1])) as db, pytest.raises(ServiceUnavailable, match="being restored"):
         await db.refresh_grid()
+
+
+async def test_a_claim_that_the_directory_has_lost_makes_no_second_name(cells, backups):
+    await backups.take(world := World(cells), 0)
+    held = await homes.ask(world.db, {did("x"): 1})  # By a process that is then frozen.
+    world = await backups.restore(world)
+    await world.create("x", cell=2)
+
+    async def thawed(tx):
+        claims.rely_on(tx, held)
+        await collections.create(tx, did("x"), DidKind.DATASET, Author(1, admin=True))
+
+    with pytest.raises(claims.Elsewhere):
+        await world.rigs[1].db.run(thawed)
+
+
+async def test_a_directory_cell_gets_the_names_of_cell_0_back(cells, backups):
+    await change_grid(cells, "UPDATE cells SET directory = id = 2")
+    await backups.take(world := World(cells), 2)
+    await world.create("x", cell=0)
+    world = await backups.restore(world)
+    assert await homes.locate(world.db, [did("x")]) == {did("x"): 0}
+
+
+@pytest.mark.parametrize("first", [0, 2], ids=["the home", "the part"])
+async def test_a_crossing_that_one_cell_had_committed_when_its_leader_was_lost_is_in_all(cells, backups, first):
+    await (world := World(cells)).create("d", cell=0)
+    await world.upload("f", "A", dataset="d", cell=2)
+    await backups.take(world, 1)
+
+    async def close(tx):
+        await tx.at(first)
+        await collections.set_status(await tx.at(0), did("d"), Author(1, admin=True), open=False)
+
+    async def commit_one(crossing):
+        await crossing._commit(first)
+        raise RuntimeError("It has died.")
+
+    with patch.object(Crossing, "commit", commit_one), pytest.raises(RuntimeError):
+        await world.rigs[1].db.run(close)
+    world = await backups.restore(world)
+    assert await world.sql("SELECT open FROM collections") == [[False], [], [False]]
+    assert not await world.breaches()
+
+
+@pytest.mark.parametrize("closed_first", [True, False])
+async def test_a_lost_file_goes_back_into_a_dataset_only_if_that_was_closed_with_it(cells, backups, closed_first):
+    await (world := World(cells)).create("d", cell=1)
+    await world.upload("f", "A", cell=2)
+    await backups.take(world, 2)
+    await world.attach("d", "f")
+    if closed_first:
+        await world.close("d")
+    world = await backups.restore(world)
+    await world.close("d")
+    async with replaced.opened(cells[2].config.database_url) as old:
+        with nullcontext() if closed_first else pytest.raises(UnsupportedOperation, match="closed"):
+            await refilling.refill(world.db, old, Mock(), did("d"), 1, [did("f")])
+    assert len((await world.sql("SELECT file FROM contents"))[2]) == closed_first
+    assert (await world.sql("SELECT open FROM collections"))[1] == [False]
+    await world.evaluate()
+    assert not await world.breaches()

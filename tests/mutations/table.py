@@ -1079,6 +1079,18 @@ MUTATIONS = {
         "await source.has_seen(series, [])",
         "launcher/test_restoring_further.py::test_an_older_copy_that_was_restored_first_hides_nothing",
     ),
+    "claims-end-with-a-restore": Mutation(
+        "catalogue/names/claims.py",
+        " and claimed.era == era_of(tx.grid)",
+        "",
+        "cells/test_mending.py::test_a_claim_that_the_directory_has_lost_makes_no_second_name",
+    ),
+    "torn-crossing-is-mended": Mutation(
+        "catalogue/restoring/mending.py",
+        "counts[branch.verdict] < branch.among",
+        "False",
+        "cells/test_mending.py::test_a_crossing_that_one_cell_had_committed_when_its_leader_was_lost_is_in_all",
+    ),
     "recover-once": Mutation(
         "catalogue/restoring/refilling.py",
         "set(files) - await detached(tx, dataset, files)",

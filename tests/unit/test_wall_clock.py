@@ -16,6 +16,7 @@ MAY_READ_IT = {
     "policy/revision.sql": "a date that was typed needs both clocks",
     "policy/rules.sql": "likewise",
     "queues/workers.sql": "the machines vote on it",
+    "restoring/mending.sql": "it orders the cells by how far they have come",
     "restoring/newer.sql": "an upload's URL expires by it",
     "views/feed.sql": "event ids are drawn from it after a restore",
     "views/measures.sql": "PostgreSQL's own statistics are by it",

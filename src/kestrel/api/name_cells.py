@@ -30,7 +30,8 @@ Wishes = Mapping[N, int | None]
 def _asker(context: Context) -> Batcher[Wishes[Any], dict[Any, int]]:
     async def ask(calls: list[Wishes[N]]) -> list[dict[N, int]]:
         found = await homes.ask(context.db, {did: wish for one in reversed(calls) for did, wish in one.items()})
-        return [Answer((did, found[did]) for did in one if did in found) for one in calls]
+        assert isinstance(found, Answer)
+        return [found.only(one) for one in calls]
 
     return Batcher(ask, PROMPT)
 

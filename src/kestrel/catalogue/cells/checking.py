@@ -53,7 +53,7 @@ async def _overlent(db: Database) -> list[str]:
 async def _strays(db: Database) -> tuple[int, list[str]]:
     """A claim comes before its name and never changes, so no snapshot is needed."""
     cell, count, samples = db.grid.cell, 0, list[str]()
-    directory = Directory(db.reach, db.know_of)  # Its own, or these names would push out the process's hints.
+    directory = Directory(db.reach, db.know_of, lambda: db.grid)  # Or these names would push out the process's hints.
     after, end = cell << ID_BITS, ((cell + 1) << ID_BITS) - 1
 
     async def page(tx: Tx) -> dict[Did, int]:

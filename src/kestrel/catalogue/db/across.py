@@ -108,7 +108,7 @@ class Crossing:
                 await tx.connection.execute("ROLLBACK; EXECUTE fence")
 
     def _branch(self, cell: int) -> Branch:
-        return Branch(self._id, self.leader.grid.cell, cell)
+        return Branch(self._id, self.leader.grid.cell, cell, len(self.others))
 
 
 async def _all(steps: Iterable[Awaitable[None]]) -> None:

@@ -101,7 +101,7 @@ class Database:
         self._time_kept = -math.inf
         # Brings the other cells up to what a transaction has changed. It is run before a commit that may need it.
         self.send: Work[None] = _nothing
-        self.directory = Directory(self.reach, self.know_of)
+        self.directory = Directory(self.reach, self.know_of, lambda: self.grid)
         self.tally = Tally()
         self.silent = False  # As `watch` has found.
         self.url, self._size, self._own = url, size, True

@@ -11,7 +11,9 @@ from kestrel.catalogue.db.transaction import Away
 from kestrel.catalogue.db.verdicts import Reach
 from kestrel.model.directory import Name, key_of
 from kestrel.model.errors import ServiceUnavailable
+from kestrel.model.grid import Grid
 from kestrel.model.names import Did
+from kestrel.model.settings import RESTORED_AT
 
 N = TypeVar("N", bound=Name)
 
@@ -23,6 +25,18 @@ DEADLINE = 2.0  # Seconds. Less than a transaction that waits for the answer may
 class Answer(dict[N, int]):
     """The cells of names, as the directory has just given them. Only this counts as a claim."""
 
+    def __init__(self, era: object, cells: Iterable[tuple[N, int]] = ()) -> None:
+        super().__init__(cells)
+        self.era = era  # As the asker knew it beforehand.
+
+    def only(self, names: Iterable[N]) -> "Answer[N]":
+        return Answer(self.era, ((name, self[name]) for name in names if name in self))
+
+
+def era_of(grid: Grid) -> object:
+    """A restore may lose claims. It begins a new era in every cell before it reads their names."""
+    return grid.settings.get(RESTORED_AT.key)
+
 
 def in_statements(names: Iterable[N]) -> list[list[N]]:
     listed = list(names)
@@ -32,8 +46,10 @@ def in_statements(names: Iterable[N]) -> list[list[N]]:
 class Directory:
     """Each statement commits by itself, with the fence, whatever becomes of the transaction that asked."""
 
-    def __init__(self, reach: Reach, know_of: Callable[[Iterable[int]], Awaitable[None]]) -> None:
-        self._reach, self._know_of = reach, know_of
+    def __init__(
+        self, reach: Reach, know_of: Callable[[Iterable[int]], Awaitable[None]], grid: Callable[[], Grid]
+    ) -> None:
+        self._reach, self._know_of, self._grid = reach, know_of, grid
         self._cells: list[int] = []
         self._hints: OrderedDict[Name, int] = OrderedDict()  # By name: an old one may share its key with another's.
 
@@ -47,7 +63,7 @@ class Directory:
 
     async def ask(self, wishes: Mapping[N, int | None]) -> dict[N, int]:
         """The cell of each name that has one, after claiming it for the cell that is wished, if any. Raises Away."""
-        found: Answer[N] = Answer()
+        found: Answer[N] = Answer(era_of(self._grid()))
         storable = (name for name in wishes if str(name).isprintable())
         for some in in_statements(storable):
             cells = await self.cells(claiming=any(wish is not None for wish in wishes.values()))

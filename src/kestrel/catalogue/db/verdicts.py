@@ -29,9 +29,10 @@ class Branch(NamedTuple):
     verdict: UUID
     leader: int
     cell: int
+    among: int  # How many branches the crossing has.
 
     def __str__(self) -> str:
-        return f"kestrel {self.verdict} {self.leader:d} {self.cell:d}"
+        return f"kestrel {self.verdict} {self.leader:d} {self.cell:d} {self.among:d}"
 
 
 class Verdict(NamedTuple):
@@ -42,7 +43,7 @@ class Verdict(NamedTuple):
 
 async def prepared(connection: asyncpg.Connection) -> set[Branch]:
     words = (gid.split() for (gid,) in await connection.fetch(_PREPARED))
-    return {Branch(UUID(verdict), int(leader), int(cell)) for _, verdict, leader, cell in words}
+    return {Branch(UUID(verdict), *map(int, numbers)) for _, verdict, *numbers in words}
 
 
 async def unfinished(connection: asyncpg.Connection, subjects: list[int] | None = None) -> set[Verdict]:
@@ -74,7 +75,7 @@ async def finish(reach: Reach, verdict: Verdict) -> None:
         return
     for cell in verdict.cells:
         async with reach(cell) as connection:
-            await conclude(connection, Branch(verdict.id, verdict.leader, cell), commit=True)
+            await conclude(connection, Branch(verdict.id, verdict.leader, cell, len(verdict.cells)), commit=True)
     async with reach(verdict.leader) as leader:
         await leader.execute(FORGET, verdict.id)
 

@@ -35,6 +35,7 @@ class Attachment(NamedTuple):
     children: Sequence[Did]
     author: Author
     ignore_duplicates: bool = False
+    were_members: bool = False  # When the dataset was closed. Only their cell has lost that, in a restore.
 
 
 class NewCollection(NamedTuple):
@@ -227,7 +228,7 @@ def _add_files(held: files.Held, dataset: Entry, members: list[Entry], request: 
         if dataset.id in held[member.id].datasets and not request.ignore_duplicates:
             raise FileAlreadyExists(f"{member.did} is already in {dataset.did}. Nothing was attached.")
     new = [member.id for member in members if dataset.id not in held[member.id].datasets]
-    if new:
+    if new and not request.were_members:
         check_open(dataset)
     for id_ in new:
         held[id_].datasets |= {dataset.id}

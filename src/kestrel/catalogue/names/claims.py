@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Mapping
 
-from kestrel.catalogue.db.directory import A_STATEMENT, Answer, N, in_statements
+from kestrel.catalogue.db.directory import A_STATEMENT, Answer, N, era_of, in_statements
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.model.directory import Name
 from kestrel.model.errors import ServiceUnavailable
@@ -15,7 +15,7 @@ class Elsewhere(ServiceUnavailable):
 
 def present(tx: Tx, claimed: Mapping[Did, int]) -> None:
     """Saves `require` asking again for what `homes.claim` has just answered."""
-    if isinstance(claimed, Answer):  # Not so from before there were cells.
+    if isinstance(claimed, Answer) and claimed.era == era_of(tx.grid):  # It is no Answer before there are cells.
         tx.claimed.update(claimed.items())
 
 

@@ -4,9 +4,11 @@ Any step may be repeated. See journal/restoring-cells.md.
 """
 
 import asyncio
+from collections import Counter
 from collections.abc import AsyncIterator, Collection, Iterable, Iterator
 from contextlib import asynccontextmanager, closing, contextmanager, suppress
 from functools import partial
+from itertools import chain
 from typing import Any, NamedTuple
 from uuid import UUID
 
@@ -101,12 +103,14 @@ async def mend(db: Database) -> None:
             return
         if left := await awaited(db):
             raise Conflict(f"The restore has yet to be run for cell {', '.join(map(str, left))}.")
-        await db.everywhere(_settle_crossings)
+        await _settle_crossings(db, closed)
+        closed = await _closed(db)
         await grid_changes.make(db, restore.outwait_old_tokens, long=True)
         await _pass_used_ids(db)
         await Mender(db, {cell: one.reached for cell, one in closed.items()}).mend_all()
         if any(not cell or db.grid.cells[cell].directory for cell in closed):
-            await side_by_side(_claim_again(db.cell(cell)) for cell in db.grid.cells if cell)
+            apart = any(cell.id and cell.directory for cell in db.grid.cells.values())  # Or cell 0's rows are claims.
+            await side_by_side(_claim_again(db.cell(cell)) for cell in db.grid.cells if cell or apart)
         await path_cells.refill(db)
         await lending.anew(db)
         await db.run(_open)
@@ -128,11 +132,23 @@ async def _closed(db: Database) -> dict[int, Closure]:
     return {cell: one for cell, one in (await db.everywhere(lambda each: each.read(closure))).items() if one}
 
 
-async def _settle_crossings(db: Database) -> None:
-    """One whose leader has gone back to before its verdict is void. Those that are going on need no help."""
-    for branch in await db.read(lambda tx: verdicts.prepared(tx.connection)):
+async def _settle_crossings(db: Database, closed: Collection[int]) -> None:
+    """One whose leader has gone back to before its verdict is void. Those that are going on need no help.
+
+    If another of its branches may have committed, the cell that gives its own up goes back too, and is mended.
+    """
+    found = await db.everywhere(lambda each: each.read(lambda tx: verdicts.prepared(tx.connection)))
+    branches = sorted(chain(*found.values()))
+    counts = Counter(branch.verdict for branch in branches)
+    for branch in branches:
+        if torn := branch.leader in closed and counts[branch.verdict] < branch.among:
+            with suppress(asyncpg.LockNotAvailableError):  # By the branch itself, if it has changed the grid.
+                async with db.reach(branch.cell) as connection:
+                    await connection.execute(f"BEGIN; SET LOCAL lock_timeout = '2s'; {SQL.close_now}; COMMIT")
         with suppress(asyncpg.LockNotAvailableError):
             await verdicts.settle(db.reach, branch)
+        if torn:
+            await db.cell(branch.cell).run(partial(_execute, SQL.close_now, []))
 
 
 async def _pass_used_ids(db: Database) -> None:

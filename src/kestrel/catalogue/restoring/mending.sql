@@ -2,6 +2,10 @@
 -- Setting the revision makes each connection that is open look again.
 UPDATE this_cell SET restored_with = $1, restored_to = $2, revision = revision;
 
+-- name: close_now
+UPDATE this_cell SET restored_with = ARRAY[id], restored_to = wall_clock(), revision = revision
+WHERE restored_with IS NULL;
+
 -- name: closure
 SELECT restored_with, restored_to FROM this_cell WHERE restored_with IS NOT NULL;
 
