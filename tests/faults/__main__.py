@@ -45,6 +45,7 @@ OF_A_RUN = _options(
     click.option("--without", multiple=True, help="A kind of fault, a part, catalogue, services, stores or outside."),
     click.option("--sick", is_flag=True, help="Add machines that are sick but alive. With --timed, only those."),
     click.option("--lost-site", is_flag=True, help="End with the loss of two catalogue machines, and a take-over."),
+    click.option("--lost-cell", type=int, metavar="N", help="End with the loss of that cell, and its restore."),
     TIMED,
 )
 OF_A_MACHINE = _options(
@@ -110,6 +111,7 @@ def play(
     without,
     sick,
     lost_site,
+    lost_cell,
     timed,
     start,
     system_clock,
@@ -123,11 +125,11 @@ def play(
     faults = plan(layout, seconds, without, sick=sick)
     faults = faults if timed else schedule.with_long_absences(faults, seed, layout, seconds, without)
     faults = schedule.ending_with_a_lost_site(faults, seed, layout, seconds) if lost_site else faults
+    faults = faults if lost_cell is None else schedule.ending_with_a_lost_cell(faults, layout, seconds, lost_cell)
     set_clock = clocks.system_clock(record) if system_clock else clocks.file_clock(os.environ.get("SKEWED_CLOCK"))
     until = start + seconds + CALM_SECONDS
-    users = machine.start_users(
-        here, layout, client, record, k=k, seed=seed, until=until, timed=timed, without=without, bucket=bucket
-    )
+    terms = {"timed": timed, "without": without, "bucket": bucket, "signs_in_again": lost_cell == 0}
+    users = machine.start_users(here, layout, client, record, k=k, seed=seed, until=until, **terms)
     Inflicter(here, layout, Recorder(record, "faults"), set_clock).run(faults, start, timed=timed)
     for process in users:
         process.join()
@@ -138,9 +140,12 @@ def play(
 @OF_A_MACHINE
 @click.option("--patience", default=240.0)
 @RESTORED
-def census(record, client, patience, restored, **_):
+@click.option("--lost-cell", is_flag=True, hidden=True)
+def census(record, client, patience, restored, lost_cell, **_):
     """At every site, after the play: wait for rest, and ask about everything."""
-    (machine.census_after_restore if restored else machine.census)(client, record, patience)
+    if restored:
+        return machine.census_after_restore(client, record, patience)
+    return machine.census(client, record, patience, lost_cell)
 
 
 @main.command()

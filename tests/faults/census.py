@@ -11,9 +11,15 @@ from tests.faults.terms import SUBSCRIBED
 from tests.faults.user import SCOPE
 
 BATCH = 200
+FILES_LOST = "Some files are lost"
 
 
-async def take_census(user, lines, patience):
+async def take_census(user, lines, patience, *, lost_cell=False):
+    """After a `lost_cell`, a rule may be stuck for good on an upload that was open. The checker judges which."""
+
+    def at_rest(rule):
+        return rule["state"] == "OK" or (lost_cell and FILES_LOST in (rule["error"] or "") and not rule["replicating"])
+
     calls = [line for line in lines if isinstance(line, Call)]
     rules = [call.about["rule"] for call in calls if call.op == "add rule"]
     collections = [call.about["did"] for call in calls if call.op == "create"]
@@ -30,7 +36,7 @@ async def take_census(user, lines, patience):
         await each(lambda damage: user.read(file_of(damage.path), damage.store), damaged)
         answers = await each(user.progress, batches)
         settled = all(
-            call.done and all(id_ not in mortal and rule["state"] == "OK" for id_, rule in call.answer.items())
+            call.done and all(id_ not in mortal and at_rest(rule) for id_, rule in call.answer.items())
             for call in answers
         )
         settled = settled and (not drains or await user.drained())
@@ -47,6 +53,10 @@ async def take_census(user, lines, patience):
         await user.drained(final=True)
     await each(lambda name: user.list_files(name, final=True), collections)
     await each(lambda name: user.look_up([name], final=True), collections)
+    if lost_cell:
+        finished = (call for call in calls if call.op == "finish" and call.done)
+        confirmed = {call.about["file"] for call in finished if call.answer[0]["state"] == "available"}
+        await each(lambda name: _look_for(user, name), confirmed)
     subscribed = [name for name in collections if name.startswith(SUBSCRIBED)]
     await each(user.labels, subscribed)
     await each(lambda name: user.list_rules(name, final=True), subscribed)
@@ -56,6 +66,12 @@ async def take_census(user, lines, patience):
     for reader, cursor in {call.about["reader"]: call.answer["cursor"] for call in pages}.items():
         await _finish_feed(user, reader, cursor, time.monotonic() + patience)
     await user.session.call("check", "POST", "/v1/check")
+
+
+async def _look_for(user, name):
+    await user.session.call(
+        "after the loss", "POST", "/replicas/list", {"dids": [{"scope": SCOPE, "name": name}]}, file=name
+    )
 
 
 async def _written_off(user, **about):

@@ -13,6 +13,7 @@ from tests.faults import (
     bystanders,
     further_checks,
     leaving_checks,
+    lost_cell,
     operator_stories,
     restoring,
     side_checks,
@@ -29,15 +30,18 @@ LONGEST_STEP = 30  # Seconds from a decision to its commit: a transaction's 20, 
 class Verdict:
     cases: Counter
     breaches: dict[str, list[str]]
+    excused: Counter  # What a lost cell's backup lacked.
 
 
 def judge(history, *, waits=True):
     """Without `waits`, calls need not be answered in time, as suits a machine that is busy with other work."""
-    verdict = Verdict(Counter(), defaultdict(list))
+    verdict, loss = Verdict(Counter(), defaultdict(list), Counter()), lost_cell.Loss.of(history)
     for check in CHECKS + answer_checks.OF_WAITS * waits:
         for promise, complaint in check(history):
             verdict.cases[promise] += 1
-            if complaint:
+            if complaint and loss and loss.excuses(promise, complaint):
+                verdict.excused[promise] += 1
+            elif complaint:
                 verdict.breaches[promise].append(complaint)
     return verdict
 
@@ -372,5 +376,6 @@ CHECKS = [
     bystanders.refusals_name_a_cell_that_is_needed,
     *operator_stories.CHECKS,
     restoring.a_restore_loses_no_file,
+    lost_cell.a_lost_cell_comes_back,
     single_tries.single_tries_are_told_the_truth,
 ]

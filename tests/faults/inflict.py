@@ -20,6 +20,7 @@ from tests.faults.schedule import (
     BARE,
     CELL_CUT_OFF,
     CELL_KILLED,
+    CELL_LOST,
     CHILDREN,
     CUTS,
     DAEMONS,
@@ -182,6 +183,9 @@ class Inflicter:
         if kind == CELL_CUT_OFF:
             peers = [host for host in all_hosts(self._layout) if host not in own]
             return self._host in own and (network.cut(peers, incoming=True, outgoing=True), None)
+        if kind == CELL_LOST:
+            others = [host for host in all_hosts(self._layout) if host != self._host]
+            return self._node and (self._without_power(others, destroyed=True), None)
         if kind == APART:
             between = self._layout["services"][-1]
             peers = [host for host in machines_of(self._layout, other) if host != between]

@@ -8,6 +8,7 @@ import sys
 import tempfile
 import time
 import warnings
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext
 from itertools import chain
 from pathlib import Path
@@ -19,9 +20,9 @@ from kestrel.launcher.directory import Directory
 from kestrel.launcher.ports import free_ports
 from tests.faults import bucket, clocks, network, power, restoring
 from tests.faults.deployment import store_names, write_cluster_file
-from tests.faults.layout import all_hosts, nodes_of, on_network
+from tests.faults.layout import all_hosts, daemons_of, nodes_of, on_network
 from tests.faults.record import Recorder
-from tests.faults.schedule import CELL_CUTS, CUTS, OVERLOAD, POWER, SICK_CUTS, SICK_DISKS, SPLITS
+from tests.faults.schedule import CELL_CUTS, CUTS, LOST_CELL_SECONDS, OVERLOAD, POWER, SICK_CUTS, SICK_DISKS, SPLITS
 from tests.faults.terms import BUCKET, DRAINED
 
 
@@ -78,6 +79,7 @@ def run_here(
     without=(),
     sick=False,
     lost_site=False,
+    lost_cell=None,
     distance=0,
     timed=False,
     wide=False,
@@ -90,8 +92,8 @@ def run_here(
     hosts, nodes = all_hosts(layout), [nodes_of(layout, cell) for cell in range(cells)]
     ports = dict(zip(("api", "postgres", "patroni", "etcd", "etcd_peer", "stores"), free_ports(6), strict=True))
     home = Directory(folder / "home")
-    restores = wide and not timed and "restore" not in without
-    settings = ({"backup.to": folder / "backup"} if restores else {}) | (settings or {})
+    restores = wide and not timed and "restore" not in without and lost_cell is None
+    settings = ({"backup.to": folder / "backup"} if restores or lost_cell is not None else {}) | (settings or {})
     cluster_file, s3 = write_cluster_file(folder, layout, settings, ports, timed=timed), not (timed or "s3" in without)
     s3_at = layout["stores"][0], *free_ports(1)
     with (folder / "grid.toml").open("a") as grid:
@@ -141,24 +143,43 @@ def run_here(
             planted = {"PYTHONPATH": os.pathsep.join(path), "PLANTED_BUG": plant} if plant else {}
             return planted | (clocks.preloaded(folder, host) if skewed else {})
 
+        def bring_back(cell, lost_at):
+            """By docs/backup.md, while the users go on."""
+            time.sleep(lost_at + 10 - time.time())
+            restarted = [*daemons_of(layout, cell), *layout["lookups"] * (not cell)]
+            everywhere(restarted, lambda _, root: ["kestrel", "down", "--dir", root])
+            for host in set(hosts) - set(nodes[cell]):
+                subprocess.run([*prefixes[host], "rm", "-f", home.machine(host).at(cell).catalogue_id], check=True)
+            with ThreadPoolExecutor() as thread:
+                starting = thread.submit(everywhere, restarted, lambda _, root: [*up, root], environment)
+                operator.restore_cell(settings["backup.to"], cell, stores, patience)
+                starting.result()
+
+        assert own_disks or lost_cell is None, "Losing a cell needs root and a loop device."
+        operator = restoring.Operator(prefixes, home, nodes, Recorder(folder / "record", "restore"))
+        stores = [*store_names(layout), DRAINED, *[BUCKET] * s3]
         everywhere([*chain(*nodes)] if own_disks else [], lambda _, root: ["tests.faults.power", root])
         try:
             up = ["kestrel", "up", "--detach", f"--until-exit-of={os.getpid()}", "--dir"]
             everywhere(hosts, lambda _, root: [*up, root], environment)
             options = [f"--start={(start := time.time() + 8)}", f"--seconds={seconds}", f"--seed={seed}", f"-k{k}"]
             options += ["--sick"] * sick + ["--wide"] * wide + ["--lost-site"] * lost_site + ["--bucket"] * s3
+            options += [f"--without={each}" for each in without] + ["--timed"] * timed
             try:
-                step("play", hosts, *options, *(f"--without={each}" for each in without), *["--timed"] * timed)
-                step("census", layout["stores"], f"--patience={patience}")
+                if lost_cell is None:
+                    step("play", hosts, *options)
+                else:
+                    with ThreadPoolExecutor() as thread:
+                        playing = thread.submit(step, "play", hosts, *options, f"--lost-cell={lost_cell}")
+                        bring_back(lost_cell, start + seconds - LOST_CELL_SECONDS)
+                        playing.result()
+                step("census", layout["stores"], f"--patience={patience}", *["--lost-cell"] * (lost_cell is not None))
             finally:  # The record of a run that broke off needs the stores' side too.
                 step("gather", layout["stores"])
                 gather_bucket()
             if restores:
                 moment = start + seconds * random.Random(f"{seed}/restore").uniform(0.3, 0.9)
-                operator = restoring.Operator(prefixes, home, nodes, Recorder(folder / "record", "restore"))
-                if operator.restore(
-                    settings["backup.to"], moment, [*store_names(layout), DRAINED, *[BUCKET] * s3], patience
-                ):
+                if operator.restore(settings["backup.to"], moment, stores, patience):
                     step("census", layout["stores"], f"--patience={patience}", "--restored")
                     step("gather", layout["stores"], "--restored")
                     gather_bucket(restored=True)

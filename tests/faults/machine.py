@@ -22,7 +22,7 @@ from tests.faults.workload import Workload, files_under
 K_A_PROCESS = 1.5
 
 
-def start_users(machine, layout, config_file, record, *, k, seed, until, timed, without, bucket):
+def start_users(machine, layout, config_file, record, *, k, seed, until, timed, without, bucket, signs_in_again):
     """Returns their processes. The load is shared between the sites."""
     roots = {store: machine.directory.store_root(store) for store in machine.stores if store.startswith("DISK")}
     share = k / len(layout["stores"])
@@ -41,11 +41,15 @@ def start_users(machine, layout, config_file, record, *, k, seed, until, timed, 
             if audits:
                 await workload.see_a_dark_file_go()
 
-        _as_user(config_file, record, play, proxy="proxy" not in without)
+        _as_user(config_file, record, play, proxy="proxy" not in without, signs_in_again=signs_in_again)
 
     def stand_by():
         rng, disks = random.Random(f"{seed}/{min(roots)}/bystander"), store_names(layout)[:-1]
-        _as_user(config_file, record, lambda user: Bystander(user.session, rng, disks).run(until))
+
+        async def probe(user):
+            await Bystander(user.session, rng, disks).run(until)
+
+        _as_user(config_file, record, probe, signs_in_again=signs_in_again)
 
     forked = multiprocessing.get_context("fork").Process
     processes = [forked(target=work, args=[number]) for number in range(count)]
@@ -55,8 +59,9 @@ def start_users(machine, layout, config_file, record, *, k, seed, until, timed, 
     return processes
 
 
-def census(config_file, record, patience):
-    _as_user(config_file, record, lambda user: take_census(user, read_record(record, "users"), patience))
+def census(config_file, record, patience, lost_cell):
+    lines = read_record(record, "users")
+    _as_user(config_file, record, lambda user: take_census(user, lines, patience, lost_cell=lost_cell))
 
 
 def census_after_restore(config_file, record, patience):
@@ -64,9 +69,9 @@ def census_after_restore(config_file, record, patience):
     _as_user(config_file, record, lambda user: restoring.take_census(user, lines, patience))
 
 
-def _as_user(config_file, record, work, *, proxy=False):
+def _as_user(config_file, record, work, **manner):
     async def main():
-        async with Session(config_file, Recorder(record, "users"), proxy=proxy) as session:
+        async with Session(config_file, Recorder(record, "users"), **manner) as session:
             await session.sign_in(ACCOUNTS)
             await work(User(session))
 

@@ -35,6 +35,8 @@ def print_verdict(history, verdict):
     print(f"{'cases':>9} breaches")
     for promise, count in sorted(verdict.cases.items()):
         print(f"{count:>9} {len(verdict.breaches.get(promise, [])):>8} {promise}")
+    for promise, count in sorted(verdict.excused.items()):
+        print(f"{count:>9} went with the lost cell: {promise}")
     for promise, complaints in verdict.breaches.items():
         print(f"\nBREACH of: {promise}", *(f"  {complaint[:1500]}" for complaint in complaints[:3]), sep="\n")
 

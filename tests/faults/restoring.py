@@ -14,12 +14,14 @@ import sys
 import time
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
+from configparser import ConfigParser
 from datetime import UTC, datetime
 
+from kestrel.client.private_files import write_private
 from tests.faults.census import each
 from tests.faults.history import file_of
 from tests.faults.record import Call
-from tests.faults.user import SCOPE
+from tests.faults.user import ACCOUNTS, SCOPE
 
 DELETING_SECONDS = 30  # For which the restored catalogue may do its worst.
 _TO_MAKE_AGAIN = {  # All that the stories change of a store.
@@ -48,6 +50,22 @@ class Operator:
         if not (all(call.done for call in others) and (restored := restore(0)).done):
             return False
         return self._go_on(restored, stores, patience)
+
+    def restore_cell(self, backup, cell, stores, patience):
+        """Once it has servers again. Until they all answer, the command refuses."""
+        words = ["restore", backup, "--cell", cell, "--yes", "--dir", self._folders[cell]]
+        if (restored := self._run(words, patience, cell)).done:
+            if not cell:
+                self._give_access_back(patience)
+            self._go_on(restored, stores, patience)
+
+    def _give_access_back(self, patience):
+        new, own = ConfigParser(interpolation=None), ConfigParser(interpolation=None)
+        new.read_string(subprocess.check_output([*self._prefixes[0], "cat", self._folders[0] / "rucio.cfg"], text=True))
+        own.read_string(text := self._home.client_config.read_text())
+        write_private(self._home.client_config, text.replace(own["client"]["password"], new["client"]["password"]))
+        for account in ACCOUNTS:
+            self._run(["account", "suspend", account, "--undo"], patience)
 
     def _go_on(self, restored, stores, patience):
         for store, changes in self._lost_changes(restored.answer, restored.about["cell"]).items():
@@ -133,7 +151,8 @@ def a_restore_loses_no_file(h):
         # The operator ends a downtime that has come back only so that it hides no other breach.
         wrong = changes.keys() != {"draining"}
         yield "Restoring keeps the present downtimes, and loses only drains", wrong and f"{store} lacks {changes}"
-    if not any(call.done and "resume" in call.about["words"] for call in h.calls["command"]):
+    words = {word for call in h.calls["command"] if call.done for word in call.about["words"]}
+    if "resume" not in words or "--cell" in words:  # The census then comes afterwards, and all checks judge it.
         return
     sound, answers = defaultdict(set), {call.about["file"]: call for call in h.calls["restored"]}
     in_all_states = {call.about["file"]: call for call in h.calls["restored states"]}

@@ -94,6 +94,8 @@ OUTSIDE += CELL_CUTS
 LONG_ABSENCE_SECONDS = 25  # Longer than any call waits for a cell, and than its shares of the stores' slots last.
 LONG_ABSENCE_EVERY = 120
 CALM_BEFORE_SECONDS = 20
+CELL_LOST = "cell lost"  # Its three machines are destroyed at once, and come back empty.
+LOST_CELL_SECONDS = 100  # Before the end of a run. The operator then restarts machines, so there is no other fault.
 
 
 @dataclass(frozen=True)
@@ -110,7 +112,7 @@ class Planned:
 def draw(seed, layout, seconds, without=(), *, sick=False, wide=False):
     """Each cell's catalogue has one fault at a time, and so has each other machine. Those lanes overlap freely.
 
-    The cells' catalogues together have as many faults as one alone, or a call that needs them all would never end.
+    The more cells there are, the longer each rests, or a call that needs them all would never end.
     """
     lanes = [("catalogue", ["primary"] * 3 + layout["catalogue"], 0)]
     lanes += [(group, [host], 0) for group in ("services", "stores") for host in layout[group]]
@@ -125,7 +127,7 @@ def draw(seed, layout, seconds, without=(), *, sick=False, wide=False):
         menu = [entry for entry in menu if not {group, *entry} & {*without, *["api"] * bool(cell)}]
         while menu:
             if others and group == "catalogue":
-                now += rng.uniform(0, len(others) * (sum(GAPS[group]) + sum(SECONDS[group])))
+                now += rng.uniform(0, len(others) * sum(GAPS[group]))
             deck = deck or rng.sample(menu, len(menu))  # Dealt, not drawn, so that a run meets every kind soon.
             at, lasts = now + rng.uniform(*GAPS[group]), rng.uniform(*SECONDS[group])
             kind, part = deck.pop()
@@ -161,6 +163,12 @@ def with_long_absences(faults, seed, layout, seconds, without=()):
         faults = _calm(faults, layout, at - CALM_BEFORE_SECONDS, at + LONG_ABSENCE_SECONDS + 3)
         faults.append(Planned(at, LONG_ABSENCE_SECONDS, kind, "cell", "cell", 0.0, rng.choice(others)))
     return sorted(faults, key=lambda fault: fault.at)
+
+
+def ending_with_a_lost_cell(faults, layout, seconds, cell):
+    at = seconds - LOST_CELL_SECONDS
+    faults = [f for f in _calm(faults, layout, at - CALM_BEFORE_SECONDS, seconds) if f.at + f.seconds < at + 5]
+    return sorted([*faults, Planned(at, 8, CELL_LOST, "cell", "cell", 0.0, cell)], key=lambda fault: fault.at)
 
 
 def one_at_a_time(layout, seconds, without=(), *, sick=False):

@@ -50,16 +50,23 @@ class Session:
     The last server gets only questions. On a deposed primary, writes that cannot commit would use up its connections.
     """
 
-    def __init__(self, config_file, recorder, *, proxy=False):
-        """With `proxy`, some tries of writes are held back or lose their answer, and the client sees a failure."""
-        config = configparser.ConfigParser(interpolation=None)
-        config.read(config_file)
-        self._config = config["client"]
+    def __init__(self, config_file, recorder, *, proxy=False, signs_in_again=False):
+        """With `proxy`, some tries of writes are held back or lose their answer, and the client sees a failure.
+
+        It `signs_in_again` only if cell 0 is to be restored, which ends all sign-ins.
+        """
+        self._config_file, self._signs_in_again, self._signing_in = config_file, signs_in_again, asyncio.Lock()
         self._servers = self._config["kestrel_hosts"].split()
         self._numbers = itertools.count()
         self._tokens = {}
         self._proxy, self._held = proxy, set()
         self.recorder = recorder
+
+    @property
+    def _config(self):
+        config = configparser.ConfigParser(interpolation=None)
+        config.read(self._config_file)
+        return config["client"]
 
     async def __aenter__(self):
         context = ssl.create_default_context(cafile=self._config["ca_cert"])
@@ -75,6 +82,13 @@ class Session:
         login = {"username": self._config["username"], "password": self._config["password"]}
         self._tokens["root"] = (await self._secret("/v1/login", login))["token"]
         self._tokens |= (await self._secret("/v1/tokens", {"accounts": accounts}))["tokens"]
+
+    async def _sign_in_again(self):
+        if not self._signing_in.locked():
+            async with self._signing_in:
+                with suppress(AssertionError):  # The operator has yet to give access back.
+                    await self.sign_in([name for name in self._tokens if not name.startswith(("root", "token-"))])
+                await asyncio.sleep(3)
 
     @asynccontextmanager
     async def another_token(self, account):
@@ -126,7 +140,10 @@ class Session:
                 if self._proxy and writes and random.random() < MEDDLED_SHARE:
                     await self._meddle(call, send)
                 response, content = await send()
-                if response.status not in REPEATED or call.op in (ONCE, PROBE):
+                if response.status == 401 and self._signs_in_again and _is_renewable(account, path, body):
+                    await self._sign_in_again()
+                    headers["X-Rucio-Auth-Token"] = self._tokens[account]
+                elif response.status not in REPEATED or call.op in (ONCE, PROBE):
                     call.answered, call.status, call.answer = time.time(), response.status, _decode(response, content)
                     return call
                 call.failed_tries.append(str(response.status))
@@ -163,6 +180,12 @@ class Session:
                 _unsigned(_decode(response, content)),
             )
             self.recorder.write(late)
+
+
+def _is_renewable(account, path, body):
+    """Not a story's own token, nor the calls that sign in."""
+    signing_in = path == "/v1/login" or (path == "/v1/tokens" and len(body["accounts"]) > 1)
+    return not (signing_in or account.startswith("token-"))
 
 
 def _decode(response, content):

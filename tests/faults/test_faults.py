@@ -5,10 +5,12 @@ from itertools import product
 import pytest
 
 from tests.faults import network, power, report
+from tests.faults.bystanders import cell_in
 from tests.faults.checker import judge
 from tests.faults.history import History
 from tests.faults.local import kept_if_it_fails, run_here
 from tests.faults.record import read_record
+from tests.faults.schedule import ABSENCES
 
 
 @pytest.mark.slow
@@ -51,3 +53,14 @@ def test_no_promise_breaks_when_a_site_is_lost():
         report.print_verdict(history, verdict := judge(history, waits=False))
         assert not verdict.breaches
         assert [fault.kind for fault in history.faults].count("lost site") == 3
+
+
+@pytest.mark.slow
+@pytest.mark.timeout(1200)
+def test_no_promise_breaks_on_three_cells_while_one_is_away():
+    with kept_if_it_fails() as folder:
+        history = History(read_record(run_here(folder, seed="ci", seconds=60, k=0.2, cells=3, without=["s3"])))
+        report.print_verdict(history, verdict := judge(history, waits=False))
+        assert not verdict.breaches
+        assert any(fault.kind in ABSENCES and fault.cell for fault in history.faults)
+        assert {cell_in(path) for _, _, _, _, path in history.listings()} == {0, 1, 2}

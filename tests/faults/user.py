@@ -28,7 +28,7 @@ class User:
     def __init__(self, session):
         self.session = session
         self._call = session.call
-        self._erased = {}
+        self._erased, self._rereading = {}, ""
 
     async def create(self, name, kind="DATASET"):
         call = await self._call("create", "POST", f"/dids/{SCOPE}/{name}", {"type": kind}, account=OWNER, did=name)
@@ -192,9 +192,12 @@ class User:
         await self._call("forbidden", "POST", "/v1/uploads", body, account=OWNER)
 
     async def read_feed(self, reader, cursor, **about):
-        """Returns the next cursor, and whether there may be more."""
+        """Returns the next cursor, and whether there may be more. After a restore it begins anew, as another reader."""
         path = f"/v1/events?kind=rule.added&kind=rule.removed&kind=replica&limit=5000&after={cursor}"
-        call = await self._call("events", "GET", path, reader=reader, **about)
+        call = await self._call("events", "GET", path, reader=reader + self._rereading, **about)
+        if call.status == 410:
+            self._rereading += "" if about.get("final") else " again"
+            return "start", not about.get("final")
         return (call.answer["cursor"], call.answer["more"]) if call.done else (cursor, True)
 
     async def sign_in_and_out(self, pause):

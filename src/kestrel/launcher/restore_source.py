@@ -25,8 +25,8 @@ from kestrel.launcher.restoring_cells import Fellowship
 from kestrel.model.errors import KestrelError
 
 _UNSEEN = (
-    "This cluster cannot know what was undone or revoked after the backup's end. So erasures will be called off, and "
-    "only root will be able to sign in. If you know that nothing was, interrupt this and add --trust-backup."
+    "This cluster cannot know what was undone or revoked after the backup's end. So erasures will be called off{}. "
+    "If you know that nothing was, interrupt this and add --trust-backup."
 )
 
 
@@ -105,7 +105,7 @@ async def _dumped(
     ends = {one: [*one.cuts()] for one in beside if one == chosen or one.number > chosen.number}
     unseen = await _unseen(admin_url := plan.groups(directory)[directory.cell].admin_url, ends)
     if unseen and not trusted:
-        say(_UNSEEN)
+        say(_UNSEEN.format("" if directory.cell else ", and only root will be able to sign in"))
     with _workplace(directory) as work:
         moment = await replay.dump(folder, to, work / "dump", plan.sizing, say)
         later, notes, read = None, [], dict[Series, list[Cut]]({one: [] for one in beside if unseen})
