@@ -212,3 +212,18 @@ def test_a_bad_file_of_keys_is_refused_and_not_quoted(text):
     with pytest.raises(InvalidObject) as raised:
         read_credentials(text.encode())
     assert "hush" not in raised.value.message
+
+
+@pytest.mark.parametrize(
+    "line",
+    ["{} = {}\r\n", "{} = {}\r", '{} = "{}"\n', "{}='{}'\n", "{} = {}  # ours\n", '{} = "{}" ; ours\n'],
+)
+def test_a_file_of_keys_is_read_as_people_save_it(line):
+    values = {"aws_access_key_id": "a", "aws_secret_access_key": "h#u;s'h%=", "region": "eu-central-2"}
+    text = "[default]" + line[-1] + "".join(line.format(*pair) for pair in values.items())
+    assert read_credentials(text.encode("utf-8-sig")) == AccessKeys(*values.values())
+
+
+def test_a_file_of_keys_in_another_encoding_is_refused_for_that():
+    with pytest.raises(InvalidObject, match="UTF-8"):
+        read_credentials("[default]\naws_access_key_id = a\naws_secret_access_key = b".encode("utf-16"))

@@ -1,6 +1,7 @@
 """The keys of an S3 store. They come only from the operator: nothing looks for any."""
 
 import configparser
+import io
 import re
 
 import msgspec
@@ -8,6 +9,7 @@ import msgspec
 from kestrel.model.errors import InvalidObject
 
 _WORD = re.compile(r"[!-~]{1,256}")
+_QUOTED = re.compile(r"""^(["'])(.*)\1$""")
 
 
 class AccessKeys(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -29,13 +31,16 @@ class AccessKeys(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 def read_credentials(content: bytes) -> AccessKeys:
     """From a file like AWS's. No error quotes it."""
-    profiles = configparser.ConfigParser(interpolation=None)
+    profiles = configparser.ConfigParser(interpolation=None, inline_comment_prefixes=("#", ";"))
     try:
-        profiles.read_string(content.decode("utf-8-sig"))
+        profiles.read_file(io.TextIOWrapper(io.BytesIO(content), "utf-8-sig"))
         names = profiles.sections()
-        profile = profiles[names[0] if len(names) == 1 else "default"]
+        stated = profiles[names[0] if len(names) == 1 else "default"]
+        profile = {key: _QUOTED.sub(r"\2", value) for key, value in stated.items()}
         id_, secret = profile["aws_access_key_id"], profile["aws_secret_access_key"]
-    except (configparser.Error, UnicodeDecodeError, KeyError):
+    except UnicodeDecodeError:
+        raise InvalidObject("The file of keys is not UTF-8 text. Save it as UTF-8.") from None
+    except (configparser.Error, KeyError):
         raise InvalidObject(
             "The file of keys needs one profile, or one named [default], "
             "with aws_access_key_id and aws_secret_access_key."
