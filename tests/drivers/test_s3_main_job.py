@@ -213,3 +213,27 @@ def test_keys_can_be_changed_and_never_show(cluster, server, tmp_path):
     texts += [str(cluster.sql("SELECT * FROM events")), *(log.read_text() for log in cluster.dir.glob("logs/*.log"))]
     assert any("keys [hidden] -> [hidden]" in text for text in texts)
     assert not any("be-shown" in text for text in texts)
+
+
+def test_the_stock_client_is_told_that_it_needs_https(cluster, server, rucio):
+    url = server.bucket().store.url.replace("https:", "http:")
+    cluster.cli("store", "add", "PLAIN", "--kind", "s3", "--url", url, "--keys", server.keys_file)
+    file = {"scope": "ann", "name": "plain", "bytes": 1, "adler32": "00000001", "state": "C"}
+    with pytest.raises(RucioError, match="has no TLS"):
+        rucio.add_replicas("PLAIN", [file])
+
+
+def test_a_restore_keeps_the_newer_keys(start_cluster, tmp_path):
+    cluster = start_cluster(grid="stores.HOME = {}", cells=2)
+    with Seaweed(tmp_path / "s3") as server:
+        (revoked := tmp_path / "keys").write_text(server.keys_file.read_text().replace(KEYS.secret, f"{KEYS.secret}2"))
+        cluster.cli("store", "add", "S3", "--kind", "s3", "--url", server.bucket().store.url, "--keys", revoked)
+        cluster.cli("backup", tmp_path / "backup")
+        cluster.cli("store", "set", "S3", "--keys", server.keys_file)
+        restored = cluster.cli("restore", tmp_path / "backup", "--yes", timeout=None)
+        has_them = partial(cluster.sql, "SELECT FROM stores WHERE keys = %s", [KEYS.packed()])
+        wait_until(lambda: has_them(cell=0) and has_them(cell=1))
+        cluster.cli("store", "test", "S3")
+    assert "S3 keeps its newer keys" in restored.stdout + restored.stderr
+    files = [*cluster.dir.rglob("lost-*.csv"), *cluster.dir.rglob("logs/*.log")]
+    assert not any("be-shown" in text for text in [restored.stdout, restored.stderr, *(f.read_text() for f in files)])

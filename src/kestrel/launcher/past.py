@@ -130,7 +130,7 @@ class Past:
             return []
         notes = []
         for rights in served:
-            notes += await revocations.repeat(tx, rights._replace(keys=[]) if stale else rights)
+            notes += await revocations.repeat(tx, rights._replace(keys=[], store_keys=[]) if stale else rights)
         if self._later and self._later.founded_at == line:
             notes += await revocations.repeat(tx, self._later)
         if not self._trusted and (missing or not self._live_is_read):

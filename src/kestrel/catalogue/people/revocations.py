@@ -24,6 +24,7 @@ Rows = list[tuple[object, ...]]
 class Access(NamedTuple):
     founded_at: datetime  # Tells one cluster's line of catalogues from another's.
     keys: Rows
+    store_keys: Rows  # Of S3 stores, by URL.
     accounts: Rows
     members: Rows
     leavers: Rows
@@ -33,13 +34,12 @@ class Access(NamedTuple):
 
 
 async def read(tx: Tx) -> Access:
-    queries = (SQL.keys, SQL.accounts, SQL.members, SQL.leavers, SQL.registrars, SQL.webhooks)
-    keys, accounts, members, leavers, registrars, webhooks = [
+    queries = (SQL.keys, SQL.store_keys, SQL.accounts, SQL.members, SQL.leavers, SQL.registrars, SQL.webhooks)
+    keys, store_keys, accounts, members, leavers, registrars, webhooks = [
         list(map(tuple, await tx.rows(query))) for query in queries
     ]
-    return Access(
-        await tx.value(SQL.founded_at, ROOT), keys, accounts, members, leavers, registrars, webhooks, await _trust(tx)
-    )
+    founded_at = await tx.value(SQL.founded_at, ROOT)
+    return Access(founded_at, keys, store_keys, accounts, members, leavers, registrars, webhooks, await _trust(tx))
 
 
 async def repeat(tx: Tx, newer: Access) -> list[str]:
@@ -59,6 +59,7 @@ async def repeat(tx: Tx, newer: Access) -> list[str]:
     revoked = await tx.rows(SQL.drop_registrars, *_columns(newer.registrars, 3))
     removed = await tx.column(SQL.drop_webhooks, *_columns(newer.webhooks, 3))
     return [
+        *(f"{name} keeps its newer keys." for (name,) in await tx.for_all(SQL.set_store_keys, newer.store_keys)),
         *(f"{name} stays shut out." for (name,) in (*newcomers, *await tx.for_all(SQL.shut_out, newer.accounts))),
         *(f"{name} is still no administrator." for (name,) in await tx.for_all(SQL.demote, newer.accounts)),
         *(f"{who} stays out of {name}." for who, name in await tx.rows(SQL.drop_members, identities, accounts, ROOT)),

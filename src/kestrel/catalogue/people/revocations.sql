@@ -4,6 +4,10 @@ SELECT created_at FROM accounts WHERE name = $1;
 -- name: keys
 SELECT id, private_pem, signs_from FROM signing_keys;
 
+-- name: store_keys
+-- A catalogue that was never migrated lacks the column.
+SELECT url, to_jsonb(s) ->> 'keys' FROM stores s WHERE to_jsonb(s) ->> 'keys' IS NOT NULL;
+
 -- name: accounts
 SELECT name, status, admin, kind FROM accounts;
 
@@ -22,6 +26,10 @@ DELETE FROM signing_keys;
 
 -- name: add_keys
 INSERT INTO signing_keys SELECT * FROM unnest($1::text[], $2::text[], $3::timestamptz[]);
+
+-- name: set_store_keys
+UPDATE stores s SET keys = n.keys FROM unnest($1::text[], $2::text[]) n (url, keys)
+WHERE s.url = n.url AND s.keys <> n.keys RETURNING s.name;
 
 -- name: add_shut_out
 INSERT INTO accounts (name, kind, status)
