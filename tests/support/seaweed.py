@@ -86,7 +86,11 @@ class Seaweed:
             with suppress(requests.RequestException):
                 bucket.call("PUT", None)
                 bucket.plant("first", bytes(5000)).unlink()
-                return bucket.call("DELETE", "first", bucket.plant_part("first", bytes(5000))).ok
+                bucket.plant_part("first", bytes(5000))
+                begun = re.findall("<UploadId>(.*?)</UploadId>", bucket.call("GET", None, {"uploads": ""}).text)
+                for id_ in begun:  # Those of tries that failed, too.
+                    bucket.call("DELETE", "first", {"uploadId": id_})
+                return not bucket.unfinished()
 
         wait_until(takes_bytes, 120, every=0.2)
         return bucket
