@@ -45,6 +45,11 @@ its own. The ticket is in the path, since a bearer header would follow the redir
 A look-up signs a URL for each replica, on the API's event loop. The signature is one function of the standard library's `hmac`, and a
 real server checks it in every test. Requests share the WebDAV driver's connections, limits and handling of busy stores.
 
+## In the fault test
+The checker at first took no URL at S3 for a client's path. That hid three things: an upload aborted though it was whole, a URL
+that writes the object itself, and a second completion that changes the bytes. Now the gate records a user's part at a path of
+its own, its completion as a move and its abort as a deletion, so the checker has no case for S3.
+
 ## Wrong guesses
 - SeaweedFS seemed ready 3 s after its start, when it took an object. The first part then hung for 15 s: parts have volumes of
   their own, and it makes no more until it has waited for its volume servers. The tests now wait for a part.

@@ -17,7 +17,7 @@ from yarl import URL
 from kestrel.launcher.directory import Directory
 from tests.faults import network
 from tests.faults.record import Kept, OnDisk, Recorder, StoreEvent
-from tests.faults.terms import BUCKET
+from tests.faults.terms import BUCKET, FROM_A_USER, path_of_part
 from tests.faults.user import SCOPE
 from tests.support import seaweed
 
@@ -50,23 +50,36 @@ class Gate:
     def __init__(self, bucket, recorder, http):
         self._bucket, self._recorder, self._http = bucket, recorder, http
         self._turns = defaultdict(asyncio.Lock)  # So that what lies at a path after a change is that change's doing.
-        self._completed, self._written_at = set(), {}
+        self._parts, self._written_at = {}, {}
 
     async def serve(self, request):
+        """A user's part is recorded at a path of its own, from which its completion moves it."""
         path, body, write = request.path.removeprefix("/data/"), await request.read(), request.query.get("uploadId")
-        if not path.startswith(f"{SCOPE}/") or request.method != ("POST" if write else "DELETE"):
+        if not path.startswith(f"{SCOPE}/") or request.method in ("GET", "HEAD") or "uploads" in request.query:
             return await self._pass_on(request, body)
+        part = path_of_part(path, write)
         async with self._turns[path]:
             before, began = await self._facts(path), time.time()
             answer = await self._pass_on(request, body)
             after = await self._facts(path)
-            if write and after and answer.status == 200 and write not in self._completed:
-                self._completed.add(write)
+
+            def record(op, at, facts, outcome="ok", **more):
+                self._recorder.write(StoreEvent(began, BUCKET, op, at, *facts, outcome, **more))
+
+            if write and request.method == "PUT" and answer.status == 200 and FROM_A_USER in request.headers:
+                self._parts[part] = len(body), zlib.adler32(body)
+                record("put", part, self._parts[part])
+            elif request.method == "DELETE" and part in self._parts and answer.status < 300:
+                record("delete", part, (self._parts.pop(part)[0], None))
+
+            if after and not before and request.method == "POST" and self._parts.pop(part, None) == after:
                 self._written_at[path] = began
-                self._recorder.write(StoreEvent(began, BUCKET, "copy", path, *after, "ok"))
-            elif not write and not after:
-                size, outcome = (before[0], "ok") if before else (None, "missing")
-                self._recorder.write(StoreEvent(began, BUCKET, "delete", path, size, None, outcome))
+                record("move", path, after, source=part)
+            elif after and (after != before or (request.method == "PUT" and not write and answer.status == 200)):
+                self._written_at[path] = began
+                record("copy" if request.method == "POST" else "put", path, after)
+            elif not after and (before or (request.method == "DELETE" and not write)):
+                record("delete", path, (before and before[0], None), "ok" if before else "missing")
         return answer
 
     async def _pass_on(self, request, body):

@@ -12,7 +12,7 @@ from msgspec import structs
 from msgspec.structs import replace
 
 from tests.faults.record import NEVER, BareEvent, Call, Damage, Fault, Kept, OnDisk, Rejoined, StoreEvent
-from tests.faults.terms import BUCKET, ERASURE_WINDOW
+from tests.faults.terms import ERASURE_WINDOW
 
 LONGEST_WAIT = 90  # The census outwaits a clock that was this many seconds ahead.
 TIMERS = 40  # Seconds after a call in which Kestrel may still begin a wait for it.
@@ -93,8 +93,7 @@ class History:
             for call in self.calls["upload"]
         }
         self.copies = {}
-        puts = (call.about for call in self.calls["put"] if call.about["store"] != BUCKET)  # There they write no path.
-        self._given = {(put["store"], put["path"]) for put in puts}
+        self._given = {(call.about["store"], call.about["path"]) for call in self.calls["put"]}
         self.rules = {}
         self.rules_on = defaultdict(list)
         self.children = defaultdict(dict)

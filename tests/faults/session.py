@@ -11,12 +11,13 @@ import time
 import zlib
 from contextlib import asynccontextmanager, suppress
 from functools import partial
-from urllib.parse import urlsplit
+from urllib.parse import parse_qsl, urlsplit
 
 import aiohttp
 import msgspec
 
 from tests.faults.record import NEVER, Call
+from tests.faults.terms import FROM_A_USER, path_of_part
 
 TRY_SECONDS = 4  # With the wait for a connection, as aiohttp has it, which is hardest on the API.
 PATIENCE_SECONDS = 60
@@ -41,7 +42,8 @@ class AnswerDroppedError(OSError):
 
 
 def path_of(url):
-    return urlsplit(url).path.removeprefix("/data/")
+    parts = urlsplit(url)
+    return path_of_part(parts.path.removeprefix("/data/"), dict(parse_qsl(parts.query)).get("uploadId"))
 
 
 class Session:
@@ -116,7 +118,7 @@ class Session:
     async def at_store(self, method, url, data=None, **about):
         call = self._begin(method.lower(), about | {"path": path_of(url)})
         try:
-            async with self._http.request(method, url, data=data) as response:
+            async with self._http.request(method, url, data=data, headers={FROM_A_USER: "1"}) as response:
                 content = await response.read()
         except (aiohttp.ClientError, OSError):
             return call

@@ -7,6 +7,7 @@ ARCHIVE_DELAY = 1  # The tape store's own, from a write until the file is on tap
 TIGHT_QUOTA = 250_000
 DRAINED = "OLD"  # A disk store that is filled and drained again and again, and has no other use.
 BUCKET = "S3"  # The one store that is no stand-in. Timed runs and those on separate machines lack it.
+FROM_A_USER = "X-Test-User"  # A header, by which that store's gate tells uploads from copies.
 SUBSCRIBED = "labelled"  # A subscription gives one rule to each dataset whose name starts so.
 
 SETTINGS = {
@@ -15,3 +16,8 @@ SETTINGS = {
     "upload.window": f"{UPLOAD_WINDOW}s",
     "erasure.window": f"{ERASURE_WINDOW}s",
 }
+
+
+def path_of_part(path, write):
+    """What a client's URL at S3 can write. It is the object itself unless the URL names a multipart upload."""
+    return f"{path}-{write.encode().hex()}" if write else path
