@@ -16,12 +16,17 @@ NEVER_EXCUSED = ("P4 the last", "P4 every file", "P4 a write-off", "P5", "`kestr
 
 
 class Loss:
+    _revoked = frozenset()
+
     def __init__(self, h, fault, restore):
         self._h, self.cell, self.end = h, fault.cell, fault.began + DYING_SECONDS
         self.start = datetime.fromisoformat(re.search(r"Restored to (\S+)\.", restore.answer)[1]).timestamp()
         births = {file_of(call.about["path"]): cell_in(call.about["path"]) for call in h.calls["put"]}
         self.elsewhere = {name for name, cell in births.items() if cell != self.cell}
         self.doubtful = set(self._changed_meanwhile()) - self.elsewhere
+        if not self.cell:  # The restore ends all sign-ins.
+            used = {c.about.get("account", "") for cs in h.calls.values() for c in cs if c.sent < restore.answered}
+            self._revoked = {account for account in used if account.startswith("token-")}
 
     @classmethod
     def of(cls, h):
@@ -49,6 +54,8 @@ class Loss:
         if promise == "An erased file is gone":  # The restore calls erasures off.
             dids = (did for name in named & h.files.keys() for did in h.parents[name])
             return any(h.erasures[did].sent <= self.end for did in dids)
+        if "status=401" in complaint:
+            return bool(named & self._revoked)
         return bool(named & self.doubtful)
 
     def _was_open(self, name):

@@ -96,7 +96,12 @@ class Session:
     async def another_token(self, account):
         """Yields a name that stands for it, in the place of an account's."""
         name = f"token-{secrets.token_hex(6)}"
-        self._tokens[name] = (await self._secret("/v1/tokens", {"accounts": [account]}))["tokens"][account]
+        try:
+            self._tokens[name] = (await self._secret("/v1/tokens", {"accounts": [account]}))["tokens"][account]
+        except AssertionError as refusal:
+            if not (self._signs_in_again and "is suspended" in str(refusal)):
+                raise
+            raise asyncio.CancelledError from None  # The restore has done that, and the story ends.
         try:
             yield name
         finally:

@@ -11,6 +11,7 @@ from kestrel.launcher.plan import Plan
 from kestrel.model.errors import DataIdentifierNotFound
 from tests.launcher.test_after_restore import GRID, SETTINGS, names_in, on_disk, resume
 from tests.support.backups import backup_problems, now
+from tests.support.crossings import frozen_crossing
 
 pytestmark = [pytest.mark.slow, pytest.mark.timeout(600)]
 
@@ -163,4 +164,24 @@ def test_a_restore_that_dies_between_two_swaps_serves_nothing_half_and_can_be_re
     assert names_in(cluster, "demo:set") == dids(old)
     cluster.cli("recover")
     assert names_in(cluster, "demo:set") == dids(old + new)
+    cluster.check()
+
+
+def test_what_a_lost_cell_left_prepared_does_not_hold_up_the_restore_of_the_others(start_cluster, tmp_path):
+    cluster = start_cluster(SETTINGS, grid=GRID, cells=3)
+    cluster.cli("backup", tmp_path / "backup")
+
+    async def die():
+        async with frozen_crossing(cluster.url_of(1), "all prepared"):
+            pass
+
+    with cluster.held("steward"):
+        asyncio.run(die())
+        cluster.stop()
+    home = cluster.directory.at(1)
+    shutil.rmtree(home.postgres_data("catalogue"))
+    home.catalogue_id.unlink()
+    cluster.start()
+    assert cluster.sql("SELECT FROM pg_prepared_xacts", cell=2)
+    cluster.cli("restore", tmp_path / "backup", "--yes", timeout=200)
     cluster.check()

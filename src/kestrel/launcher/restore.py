@@ -78,7 +78,8 @@ async def staged_beside(
 
         async def swap() -> tuple[str | None, list[str]]:
             record = partial(given.record, not unread) if given.record else None
-            async with swapping(admin_url, url, live, retired, names, record), AsyncExitStack() as stack:
+            unblock = partial(cells.void_orphans, group.cell)
+            async with swapping(admin_url, url, live, retired, names, record, unblock), AsyncExitStack() as stack:
                 old = None
                 with suppress(Unreadable):
                     old = await stack.enter_async_context(replaced.opened(url))

@@ -5,11 +5,13 @@ this cluster's only as it is closed and swapped in.
 """
 
 from collections.abc import Sequence
+from contextlib import suppress
 from functools import partial
 
 import asyncpg
 
 from kestrel.catalogue.cells import joining
+from kestrel.catalogue.db import verdicts
 from kestrel.catalogue.db.connections import CONNECTION_ERRORS, SYSTEM
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.restoring import mending
@@ -105,6 +107,16 @@ class Fellowship:
             others = [one for one in self._urls if one != cell and not (cell and one in self.fellows)]
             with mending.opened(url) as db:
                 await mending.take_latest_grid(db, [self._places[one] for one in others])
+
+    async def void_orphans(self, cell: int) -> None:
+        """Those of its prepared branches that no steward can settle, since their leader is lost or has gone back."""
+        with suppress(asyncpg.PostgresError, *CONNECTION_ERRORS):
+            async with connected(self._urls[cell]) as own:
+                for branch in await verdicts.prepared(own):
+                    async with connected(self._urls[branch.leader]) as leader:
+                        [(id_, closed)] = await leader.fetch(_STATE)
+                    if id_ != branch.leader or closed is not None:
+                        await verdicts.conclude(own, branch, commit=False)
 
     async def close(self, tx: Tx) -> None:
         """The last step before its swap."""

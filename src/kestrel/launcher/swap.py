@@ -19,16 +19,24 @@ _DOOR_SHUT = """SELECT EXISTS (SELECT FROM pg_locks WHERE pid = $1 AND granted A
 _END_SESSIONS = "SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity WHERE datid = $1 AND pid <> $2"
 
 Record = Callable[[asyncpg.Connection], Awaitable[None]]
+Unblock = Callable[[], Awaitable[None]]
 
 
 @asynccontextmanager
 async def swapping(
-    admin_url: str, live_url: str, live: str, replaced: str, staged: Mapping[str, str], record: Record | None
+    admin_url: str,
+    live_url: str,
+    live: str,
+    replaced: str,
+    staged: Mapping[str, str],
+    record: Record | None,
+    unblock: Unblock | None = None,
 ) -> AsyncIterator[None]:
     """Within this, every call to the live catalogue waits. On leaving it without an error, the swap is made.
 
     If this process dies or freezes first, the calls go on in the live catalogue. `staged` has the new name of each
     database that was loaded, and one of those is `live`. What `record` writes is committed with the swap.
+    `unblock` is called again and again while the swap is kept waiting, since a prepared transaction has no session.
     """
     renames = [f"ALTER DATABASE {quoted(a)} RENAME TO {quoted(b)}" for a, b in {live: replaced, **staged}.items()]
     async with connected(admin_url) as admin:
@@ -38,7 +46,7 @@ async def swapping(
             await _commit(admin, record)
             return
     async with connected(live_url) as seal, connected(admin_url) as admin, connected(admin_url) as usher:
-        await _seal(seal, usher)
+        await _seal(seal, usher, unblock)
         async with _kept_alive(seal):
             yield
         # Renaming keeps new sessions out, and waits for the old ones to end. The seal must be the last of them.
@@ -67,11 +75,13 @@ async def _commit(admin: asyncpg.Connection, record: Record | None) -> None:
         raise ServiceUnavailable(message) from error
 
 
-async def _seal(seal: asyncpg.Connection, usher: asyncpg.Connection) -> None:
+async def _seal(seal: asyncpg.Connection, usher: asyncpg.Connection, unblock: Unblock | None) -> None:
     """Every transaction starts by reading this table. If it is gone, none can start anyway."""
     locking = asyncio.ensure_future(seal.execute(f"{_FREEZE_LIMIT}; BEGIN; LOCK grid_version"))
     while not (await asyncio.wait([locking], timeout=_PATIENCE))[0]:
         await usher.execute(_END_BLOCKERS, seal.get_server_pid())
+        if unblock:
+            await unblock()
     try:
         locking.result()
     except asyncpg.UndefinedTableError:
