@@ -35,6 +35,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Taking names, uploads and listings to their cells](names-in-cells.md)
 - [Reading rules, totals and events from several cells](reading-cells.md)
 - [Telling a workflow that its data is complete](webhooks.md)
+- [Signing in by browser, and following groups](browser-login.md)
 - [The home decides, and parts follow](parts.md)
 - [Whose path it is, with several cells](paths-across-cells.md)
 - [Fewer and cheaper transactions](cheap-transactions.md)

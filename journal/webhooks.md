@@ -17,6 +17,9 @@ A close changes no lock, so nothing made the announcer look.
 Whether all is closed is read in the snapshot that counts the locks, so each part's verdict is final by itself. A reader must list the parts *after* it has seen the home closed.
 The event comes from the `RETURNING` of the update that marks the rule, which mostly is the one that announces `OK`. The first version announced a rule again after an undo, which states it anew: the mark now goes with the ended rule.
 
+The statement that reads progress became dearer. Timed alternately 900 times on a loaded machine, its median went from 175 to 188 µs for one rule,
+and from 515 to 551 µs for 40, all on open datasets. The mix was not timed.
+
 ## Where a webhook keeps its place
 
 | Option | Verdict |

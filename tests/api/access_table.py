@@ -86,6 +86,8 @@ HARMLESS = {
 }
 
 PUBLIC = {
+    *("GET /v1/login/issuers", "GET /auth/oidc", "GET /auth/oidc_redirect"),
+    *(f"POST /v1/login/{step}" for step in ("device", "redeem", "renew", "revoke")),
     "GET /",
     "GET /ui",
     "GET /ui/{name}",

@@ -745,6 +745,24 @@ MUTATIONS = {
         "if False",
         "cells/test_paths.py::test_the_right_to_register_is_checked_again_as_the_file_is_listed",
     ),
+    "group-is-needed-each-time": Mutation(
+        "api/oidc.py",
+        "account, by_group))",
+        "account))",
+        "cli/test_browser_login.py::test_an_account_is_open_only_to_a_token_that_has_its_group",
+    ),
+    "group-is-of-one-issuer": Mutation(
+        "api/oidc.py",
+        ' and (one.issuer or first) == claims["iss"]',
+        "",
+        "cli/test_browser_login.py::test_an_account_is_open_only_to_a_token_that_has_its_group",
+    ),
+    "group-makes-no-administrator": Mutation(
+        "catalogue/people/access.sql",
+        "a.admin AND NOT m.by_group",
+        "a.admin",
+        "cli/test_browser_login.py::test_a_chosen_name_gives_no_account_that_exists_and_no_administrators_right",
+    ),
     "poll-passes-homes-gates": Mutation(
         "catalogue/policy/readings.py",
         "rule.did not in shut",

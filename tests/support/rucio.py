@@ -59,6 +59,13 @@ class Rucio:
             self._child.kill()
             self._child.communicate()
 
+    def start(self, *arguments):
+        """The command, to be talked to while it runs."""
+        command = [sys.executable, "-u", Path(sys.executable).with_name("rucio"), *arguments]
+        return subprocess.Popen(
+            command, env=self._environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+        )
+
     def run(self, *arguments):
         command = [sys.executable, Path(sys.executable).with_name("rucio"), *map(str, arguments)]
         return subprocess.run(command, env=self._environment, capture_output=True, text=True)

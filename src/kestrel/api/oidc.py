@@ -1,14 +1,19 @@
-"""Bearer tokens from the OpenID Connect issuer that the settings name."""
+"""Bearer tokens from the OpenID Connect issuers that the settings name."""
 
+import asyncio
 from collections.abc import Hashable
+from functools import partial
 from typing import Any
 
 import jwt
 
+from kestrel.catalogue.admin import enrolment
+from kestrel.catalogue.cells import grid_changes
 from kestrel.catalogue.people import access
 from kestrel.model.accounts import oidc_identity
 from kestrel.model.errors import CannotAuthenticate, ServiceUnavailable
-from kestrel.model.settings import OIDC_AUDIENCE, OIDC_ISSUER, OIDC_SCOPE
+from kestrel.model.grid import Grid
+from kestrel.model.settings import OIDC_AUDIENCE, OIDC_GROUPS, OIDC_GROUPS_CLAIM, OIDC_ISSUER, OIDC_SCOPE, OIDC_TRUST
 from kestrel.net.client import Http
 from kestrel.net.clock import clock
 from kestrel.runner.context import Context
@@ -21,17 +26,21 @@ KEYS_LIFE = 300  # The longest that a withdrawn key goes on working.
 ANY_AUDIENCE = "https://wlcg.cern.ch/jwt/v1/any"  # People hand such tokens to sites and jobs.
 
 
+def issuers_of(grid: Grid) -> list[str]:
+    return [url for url in grid[OIDC_ISSUER].split() if url.startswith("https://")]
+
+
 class Issuer:
     def __init__(self, context: Context) -> None:
         self._db = context.db
         self._http = Http(context.config.ca_file)
         self._withdrawals = 0
-        self._keys = IssuerKeys("", self._http, self._note_withdrawal)
+        self._enrolling = asyncio.Lock()
+        self._keys: dict[str, IssuerKeys] = {}
 
     def terms(self) -> Hashable:
         """Changes whenever a token that was accepted may no longer be."""
-        grid = self._db.grid
-        return grid[OIDC_ISSUER], grid[OIDC_AUDIENCE], grid[OIDC_SCOPE], self._withdrawals
+        return *(self._db.grid.settings[one.key] for one in OIDC_TRUST), self._withdrawals
 
     def _note_withdrawal(self) -> None:
         self._withdrawals += 1
@@ -39,13 +48,14 @@ class Issuer:
     async def session(self, token: str, account: str | None) -> tuple[access.Session, float]:
         """With it comes the time, by the monotonic clock, at which the token's key must be looked up again."""
         claims = await self._claims(token)
-        key_good_until = self._keys.good_until
+        key_good_until = self._keys[claims["iss"]].good_until
         seconds_left = int(claims["exp"]) - clock.seconds()
         if seconds_left <= 0:
             raise CannotAuthenticate("The bearer token has expired.")
         self._require_meant_for_us(claims)
         identity = oidc_identity(claims["sub"], claims["iss"])
-        login = await self._db.read(lambda tx: access.find_login(tx, identity, account))
+        by_group = await self._accounts_by_group(identity, claims)
+        login = await self._db.read(lambda tx: access.find_login(tx, identity, account, by_group))
         if login is None:
             raise CannotAuthenticate(f"The identity {identity!r} may not act as {account or 'any account'}.")
         if login.refuses(issued_at := float(claims.get("iat", 0)) - CLOCK_SKEW):  # The issuer's clock may be ahead.
@@ -53,6 +63,22 @@ class Issuer:
                 "The bearer token was revoked here. Get a new one from its issuer, a minute after that."
             )
         return access.Session(login.caller, seconds_left, issued_at), key_good_until
+
+    async def _accounts_by_group(self, identity: str, claims: dict[str, Any]) -> list[str]:
+        """They are made and joined if need be."""
+        grid = self._db.grid
+        listed = (claims.get(name) for name in grid[OIDC_GROUPS_CLAIM].split())
+        has = [group for one in listed for group in (one if isinstance(one, list) else [one])]
+        first = next(iter(issuers_of(grid)), None)
+        groups = [one for one in grid[OIDC_GROUPS] if one.group in has and (one.issuer or first) == claims["iss"]]
+        if not groups:
+            return []
+        person = enrolment.Person(identity, str(claims.get("preferred_username") or claims["sub"]), groups)
+        seats = await self._db.read(partial(enrolment.seats, person=person))
+        if not all(seat.ready for seat in seats):
+            async with self._enrolling:  # They would queue in the catalogue anyway, each with a connection.
+                seats = await grid_changes.make(self._db, partial(enrolment.enrol, person=person), actor=identity)
+        return [seat.account for seat in seats]
 
     def _require_meant_for_us(self, claims: dict[str, Any]) -> None:
         if ANY_AUDIENCE in claims["aud"]:
@@ -63,14 +89,16 @@ class Issuer:
             raise CannotAuthenticate(f"The bearer token lacks the scope {lacking[0]!r}, which oidc.scope demands.")
 
     async def _claims(self, token: str) -> dict[str, Any]:
-        issuer, audience = self._db.grid[OIDC_ISSUER], self._db.grid[OIDC_AUDIENCE]
-        if not issuer.startswith("https://"):
+        issuers, audience = issuers_of(self._db.grid), self._db.grid[OIDC_AUDIENCE]
+        if not issuers:
             raise CannotAuthenticate("This server takes no bearer tokens: the setting oidc.issuer is not an https URL.")
-        if self._keys.issuer != issuer:
-            self._keys = IssuerKeys(issuer, self._http, self._note_withdrawal, KEYS_LIFE)
         leeway = CLOCK_SKEW + clock.error()  # The library goes by this machine's clock.
         try:
-            key = await self._keys.key(jwt.get_unverified_header(token).get("kid"))
+            if (issuer := jwt.decode(token, options={"verify_signature": False}).get("iss", "")) not in issuers:
+                raise jwt.InvalidIssuerError("Invalid issuer")
+            if issuer not in self._keys:
+                self._keys[issuer] = IssuerKeys(issuer, self._http, self._note_withdrawal, KEYS_LIFE)
+            key = await self._keys[issuer].key(jwt.get_unverified_header(token).get("kid"))
             return jwt.decode(
                 token, key, ALGORITHMS, {"require": ["exp", "sub"]}, audience=audience, issuer=issuer, leeway=leeway
             )

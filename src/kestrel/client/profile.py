@@ -17,6 +17,8 @@ class Profile(msgspec.Struct, frozen=True, omit_defaults=True):
     account: str | None = None  # A group account to act as.
     token: str | None = None
     ca_file: str | None = None  # A private authority. Without one, the system's are trusted.
+    issuer: str | None = None  # After a sign-in by browser, with the first refresh token that it gave.
+    refresh_token: str | None = None
 
     def __repr__(self) -> str:
         return f"Profile({self.urls}, username={self.username!r}, account={self.account!r})"

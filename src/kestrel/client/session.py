@@ -1,6 +1,8 @@
 """What one command leaves for the next: its token, and the API that answered."""
 
-from contextlib import suppress
+import fcntl
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -13,6 +15,7 @@ class Session(msgspec.Struct):
     profile: Profile  # Without the password. A session is of no use once the profile has changed.
     token: str | None
     url: str
+    refresh_token: str | None = None  # If the issuer has replaced the profile's.
 
 
 def load_session(path: Path | None, profile: Profile) -> Session:
@@ -31,3 +34,18 @@ def save_session(path: Path | None, session: Session) -> None:
 
 def session_beside(profile_file: Path) -> Path:
     return profile_file.with_name("session.json")
+
+
+def renewal_beside(path: Path) -> Path:
+    """A session that only the holder of `renewing` writes."""
+    return path.with_name("renewal.json")
+
+
+@contextmanager
+def renewing(path: Path | None) -> Iterator[None]:
+    """One process at a time, since an issuer may end the login if a refresh token is used twice."""
+    with ExitStack() as stack:
+        with suppress(OSError):
+            if path:
+                fcntl.flock(stack.enter_context(path.with_suffix(".lock").open("w")), fcntl.LOCK_EX)
+        yield

@@ -17,7 +17,7 @@ from kestrel import __version__
 from kestrel.client.connections import BROKEN, Absent, Reply, Server, trusting
 from kestrel.client.partly_done import NOTHING_DONE, amended
 from kestrel.client.profile import Profile
-from kestrel.client.session import load_session, save_session
+from kestrel.client.session import load_session, renewal_beside, renewing, save_session
 from kestrel.model import errors
 from kestrel.model.errors import CannotAuthenticate, InvalidObject, KestrelError, ServiceUnavailable
 
@@ -57,6 +57,7 @@ class Transport:
         self.patience = patience
         self.doubts = 0  # Calls whose answer came from a repeat, after a try that may have taken effect.
         self._session_file = session_file
+        self._renewal_file = session_file and renewal_beside(session_file)
         self._session = load_session(session_file, profile)
         self._logging_in = threading.Lock()
 
@@ -121,7 +122,7 @@ class Transport:
         """A token for the API, from a new login if there is none or the present one was `refused`."""
         with self._logging_in:
             if not self._session.token or self._session.token == refused:
-                self._session.token = self._log_in()
+                self._session.token = self._renew() if self.profile.refresh_token else self._log_in()
                 save_session(self._session_file, self._session)
             return self._session.token
 
@@ -133,12 +134,33 @@ class Transport:
         if self.profile.username is None or self.profile.password is None:
             raise CannotAuthenticate(f"Your login has expired or was revoked. Run: kestrel login {self.url}")
         credentials = {key: getattr(self.profile, key) for key in ("username", "password", "account")}
-        response = self._persist(
-            "POST", "/v1/login", msgspec.json.encode(credentials), {}, ANSWER_TIMEOUT, False, _Call()
-        )
+        return str(self.anonymously("POST", "/v1/login", credentials)["token"])
+
+    def renewal(self) -> dict[str, str | None]:
+        """The issuer, and the latest refresh token of any process."""
+        saved = load_session(self._renewal_file, self.profile).refresh_token
+        return {
+            "issuer": self.profile.issuer,
+            "refresh_token": saved or self._session.refresh_token or self.profile.refresh_token,
+        }
+
+    def _renew(self) -> str:
+        with renewing(self._renewal_file):
+            try:
+                granted = self.anonymously("POST", "/v1/login/renew", renewal := self.renewal())
+            except CannotAuthenticate as error:
+                raise CannotAuthenticate(f"{error.message} Run: kestrel login {self.url}") from None
+            self._session.refresh_token = granted["refresh_token"] or renewal["refresh_token"]
+            save_session(self._renewal_file, self._session)
+        return str(granted["access_token"])
+
+    def anonymously(self, method: str, path: str, body: object = None) -> Any:
+        """A call that needs no token."""
+        content = None if body is None else msgspec.json.encode(body)
+        response = self._persist(method, path, content, {}, ANSWER_TIMEOUT, False, _Call())
         if response.status != 200:
             raise _refusal(response)
-        return str(msgspec.json.decode(response.read())["token"])
+        return msgspec.json.decode(response.read() or b"null")
 
     def _authorised(
         self, method: str, path: str, body: object, query: Mapping[str, object] | None, timeout: float, streaming: bool
@@ -152,7 +174,7 @@ class Transport:
             response = self._persist(method, path, content, {"X-Rucio-Auth-Token": token}, timeout, streaming, call)
             if response.status != 401:
                 break
-            if self.profile.password is None:
+            if self.profile.password is None and not self.profile.refresh_token:
                 raise CannotAuthenticate(f"{_refusal(response).message} Run: kestrel login {self.url}")
         self.doubts += bool(response.doubt)
         if response.status >= 300:

@@ -34,6 +34,7 @@ class Membership:
     account: str
     password: str | None = field(default=None, repr=False)  # Used only if the identity has none yet.
     preferred: bool = False
+    by_group: bool = False
 
 
 class Caller(NamedTuple):

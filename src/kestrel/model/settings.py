@@ -6,6 +6,7 @@ from typing import Any, Generic, TypeVar
 
 from kestrel.model.errors import InvalidObject
 from kestrel.model.expressions import StoreIndex
+from kestrel.model.groups import parse_groups
 from kestrel.model.links import parse_links
 from kestrel.model.spelling import suggestion
 from kestrel.model.units import (
@@ -74,9 +75,24 @@ API_CALLS_AT_ONCE = _define(
     "api.calls_at_once", "10000", parse_positive, "Calls in progress in one API process; an account may have half."
 )
 API_PROXIES = _define("api.proxies", "", parse_networks, "Addresses or networks whose X-Forwarded-For is believed.")
-OIDC_ISSUER = _define("oidc.issuer", "", str, "The https URL of an OpenID Connect issuer whose tokens are accepted.")
+OIDC_ISSUER = _define(
+    "oidc.issuer",
+    "",
+    str,
+    "The https URLs of the OpenID Connect issuers whose tokens are accepted, with spaces between.",
+)
 OIDC_AUDIENCE = _define("oidc.audience", "kestrel", str, "The audience that OpenID Connect tokens must name.")
 OIDC_SCOPE = _define("oidc.scope", "openid profile", str, "The scopes that OpenID Connect tokens must all have.")
+OIDC_CLIENT = _define(
+    "oidc.client",
+    "",
+    str,
+    "Kestrel's client id at each issuer, in their order, or one for all. With it, people sign in by browser.",
+)
+OIDC_ALSO_ASK = _define("oidc.also_ask", "", str, "Further scopes that such a sign-in asks for, such as wlcg.groups.")
+OIDC_GROUPS = _define("oidc.groups", "", parse_groups, "The accounts and quotas that a token's groups give, as JSON.")
+OIDC_GROUPS_CLAIM = _define("oidc.groups_claim", "wlcg.groups groups", str, "The claims that list a token's groups.")
+OIDC_TRUST: tuple[Setting[Any], ...] = OIDC_ISSUER, OIDC_AUDIENCE, OIDC_SCOPE, OIDC_GROUPS, OIDC_GROUPS_CLAIM
 
 UPLOAD_WINDOW = _define("upload.window", "1h", read_duration, "How long a client has to start writing an upload.")
 UPLOAD_KEEP = _define("upload.keep", "7d", read_duration, "How long a replica that never had a lock may wait for one.")

@@ -12,13 +12,22 @@ from kestrel.decisions.store_kinds import longest_overrun
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.links import LinkTerms
-from kestrel.model.settings import DELETE_TOKEN_LIFE, DELETION_PAUSED, LINKS, RESTORED_AT, RESUME_AFTER, check_setting
+from kestrel.model.settings import (
+    DELETE_TOKEN_LIFE,
+    DELETION_PAUSED,
+    LINKS,
+    OIDC_TRUST,
+    RESTORED_AT,
+    RESUME_AFTER,
+    check_setting,
+)
 from kestrel.model.units import format_duration
 
 NOTE_TOKEN_LIFE = """
     WITH over AS (DELETE FROM former_token_lives WHERE until < catalogue_now())
     INSERT INTO former_token_lives SELECT $1, catalogue_now() + $2
     WHERE EXISTS (SELECT FROM dids) OR EXISTS (SELECT FROM cells)"""
+REVOKE_EXCHANGED = "DELETE FROM tokens WHERE identity = ANY(ARRAY(SELECT id FROM identities WHERE name LIKE 'SUB=%'))"
 FORMER_TOKEN_LIFE = "SELECT max(life) FROM former_token_lives WHERE until > catalogue_now()"
 
 
@@ -38,6 +47,8 @@ async def change(tx: Tx, values: Mapping[str, str]) -> None:
             "If it is no longer running, finish it on a catalogue machine: kestrel recover"
         )
     await note_token_life(tx, values)
+    if any(values.get(one.key, old := tx.grid.settings[one.key]) != old for one in OIDC_TRUST):
+        await tx.execute(REVOKE_EXCHANGED)  # They were given on the word of an issuer.
     await tx.for_all(
         "INSERT INTO settings SELECT * FROM unnest($1::text[], $2::text[]) "
         "ON CONFLICT (key) DO UPDATE SET value = excluded.value",

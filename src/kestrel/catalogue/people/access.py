@@ -49,8 +49,9 @@ async def sessions(tx: Tx, tokens: list[str]) -> list[Session | Exception]:
     return [found.get(digest) or CannotAuthenticate(REFUSAL) for digest in digests]
 
 
-async def find_login(tx: Tx, identity: str, account: str | None) -> Login | None:
-    row = await tx.row(SQL.login, identity, account)
+async def find_login(tx: Tx, identity: str, account: str | None, by_group: Sequence[str] | None = None) -> Login | None:
+    """If `by_group` is given, a membership that a group gave counts only in those accounts."""
+    row = await tx.row(SQL.login, identity, account, by_group)
     return Login(row[0], row[1], row[2], Caller(*row[3:])) if row else None
 
 
@@ -66,7 +67,7 @@ async def unrevoked(tx: Tx, token: str, session: Session) -> bool:
 
 
 async def issue(tx: Tx, login: Login, life: timedelta) -> tuple[str, datetime]:
-    """A token and its expiry, for someone whose password has just been checked."""
+    """A token and its expiry, for someone whose password or bearer token has just been checked."""
     token = _new_token()
     await tx.execute(SQL.begin_issuing)
     expiry = await tx.value(SQL.issue, _digest(token), login.identity, login.caller.id, login.password_hash, life)
@@ -146,7 +147,7 @@ async def add_members(tx: Tx, wanted: Sequence[Membership], *, dry_run: bool = F
             )
     known = await accounts.require(tx, {member.account for member in wanted})
     await tx.execute(SQL.add_identities, sorted({member.identity for member in wanted}))
-    rows = [(member.identity, known[member.account].id, member.preferred) for member in wanted]
+    rows = [(member.identity, known[member.account].id, member.preferred, member.by_group) for member in wanted]
     added = await tx.for_all(SQL.add_memberships, rows)
     tx.events += [Event("member.added", detail=f"{identity} to {account}") for identity, account in added]
     if any(known[account].status != "active" for _, account in added):

@@ -2,16 +2,18 @@
 SELECT version FROM access_version;
 
 -- name: callers
-SELECT t.digest, extract(epoch FROM t.expires_at - wall_now())::float8, a.id, a.name, a.admin, coalesce(i.name, a.name)
+SELECT t.digest, extract(epoch FROM t.expires_at - wall_now())::float8, a.id, a.name,
+    a.admin AND (SELECT by_group FROM memberships WHERE (identity, account) = (t.identity, t.account)) IS NOT TRUE,
+    coalesce(i.name, a.name)
 FROM tokens t JOIN accounts a ON a.id = t.account LEFT JOIN identities i ON i.id = t.identity
 WHERE t.digest = ANY($1::bytea[]) AND t.expires_at > wall_now() AND a.status = 'active';
 
 -- name: login
 SELECT i.id, i.password_hash, greatest(m.revoked_at, (SELECT max(at) FROM revoked_people WHERE identity IN (i.name, ''))),
-    a.id, a.name, a.admin, i.name
+    a.id, a.name, a.admin AND NOT m.by_group, i.name
 FROM identities i JOIN usable_memberships m ON m.identity = i.id JOIN accounts a ON a.id = m.account
-WHERE i.name = $1 AND a.name = coalesce($2, a.name)
-ORDER BY m.preferred DESC, a.name = i.name DESC, a.id LIMIT 1;
+WHERE i.name = $1 AND a.name = coalesce($2, a.name) AND (NOT m.by_group OR coalesce(a.name = ANY($3::text[]), true))
+ORDER BY m.preferred DESC, a.name = i.name DESC, m.by_group, a.id LIMIT 1;
 
 -- name: unrevoked
 -- A revocation deletes the row, and mere expiry does not.
@@ -27,7 +29,7 @@ UPDATE access_version SET version = gen_random_uuid();
 -- name: issue
 INSERT INTO tokens (digest, account, identity, expires_at) SELECT $1, m.account, m.identity, wall_now() + $5
 FROM usable_memberships m JOIN identities i ON i.id = m.identity
-WHERE m.identity = $2 AND m.account = $3 AND i.password_hash = $4 RETURNING expires_at;
+WHERE m.identity = $2 AND m.account = $3 AND i.password_hash IS NOT DISTINCT FROM $4 RETURNING expires_at;
 
 -- name: derive
 INSERT INTO tokens (digest, parent, account, identity, expires_at, minter, minter_account, admins)
@@ -84,7 +86,7 @@ WHERE i.name = ANY($1::text[]) ORDER BY 1, 2 LIMIT 1;
 
 -- name: memberships_of_accounts
 SELECT i.name, a.name FROM accounts a JOIN memberships m ON m.account = a.id JOIN identities i ON i.id = m.identity
-WHERE a.name = ANY($1::text[]) ORDER BY 2, 1;
+WHERE a.name = ANY($1::text[]) AND NOT m.by_group ORDER BY 2, 1;
 
 -- name: add_identities
 INSERT INTO identities (name) SELECT unnest($1::text[]) ON CONFLICT DO NOTHING;
@@ -101,10 +103,13 @@ WHERE i.name = n.name RETURNING i.id;
 
 -- name: add_memberships
 WITH added AS (
-    INSERT INTO memberships (identity, account, preferred, revoked_at)
-    SELECT i.id, n.account, n.preferred, (SELECT at FROM departures d WHERE (d.identity, d.account) = (n.name, n.account))
-    FROM unnest($1::text[], $2::int[], $3::bool[]) n (name, account, preferred) JOIN identities i ON i.name = n.name
-    ON CONFLICT DO NOTHING RETURNING identity, account)
+    INSERT INTO memberships AS m (identity, account, preferred, by_group, revoked_at)
+    SELECT DISTINCT ON (1, 2) i.id, n.account, n.preferred, n.by_group,
+        (SELECT at FROM departures d WHERE (d.identity, d.account) = (n.name, n.account))
+    FROM unnest($1::text[], $2::int[], $3::bool[], $4::bool[]) n (name, account, preferred, by_group)
+    JOIN identities i ON i.name = n.name
+    ON CONFLICT (identity, account) DO UPDATE SET by_group = false WHERE m.by_group AND NOT excluded.by_group
+    RETURNING identity, account)
 SELECT i.name, a.name FROM added JOIN identities i ON i.id = added.identity JOIN accounts a ON a.id = added.account;
 
 -- name: remove_memberships

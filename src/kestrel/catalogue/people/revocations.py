@@ -12,11 +12,23 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import settings
 from kestrel.catalogue.people import passwords
 from kestrel.model.accounts import ROOT
-from kestrel.model.settings import API_PROXIES, OIDC_AUDIENCE, OIDC_ISSUER, OIDC_SCOPE, Setting
+from kestrel.model.settings import (
+    API_PROXIES,
+    OIDC_AUDIENCE,
+    OIDC_GROUPS,
+    OIDC_GROUPS_CLAIM,
+    OIDC_ISSUER,
+    OIDC_SCOPE,
+    Setting,
+)
 
 SQL = statements_beside(__file__)
 
-_TRUST: tuple[tuple[Setting[Any], ...], ...] = ((OIDC_ISSUER, OIDC_AUDIENCE, OIDC_SCOPE), (API_PROXIES,))
+_TRUST: tuple[tuple[Setting[Any], ...], ...] = (
+    (OIDC_ISSUER, OIDC_AUDIENCE, OIDC_SCOPE),
+    (OIDC_GROUPS, OIDC_GROUPS_CLAIM),
+    (API_PROXIES,),
+)
 
 Rows = list[tuple[object, ...]]
 
@@ -56,6 +68,7 @@ async def repeat(tx: Tx, newer: Access) -> list[str]:
     identities, accounts, hashes = _columns(newer.members, 3)
     locked = await tx.column(SQL.lock, identities, hashes, unknown, ROOT)
     locked += await tx.column(SQL.add_locked, identities, hashes, unknown)
+    await tx.for_all(SQL.tie_to_groups, (row[:2] for row in newer.members if row[3]))
     revoked = await tx.rows(SQL.drop_registrars, *_columns(newer.registrars, 3))
     removed = await tx.column(SQL.drop_webhooks, *_columns(newer.webhooks, 3))
     return [

@@ -12,7 +12,7 @@ SELECT url, to_jsonb(s) ->> 'keys' FROM stores s WHERE to_jsonb(s) ->> 'keys' IS
 SELECT name, status, admin, kind FROM accounts;
 
 -- name: members
-SELECT i.name, a.name, i.password_hash
+SELECT i.name, a.name, i.password_hash, m.by_group
 FROM memberships m JOIN identities i ON i.id = m.identity JOIN accounts a ON a.id = m.account;
 
 -- name: leavers
@@ -58,6 +58,11 @@ WHERE a.name = n.name AND a.admin AND NOT n.admin RETURNING a.name;
 DELETE FROM memberships m USING identities i, accounts a
 WHERE i.id = m.identity AND a.id = m.account AND (i.name, a.name) <> ($3, $3)
     AND (i.name, a.name) NOT IN (SELECT * FROM unnest($1::text[], $2::text[])) RETURNING i.name, a.name;
+
+-- name: tie_to_groups
+UPDATE memberships m SET by_group = true
+FROM unnest($1::text[], $2::text[]) n (identity, account), identities i, accounts a
+WHERE (i.name, a.name) = (n.identity, n.account) AND (m.identity, m.account) = (i.id, a.id) AND NOT m.by_group;
 
 -- name: lock
 -- Someone who has left every account is locked too, or joining one again would revive their old password.

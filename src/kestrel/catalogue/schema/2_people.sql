@@ -42,6 +42,7 @@ CREATE TABLE memberships (
     account    integer NOT NULL REFERENCES accounts,
     preferred  boolean NOT NULL DEFAULT false,  -- Used when a login names no account.
     revoked_at timestamptz,  -- An issuer's tokens cannot be deleted, so those that it gave out before this moment are refused.
+    by_group   boolean NOT NULL DEFAULT false,  -- It counts only for a token that has the group, and never as an administrator.
     PRIMARY KEY (identity, account)
 );
 CREATE INDEX ON memberships (account);

@@ -1,7 +1,7 @@
 from kestrel.cli import cli, output
 from kestrel.client import Client
 from kestrel.client.profile import login_file, saved_login
-from kestrel.client.session import session_beside
+from kestrel.client.session import renewal_beside, session_beside
 from kestrel.model.errors import CannotAuthenticate, KestrelError
 
 
@@ -11,11 +11,16 @@ def logout() -> None:
     session_file = session_beside(login_file())
     try:
         if profile := saved_login():
-            Client(profile, session_file=session_file, patience=5).post("/v1/logout")
+            client = Client(profile, session_file=session_file, patience=5)
+            if profile.refresh_token:
+                client.anonymously("POST", "/v1/login/revoke", client.renewal())
+            else:
+                client.post("/v1/logout")
     except CannotAuthenticate:
         pass
     except KestrelError as error:
         output.warn(f"The token was not revoked, and lasts until it expires. {error.message}")
+    renewal_beside(session_file).unlink(missing_ok=True)
     session_file.unlink(missing_ok=True)
     login_file().unlink(missing_ok=True)
     output.show({"logged_in": False}, "Logged out.")

@@ -1,0 +1,121 @@
+"""Gives people the accounts that their groups at an issuer entitle them to. See journal/browser-login.md."""
+
+import hashlib
+import json
+import math
+import re
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
+from typing import NamedTuple
+
+import msgspec
+
+from kestrel.catalogue.admin import handover
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.names import dids
+from kestrel.catalogue.people import access, accounts, scopes
+from kestrel.catalogue.policy import limits
+from kestrel.model.accounts import Kind, Membership
+from kestrel.model.errors import NotFound
+from kestrel.model.groups import GroupTerms
+from kestrel.model.settings import OIDC_GROUPS
+from kestrel.model.units import parse_limit
+
+SQL = statements_beside(__file__)
+
+GIVEN = "oidc.quotas"  # An account's label: what its groups last gave it. A quota set by hand lasts until that changes.
+LONGEST_SCOPE = 25
+
+Quotas = dict[str, int | None]
+
+
+class Person(NamedTuple):
+    identity: str
+    name: str  # As they call themselves, so it proves nothing.
+    groups: Sequence[GroupTerms]
+
+
+class Seat(NamedTuple):
+    account: str
+    kind: Kind
+    taken: bool
+    quotas: Quotas
+    given: Quotas | None  # None if the account is yet to be made.
+
+    @property
+    def ready(self) -> bool:
+        return self.taken and self.quotas == self.given
+
+
+async def seats(tx: Tx, person: Person) -> list[Seat]:
+    """Invariant: no group leads into another person's account, or back into Kestrel for someone who was put out."""
+    joined = await tx.rows(SQL.memberships, person.identity)
+    own = [(name, by_group) for name, kind, by_group in joined if kind == "user"]
+    if await handover.retired_among(tx, [person.identity]) or (not own and await _was_put_out(tx, person)):
+        return []
+    wanted: dict[str, tuple[Kind, Quotas]] = {
+        name: ("group", _largest(one for one in tx.grid[OIDC_GROUPS] if one.account == name))
+        for terms in person.groups
+        if (name := terms.account)
+    }
+    if personal := [one for one in person.groups if not one.account]:
+        names = [name for name, by_group in own if by_group] if own else await _free_names(tx, person)
+        wanted |= dict.fromkeys(names[:1], ("user", _largest(personal)))
+    known, found = await accounts.find(tx, wanted), []
+    for name, (kind, quotas) in wanted.items():
+        if not (account := known.get(name)):
+            found.append(Seat(name, kind, False, quotas, None))
+        elif account.status == "active" and (account.kind == "user") == (kind == "user"):
+            found.append(Seat(name, kind, any(row[0] == name for row in joined), quotas, await _given(tx, account.id)))
+    return found
+
+
+async def enrol(tx: Tx, person: Person) -> list[Seat]:
+    """A change of the grid."""
+    await accounts.hold(tx)
+    for seat in (found := await seats(tx, person)):
+        name, given = seat.account, seat.given or {}
+        if seat.given is None:
+            await accounts.save(tx, {name: {"kind": seat.kind}})
+            if len(scope := f"{seat.kind}.{name}") <= LONGEST_SCOPE and not await dids.scope_owners(tx, [scope]):
+                await scopes.add(tx, scope, name)
+        if not seat.taken:
+            await access.add_members(tx, [Membership(person.identity, name, None, seat.kind == "user", by_group=True)])
+        if seat.quotas != given:
+            changed = seat.quotas.items() - given.items()
+            await limits.set_limits(tx, {(name, where): size for where, size in changed}, inherited=True)
+            for where in given.keys() - seat.quotas.keys():
+                with suppress(NotFound):
+                    await limits.remove(tx, name, where)
+            await accounts.set_label(tx, name, GIVEN, json.dumps(seat.quotas))
+    return found
+
+
+async def _given(tx: Tx, account: int) -> Quotas:
+    try:
+        return msgspec.json.decode((await accounts.labels(tx, account)).get(GIVEN, "{}"), type=Quotas)
+    except msgspec.DecodeError:  # An administrator has written over it.
+        return {}
+
+
+def _largest(terms: Iterable[GroupTerms]) -> Quotas:
+    sizes = [(where, parse_limit(size)) for one in terms for where, size in one.quotas.items()]
+    return dict(sorted(sizes, key=lambda pair: math.inf if pair[1] is None else pair[1]))
+
+
+def _names(person: Person) -> tuple[str, str]:
+    most = LONGEST_SCOPE - len("user.")
+    plain = re.sub(r"[^a-z0-9_.-]", "", person.name.partition("@")[0].lower()).lstrip("_.-")[:most] or "user"
+    return plain, f"{plain[: most - 7]}-{hashlib.sha256(person.identity.encode()).hexdigest()[:6]}"
+
+
+async def _free_names(tx: Tx, person: Person) -> list[str]:
+    reserved = {"whoami", *(one.account for one in tx.grid[OIDC_GROUPS])}
+    return [name for name in _names(person) if name not in reserved and not await tx.value(SQL.is_taken, name)]
+
+
+async def _was_put_out(tx: Tx, person: Person) -> bool:
+    """Of an account that was made and suspended after the backup, a restore keeps only the name."""
+    namesakes = (await accounts.find(tx, _names(person))).values()
+    return any(one.status != "active" for one in namesakes) or bool(await tx.value(SQL.has_left, person.identity))
