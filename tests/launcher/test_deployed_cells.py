@@ -1,5 +1,6 @@
 """Cells in a cluster file, with each machine a folder on a loopback address of its own."""
 
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 
@@ -8,7 +9,10 @@ import pytest
 
 from kestrel.launcher.plan import Plan
 from kestrel.model.errors import InvalidObject
+from tests.launcher.test_after_restore import GRID, names_in
 from tests.launcher.test_deploy import MACHINES, contents, some_ports, write
+from tests.launcher.test_restoring_cells import dids, upload, wait_until_backed_up
+from tests.support.backups import now
 from tests.support.cluster import Cluster, wait_until
 from tests.support.traffic import Traffic
 
@@ -101,3 +105,36 @@ def test_a_deployed_cluster_gains_a_cell_under_load(tmp_path):
             assert site.json("cell", "add", "--wait") == {"name": "1", "ready": True}
             wait_until(lambda: site.json("cell", "list")[1]["files"], 120)
             traffic.wait_for_more()
+
+
+@pytest.mark.slow
+@pytest.mark.timeout(600)
+def test_a_cell_on_its_own_machine_is_emptied_by_a_backup_from_before_it_was_added(tmp_path):
+    def deployed(*teams):
+        rest = '[[machines]]\nhosts = ["127.0.0.21"]\nruns = ["api", "stores"]\n'
+        groups = "".join(teams).replace('backup.to = ""', f'backup.to = "{tmp_path / "live"}"')
+        return write(tmp_path, f'grid = "grid.toml"\ncells = {len(teams)}\n{groups}{rest}{tail}', GRID)
+
+    tail = f'{RANDOM}deletion.token_life = "3s"\n{some_ports()}'
+    site = Cluster((home := deployed(team(0, 11))).root)
+    with running(home, [11, 21]) as (first, api), ExitStack() as later:
+        api.client = later.enter_context(site.client)
+        old = upload(api, tmp_path, "demo:set", "old", [0])
+        wait_until_backed_up(api)
+        first.cli("backup", tmp_path / "dump")
+        moment = now(api).isoformat()
+        deployed(team(0, 11), team(1, 12))
+        [second] = later.enter_context(running(home, [12]))
+        site.cli("cell", "add", "--wait", timeout=280)
+        new = upload(api, tmp_path, "demo:set", "new", [0, 1])
+        first.cli("backup", tmp_path / "half")
+        shutil.rmtree(tmp_path / "half" / "cells")
+        assert "is not a folder that" in second.cli("restore", tmp_path / "half", "--yes", check=False).stderr
+
+        for source in [tmp_path / "live", "--to", moment], [tmp_path / "dump"]:
+            assert "newer than the backup" in second.cli("restore", *source, "--yes", timeout=280).stderr
+            first.cli("restore", *source, "--yes", timeout=280)
+            assert names_in(api, "demo:set") == dids(old)
+            first.cli("recover")
+            assert names_in(api, "demo:set") == dids(old + new)
+            first.check()

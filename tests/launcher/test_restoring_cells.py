@@ -3,6 +3,8 @@
 import asyncio
 import os
 import shutil
+from datetime import timedelta
+from itertools import count
 
 import pytest
 
@@ -85,11 +87,7 @@ def test_one_cell_is_lost_and_comes_back_from_its_continuous_backup(start_cluste
     cluster.client.post("/accounts/newcomer", {})
     new = cells_of(cluster, upload(cluster, tmp_path, "demo:new", "new"))
     rule = cluster.json("rule", "add", "demo:set", "one copy at B", "--wait")["id"]
-    cluster.stop()
-    home = cluster.directory.at(cell)
-    shutil.rmtree(home.postgres_data("catalogue"))
-    home.catalogue_id.unlink()
-    cluster.start()
+    lose(cluster, cell)
     assert "--cell" in cluster.cli("restore", tmp_path / "backup", "--cell", 1, "--yes", check=False).stderr
 
     cluster.cli("restore", tmp_path / "backup", "--cell", cell, "--yes", timeout=280)
@@ -184,4 +182,92 @@ def test_what_a_lost_cell_left_prepared_does_not_hold_up_the_restore_of_the_othe
     cluster.start()
     assert cluster.sql("SELECT FROM pg_prepared_xacts", cell=2)
     cluster.cli("restore", tmp_path / "backup", "--yes", timeout=200)
+    cluster.check()
+
+
+def dataset_in(cluster, cell, stem):
+    for name in map(f"{stem}{{}}".format, count()):
+        cluster.client.post(f"/dids/demo/{name}", {"type": "DATASET"})
+        if cluster.sql("SELECT FROM dids WHERE name = %s", [name], cell=cell):
+            return f"demo:{name}"
+
+
+def erase(cluster, dataset):
+    cluster.client.post(f"/v1/erasures/{dataset.replace(':', '/')}")
+
+
+def finish_erasures(cluster):
+    cluster.wait_until(lambda: resume(cluster).returncode == 0, every=1)
+    cluster.wait_until(lambda: cluster.advance(timedelta(4)) or not cluster.sql("SELECT FROM erasures"), 120, every=1)
+
+
+def lose(cluster, *cells):
+    cluster.stop()
+    for home in map(cluster.directory.at, cells):
+        shutil.rmtree(home.postgres_data("catalogue"))
+        home.catalogue_id.unlink()
+    cluster.start()
+
+
+def registered(cluster):
+    return {row["name"] for row in cluster.sql("SELECT name FROM names WHERE kind = 'file'")}
+
+
+def test_a_cell_that_went_back_empties_its_part_of_what_was_erased_since(start_cluster, tmp_path):
+    cluster = start_cluster(SETTINGS, grid=GRID, cells=2)
+    datasets, saved = [dataset_in(cluster, cell, f"in{cell}.") for cell in (0, 1)], []
+    for number, dataset in enumerate(datasets):
+        upload(cluster, tmp_path, dataset, f"doomed{number}.", [0, 1])
+        saved.append(upload(cluster, tmp_path, dataset, f"saved{number}.", [0, 1]))
+    cluster.cli("backup", tmp_path / "backup")
+    cluster.cli("dataset", "attach", dataset_in(cluster, 0, "other"), *dids(saved[0]))
+    cluster.cli("dataset", "detach", datasets[1], *dids(saved[1]))
+    for dataset in datasets:
+        erase(cluster, dataset)
+    finish_erasures(cluster)
+
+    cluster.cli("restore", tmp_path / "backup", "--cell", 1, "--yes")
+    finish_erasures(cluster)
+    assert registered(cluster) == {*saved[0], *saved[1]}
+    assert not cluster.sql("SELECT FROM collections JOIN dids USING (id) WHERE state = 'erased'")
+    cluster.check()
+
+
+def test_trust_in_a_backup_does_not_give_its_files_to_a_later_erasure(start_cluster, tmp_path):
+    cluster = start_cluster(SETTINGS, grid=GRID, cells=2)
+    moved = upload(cluster, tmp_path, old := dataset_in(cluster, 0, "old"), "moved", [0, 1])
+    cluster.cli("backup", tmp_path / "backup")
+    cluster.cli("dataset", "attach", dataset_in(cluster, 0, "new"), *dids(moved))
+    erase(cluster, old)
+    lose(cluster, 1)
+    cluster.cli("restore", tmp_path / "backup", "--cell", 1, "--trust-backup", "--yes")
+    finish_erasures(cluster)
+    assert registered(cluster) == set(moved)
+
+
+def test_a_lost_home_calls_off_an_erasure_that_it_got_from_a_part_and_gives_its_rules_back(start_cluster, tmp_path):
+    cluster = start_cluster(SETTINGS, grid=GRID, cells=3)
+    upload(cluster, tmp_path, dataset := dataset_in(cluster, 2, "set"), "file")
+    cluster.cli("backup", tmp_path / "backup")
+    rule = cluster.json("rule", "add", dataset, "--copies", "1", "--where", "A|B", "--wait")["id"]
+    erase(cluster, dataset)
+    lose(cluster, 1, 2)
+    notes = cluster.json("restore", tmp_path / "backup", "--cell", 1, "--cell", 2, "--yes")["notes"]
+    cluster.cli("rule", "wait", rule)
+    assert not cluster.json("erase", "--list") and not [note for note in notes if "now keeps" in note]
+    cluster.check()
+
+
+def test_one_cell_cannot_go_to_a_time_that_the_others_have_undone(start_cluster, tmp_path):
+    cluster = start_cluster(SETTINGS, grid=GRID, cells=2)
+    cluster.cli("backup", tmp_path / "first")
+    cluster.cli("restore", tmp_path / "first", "--yes")
+    for number in range(40):
+        cluster.client.post(f"/accounts/undone{number}", {})
+    cluster.cli("backup", tmp_path / "undone")
+    cluster.cli("restore", tmp_path / "first", "--yes")
+    for cell in 1, 0:
+        assert "undone in" in cluster.cli("restore", tmp_path / "undone", "--cell", cell, "--yes", check=False).stderr
+    cluster.cli("restore", tmp_path / "first", "--cell", 1, "--yes")
+    cluster.client.post("/accounts/later", {})
     cluster.check()

@@ -1507,6 +1507,12 @@ MUTATIONS = {
         "offered=True",
         "audit/test_import_whole.py::test_a_subscription_gets_only_what_rucios_has_not_seen_and_that_once",
     ),
+    "trust-covers-later-erasure": Mutation(
+        "catalogue/parts/mending.sql",
+        "SET trusted = false",
+        "SET trusted = trusted",
+        "launcher/test_restoring_cells.py::test_trust_in_a_backup_does_not_give_its_files_to_a_later_erasure",
+    ),
     "migration-during-backup": Mutation(
         "catalogue/db/migrate.py",
         "pg_advisory_lock_shared({_SCHEMA_LOCK})",

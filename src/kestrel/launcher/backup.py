@@ -100,6 +100,13 @@ async def load(folder: Path, url: str) -> None:
     await _run("pg_restore", url, "--exit-on-error", "--no-owner", "--no-acl", *options, _JOBS, str(folder))
 
 
+async def cells_in(folder: Path) -> set[int]:
+    """Those that a dump lists."""
+    with tempfile.NamedTemporaryFile("r") as rows:
+        await tools.run(binaries.program("pg_restore"), "--data-only", "--table=cells", f"--file={rows.name}", folder)
+        return set(map(int, re.findall(r"^(\d+)\t", rows.read(), re.MULTILINE)))
+
+
 async def _has_tablespaces_for(folder: Path, url: str) -> bool:
     """Tables go back to their own disks if the server has them all."""
     with tempfile.NamedTemporaryFile("r") as schema:

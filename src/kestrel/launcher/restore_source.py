@@ -12,6 +12,7 @@ from typing import NamedTuple
 import asyncpg
 
 from kestrel.decisions.backups import Cut
+from kestrel.launcher import backup
 from kestrel.launcher.archive import replay
 from kestrel.launcher.archive.folder import Series, series_in
 from kestrel.launcher.archive.source import follow_on, primary
@@ -58,12 +59,15 @@ async def restore(
         raise LaunchError("Restore on a machine that has a catalogue node.")
     await (fellows := Fellowship(plan.groups(directory), cells)).look()
     moments, notes, swaps, replaced = [], list[str](), [], None
+    older: set[int] | None = None  # The cells that cell 0's backup lists. If all go back, any other is emptied.
     async with AsyncExitStack() as stack:
         for cell in fellows.here:
             here, own = directory.at(cell), cell_folder(folder, cell)
             if fellows.several:
                 say(f"Cell {cell} ...")
-            if fellows.is_newer_than_backup(cell):
+            if cell and fellows.whole and older is None and not _reaches_back(own, to):
+                older = await _cells_at(plan, here, folder, to, say)
+            if older is not None and cell not in older:
                 dump = _Dump(
                     None, Circumstances(trusted), notes=[f"Cell {cell} is newer than the backup, and is empty."]
                 )
@@ -71,6 +75,8 @@ async def restore(
                 source = folder if fellows.fellows == [cell] and not own.exists() else own
                 dump = await stack.enter_async_context(_dumped(plan, here, source, to, say, trusted))
             swaps.append(await stack.enter_async_context(staged_beside(plan, here, dump.folder, dump.given, fellows)))
+            if not cell and fellows.whole and fellows.several and dump.folder:
+                older = await backup.cells_in(dump.folder)
             moments.append(dump.moment)
             notes += dump.notes
         await fellows.announce()
@@ -86,15 +92,38 @@ async def restore(
     return Restored(moment, replaced, comparison)
 
 
+def _series_in(folder: Path) -> list[Series]:
+    try:
+        return series_in(folder)
+    except OSError as error:
+        raise LaunchError(f"{folder} cannot be read: {error}") from None
+
+
+def _reaches_back(folder: Path, to: datetime | None) -> bool:
+    if not (found := _series_in(folder)):
+        return folder.exists()
+    return any(not to or span.base.at <= to for series in found for span in series.contents().spans)
+
+
+async def _cells_at(
+    plan: Plan, directory: Directory, folder: Path, to: datetime | None, say: Callable[[str], None]
+) -> set[int]:
+    """On a machine that does not restore cell 0. A backup that is merely missing must not empty a cell."""
+    say(f"{folder} has no backup of cell {directory.cell} from then. Cell 0's is read, to see whether it is newer.")
+    if not _series_in(folder):
+        async with _dumped(plan, directory, folder, to, say, trusted=False):
+            backup.verify(folder)
+            return await backup.cells_in(folder)
+    with _workplace(directory) as work:
+        await replay.dump(folder, to, work / "dump", plan.sizing, say)
+        return await backup.cells_in(work / "dump")
+
+
 @asynccontextmanager
 async def _dumped(
     plan: Plan, directory: Directory, folder: Path, to: datetime | None, say: Callable[[str], None], trusted: bool
 ) -> AsyncIterator[_Dump]:
-    try:
-        found = series_in(folder)
-    except OSError as error:
-        raise LaunchError(f"{folder} cannot be read: {error}") from None
-    if not found:
+    if not (found := _series_in(folder)):
         if to:
             raise LaunchError(f"{folder} is no continuous backup, so there is no moment to choose. Leave --to out.")
         yield _Dump(folder, Circumstances(trusted))

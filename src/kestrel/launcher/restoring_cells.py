@@ -47,10 +47,9 @@ class Fellowship:
     def several(self) -> bool:
         return len(self._groups) > 1
 
-    def is_newer_than_backup(self, cell: int) -> bool:
-        """It is then emptied. Only cell 0's backup can say so, and only if all go back with that."""
-        first = self._backed_up.get(0)
-        return first is not None and not self._standing and cell not in first
+    @property
+    def whole(self) -> bool:
+        return len(self.fellows) == len(self._groups)
 
     async def look(self) -> None:
         """Before anything is loaded."""

@@ -65,8 +65,23 @@ class Mender:
             for container in set(above) - self._containers:
                 await self._mend([container])
                 self._containers.add(container)
-            holding = [(id_, one.cell) for id_ in some for one in held[id_] if one.cell != home and not one.erased]
-            await self._db.cell(home).run(partial(_make_alike, ids=some, furthest=furthest, holding=holding))
+            await self._db.cell(home).run(partial(self._align, {id_: held[id_] for id_ in some}, furthest))
+
+    async def _align(self, held: Mapping[int, list[_Held]], furthest: int, home: Tx) -> None:
+        """Whoever trusted a backup spoke of its own orders. Files may have been saved from one that comes only now."""
+        ids, every = list(held), [(id_, one) for id_ in held for one in held[id_]]
+        behind = [await home.at(cell) for cell in sorted({one.cell for _, one in every} & self._reached.keys())]
+        orders = {tx: set(await tx.column(SQL.orders, ids)) for tx in behind}
+        elsewhere = [(id_, one) for id_, one in every if one.cell != home.grid.cell]
+        await home.for_all(SQL.add_parts, ((id_, one.cell) for id_, one in elsewhere if not one.erased))
+        await home.for_all(SQL.drop_parts, ((id_, one.cell) for id_, one in elsewhere if one.erased))
+        listed = {cell for _, cell in await home.rows(parts.LISTED, ids)}
+        await _make_alike(home, ids, furthest)
+        for cell in sorted({home.grid.cell, *listed}):
+            await (await home.at(cell)).execute(SQL.empty_erased, ids)
+        for tx, had in orders.items():
+            if not had.issuperset(await tx.column(SQL.orders, ids)):
+                await tx.execute(SQL.distrust)
 
     async def _holders(self, ids: list[int]) -> dict[int, list[_Held]]:
         found = defaultdict(list)
@@ -76,7 +91,11 @@ class Mender:
         return found
 
     def _furthest(self, id_: int, holders: list[_Held]) -> int:
-        best = max(holders, key=lambda h: (h.erased, self._reached.get(h.cell, _PRESENT), h.cell == home_of(id_)))
+        def rank(one: _Held) -> tuple[bool, datetime, bool]:
+            reached = _PRESENT if one.erased else self._reached.get(one.cell, _PRESENT)
+            return one.erased, reached, one.cell == home_of(id_)
+
+        best = max(holders, key=rank)
         for other in holders:
             if other.name != best.name or (best.erased and not other.erased and other.cell not in self._reached):
                 raise Conflict(
@@ -105,14 +124,13 @@ async def _column(statement: str, arguments: tuple[object, ...], tx: Tx) -> list
     return await tx.column(statement, *arguments)
 
 
-async def _make_alike(home: Tx, ids: list[int], furthest: int, holding: list[tuple[int, int]]) -> None:
+async def _make_alike(home: Tx, ids: list[int], furthest: int) -> None:
     if (source := await home.at(furthest)) is not home:
         await claims.permit(home, await source.column(SQL.names, ids))
         await following.take_own(source, home, ids)
         await home.execute(SQL.note_stated, ids)
         await spreading.spread(home, await source.column(SQL.parents, ids), home.grid.cell)
         await following.take_upward(source, home, ids)
-    await home.for_all(SQL.add_parts, holding)
     listed = await home.rows(parts.LISTED, ids)
     for cell, some in homes.by_cell({(id_, cell): cell for id_, cell in listed}).items():
         await spreading.spread(home, await home.column(SQL.parents, [id_ for id_, _ in some]), cell)

@@ -28,3 +28,24 @@ INSERT INTO parts SELECT * FROM unnest($1::bigint[], $2::int[]) ON CONFLICT DO N
 -- name: rules
 SELECT id, did, EXISTS (SELECT FROM placements WHERE rule = r.id) FROM rules r
 WHERE id > $1 AND NOT ended AND (did >> 48 <> $3 OR EXISTS (SELECT FROM parts WHERE collection = did)) ORDER BY id LIMIT $2;
+
+-- name: drop_parts
+-- A part that is erased empties itself, and follows no more.
+DELETE FROM parts WHERE collection = ANY($1) AND (collection, cell) IN (SELECT * FROM unnest($1::bigint[], $2::int[]));
+
+-- name: orders
+-- Those that may take files of this cell.
+SELECT did || ' ' || serial FROM (
+    SELECT did, serial FROM erasures WHERE did = ANY($1::bigint[])
+    UNION ALL SELECT did, coalesce(order_serial, 0) FROM rules WHERE did = ANY($1) AND erases AND NOT ended) given
+WHERE EXISTS (SELECT FROM contents WHERE dataset = did OFFSET 0);
+
+-- name: empty_erased
+-- A cell that has emptied its own part no longer has the order to hand on.
+INSERT INTO erasures (did, account, giver, cause, stage, due)
+SELECT id, owner, owner, 'erase', 'final', catalogue_now() FROM dids d
+WHERE id = ANY($1::bigint[]) AND state::text = 'erased' AND EXISTS (SELECT FROM collections WHERE id = d.id OFFSET 0)
+ON CONFLICT DO NOTHING;
+
+-- name: distrust
+UPDATE restores SET trusted = false WHERE NOT compared;

@@ -7,6 +7,7 @@ import asyncio
 from collections import Counter
 from collections.abc import AsyncIterator, Collection, Iterable, Iterator
 from contextlib import asynccontextmanager, closing, contextmanager, suppress
+from datetime import datetime
 from functools import partial
 from itertools import chain
 from typing import Any, NamedTuple
@@ -29,6 +30,7 @@ from kestrel.model.cells import ID_BITS, Cell
 from kestrel.model.directory import Name, mark_of
 from kestrel.model.errors import Conflict
 from kestrel.model.names import Did
+from kestrel.model.settings import RESTORED_AT
 from kestrel.model.timeline import WallTime
 
 SQL = statements_beside(__file__)
@@ -60,12 +62,27 @@ async def take_latest_grid(db: Database, others: Iterable[Cell]) -> None:
 
     async def work(tx: Tx) -> None:
         for latest in exports:
+            _require_one_history(await copying.export(tx), latest, tx.grid.cell)
             tables = {name: rows for name, rows in latest.tables.items() if name != "cells"}
             await following.leap_to(tx, latest._replace(tables=tables))
         if not tx.grid.cell:
             await tx.connection.execute(SQL.leave_gap)
 
     await db.run(work, long=True)
+
+
+def _require_one_history(ours: copying.Export, theirs: copying.Export, cell: int) -> None:
+    """Revisions are given anew after all cells have gone back, so those of the time that was undone do not compare."""
+
+    def restored(grid: copying.Export) -> list[datetime | None]:
+        rows = (one.becomes for one in grid.tables["settings"])
+        return [RESTORED_AT.parse(row["value"]) for row in rows if row["key"] == RESTORED_AT.key and row["value"]]
+
+    if ours.revision >= theirs.revision and restored(ours) < restored(theirs):
+        raise Conflict(
+            f"That backup of cell {cell} is of a time that a restore has since undone in the other cells. "
+            "Restore a later one, or all cells together. Nothing was changed."
+        )
 
 
 async def close(tx: Tx, fellows: Collection[int], reached: WallTime) -> None:

@@ -68,7 +68,7 @@ async def _call_off_orders(db: Database, witnesses: Witnesses, note: Callable[[L
         notes.append(
             f"Rules that keep the longer life or the lock they were given since the backup: {len(prolonged):,}."
         )
-    return notes + in_words(await _keep_saved(db, witnesses))
+    return notes
 
 
 def _in_doubt(witnesses: Witnesses, name: str, answers: Iterable[Namesakes]) -> bool:
