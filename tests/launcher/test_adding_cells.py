@@ -69,6 +69,13 @@ def test_a_supervisor_that_is_killed_at_any_step_finishes_the_cell_at_its_next_s
     cluster.wait_until(lambda: births(cluster) == ["open", "open"], 120, every=0.5)
 
 
+@pytest.mark.slow
+def test_the_first_cell_gets_its_steward_with_the_second_cell(start_cluster):
+    cluster = start_cluster(grid=GRID, cells=1)
+    cluster.cli("cell", "add", "--wait", timeout=280)
+    cluster.wait_until(lambda: cluster.sql("SELECT FROM workers WHERE role = 'steward'", cell=0), every=0.5)
+
+
 def kill_supervisor(cluster):
     (supervisor := Roster.load(cluster.directory).find_supervisor()).kill()
     wait_until_gone([supervisor])

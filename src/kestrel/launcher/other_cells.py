@@ -21,6 +21,7 @@ from kestrel.launcher.plan import Plan
 from kestrel.launcher.ports import require_free
 from kestrel.launcher.readiness import wait_until_serving
 from kestrel.launcher.supervisor import Supervisor
+from kestrel.model.node import STEWARD
 
 log = logging.getLogger(__name__)
 
@@ -88,6 +89,7 @@ class OtherCells:
     def _grow(self, plan: Plan) -> None:
         self._plan, self._groups = plan, plan.groups(self._directory)
         self._spawn(0, partial(self._make_room, after=self._tasks.get(0)))
+        self._supervisor.start(one for one in programs.services(plan, self._directory) if one.role == STEWARD)
         self._attend_to_rest()
 
     def _attend_to_rest(self) -> None:
