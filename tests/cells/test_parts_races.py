@@ -5,6 +5,7 @@ from datetime import timedelta
 
 import pytest
 
+from kestrel.catalogue.db.transaction import Gate
 from kestrel.catalogue.erasure import erasing, erasures
 from kestrel.catalogue.lifecycle import collections, uploads
 from kestrel.catalogue.policy import rules
@@ -15,7 +16,7 @@ from kestrel.model.settings import ERASURE_WINDOW
 from tests.cells.spread import FILES, half_committed, locks, pass_window, uncommitted
 from tests.support.cells import away
 from tests.support.crossings import left
-from tests.support.rig import did, only
+from tests.support.rig import did, eventually, only
 
 CHANGES = "rule added", "rule removed", "rule extended", "rule expired", "linked", "closed", "erased", "erasure final"
 
@@ -257,3 +258,30 @@ async def test_a_cell_that_is_away_stops_only_what_has_a_part_there(spread, post
     await spread.advance(timedelta(minutes=1))
     await steps.retry(db, expirer.EXPIRING)
     assert await spread.sql(live) == [[]] * 3
+
+
+@pytest.mark.parametrize("members", [["d"], ["e", "d"]])
+async def test_links_take_their_cells_in_order_so_that_none_waits_for_another_in_a_ring(spread, members):
+    gate = """SELECT granted FROM pg_locks l JOIN pg_database d ON d.oid = l.database
+        WHERE datname = current_database() AND locktype = 'advisory' AND classid = $1::int"""
+
+    def takers(cell):
+        return spread.rig(cell).db.read(lambda tx: tx.column(gate, Gate.LINKS))
+
+    async def first(tx):
+        await tx.lock(Gate.LINKS, [0])
+        await tx.flush()
+        second = asyncio.create_task(spread.attach("top", *members))
+
+        async def second_waits():
+            await tx.value("SELECT 1")  # Or it would be ended as idle.
+            return False in await takers(0)
+
+        await eventually(second_waits)
+        return second, await takers(1) + await takers(2)
+
+    await spread.container("top", cell=2)
+    await spread.create("e", cell=2)
+    second, held_meanwhile = await spread.rig(0).db.run(first)
+    await second
+    assert not held_meanwhile

@@ -115,12 +115,12 @@ async def attach(tx: Tx, requests: list[Attachment]) -> list[KestrelError | None
     for request in requests:
         check_count(request.children)
     parents = await dids.find_steady(tx, (request.parent for request in requests))
-    named = (child for request in requests for child in request.children)
+    named = [child for request in requests for child in request.children]
     into_containers = sum(one.parent in parents and parents[one.parent].kind is DidKind.CONTAINER for one in requests)
     if into_containers > MOST_APART:
         raise RequestTooLarge(f"One call may attach to {MOST_APART:,} containers. Nothing was changed.")
     if into_containers:
-        await tx.lock(Gate.LINKS, [0])  # Two links made at once could close a cycle that neither sees.
+        await spreading.hold_links({tx: named})
     children = await (dids.find_steady if into_containers else dids.find_part)(tx, named)
     outcomes: list[KestrelError | None] = []
     added: dict[int, list[int]] = defaultdict(list)

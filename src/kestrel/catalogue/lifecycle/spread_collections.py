@@ -58,7 +58,7 @@ async def finished(home: Database, subject: int, work: Work[T], run: Callable[[W
 async def attach(tx: Tx, requests: Sequence[Attachment]) -> None:
     """Each member joins in its own cell. It raises the first request's refusal."""
     refusals: dict[int, KestrelError] = {}
-    for number, (there, own) in enumerate((await _with_parts(tx, requests)).items()):
+    for number, (there, own) in enumerate((await _with_parts(tx, requests, joining=True)).items()):
         if number:  # Or this cell would not see a cycle that its links close with those just made.
             await following.send(tx)
         for place, refusal in zip(own, await collections.attach(there, list(own.values())), strict=True):
@@ -89,7 +89,9 @@ async def sample(tx: Tx, source: Did, target: Did, count: int, author: Author) -
     await attach(tx, [Attachment(target, drawn, author)])
 
 
-async def _with_parts(tx: Tx, requests: Sequence[Attachment]) -> dict[Tx, dict[int, Attachment]]:
+async def _with_parts(
+    tx: Tx, requests: Sequence[Attachment], *, joining: bool = False
+) -> dict[Tx, dict[int, Attachment]]:
     """Each cell's share of the requests, by their places. The parents are then in those cells."""
     if not tx.grid.cells:
         return {tx: dict(enumerate(requests))}
@@ -103,10 +105,23 @@ async def _with_parts(tx: Tx, requests: Sequence[Attachment]) -> dict[Tx, dict[i
             place: requests[place]._replace(children=requests[place].children and [name for _, name in pairs])
             for place, pairs in groupby(own, itemgetter(0))
         }
-        for id_ in await _bring_parents(there, shares[there].values()):
+    if joining:
+        await _hold_links(shares)
+    for there, share in shares.items():
+        for id_ in await _bring_parents(there, share.values()):
             changed[id_].append(there)
     await _keep_readers_out({id_: cells for id_, cells in changed.items() if len(cells) > 1})
     return shares
+
+
+async def _hold_links(shares: Mapping[Tx, Mapping[int, Attachment]]) -> None:
+    """For all cells' shares at once. A request's first member tells whether they are collections."""
+    linking = {}
+    for there, own in shares.items():
+        firsts = await dids.find_part(there, (name for one in own.values() for name in one.children[:1]))
+        if any(entry.kind is not DidKind.FILE for entry in firsts.values()):
+            linking[there] = [name for one in own.values() for name in one.children]
+    await spreading.hold_links(linking)
 
 
 async def _bring_parents(tx: Tx, requests: Collection[Attachment]) -> set[int]:

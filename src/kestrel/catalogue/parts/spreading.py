@@ -4,12 +4,13 @@ Invariant: a cell that has a collection has every container above it, with all t
 So all that can lock, keep or erase a file is in the file's own cell.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable, Mapping
 
 from kestrel.catalogue.db.transaction import Gate, Retry, Tx
-from kestrel.catalogue.names import parts
+from kestrel.catalogue.names import dids, parts
 from kestrel.catalogue.parts import following
 from kestrel.model.errors import DataIdentifierNotFound
+from kestrel.model.names import Did
 
 PLACING_GATES = 256  # As in the guard.
 LACKING = """SELECT id FROM unnest($1::bigint[]) id
@@ -50,6 +51,21 @@ async def _list(home: Tx, ids: list[int], cell: int) -> dict[int, list[int]]:
     await home.lock_alone(Gate.PARTS, ids)
     await home.lock_alone(Gate.PLACING, (id_ % PLACING_GATES for id_ in ids))
     return dict(map(tuple, await home.rows(ADD, ids, cell))) if ids else {}
+
+
+async def hold_links(children: Mapping[Tx, Iterable[Did]]) -> None:
+    """No other link is made in these cells, nor where their children have parts. Two could close a cycle unseen.
+
+    The gates are taken in the order of the cells. If each took its own first, steady callers would all wait in a ring.
+    """
+    cells = {there.grid.cell: there for there in children}
+    for there, names in children.items():
+        if there.grid.cells:
+            ids = [entry.id for entry in (await dids.find_part(there, names)).values()]
+            for cell in {cell for _, cell in await there.rows(parts.LISTED, ids)}:  # `above` meets any that come later.
+                cells[cell] = await there.at(cell)
+    for cell in sorted(cells):
+        await cells[cell].lock(Gate.LINKS, [0])
 
 
 async def above(tx: Tx, container: int, children: Collection[int]) -> None:
