@@ -61,6 +61,9 @@ SELECT pg_sequence_last_value('event_batches_last_id_seq');
 
 -- name: new_epoch
 -- No id that was given out after the backup is given out again. The clock allows for a catalogue that cannot say.
+-- Other cells than 0 have 47 bits, so they allow for a batch each millisecond from 2025 to 2059.
 UPDATE feed SET epoch = DEFAULT, trimmed_tx = DEFAULT, trimmed_id = DEFAULT
 RETURNING setval('event_batches_last_id_seq', greatest(
-    $1::bigint, pg_sequence_last_value('event_batches_last_id_seq'), (extract(epoch FROM wall_clock()) * 1e6)::bigint));
+    $1::bigint, pg_sequence_last_value('event_batches_last_id_seq'),
+    CASE (SELECT id FROM this_cell) WHEN 0 THEN extract(epoch FROM wall_clock()) * 1e6
+        ELSE extract(epoch FROM wall_clock() - '2025-01-01Z') * 128e3 END::bigint));

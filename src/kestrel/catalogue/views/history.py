@@ -25,9 +25,6 @@ SQL = statements_beside(__file__)
 PAGE = 1000
 EVENTS_A_PAGE = 10_000
 FORGOTTEN_AT_ONCE = 20_000
-ID_BITS = (
-    52  # An event's id is shown with its cell above these. A restore takes the ids up to the time in microseconds.
-)
 
 Place = tuple[int, int]  # A file, and the last of its events that has been read.
 
@@ -46,12 +43,21 @@ class Happening(msgspec.Struct):
     meta: Any = None  # Of rule.complete: what the rule was given.
 
 
+def _ids_from(cell: int) -> int:
+    """What is added to a cell's event ids. Up to cell 32 the sum is below 2^53, and so exact in JavaScript."""
+    return cell and (1 << 52) + ((cell - 1) << 47)
+
+
+def _cell_of(event: Happening) -> int:
+    return max(0, 1 + ((event.id - _ids_from(1)) >> 47))
+
+
 async def describe(tx: Tx, rows: Sequence[asyncpg.Record]) -> list[Happening]:
     names = dict(map(tuple, await tx.rows(SQL.names, list({row["did"] for row in rows} - {None}))))
     return [
         Happening(
             *(
-                row["id"] + (tx.grid.cell << ID_BITS),
+                row["id"] + _ids_from(tx.grid.cell),
                 row["at"],
                 row["kind"],
                 names.get(row["did"]),
@@ -122,7 +128,7 @@ async def _of_collection(db: Database, top: int, erased: bool, with_files: bool)
     for member, having in members.items():
         async for page in _in_order(db, [home_of(member)], partial(rows, member)):
             yield page
-        async for page in interleaved(db, partial(of_files, member), lambda one: one.id >> ID_BITS, having):
+        async for page in interleaved(db, partial(of_files, member), _cell_of, having):
             yield page
 
 
@@ -138,7 +144,7 @@ def _in_order(
         after = 0
         while found := await own.read(partial(page, after=after)):
             yield found
-            after = found[-1].id - (own.grid.cell << ID_BITS)
+            after = found[-1].id - _ids_from(own.grid.cell)
 
     return interleaved(db, of_cell, lambda one: clock.to_wall(one.at), cells)
 
