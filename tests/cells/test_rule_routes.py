@@ -6,7 +6,7 @@ from uuid import UUID, uuid4
 
 import pytest
 
-from kestrel.catalogue.cells import grid_changes
+from kestrel.catalogue.cells import grid_changes, lending
 from kestrel.catalogue.erasure import pausing
 from kestrel.model.directory import mark_of
 from kestrel.model.settings import DELETE_TOKEN_LIFE
@@ -208,3 +208,21 @@ async def test_a_subscription_speaks_for_all_cells(api, world):
     assert (shown["catching_up"], shown["unused_keys"]) == (True, [])
     await api("DELETE", "/subscriptions/ada/red")
     assert await world.sql("SELECT name FROM subscriptions") == [[]] * 3
+
+
+async def test_a_dry_run_needs_a_silent_cell_only_beyond_its_own_allowance(api, spread, postgres_server):
+    """`kestrel upload` makes one for every dataset that exists."""
+
+    def tried(where):
+        return "POST", "/v1/rules", {"rules": [{"did": "t:f0", "where": where, "account": "ada"}], "dry_run": True}
+
+    await spread.rig(0).set_quota("B", 1000)
+    await spread.rig(0).set_quota("C", 10)
+    await api.state("f0", "A")
+    await api.state("f2", "C")
+    await lending.anew(spread.db)
+    async with away(postgres_server, spread.rig(2)):
+        assert (await api(*tried("A")))[0]["error"]["ExceptionClass"] == "DuplicateRule"
+        [fits] = await api(*tried("B"))
+        assert (fits["stores"], fits["quota_left"].get("B")) == (["B"], None)
+        assert (await api.refusal(*tried("C"))).status_code == 503

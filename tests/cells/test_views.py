@@ -174,3 +174,19 @@ async def test_history_has_what_happened_in_other_cells(api, spread):
     found = await api.get("/v1/history/t/c")
     assert len({one["id"] for one in found}) == len(found)
     assert {one["did"] for one in found} == {f"t:{name}" for name in ("c", "d", *FILES)}
+
+
+async def test_stores_are_listed_without_totals_while_a_cell_is_silent(api, spread, postgres_server):
+    """`kestrel store set`, `register` and `download --site` begin with that list."""
+    async with away(postgres_server, spread.rig(2)):
+        assert "cell_silent" in await api.problems()
+        assert [(one["name"], one["files"]) for one in await api.get("/v1/stores")] == [(name, None) for name in "ABC"]
+
+
+async def test_event_ids_fit_a_javascript_number_even_after_a_restore(api, world):
+    for rig in world.rigs:
+        await note(rig, "before")
+        await rig.db.run(feed.restart)
+        await note(rig, "after")
+    await follow(api, "start", 6)
+    assert max(one["id"] for one in (await api.get("/v1/events"))["events"]) < 2**53

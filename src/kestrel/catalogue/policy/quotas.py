@@ -108,6 +108,22 @@ async def budgets_for(tx: Tx, sizes: Mapping[tuple[int, int], int]) -> dict[int,
     It is for work that asks that and charges nothing. Other cells are read only if this one's allowance is too small.
     """
     found = await budgets(tx, (account for account, _ in sizes), with_held=True)
+    await complete(tx, await _beyond_allowance(tx, found, sizes), with_held=True)
+    return found
+
+
+async def confirm_tried(tx: Tx, plans: Iterable[tuple[int, Plan]]) -> None:
+    """No commit judges a dry run. So what it planned for an account on one cell's use must fit that allowance."""
+    costs: dict[int, Counter[int]] = defaultdict(Counter)
+    for account, plan in plans:
+        if plan.budget.uncounted is not None:
+            costs[account] += plan.cost
+    if sizes := {(account, store): cost.total() for account, cost in costs.items() for store in cost}:
+        for budget in await _beyond_allowance(tx, await budgets(tx, costs), sizes):
+            budget.require_whole()
+
+
+async def _beyond_allowance(tx: Tx, found: Mapping[int, Budget], sizes: Mapping[tuple[int, int], int]) -> list[Budget]:
     needs = [
         (_fund(tx, account, limit), size)
         for (account, store), size in sizes.items()
@@ -115,9 +131,7 @@ async def budgets_for(tx: Tx, sizes: Mapping[tuple[int, int], int]) -> dict[int,
         if found[account].uncounted is not None and limit.bytes < math.inf
     ]
     own = await allowances.balances(tx, {fund for fund, _ in needs})
-    in_doubt = [found[fund.payer] for fund, size in needs if own[fund].allowance is None or own[fund].unused < size]
-    await complete(tx, in_doubt, with_held=True)
-    return found
+    return [found[fund.payer] for fund, size in needs if own[fund].allowance is None or own[fund].unused < size]
 
 
 def _fund(tx: Tx, account: int, limit: Limit) -> Fund:

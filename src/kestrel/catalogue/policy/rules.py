@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import replace
 from datetime import datetime, timedelta
 from itertools import accumulate
@@ -13,7 +14,7 @@ import msgspec
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.questions import Question, ask_together
 from kestrel.catalogue.db.statements import array_text, statements_beside
-from kestrel.catalogue.db.transaction import Retry, Tx
+from kestrel.catalogue.db.transaction import Away, Retry, Tx
 from kestrel.catalogue.names import dids, parts
 from kestrel.catalogue.names.claims import Elsewhere
 from kestrel.catalogue.names.dids import Author, Entry
@@ -137,7 +138,7 @@ async def add(
     too_many = set() if anyhow else _beyond(widths, too_wide, BRIEFLY_IN_ALL if briefly else MOST_IN_ALL)
     earlier = Question(tx, list, SQL.earlier, *zip(*keys, strict=True))
     beneath = planning.units_beneath(tx, {entry.id for entry in targets.values()} - too_wide - too_many)
-    allowed = quotas.budgets(tx, (request.account for request in requests), whole=dry_run)
+    allowed = quotas.budgets(tx, (request.account for request in requests))
     # Beside others, the units of containers would cost the catalogue kilobytes each until the last had been read.
     await ask_together(earlier, allowed, *([] if containers else [beneath]))
     found = [(key, row[0], row[1]) for key, row in zip(keys, await earlier, strict=True) if row[0]]
@@ -151,8 +152,11 @@ async def add(
     replaced: list[Rule] = []  # Twins that are not where their words say, and so are no duplicates.
     stated |= taken
     units, budgets, space = await beneath, await allowed, await room.read(tx, [one.id for one in targets.values()])
+    if dry_run:
+        with suppress(Away):  # Then this cell's allowance must do.
+            await quotas.complete(tx, budgets.values())
     if left is not None:
-        left |= budgets | left
+        left |= budgets | {account: budget for account, budget in left.items() if budget.uncounted is None}
         budgets = left
     few = {id_: some for id_, some in units.items() if id_ not in held and len(some) <= planning.MANY_UNITS}
     choosing = (key for key, request in zip(keys, requests, strict=True) if request.terms.grouping is not Grouping.NONE)
@@ -230,7 +234,9 @@ async def add(
         accepted.append((request, target, plan))
         replaced += [away] if away else []
         outcomes.append(Accepted(request.uuid, plan))
-    if accepted and not dry_run:
+    if dry_run:
+        await quotas.confirm_tried(tx, ((request.account, plan) for request, _, plan in accepted))
+    elif accepted:
         await _make_way(tx, replaced)
         for start in range(0, len(accepted), A_STATEMENT):
             await _store(tx, accepted[start : start + A_STATEMENT])

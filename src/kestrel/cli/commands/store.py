@@ -73,7 +73,10 @@ def list_stores(where: str | None) -> None:
 def show(name: str) -> None:
     """Show a store and its attributes."""
     one = connect().store(name)
-    passing = one["used_bytes"] - one["bytes"]
+    holds, passing = "unknown while a cell is silent", 0
+    if one["files"] is not None:
+        holds = f"{output.plural(one['files'], 'file')}, {output.size(one['bytes'])}"
+        passing = one["used_bytes"] - one["bytes"]
     shown = {
         "Store": one["name"],
         "URL": one["url"],
@@ -85,7 +88,7 @@ def show(name: str) -> None:
         "Checksums": "read afresh each time" if one["fresh_sums"] else None,
         "State": one["state"],
         "Why": one["reason"],
-        "Holds": f"{output.plural(one['files'], 'file')}, {output.size(one['bytes'])}",
+        "Holds": holds,
         "On the way in or out": output.size(passing) if passing else None,
         "Capacity": "unlimited" if one["capacity"] is None else output.size(one["capacity"]),
         "Space report": _space_report(one),

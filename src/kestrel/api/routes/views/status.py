@@ -10,10 +10,12 @@ import kestrel
 from kestrel.api.call import Call
 from kestrel.api.measuring import Measurer
 from kestrel.api.table import Who, route
+from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.views import measures, summing
 from kestrel.decisions.problems import Problem, problems
 from kestrel.decisions.store_habits import seal_of
+from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.grid import Grid
 from kestrel.model.measures import Contents, Measures, Queue, Worker
 from kestrel.model.stores import Seal, Store, StoreKind
@@ -38,7 +40,7 @@ class StoreInfo(msgspec.Struct):
     reported_at: datetime | None
     report_problem: str | None
     space_report: str | None
-    files: int | None  # Available replicas. In the status, these three are null while a cell is silent.
+    files: int | None  # Available replicas. These three are null while a cell is silent.
     bytes: int | None
     used_bytes: int | None  # With the room of replicas that are on their way in or out.
     state: StoreState
@@ -109,11 +111,22 @@ def _stores(grid: Grid, contents: Mapping[int, Contents] | None, time: datetime)
 
 @route("GET", "/v1/stores", Who.USER)
 async def list_stores(call: Call) -> list[StoreInfo]:
+    """While a cell is silent, they are listed as in the status, without totals."""
+
     async def work(tx: Tx) -> tuple[Grid, dict[int, Contents], datetime]:
         return tx.grid, await measures.stored(tx, tx.grid.stores), await tx.now()
 
-    grids, contents, times = zip(*await call.everywhere(work), strict=True)
-    return _stores(summing.grid(grids), added_by_key(contents), times[0])
+    async def unless_away(db: Database) -> tuple[Grid, dict[int, Contents], datetime] | None:
+        try:
+            return await db.read(work)
+        except ServiceUnavailable:
+            if not db.grid.cell:
+                raise
+            return None
+
+    answers = (await call.context.db.everywhere(unless_away)).values()
+    grids, contents, times = zip(*filter(None, answers), strict=True)
+    return _stores(summing.grid(grids), added_by_key(contents) if all(answers) else None, times[0])
 
 
 @route("GET", "/v1/status", Who.USER)

@@ -19,10 +19,10 @@ export const storeTable = (list, brief = false) =>
     !brief && ["Type", (one) => one.type],
     !brief && ["Site", (one) => one.site],
     ["State", (one) => badge(one.state)],
-    ["Fill", (one) => fill(one.used_bytes, one.capacity), "wide"],
-    ["", (one) => one.capacity && percent(one.used_bytes, one.capacity), "figure"],
-    ["Holds", (one) => size(one.bytes), "figure"],
-    ["Files", (one) => count(one.files), "figure"],
+    ["Fill", (one) => one.used_bytes !== null && fill(one.used_bytes, one.capacity), "wide"],
+    ["", (one) => one.used_bytes !== null && one.capacity && percent(one.used_bytes, one.capacity), "figure"],
+    ["Holds", (one) => one.bytes !== null && size(one.bytes), "figure"],
+    ["Files", (one) => one.files !== null && count(one.files), "figure"],
     !brief && ["Why", (one) => h("span", { title: one.reason }, one.reason), "name"],
   ].filter(Boolean));
 
