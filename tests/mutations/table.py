@@ -1257,6 +1257,12 @@ MUTATIONS = {
         "PATIENCE = 2.0",
         "audit/test_renewed_markers.py::test_nor_while_the_claimed_store_is_slow_and_counts_as_down",
     ),
+    "dry-run-fits-its-allowance": Mutation(
+        "catalogue/policy/rules.py",
+        "await quotas.confirm_tried(tx, ((request.account, plan) for request, _, plan in accepted))",
+        "pass",
+        "cells/test_rule_routes.py::test_a_dry_run_needs_a_silent_cell_only_beyond_its_own_allowance",
+    ),
     "no-earlier-era": Mutation(
         "catalogue/db/primary.py",
         "if timeline and era == self._era:",
