@@ -8,6 +8,7 @@ import pytest
 from kestrel.catalogue.db.transaction import Gate
 from kestrel.catalogue.erasure import erasing, erasures
 from kestrel.catalogue.lifecycle import collections, uploads
+from kestrel.catalogue.parts import spreading
 from kestrel.catalogue.policy import rules
 from kestrel.catalogue.queues import steps
 from kestrel.daemons import expirer
@@ -27,6 +28,13 @@ async def held_up(step):
     await asyncio.wait([task], timeout=0.6)
     assert not task.done(), task
     return task
+
+
+async def takers(world, cell):
+    """For each that has asked for the cell's gate for links, whether it has it."""
+    gate = """SELECT granted FROM pg_locks l JOIN pg_database d ON d.oid = l.database
+        WHERE datname = current_database() AND locktype = 'advisory' AND classid = $1::int"""
+    return await world.rig(cell).db.read(lambda tx: tx.column(gate, Gate.LINKS))
 
 
 def changes(world, rule):
@@ -194,18 +202,25 @@ async def test_an_upload_meets_a_close_that_its_part_has_yet_to_commit(spread):
         only(await upload)
 
 
-@pytest.mark.parametrize("everywhere", [False, True])
-async def test_links_in_three_cells_close_no_cycle(world, everywhere, monkeypatch):
+@pytest.mark.parametrize(("everywhere", "foreseen"), [(False, True), (True, True), (True, False)])
+async def test_links_in_three_cells_close_no_cycle(world, everywhere, foreseen, monkeypatch):
+    if not foreseen:  # As if the parts had come just after the gates were chosen.
+        hold = spreading.hold_links
+        monkeypatch.setattr(spreading, "hold_links", lambda children: hold(dict.fromkeys(children, ())))
     for cell, name in enumerate("abc"):
         await world.container(name, cell)
         for other in range(3) if everywhere else ():
             await world.spread(name, other)
-    link, barrier, arrived = collections._link, asyncio.Barrier(3), []
+    link, met, arrived = collections._link, asyncio.Event(), []
+
+    async def all_are_here_or_at_the_gate():
+        queued = sum([(await takers(world, cell)).count(False) for cell in range(3)])
+        return met.is_set() or len(arrived) + queued >= 3
 
     async def together(*arguments):
-        if len(arrived) < 3:
-            arrived.append(True)
-            await barrier.wait()
+        arrived.append(True)
+        await eventually(all_are_here_or_at_the_gate)
+        met.set()
         await link(*arguments)
 
     monkeypatch.setattr(collections, "_link", together)
@@ -262,12 +277,6 @@ async def test_a_cell_that_is_away_stops_only_what_has_a_part_there(spread, post
 
 @pytest.mark.parametrize("members", [["d"], ["e", "d"]])
 async def test_links_take_their_cells_in_order_so_that_none_waits_for_another_in_a_ring(spread, members):
-    gate = """SELECT granted FROM pg_locks l JOIN pg_database d ON d.oid = l.database
-        WHERE datname = current_database() AND locktype = 'advisory' AND classid = $1::int"""
-
-    def takers(cell):
-        return spread.rig(cell).db.read(lambda tx: tx.column(gate, Gate.LINKS))
-
     async def first(tx):
         await tx.lock(Gate.LINKS, [0])
         await tx.flush()
@@ -275,10 +284,10 @@ async def test_links_take_their_cells_in_order_so_that_none_waits_for_another_in
 
         async def second_waits():
             await tx.value("SELECT 1")  # Or it would be ended as idle.
-            return False in await takers(0)
+            return False in await takers(spread, 0)
 
         await eventually(second_waits)
-        return second, await takers(1) + await takers(2)
+        return second, await takers(spread, 1) + await takers(spread, 2)
 
     await spread.container("top", cell=2)
     await spread.create("e", cell=2)
