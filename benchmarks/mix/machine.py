@@ -136,10 +136,17 @@ def _gather(spec, start):
     changes = _changes(spec, start)
     last = {change.path: change.op for change in changes}
     kept = [path for path, op in last.items() if op != "delete"]
-    damaged = {path for path in kept if _bytes_of(f"{spec.root}/{path}") != synthetic.content(name_in(path))}
-    if damaged:  # The cluster is still running, and a deletion is logged before it is done.
-        damaged -= {event.path for event in read_log(spec.state) if event.op == "delete"}
-    return msgspec.msgpack.encode(Evidence(changes, len(kept), sorted(damaged)))
+    return msgspec.msgpack.encode(Evidence(changes, len(kept), sorted(_damaged(spec, kept))))
+
+
+def _damaged(spec, paths, moves=3):
+    """The cluster is still running. A deletion or a move is logged before its path goes, and a move is followed."""
+    if not (found := {path for path in paths if _bytes_of(f"{spec.root}/{path}") != synthetic.content(name_in(path))}):
+        return found
+    events = read_log(spec.state)
+    found -= {event.path for event in events if event.op == "delete"}
+    moved = {one.source: one.path for one in events if (one.op, one.outcome) == ("move", "ok") and one.source in found}
+    return found - moved.keys() | _damaged(spec, moved.values(), moves - 1) if moves else found
 
 
 def _bytes_of(file):
