@@ -19,7 +19,7 @@ from kestrel.model.errors import KestrelError
 from kestrel.model.names import Did
 from kestrel.runner.batcher import Batcher, BatchWork
 from kestrel.runner.context import Context
-from kestrel.runner.pace import PROMPT
+from kestrel.runner.pace import PROMPT, Patience
 
 T = TypeVar("T")
 Item = TypeVar("Item")
@@ -27,16 +27,17 @@ Cells = Mapping[Did, int]
 Wishes = Mapping[N, int | None]
 
 
-def _asker(context: Context) -> Batcher[Wishes[Any], dict[Any, int]]:
+def _asker(patience: Patience, context: Context) -> Batcher[Wishes[Any], dict[Any, int]]:
     async def ask(calls: list[Wishes[N]]) -> list[dict[N, int]]:
         found = await homes.ask(context.db, {did: wish for one in reversed(calls) for did, wish in one.items()})
         assert isinstance(found, Answer)
         return [found.only(one) for one in calls]
 
-    return Batcher(ask, PROMPT)
+    return Batcher(ask, patience)
 
 
-_READER, _CLAIMER = partial(_asker), partial(_asker)  # Two, since a claim may wait for another.
+# Two, since a claim may wait for another. A write follows it, so its caller is in less of a hurry.
+_READER, _CLAIMER = partial(_asker, PROMPT), partial(_asker, Patience(0.05, 0))
 
 
 async def _ask(call: Call, wishes: Wishes[N]) -> dict[N, int]:
@@ -52,6 +53,10 @@ async def locate(call: Call, names: Iterable[N]) -> dict[N, int]:
 
 async def claim(call: Call, births: Sequence[Birth]) -> dict[Did, int]:
     return await homes.claim(call.context.db, births, asking=partial(_ask, call))
+
+
+async def guess(call: Call, birth: Birth) -> int:
+    return await homes.guess(call.context.db, birth, partial(_ask, call))
 
 
 async def seek(call: Call, names: Iterable[Did], look: Callable[[Cells], Awaitable[dict[Did, T]]]) -> dict[Did, T]:

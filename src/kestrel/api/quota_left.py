@@ -11,6 +11,7 @@ from kestrel.catalogue.policy import quotas
 from kestrel.decisions.budget import Budget
 from kestrel.decisions.plans import Plan
 from kestrel.runner.context import Context
+from kestrel.runner.pace import PATIENT
 
 SPAN, FRESH = 2.0, 10  # In so many seconds, a process makes so many readings before it reuses any.
 
@@ -22,7 +23,7 @@ async def _read(tx: Tx, accounts: list[int]) -> list[Budget | None]:
     return [None] * len(accounts)
 
 
-_BUDGETS: Merged[int, Budget | None] = Merged(_read, writes=False)
+_BUDGETS: Merged[int, Budget | None] = Merged(_read, writes=False, reading=PATIENT)
 
 
 class Readings:

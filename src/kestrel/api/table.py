@@ -3,7 +3,7 @@
 import importlib
 import inspect
 import pkgutil
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from enum import StrEnum
 from functools import cache
@@ -15,6 +15,7 @@ from kestrel.api import routes
 
 Handler = TypeVar("Handler", bound=Callable[..., Any])
 Adds = Callable[[Any], int]  # From a body, the files' worth of work that it gives to the daemons.
+CellOf = Callable[[Any, Any], Awaitable[int]]  # From a call and its body.
 FILES_A_RULE = 10  # A rule's size is not known yet. A large one is bulk work, which gives way by itself.
 
 
@@ -51,6 +52,7 @@ class Route:
     hashes: bool
     unbounded: bool
     whole: bool  # One transaction does it and it answers with no body, so a repeat need not do it again.
+    cell: CellOf | None = None
 
     @property
     def writes(self) -> bool:
@@ -77,6 +79,7 @@ def route(
     unbounded: bool = False,
     in_steps: bool = False,
     raw: bool = False,
+    cell: CellOf | None = None,
 ) -> Callable[[Handler], Handler]:
     """Serves `async def handler(call, PATH_PARAMETERS..., query: Q, body: B) -> R`, all read from its annotations.
 
@@ -89,6 +92,8 @@ def route(
 
     A route is `unbounded` if a small call can ask for more than the catalogue can do in time. Only those, and calls
     with large bodies, are ever told to ask for less.
+
+    A frequent write that streams no answer may guess its `cell`, for `relaying`.
     """
     if method == "POST" and who is Who.OWNER and not adds:
         raise ValueError(f"POST {path} must say what work it adds, even if that is `nothing`.")
@@ -116,6 +121,7 @@ def route(
             hashes,
             unbounded,
             method != "GET" and hints["return"] is type(None) and not in_steps,
+            cell,
         )
         return handler
 

@@ -48,6 +48,12 @@ def open_cells(cells: Collection[Cell]) -> list[int]:
     return sorted([cell.id for cell in willing if cell.id and not cell.directory] or [c.id for c in willing] or [0])
 
 
+def with_room(cells: Collection[Cell], loads: Mapping[int, Load]) -> list[int]:
+    """Of the open ones. If all are full, they go on until their disks refuse."""
+    open_ = open_cells(cells)
+    return [cell for cell in open_ if not loads.get(cell, _UNKNOWN).full] or open_
+
+
 def needed(open_: Sequence[int], loads: Mapping[int, Load]) -> list[int]:
     """As few as the births need, the emptiest first."""
     heard = [cell for cell in open_ if not loads.get(cell, _UNKNOWN).silent] or list(open_)
@@ -59,8 +65,7 @@ def choose(
     births: Sequence[Birth], homes: Mapping[Did, int], cells: Collection[Cell], loads: Mapping[int, Load]
 ) -> dict[Did, int]:
     """`homes` has the cells of the names that have one. Those keep it."""
-    open_ = open_cells(cells)
-    open_ = [cell for cell in open_ if not loads.get(cell, _UNKNOWN).full] or open_
+    open_ = with_room(cells, loads)
     few, first = needed(open_, loads), {birth.did: birth for birth in reversed(births)}
     beside: dict[tuple[Did, Hashable], int] = {}
     leaders: dict[Hashable, Did] = {}
@@ -97,8 +102,12 @@ def _beside(did: Did, home: int, open_: Sequence[int], few: Sequence[int], loads
 
 def scatter(births: Sequence[Birth], cells: Collection[Cell], chance: Random) -> dict[Did, int]:
     """For tests."""
-    willing = sorted({0, *(cell.id for cell in cells if cell.births)})
-    return {birth.did: chance.choice(willing) for birth in births}
+    among = willing(cells)
+    return {birth.did: chance.choice(among) for birth in births}
+
+
+def willing(cells: Collection[Cell]) -> list[int]:
+    return sorted({0, *(cell.id for cell in cells if cell.births)})
 
 
 def _drawn_by(did: Did, cells: Sequence[int]) -> int:

@@ -124,7 +124,7 @@ async def _relieve_the_dead(tx: Tx, role: str) -> None:
 async def _beat(context: Context) -> None:
     who = context.worker, context.role, socket.gethostname(), os.getpid(), context.arrears, context.sightings.own()
     await context.db.keep_time()
-    busy = pressure.measure() if (own := context is context.own) else 0.0
+    busy = pressure.measure() if (own := context is context.own) else pressure.own
     rates = context.db.tally.rates()
     pulse = await context.db.peek(lambda tx: workers.beat(tx, *who, busy, context.failing, own=own, rates=rates))
     context.worst_arrears = _with_other_cells(context, pulse.worst_arrears) if own else pulse.worst_arrears

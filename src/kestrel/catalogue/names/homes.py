@@ -41,12 +41,30 @@ async def claim(db: Database, wanted: Sequence[Birth], asking: Ask[Did] | None =
     if not db.grid.cells:
         return {birth.did: 0 for birth in wanted}
     asking = asking or partial(ask, db)
+    return await asking(await _wishes(db, wanted, {birth.beside for birth in wanted if birth.beside}, asking))
+
+
+async def guess(db: Database, birth: Birth, asking: Ask[Did]) -> int:
+    """Where the name is, or would be born. Nothing is claimed."""
+    return (await _wishes(db, [birth], {birth.beside or birth.did}, asking))[birth.did]
+
+
+async def in_use(db: Database) -> list[int]:
+    """The cells in which new names are being born."""
+    cells = db.grid.cells.values()
     if db.grid[BIRTHS] == "random":
-        return await asking(births.scatter(wanted, db.grid.cells.values(), Random()))
-    beside = {birth.beside for birth in wanted if birth.beside}
-    homes = db.directory.hints(beside)
-    homes |= await asking(dict.fromkeys(beside - homes.keys()))
-    return await asking(births.choose(wanted, homes, db.grid.cells.values(), await loads.of_cells(db)))
+        return births.willing(cells)
+    known = await loads.of_cells(db)
+    return births.needed(births.with_room(cells, known), known)
+
+
+async def _wishes(db: Database, wanted: Sequence[Birth], older: set[Did], asking: Ask[Did]) -> dict[Did, int]:
+    if db.grid[BIRTHS] == "random":
+        return births.scatter(wanted, db.grid.cells.values(), Random())
+    homes = db.directory.hints(older)
+    if unknown := older - homes.keys():
+        homes |= await asking(dict.fromkeys(unknown))
+    return births.choose(wanted, homes, db.grid.cells.values(), await loads.of_cells(db))
 
 
 async def ask(db: Database, wishes: Mapping[N, int | None]) -> dict[N, int]:

@@ -19,7 +19,7 @@ SQL = statements_beside(__file__)
 
 EVERY = 0.5  # Seconds between two reports, and between two readings.
 SILENCE = 5.0
-CELL_SPAN, PART_SPAN = 10.0, 1.0  # Seconds over which a rate fades.
+CELL_SPAN, PART_SPAN = 4.0, 1.0  # Seconds over which a rate fades.
 MOST_COUNTED = 10_000  # Ids in a round.
 MOST_PARTS = 50  # Of the busy ones, and again of the large ones.
 _LOAD = msgspec.json.Decoder(Load)

@@ -1,0 +1,299 @@
+"""The processes that serve one address on one machine. Each can have another answer a request for it.
+
+The client's socket goes with the request. So whoever does the work asks the kernel whether the client is still there,
+even if the process that read the request is frozen. Only that process reads from the socket or writes to it.
+"""
+
+import asyncio
+import contextvars
+import logging
+import math
+import socket
+import time
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from dataclasses import dataclass
+from hashlib import blake2b
+from itertools import count
+from typing import cast
+
+from msgspec import Struct, msgpack
+
+from kestrel.net.channel import Channel, is_of_our_user
+from kestrel.net.listener import is_established
+from kestrel.net.server import IDLE_LIFE, Request, Response
+from kestrel.net.wire import HttpError, Unreachable, Wire
+
+log = logging.getLogger(__name__)
+
+MOST = 128
+BEAT = 0.25  # Silence is counted in beats, so that a pause of our own is not taken for a sibling's.
+SHUNNED_AFTER, GIVEN_UP_AFTER, SEARCH_EVERY = 4, 20, 8
+AWAKE_FOR = 2.0  # Seconds. What a process reads sooner after a pause may be stale, which only it can tell.
+STALE_AFTER = 30.0
+
+Handler = Callable[[Request, float], Awaitable[Response]]  # It is also told when the request was read.
+
+
+class _Message(Struct, tag=True, array_like=True):
+    number: int = 0
+
+
+class _Beat(_Message):
+    willing: bool = True
+
+
+class _Ask(_Message, kw_only=True):
+    line: tuple[str, str, str]
+    headers: dict[bytes, bytes]
+    follows: tuple[str, dict[bytes, bytes]]
+    body: bytes
+    remote: str | None
+    read_at: float
+
+
+class _Gone(_Message):
+    pass
+
+
+class _Working(_Message):
+    pass
+
+
+class _Answer(_Message):
+    status: int = 0  # None will come.
+    body: bytes = b""
+    headers: dict[str, str] = {}
+
+
+_FROM_ASKER = msgpack.Decoder(_Ask | _Gone)
+_FROM_HELPER = msgpack.Decoder(_Beat | _Working | _Answer)
+
+
+class Siblings:
+    def __init__(self, name: str, handler: Handler) -> None:
+        self._name, self._handler = blake2b(name.encode(), digest_size=12).hexdigest(), handler
+        self._own: int | None = None  # Each has a number, and listens under it.
+        self._helpers: dict[int, Helper] = {}
+        self._askers: list[_Asker] = []
+        self._line: list[Helper | None] = [None]
+        self._beaten_at = self._woken_at = -math.inf
+
+    def at(self, place: float) -> "Helper | None":
+        """The one that stands so far along their line, from 0 to 1. None if this process should do the work."""
+        if not self._woken_at + AWAKE_FOR < time.monotonic() < self._beaten_at + AWAKE_FOR:
+            return None
+        return self._line[int(place * len(self._line)) % len(self._line)]
+
+    @property
+    def alone(self) -> bool:
+        return len(self._line) == 1
+
+    async def run(self) -> None:
+        with socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK) as listener:
+            for number in range(MOST):
+                with suppress(OSError):
+                    listener.bind(self._address(number))
+                    self._own = number
+                    break
+            else:
+                return
+            listener.listen(MOST)
+            try:
+                for beat in count():
+                    self._accept(listener)
+                    if beat % SEARCH_EVERY == 0:
+                        self._search()
+                    self._beat()
+                    await asyncio.sleep(BEAT)
+            finally:
+                for asker in self._askers:
+                    asker.send(_Beat(willing=False))
+
+    async def close(self, grace: float) -> None:
+        if working := [task for asker in self._askers for task in asker.tasks]:
+            await asyncio.wait(working, timeout=grace)
+        for channel in [one.channel for one in self._helpers.values()] + [one.channel for one in self._askers]:
+            channel.close()
+
+    def _address(self, number: int) -> str:
+        return f"\0kestrel-{self._name}-{number}"
+
+    def _accept(self, listener: socket.socket) -> None:
+        with suppress(OSError):
+            while True:
+                if is_of_our_user(connection := listener.accept()[0]):
+                    self._askers.append(_Asker(connection, self._handler))
+                else:
+                    connection.close()
+
+    def _search(self) -> None:
+        for number in set(range(MOST)) - self._helpers.keys() - {self._own}:
+            with suppress(OSError), socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK) as trial:
+                if not trial.connect_ex(self._address(number)) and is_of_our_user(trial):
+                    self._helpers[number] = Helper(trial.dup())
+
+    def _beat(self) -> None:
+        if (now := time.monotonic()) > self._beaten_at + AWAKE_FOR:
+            self._woken_at = now
+        self._beaten_at = now
+        self._askers = [asker for asker in self._askers if asker.channel.open or asker.tasks]
+        for asker in self._askers:
+            asker.send(_Beat())
+        for helper in self._helpers.values():
+            helper.silent_for += 1
+            if helper.silent_for > GIVEN_UP_AFTER:
+                helper.give_up()
+        self._helpers = {number: helper for number, helper in self._helpers.items() if helper.channel.open}
+        fit = {n: one for n, one in self._helpers.items() if one.willing and one.silent_for <= SHUNNED_AFTER}
+        self._line = [fit.get(number) for number in sorted({*fit, self._own or 0})]
+
+
+@dataclass(slots=True)
+class _Asked:
+    request: Request
+    answer: _Answer | None = None
+
+
+class Helper:
+    """A sibling, as seen by one that asks it."""
+
+    def __init__(self, connection: socket.socket) -> None:
+        self.channel = Channel(connection, self._hear, self.give_up)
+        self.silent_for, self.willing = 0, False
+        self._numbers = count(1)
+        self._asked: dict[int, _Asked] = {}
+
+    def ask(self, request: Request, body: bytes, read_at: float) -> Awaitable[Response] | None:
+        """None if it has not been asked after all. The answer must not be one that streams."""
+        if request.hung_up or time.monotonic() - read_at > AWAKE_FOR:
+            return None
+        number, line = next(self._numbers), (request.method, request.raw_path, request.query)
+        ask = _Ask(
+            number,
+            line=line,
+            headers=request.headers,
+            follows=request.follows,
+            body=body,
+            remote=request.remote,
+            read_at=read_at,
+        )
+        if not self.channel.offer(msgpack.encode(ask), _descriptor_of(request)):
+            return None
+        self._asked[number] = _Asked(request)
+        return self._answer(number)
+
+    def give_up(self) -> None:
+        """Its clients' connections are cut, as if it had died with them. So it commits nothing more if it wakes."""
+        for asked in self._asked.values():
+            if not asked.answer:
+                asked.answer = _Answer()
+                if not asked.request.hung_up:
+                    descriptor = _descriptor_of(asked.request)
+                    with suppress(OSError), socket.fromfd(descriptor, socket.AF_INET, socket.SOCK_STREAM) as client:
+                        client.shutdown(socket.SHUT_RDWR)
+                asked.request.wire.wake()
+        self.channel.close()
+
+    async def _answer(self, number: int) -> Response:
+        asked = self._asked[number]
+        try:
+            while not asked.answer:
+                await asked.request.wire.wait(IDLE_LIFE)
+        finally:
+            del self._asked[number]
+            if not asked.answer:
+                self.channel.send(msgpack.encode(_Gone(number)))
+        if not asked.answer.status:
+            raise Unreachable("the process that had the request gave no answer")
+        return Response(asked.answer.status, asked.answer.body, asked.answer.headers)
+
+    def _hear(self, data: bytes) -> None:
+        self.silent_for = 0
+        if isinstance(message := _FROM_HELPER.decode(data), _Beat):
+            self.willing = message.willing
+        elif asked := self._asked.get(message.number):
+            if isinstance(message, _Working):
+                asked.request.reassure()
+            else:
+                asked.answer = message
+                asked.request.wire.wake()
+
+
+def _descriptor_of(request: Request) -> int:
+    return cast(int, request.wire.transport.get_extra_info("socket").fileno())
+
+
+class _Asker:
+    """A sibling, as seen by one that helps it."""
+
+    def __init__(self, connection: socket.socket, handler: Handler) -> None:
+        self.channel, self._handler = Channel(connection, self._hear, self._end), handler
+        self.tasks: set[asyncio.Task[None]] = set()
+        self._requests: dict[int, Relayed] = {}
+
+    def send(self, message: _Message) -> None:
+        self.channel.send(msgpack.encode(message))
+
+    def _hear(self, data: bytes) -> None:
+        if isinstance(message := _FROM_ASKER.decode(data), _Ask):
+            self._requests[message.number] = request = Relayed(message, self.channel.sockets.popleft(), self.send)
+            self.tasks.add(task := asyncio.create_task(self._answer(message, request), context=contextvars.Context()))
+            task.add_done_callback(self.tasks.discard)
+        elif message.number in self._requests:
+            self._requests[message.number].let_go()
+
+    async def _answer(self, ask: _Ask, request: "Relayed") -> None:
+        try:
+            if time.monotonic() - ask.read_at < STALE_AFTER:
+                request.dismiss(await self._handler(request, ask.read_at))
+        except Exception as error:
+            if not isinstance(error, HttpError):
+                log.exception("a sibling's request got no answer")
+        finally:
+            self._requests.pop(ask.number).let_go()
+            request.dismiss(Response(0))
+            if done := request.when_done:
+                request.when_done = None
+                done()
+
+    def _end(self) -> None:
+        for request in self._requests.values():
+            request.let_go()
+
+
+@dataclass(slots=True)
+class _FarWire:
+    open: bool = True
+
+
+class Relayed(Request):
+    def __init__(self, ask: _Ask, client: socket.socket, send: Callable[[_Message], None]) -> None:
+        super().__init__(cast(Wire, _FarWire()), 0)
+        self._ask, self._client, self._send = ask, client, send
+        self.method, self.raw_path, self.query = ask.line
+        self.headers, self.follows = ask.headers, ask.follows
+        self.pieces, self.length, self.complete = [ask.body], len(ask.body), True
+
+    @property
+    def remote(self) -> str | None:
+        return self._ask.remote
+
+    @property
+    def hung_up(self) -> bool:
+        if self.wire.open and not is_established(self._client):
+            self.let_go()
+        return not self.awaited
+
+    def reassure(self) -> None:
+        if self.awaited:
+            self._send(_Working(self._ask.number))
+
+    def dismiss(self, response: Response) -> None:
+        if not self.dismissed:
+            self._send(_Answer(self._ask.number, response.status, cast(bytes, response.body), dict(response.headers)))
+            self.dismissed = True
+
+    def let_go(self) -> None:
+        self.wire.open = False
+        self._client.close()
