@@ -7,6 +7,7 @@ from contextlib import ExitStack, contextmanager
 import psycopg
 import pytest
 
+from kestrel.launcher import local
 from kestrel.launcher.plan import Plan
 from kestrel.model.errors import InvalidObject
 from tests.launcher.test_after_restore import GRID, names_in
@@ -36,6 +37,13 @@ def test_cells_that_no_group_names_share_the_other_machines(tmp_path):
     assert len(set(shared.ports())) == 12 and shared.directories == [3]
     assert lone.ports() == [5432] and lone.daemon_cells == [1] and not lone.founding
     assert lone.cells[0].admin_password not in "".join(contents(home.machine("127.0.0.21")).values())
+
+
+def test_a_machine_with_only_stores_starts_where_there_are_directory_cells(tmp_path):
+    stores = '[[machines]]\nhosts = ["127.0.0.51"]\nruns = ["stores"]\n'
+    plan = Plan.load(write(tmp_path, f"{MACHINES}{stores}[settings]\ncells.directories = 1").machine("127.0.0.51"))
+    local._arrange_cells(plan, None, new=False)
+    assert plan.directories and not plan.cells
 
 
 @pytest.mark.parametrize(

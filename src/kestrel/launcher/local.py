@@ -76,7 +76,7 @@ def _arrange_cells(plan: Plan, count: int | None, *, new: bool) -> None:
         plan.directories = list(plan.cell_numbers[count or 1 :])
     elif directories != len(plan.directories):
         raise LaunchError(f"Setting cells.directories: this cluster was made with {len(plan.directories)}, for good.")
-    elif (count or 1) > (present := len(plan.cell_numbers) - directories):
+    elif count and count > (present := len(plan.cell_numbers) - directories):
         raise LaunchError(f"--cells is for a new cluster, and this one has {present}. Use: kestrel cell add")
 
 
