@@ -75,13 +75,13 @@ def footing(cluster):
     return f"The primary: a round trip takes {trip * 1e3:.1f} ms, {fenced * 1e3:.1f} if fenced; huge pages are {huge}."
 
 
-def waits(cluster, since, until):
-    """What the primary's sessions were doing, sampled twice a second."""
+def waits(cluster, since, until, cell=0):
+    """What the sessions of that cell's primary were doing, sampled twice a second."""
     time.sleep(max(0, since - time.time()))
     seen, samples = Counter(), 0
     while time.time() < until:
         with suppress(psycopg.Error):
-            seen.update(tuple(row.values()) for row in cluster.sql(WAITS))
+            seen.update(tuple(row.values()) for row in cluster.sql(WAITS, cell=cell))
             samples += 1
         time.sleep(0.5)
     by_wait = Counter()

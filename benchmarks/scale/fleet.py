@@ -32,6 +32,7 @@ from tests.support.cluster import Cluster, wait_until
 
 PORT = 8700
 ABSENCE = 30  # Seconds for which the primary's machine stays down.
+LONGEST_LOADING = 6 * 3600  # Seconds.
 
 
 class Fleet(msgspec.Struct):
@@ -44,10 +45,20 @@ class Fleet(msgspec.Struct):
     idle: int
     storm: int | None
     failover: int | None
+    cells: list[tuple[list[str], list[str]]] = []  # From cell 1 on: the machines of its catalogue, and of its daemons.
+    failing_cell: int = 0
+
+    @property
+    def catalogues(self):
+        return [self.catalogue, *(nodes for nodes, _ in self.cells)]
+
+    def cells_on(self, host):
+        return [cell for cell, nodes in enumerate(self.catalogues) if host in nodes]
 
     @property
     def hosts(self):
-        return [*self.catalogue, *self.services, *self.loads, *self.stores]
+        of_cells = [host for nodes, daemons in self.cells for host in nodes + daemons]
+        return list(dict.fromkeys([*self.catalogue, *of_cells, *self.services, *self.loads, *self.stores]))
 
     @property
     def exchange(self):
@@ -58,6 +69,11 @@ def _hosts(name, meaning):
     return click.option(f"--{name}", required=True, type=lambda text: text.split(","), metavar="HOST,...", help=meaning)
 
 
+def _cell(text):
+    nodes, _, daemons = text.partition(":")
+    return nodes.split(","), (daemons or nodes).split(",")
+
+
 @click.group(help=__doc__, context_settings={"show_default": True})
 def main():
     pass
@@ -65,8 +81,16 @@ def main():
 
 @main.command()
 @click.argument("site", type=FOLDER)
-@_hosts("catalogue", "Three machines.")
-@_hosts("services", "Machines for the API and the daemons.")
+@_hosts("catalogue", "Three machines. With --cell, they have cell 0.")
+@_hosts("services", "Machines for the API, and for cell 0's daemons.")
+@click.option(
+    "--cell",
+    "cells",
+    type=_cell,
+    multiple=True,
+    metavar="HOST,...[:HOST,...]",
+    help="One more cell: its one or three machines, and those of its daemons if they are others.",
+)
 @_hosts("loads", "Machines that send the load.")
 @_hosts("stores", "Machines for stand-ins, which are dealt to them in turn, the busiest first.")
 @click.option("--shape", "sizes", type=PAIR, multiple=True, help="KEY=NUMBER, as in the mix's options: k=40.")
@@ -78,9 +102,12 @@ def main():
 @click.option("--idle", default=0, help="Seconds for which the idle cluster is watched first.")
 @click.option("--storm", type=int, help="The second of the run at which it begins.")
 @click.option("--failover", type=int, help="The second of the run at which the primary's machine is killed.")
+@click.option("--failing-cell", default=0, help="The cell whose primary that is.")
 def describe(site, sizes, settings, store_processes, in_flight, rate, **given):
     """Write SITE, a new folder with all that the machines need."""
     fleet = Fleet(msgspec.convert(dict(sizes), Shape, strict=False), **given)
+    if fleet.failover and [len(nodes) for nodes in fleet.catalogues[fleet.failing_cell :][:1]] != [3]:
+        raise click.UsageError("--failover needs a --failing-cell that has three machines.")
     site.mkdir(parents=True)
     (site / "fleet.json").write_bytes(msgspec.json.encode(fleet))
     link = f', rate = "{rate}"' if rate else ""
@@ -91,13 +118,22 @@ def describe(site, sizes, settings, store_processes, in_flight, rate, **given):
     tables = (clusters.store_table(rank, in_flight, f"processes = {n}{link}") for rank, n in enumerate(counts, 1))
     (site / "grid.toml").write_text("".join(tables))
     shared = {"standin.sync": "false", "standin.synthetic": "true", "backup.to": ""} | dict(settings)
-    groups = {'"catalogue"': fleet.catalogue, '"api", "daemons"': fleet.services, '"stores"': fleet.stores}
     (site / "cluster.toml").write_text(
-        'grid = "grid.toml"\n[settings]\n'
+        f'grid = "grid.toml"\ncells = {len(fleet.catalogues) - int(shared.get("cells.directories", 0))}\n[settings]\n'
         + "".join(f'{key} = "{value}"\n' for key, value in shared.items())
-        + "".join(f"[[machines]]\nhosts = {hosts}\nruns = [{runs}]\n" for runs, hosts in groups.items())
+        + "".join(_machine_table(fleet, host) for host in fleet.hosts if host not in fleet.loads + fleet.stores)
+        + f'[[machines]]\nhosts = {fleet.stores}\nruns = ["stores"]\n'
     )
     deploy(site / "cluster.toml", Directory(site))
+
+
+def _machine_table(fleet, host):
+    nodes, daemons = fleet.cells_on(host), [fleet.services, *(hosts for _, hosts in fleet.cells)]
+    served = [cell for cell, hosts in enumerate(daemons) if host in hosts]
+    if nodes and served and nodes != served:
+        raise click.UsageError(f"{host} must have the daemons of the same cells as it has catalogues, or none.")
+    runs = [part for part, has in (("catalogue", nodes), ("api", host in fleet.services), ("daemons", served)) if has]
+    return f'[[machines]]\nhosts = ["{host}"]\nruns = {runs}\ncells = {(nodes or served) if fleet.cells else []}\n'
 
 
 @main.command()
@@ -124,10 +160,15 @@ def _follow(fleet, host, cluster):
     if hosting:
         cluster.start()
     exchange.call(fleet.exchange, f"{host}.up", b"up")
-    told.write_bytes(exchange.call(fleet.exchange, "outline" if hosting else "run"))
+    if fleet.cells and (first_of := [cell for cell, nodes in enumerate(fleet.catalogues) if nodes[0] == host]):
+        exchange.call(fleet.exchange, "accounts")
+        for cell in first_of:
+            staging.fill(cluster, fleet.shape, cell)
+        exchange.call(fleet.exchange, f"{host}.filled", b"filled")
+    told.write_bytes(exchange.call(fleet.exchange, "outline" if hosting else "run", patience=LONGEST_LOADING))
     start = float(exchange.call(fleet.exchange, "start"))
-    if host in fleet.catalogue:
-        _checkpoint(cluster, host)
+    for cell in fleet.cells_on(host):
+        _checkpoint(cluster, host, cell)
     if hosting and fleet.idle:
         time.sleep(CALM_AFTER)
         own.time_idleness(cluster, fleet.idle)
@@ -135,8 +176,9 @@ def _follow(fleet, host, cluster):
     parts = () if hosting else all_parts[fleet.loads.index(host) :: len(fleet.loads)]
     with ThreadPoolExecutor(2) as threads:
         sidelines = [threads.submit(_at, start + fleet.shape.window.stop, own.weigh, cluster)] if hosting else []
-        if fleet.failover and host in fleet.catalogue:
-            sidelines.append(threads.submit(_at, start + fleet.failover, _kill_if_primary, cluster))
+        if fleet.failover and fleet.failing_cell in fleet.cells_on(host):
+            kill = partial(_kill_if_primary, fleet.failing_cell)
+            sidelines.append(threads.submit(_at, start + fleet.failover, kill, cluster))
         await_loads = partial(exchange.call, fleet.exchange, "quiet") if host in fleet.stores else lambda: None
         played = machine.play(told, start, cluster.directory if hosting else None, parts, len(all_parts), await_loads)
         for each in sidelines:
@@ -145,15 +187,15 @@ def _follow(fleet, host, cluster):
     records.save(played, cluster.dir / "record")
     exchange.call(fleet.exchange, f"{host}.digest", msgspec.json.encode(own))
     exchange.call(fleet.exchange, f"{host}.machine", (cluster.dir / "record").read_bytes())
-    if host in fleet.catalogue + fleet.services:
-        exchange.call(fleet.exchange, "judged")
+    if hosting and host not in fleet.stores:
+        exchange.call(fleet.exchange, "judged", patience=LONGEST_LOADING)
 
 
-def _checkpoint(cluster, host):
+def _checkpoint(cluster, host, cell):
     """Or the bulk load would be written out during the measured time. Only these machines have the password."""
-    catalogue = Plan.load(cluster.directory).catalogue
-    own = {"host": host, "port": catalogue.group[0].postgres, "target_session_attrs": "any", "autocommit": True}
-    with psycopg.connect(catalogue.admin_url(cluster.directory), **own) as connection:
+    group = Plan.load(cluster.directory).groups(cluster.directory)[cell]
+    own = {"host": host, "port": group.catalogue.group[0].postgres} if group.nodes else {}
+    with psycopg.connect(group.admin_url, target_session_attrs="any", autocommit=True, **own) as connection:
         for _ in range(3):  # A standby can only follow the primary's.
             connection.execute("CHECKPOINT")
             time.sleep(2)
@@ -164,8 +206,8 @@ def _at(moment, act, cluster):
     act(cluster)
 
 
-def _kill_if_primary(cluster):
-    if any(row["primary"] for row in cluster.processes("catalogue")):
+def _kill_if_primary(cell, cluster):
+    if any(row["primary"] and row["cell"] == cell for row in cluster.processes("catalogue")):
         with cluster.held(*(row["name"] for row in cluster.processes())):
             time.sleep(ABSENCE)
 
@@ -176,6 +218,10 @@ def _lead(fleet, cluster):
     _await_all(fleet.hosts, shared, "up", 400)
     print("Settings:", *(f"{key}={value}" for key, value in staging.unusual_settings(cluster).items()), flush=True)
     print(digest.footing(cluster), flush=True)
+    if fleet.cells:
+        staging.add_accounts(cluster, fleet.shape)
+        exchange.publish(shared / "accounts", b"accounts")
+        _await_all({nodes[0] for nodes in fleet.catalogues}, shared, "filled", LONGEST_LOADING)
     run = staging.prepare(cluster, fleet.shape)
     if "trace" not in fleet.shape.without:
         trace.install(cluster)
@@ -191,7 +237,7 @@ def _lead(fleet, cluster):
     print(f"K = {fleet.shape.k:g} on {len(fleet.hosts):,} machines starts at {time.ctime(start)}.", flush=True)
     with ThreadPoolExecutor(1) as thread:
         raging = storm and thread.submit(storm.rage, start, fleet.storm)
-        waits = digest.waits(cluster, start + window.start, start + window.stop)
+        waits = digest.waits(cluster, start + window.start, start + window.stop, len(fleet.cells))
     _await_all(fleet.loads, shared, "machine", 120)
     exchange.publish(shared / "quiet", b"quiet")
     _await_all(fleet.hosts, shared, "machine", 120)

@@ -40,10 +40,10 @@ async def test_each_cells_uploads_go_to_one_process(world, tmp_path):
         for cell in (1, 2):
             files = [{"did": f"t:f{next(numbers)}", "bytes": 1, "adler32": "00620062"}]
             body = {"store": "A", "dataset": f"t:d{cell}", "files": files}
-            [ticket] = (started := root("POST", "/v1/uploads", body, {"Prefer": "wait"})).json()
+            [ticket] = (started := ada("POST", "/v1/uploads", body, {"Prefer": "wait"})).json()
             assert not ticket["error"], ticket
             assert home_of(int(ticket["attempt"].partition("-")[0], 16)) == cell
-            finished = root("POST", "/v1/uploads/finish", {"attempts": [ticket["attempt"]]}, {"Prefer": "wait"})
+            finished = ada("POST", "/v1/uploads/finish", {"attempts": [ticket["attempt"]]}, {"Prefer": "wait"})
             assert finished.json()[0]["attempt"] == ticket["attempt"]
             for step, reply in enumerate((started, finished)):
                 helpers[cell, step] |= {reply.headers.get("Helper")} - {None}
@@ -51,6 +51,7 @@ async def test_each_cells_uploads_go_to_one_process(world, tmp_path):
 
     with patch.object(Cluster, "cells", 1), running_api(world.rigs[0].config.database_url, folder, SIGNED) as root:
         await grid_changes.spread(world.db)
+        ada = root.acting_as("ada")
         first = psutil.Process(int((folder / "api.pid").read_text()))
         with psutil.Popen(first.cmdline(), env=first.environ(), stderr=subprocess.DEVNULL) as second:
             try:

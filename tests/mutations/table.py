@@ -1496,6 +1496,17 @@ MUTATIONS = {
         "not isinstance(located, Answer)",
         OF_NAMES + "a_process_that_has_not_heard_of_the_cells_finds_them_within_the_call",
     ),
+    "relayed-hang-up-unseen": skipping(
+        "net/siblings.py",
+        "not is_established(self._client)",
+        "unit/test_siblings.py::test_a_hang_up_is_seen_although_the_reading_process_is_frozen",
+    ),
+    "stale-relayed-call": Mutation(
+        "net/siblings.py",
+        "time.monotonic() - ask.read_at < STALE_AFTER",
+        "True",
+        "unit/test_siblings.py::test_a_request_that_was_read_long_ago_is_not_begun",
+    ),
     "complete-in-one-part": Mutation(
         "catalogue/names/completeness.py",
         "count == sums.complete[0, spread] if",
