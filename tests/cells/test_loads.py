@@ -10,7 +10,8 @@ import pytest
 
 from kestrel.catalogue.cells import census
 from kestrel.catalogue.lifecycle import spread_uploads, uploads
-from kestrel.catalogue.names import loads
+from kestrel.catalogue.names import homes, loads
+from kestrel.catalogue.queues import workers
 from kestrel.catalogue.views import machines
 from kestrel.decisions import births
 from kestrel.model.cells import home_of
@@ -50,9 +51,18 @@ async def test_a_busy_dataset_spreads_until_it_is_calm(world, report, monkeypatc
     assert await fill(world, *"efghij") == {1}
     await report()
     assert await fill(world, *"klmnop") == {await world.claim(name, None) for name in "ABCDEF"} == {1, 2}
+    monkeypatch.setattr(loads, "FALLING", 1)
     for _ in range(30):
         await report()
     assert await fill(world, *"qrstuv") == {await world.claim(name, None) for name in "GHIJKL"} == {1}
+
+
+async def test_more_cells_are_used_when_many_names_are_asked_for_though_none_is_born(world, report):
+    assert {await world.claim(name, None) for name in "ABCDEF"} == {1}
+    await homes.claim(world.db, [births.Birth(did(f"n{number}")) for number in range(1000)])
+    assert world.db.tally.claims >= 1000
+    await world.db.peek(lambda tx: workers.beat(tx, 1, "api", "here", 1, {}, own=False, rates=(0, 0, 500)))
+    assert {await world.claim(name, None) for name in "GHIJKL"} == {1, 2}
 
 
 async def test_a_large_dataset_goes_on_in_the_next_cell(world, report, monkeypatch):

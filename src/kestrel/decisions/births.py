@@ -22,10 +22,11 @@ class Part(NamedTuple):
 
 
 class Load(Struct, frozen=True):
-    rate: float = 0.0  # Files born a second.
+    rate: float = 0.0  # Names born a second, lately.
     files: int = 0
     parts: dict[str, Part] = {}  # By name, of the datasets that are busy there, or large and growing.
     silent: bool = False
+    asked: float = 0.0  # Names a second that the whole catalogue is asked to make. A swamped cell bears far fewer.
     room: int | None = None  # Bytes, on the fullest of its nodes' disks, beyond what the WAL may take.
 
     @property
@@ -58,7 +59,8 @@ def needed(open_: Sequence[int], loads: Mapping[int, Load]) -> list[int]:
     """As few as the births need, the emptiest first."""
     heard = [cell for cell in open_ if not loads.get(cell, _UNKNOWN).silent] or list(open_)
     heard.sort(key=lambda cell: loads.get(cell, _UNKNOWN).files // LARGE_CELL)
-    return heard[: math.ceil(sum(load.rate for load in loads.values() if not load.silent) / BUSY_CELL) or 1]
+    rates = sum(load.rate for load in loads.values() if not load.silent), *(load.asked for load in loads.values())
+    return heard[: math.ceil(max(rates) / BUSY_CELL) or 1]
 
 
 def choose(

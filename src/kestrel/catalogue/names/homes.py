@@ -41,6 +41,7 @@ async def claim(db: Database, wanted: Sequence[Birth], asking: Ask[Did] | None =
     if not db.grid.cells:
         return {birth.did: 0 for birth in wanted}
     asking = asking or partial(ask, db)
+    db.tally.claims += len(wanted)
     return await asking(await _wishes(db, wanted, {birth.beside for birth in wanted if birth.beside}, asking))
 
 

@@ -19,7 +19,8 @@ SQL = statements_beside(__file__)
 
 EVERY = 0.5  # Seconds between two reports, and between two readings.
 SILENCE = 5.0
-CELL_SPAN, PART_SPAN = 4.0, 1.0  # Seconds over which a rate fades.
+RISING, FALLING = 4.0, 120.0  # Seconds in which a cell's rate follows. So cells stay in use between two bursts.
+PART_SPAN = 1.0
 MOST_COUNTED = 10_000  # Ids in a round.
 MOST_PARTS = 50  # Of the busy ones, and again of the large ones.
 _LOAD = msgspec.json.Decoder(Load)
@@ -33,8 +34,8 @@ async def of_cells(db: Database) -> dict[int, Load]:
         _known[db] = now, loads
         with suppress(ConnectionError, TimeoutError):
             async with asyncio.timeout(DEADLINE), db.reach(0) as connection:
-                for cell, text, silent, room in await connection.fetch(SQL.listed, SILENCE):
-                    loads[cell] = msgspec.structs.replace(_LOAD.decode(text), silent=silent, room=room)
+                for cell, text, silent, room, asked in await connection.fetch(SQL.listed, SILENCE):
+                    loads[cell] = msgspec.structs.replace(_LOAD.decode(text), silent=silent, room=room, asked=asked)
     return loads
 
 
@@ -55,8 +56,8 @@ class Meter:
         [(newest, files)], now = await tx.rows(SQL.size), time.monotonic()
         (then, counted), self._last = self._last or (now - EVERY, newest), (now, newest)
         ids, took = (max(counted, newest - MOST_COUNTED), newest), now - then
-        born, grown = (await tx.value(SQL.born, *ids), await tx.rows(SQL.grown, *ids)) if newest > counted else (0, [])
-        self._rate += (born / took - self._rate) * -math.expm1(-took / CELL_SPAN)
+        grown, rate = await tx.rows(SQL.grown, *ids) if newest > counted else [], len(range(*ids)) / took
+        self._rate += (rate - self._rate) * -math.expm1(-took / (RISING if rate > self._rate else FALLING))
         kept = math.exp(-took / PART_SPAN)
         parts = {name: Part(part.rate * kept, part.files) for name, part in self._parts.items()}
         for name, gained, size in grown:

@@ -39,7 +39,7 @@ async def beat(
     failing: Mapping[str, str] | None = None,
     *,
     own: bool = True,
-    rates: tuple[float, float] = (0, 0),
+    rates: tuple[float, float, float] = (0, 0, 0),
 ) -> Pulse:
     """In the process's `own` cell, it also sets the time of day of its `clock`."""
     asked, own_time = steady(), time.time()  # noqa: TID251 (this machine's vote)

@@ -1,10 +1,10 @@
 -- name: beat
-INSERT INTO workers (id, role, host, pid, arrears, sightings, skew, busy, failing, commits, crossings)
-SELECT $1, $2, $3, $4, $5, $7, $8::float8 - extract(epoch FROM wall_now()), $9, $10, $11, $12
+INSERT INTO workers (id, role, host, pid, arrears, sightings, skew, busy, failing, commits, crossings, claims)
+SELECT $1, $2, $3, $4, $5, $7, $8::float8 - extract(epoch FROM wall_now()), $9, $10, $11, $12, $13
 FROM set_config('synchronous_commit', 'off', true)
 ON CONFLICT (id) DO UPDATE
 SET seen_at = catalogue_now(), arrears = excluded.arrears, sightings = excluded.sightings, skew = excluded.skew, busy = excluded.busy,
-    failing = excluded.failing, commits = excluded.commits, crossings = excluded.crossings
+    failing = excluded.failing, commits = excluded.commits, crossings = excluded.crossings, claims = excluded.claims
 RETURNING pg_sequence_last_value('event_batches_last_id_seq'), wall_now(),
     ARRAY(SELECT (key::int, max(value::bigint)) FROM workers, jsonb_each(arrears)
           WHERE seen_at > catalogue_now() - make_interval(secs => $6) GROUP BY key),

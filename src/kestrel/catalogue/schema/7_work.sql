@@ -50,7 +50,8 @@ CREATE TABLE workers (
     failing    jsonb NOT NULL DEFAULT '{}',  -- By name, the error of each of its loops that keeps failing.
     -- With several cells: the transactions that it leads in this one each second, and those of them that cross.
     commits    double precision NOT NULL DEFAULT 0,
-    crossings  double precision NOT NULL DEFAULT 0
+    crossings  double precision NOT NULL DEFAULT 0,
+    claims     double precision NOT NULL DEFAULT 0  -- The names that it is asked to make each second, in any cell.
 );
 
 -- Which mover writes to each store. A lease lasts as long as its mover's heartbeat.

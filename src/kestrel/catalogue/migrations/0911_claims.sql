@@ -1,0 +1,1 @@
+ALTER TABLE workers ADD COLUMN claims double precision NOT NULL DEFAULT 0;
