@@ -46,12 +46,17 @@ class Access(NamedTuple):
 
 
 async def read(tx: Tx) -> Access:
-    queries = (SQL.keys, SQL.store_keys, SQL.accounts, SQL.members, SQL.leavers, SQL.registrars, SQL.webhooks)
-    keys, store_keys, accounts, members, leavers, registrars, webhooks = [
-        list(map(tuple, await tx.rows(query))) for query in queries
-    ]
+    queries = (SQL.keys, SQL.store_keys, SQL.accounts, SQL.members, SQL.leavers)
+    keys, store_keys, accounts, members, leavers = [list(map(tuple, await tx.rows(query))) for query in queries]
+    registrars = await _if_it_has(tx, "registrars", SQL.registrars)
+    webhooks = await _if_it_has(tx, "webhooks", SQL.webhooks)
     founded_at = await tx.value(SQL.founded_at, ROOT)
     return Access(founded_at, keys, store_keys, accounts, members, leavers, registrars, webhooks, await _trust(tx))
+
+
+async def _if_it_has(tx: Tx, table: str, query: str) -> Rows:
+    """The catalogue may be an earlier release's, and never have been migrated."""
+    return list(map(tuple, await tx.rows(query))) if await tx.value(SQL.has_table, table) else []
 
 
 async def repeat(tx: Tx, newer: Access) -> list[str]:

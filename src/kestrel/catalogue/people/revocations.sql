@@ -12,7 +12,7 @@ SELECT url, to_jsonb(s) ->> 'keys' FROM stores s WHERE to_jsonb(s) ->> 'keys' IS
 SELECT name, status, admin, kind FROM accounts;
 
 -- name: members
-SELECT i.name, a.name, i.password_hash, m.by_group
+SELECT i.name, a.name, i.password_hash, to_jsonb(m) @> '{"by_group": true}'
 FROM memberships m JOIN identities i ON i.id = m.identity JOIN accounts a ON a.id = m.account;
 
 -- name: leavers
@@ -69,6 +69,9 @@ WHERE (i.name, a.name) = (n.identity, n.account) AND (m.identity, m.account) = (
 UPDATE identities SET password_hash = $3 WHERE name <> $4 AND password_hash IS NOT NULL
     AND (name, password_hash) NOT IN (SELECT name, coalesce(hash, '') FROM unnest($1::text[], $2::text[]) n (name, hash))
 RETURNING name;
+
+-- name: has_table
+SELECT to_regclass($1::text) IS NOT NULL;
 
 -- name: registrars
 SELECT a.name, r.scope, s.name FROM registrars r JOIN accounts a ON a.id = r.account JOIN stores s ON s.id = r.store;
