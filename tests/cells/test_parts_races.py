@@ -215,12 +215,14 @@ async def test_links_in_three_cells_close_no_cycle(world, everywhere, foreseen, 
 
     async def all_are_here_or_at_the_gate():
         queued = sum([(await takers(world, cell)).count(False) for cell in range(3)])
-        return met.is_set() or len(arrived) + queued >= 3
+        return len(arrived) + queued >= 3
 
     async def together(*arguments):
         arrived.append(True)
-        await eventually(all_are_here_or_at_the_gate)
-        met.set()
+        if len(arrived) == 1:
+            await eventually(all_are_here_or_at_the_gate)
+            met.set()
+        await met.wait()
         await link(*arguments)
 
     monkeypatch.setattr(collections, "_link", together)
