@@ -117,6 +117,7 @@ def test_a_write_that_gave_way_is_carried_out_once(root, catalogue_url):
         assert {connection.getresponse().status for connection in slow} == {201}
 
 
+@pytest.mark.one_cell  # It renames a row behind the directory's back.
 def test_an_item_that_waits_for_a_lock_does_not_take_its_batch_with_it(root, catalogue_url):
     """A batch gathers behind the three that can run at once, so that it has both accounts' items."""
     held, other = root.acting_as("heavy"), root.acting_as("light")

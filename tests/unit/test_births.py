@@ -1,6 +1,5 @@
 """In which cell a new name is born, and what the directory knows it by."""
 
-from random import Random
 from uuid import uuid4
 
 from kestrel.decisions.births import LARGE_CELL, LARGE_PART, Birth, Load, Part, choose, needed, open_cells, scatter
@@ -84,7 +83,7 @@ def test_a_name_keeps_the_cell_that_it_has():
 
 
 def test_random_births_use_every_cell_that_is_open():
-    assert set(scatter([Birth(file, SET) for file in FILES], CELLS, Random(1)).values()) == {0, 1, 2, 3, 4}
+    assert set(scatter([Birth(file, SET) for file in FILES], CELLS).values()) == {0, 1, 2, 3, 4}
 
 
 def test_keys_never_change_and_a_family_are_neighbours():

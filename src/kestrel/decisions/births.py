@@ -102,10 +102,10 @@ def _beside(did: Did, home: int, open_: Sequence[int], few: Sequence[int], loads
     return sorted(open_, key=rank)[-width:]
 
 
-def scatter(births: Sequence[Birth], cells: Collection[Cell], chance: Random) -> dict[Did, int]:
-    """For tests."""
+def scatter(births: Sequence[Birth], cells: Collection[Cell]) -> dict[Did, int]:
+    """For tests. Each name seeds its own draw, so that a run which fails can be repeated."""
     among = willing(cells)
-    return {birth.did: chance.choice(among) for birth in births}
+    return {birth.did: Random(str(birth.did)).choice(among) for birth in births}
 
 
 def willing(cells: Collection[Cell]) -> list[int]:

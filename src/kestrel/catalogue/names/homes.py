@@ -4,7 +4,6 @@ import asyncio
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
 from functools import partial
-from random import Random
 from typing import TypeVar
 
 from kestrel.catalogue.db.database import Database
@@ -61,7 +60,7 @@ async def in_use(db: Database) -> list[int]:
 
 async def _wishes(db: Database, wanted: Sequence[Birth], older: set[Did], asking: Ask[Did]) -> dict[Did, int]:
     if db.grid[BIRTHS] == "random":
-        return births.scatter(wanted, db.grid.cells.values(), Random())
+        return births.scatter(wanted, db.grid.cells.values())
     homes = db.directory.hints(older)
     if unknown := older - homes.keys():
         homes |= await asking(dict.fromkeys(unknown))
