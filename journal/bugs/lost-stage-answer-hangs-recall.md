@@ -6,16 +6,17 @@
 
 **Cause:** The tape API can neither list requests nor take an id from its caller, and pins were long.
 
-**Fix:** Pins begin at 2 minutes. Before one can run out, the request is replaced by one that pins four times as long, so no file is
-recalled for ever. A task that has failed twice begins with longer pins.
+**First fix:** Pins began at 2 minutes, and the whole request was replaced by one that pinned four times as long before they could run out. A lost answer still cost one pin
+for each bufferful: 747 s for the find's 60 files. A lost renewal cost up to 6 hours for each, since it named the files that were still on tape too.
 
-**Cost:** A lost answer still costs one pin's length for each bufferful of its files. Slow copies cause up to four more requests, and
-then one every 3 hours.
+**Fix:** A recall is two requests (`daemons/mover/pins.py`). One queues the files at the drives, and pins for 15 s. The other names only files that are in the buffer and
+still wait for their copies, and pins for 2 minutes, never longer. So the first delays each bufferful by less than a library takes to read one, and the second holds one bufferful once.
 
-**Test:** `tests/transfers/test_pins.py`, `test_a_request_whose_answer_was_lost_holds_the_buffer_only_briefly` and
-`test_pins_are_renewed_for_longer_while_their_copies_wait`. Both failed without the fix. The find's script waits 120 s, which is less
-than five pins, so a copy that waits 900 s was run: all 60 files arrived after 747 s.
+Real stores are polled every 30 s, which is longer than the brief pin. Polling them six times as often was rejected, since they look up every file at each poll. A buffer keeps an unpinned file until it needs the room, so a
+late poll asks where the files are before it believes an arrival. If they have gone, the recall is made again with longer pins.
 
-**Why the rest is open:** Any request's answer can be lost, a renewal's too, and only its id can release its pins. So the wait is as long as the
-pin, which must outlast a poll and a copy. Pinning only files that have arrived, in a second request, would bound it by one pin in all. That
-costs a request for each poll at real tape systems, and was not tried.
+**Cost:** At a real store, up to four more calls for each poll that finds new files, and two a minute while copies wait. It was tried only on stand-ins, which drop a file the moment that its pin ends.
+
+**What is left:** One pin. The API gives a request's id only in its answer, lists no requests, and releases only by id. So no caller can end it sooner.
+
+**Test:** `tests/transfers/test_pins.py`, from `test_a_request_whose_answer_was_lost_holds_the_buffer_only_briefly` to `test_pins_are_renewed_while_their_copies_wait`.

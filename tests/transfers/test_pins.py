@@ -6,7 +6,7 @@ import itertools
 import pytest
 
 from kestrel.daemons import mover, verifier
-from kestrel.daemons.mover import recalls
+from kestrel.daemons.mover import pins, recalls
 from kestrel.decisions.scheduling import stalls
 from kestrel.standin.spec import TapeSpec
 from kestrel.storage.errors import Failure, StorageError
@@ -108,8 +108,10 @@ async def test_a_destination_that_is_down_keeps_neither_the_buffer_nor_the_turn_
 
 
 async def test_a_request_whose_answer_was_lost_holds_the_buffer_only_briefly(start, monkeypatch):
-    assert recalls.FIRST_HOLD <= 300
-    monkeypatch.setattr(recalls, "FIRST_HOLD", 2)
+    """It has three bufferfuls, and no test lasts as long as the pin of a file that waits for its copy."""
+    assert pins.BRIEF_HOLD <= 15
+    monkeypatch.setattr(pins, "BRIEF_HOLD", 2)
+    monkeypatch.setattr(pins, "FIRST_HOLD", 3600)
     rig, stage, lost = await start(T=SMALL_BUFFER), TapeApi.stage, []
 
     async def losing_the_first(*arguments):
@@ -126,17 +128,60 @@ async def test_a_request_whose_answer_was_lost_holds_the_buffer_only_briefly(sta
     assert lost
 
 
-async def test_pins_are_renewed_for_longer_while_their_copies_wait(start, holds, monkeypatch):
-    monkeypatch.setattr(recalls, "FIRST_HOLD", 6)
+async def test_only_files_in_the_buffer_are_pinned_for_longer(start, holds, stagings, monkeypatch):  # noqa: F811
+    rig, copy, go = await start(T=SMALL_BUFFER), WebDav.copy, asyncio.Event()
+
+    async def late(*arguments):
+        await go.wait()
+        await copy(*arguments)
+
+    async with rig.running():
+        await archive(rig, "set", 8)
+        monkeypatch.setattr(WebDav, "copy", late)
+        rule = await rig.add_rule("set", "B")
+        await rig.until_true(lambda: pins.FIRST_HOLD in holds)
+        go.set()
+        await rig.until_state(rule)
+        await rig.until(f"SELECT ({OPEN}) = 0")
+    assert len(stagings[holds.index(pins.FIRST_HOLD)]) <= 3
+
+
+@pytest.mark.parametrize("tells", [True, False], ids=["told", "untold"])
+async def test_files_that_came_and_went_between_two_polls_are_asked_for_again(start, holds, monkeypatch, tells):
+    monkeypatch.setattr(pins, "BRIEF_HOLD", 1)
+    monkeypatch.setattr("kestrel.verification.stagings.HOLD_GROWTH", 100)
+    rig, poll = await start(T={"tape": TapeSpec(mount_delay=0.01)}), TapeApi.poll
+
+    async def too_late(tape, store, request):
+        while len(holds) == 1:
+            states = await poll(tape, store, request)
+            places = await tape.localities(store, list(states))
+            if all(one.on_disk for one in states.values()) and not any(at.readable for at in places.values()):
+                monkeypatch.setattr(pins, "LONGEST_SILENCE", 3600 if tells else 0)
+                return states if tells else {}
+            await asyncio.sleep(0.1)
+        monkeypatch.setattr(pins, "LONGEST_SILENCE", 3600)
+        return await poll(tape, store, request)
+
+    async with rig.running():
+        await archive(rig, "set", 3)
+        monkeypatch.setattr(TapeApi, "poll", too_late)
+        await rig.place("set", "B")
+    assert holds[:2] == [1, 100] and len(rig.events("B", outcome=None)) == 3
+
+
+async def test_pins_are_renewed_while_their_copies_wait(start, holds, monkeypatch):
+    monkeypatch.setattr(pins, "BRIEF_HOLD", 6)
+    monkeypatch.setattr(pins, "FIRST_HOLD", 7)
     monkeypatch.setattr(recalls, "LONGEST_POLL", 0.3)
     rig = await start(T={"tape": TapeSpec(mount_delay=0.01)}, B={"rate": 10_000})
     await rig.change("B", max_inbound=1)
     async with rig.running():
-        await archive(rig, "set", 9, size=10_000)
+        await archive(rig, "set", 13, size=10_000)
         await rig.place("set", "B")
         await rig.until(f"SELECT ({OPEN}) = 0")
-    assert holds[:2] == [6, 24]
-    assert len(rig.events("B", outcome=None)) == 9
+    assert holds[:3] == [6, 7, 7]
+    assert len(rig.events("B", outcome=None)) == 13
 
 
 @pytest.mark.parametrize("fault", ["queued", "busy"])

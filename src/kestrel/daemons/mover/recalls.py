@@ -11,7 +11,7 @@ from functools import partial
 from kestrel.catalogue.copies import space
 from kestrel.catalogue.lifecycle import replicas, transfers
 from kestrel.catalogue.queues import health, links, recalls
-from kestrel.catalogue.queues.stage_requests import Staging
+from kestrel.daemons.mover.pins import Pins
 from kestrel.daemons.mover.recall_claims import RecallClaims
 from kestrel.daemons.mover.reviews import files_left
 from kestrel.daemons.mover.room import Room
@@ -32,7 +32,7 @@ from kestrel.runner.context import Context
 from kestrel.runner.wakeups import wait_for
 from kestrel.runner.worker import looker, outcome_of
 from kestrel.storage.errors import StorageError
-from kestrel.verification.stagings import FIRST_HOLD, Stagings, grown
+from kestrel.verification.stagings import Stagings
 
 log = logging.getLogger(__name__)
 
@@ -315,18 +315,12 @@ class _Request:
         self._claims, self._claimed, self._rations = claims, set[int](), rations
         self._staged_at: dict[int, float] = {}  # By file, oldest first.
         self._advanced_at, self._has_had_any = time.monotonic(), False
-        self._is_cut_short = False  # The store has yet to be told.
         self._tasks: set[OpenTask] = set()
         self._given_back = False
-        self._stagings = stagings
-        self._staging: Staging | None = None
-        self._hold = FIRST_HOLD
-        self._polled_at = self._renewal_tried_at = 0.0
+        self._pins = Pins(context, stagings, store)
         self._closed_since: float | None = None
-        self._arrived_after: dict[int, float] = {}  # By staged file. Its pin is no older.
         self._awaited: dict[str, list[tuple[OpenTask, int]]] = defaultdict(list)  # By path.
         self._staged: dict[int, str] = {}  # The paths of the files that are on disk and not yet copied.
-        self._used: list[str] = []
         self._failing_since: float | None = None
         self._changed = asyncio.Event()
 
@@ -375,7 +369,7 @@ class _Request:
         """It asks for no more than has arrived."""
         if self._awaited:
             self.abandon(RATIONED)
-            self._is_cut_short = True
+            self._pins.must_ask = True
             self._changed.set()
 
     def add(self, opened: OpenTask, file: int, path: str | None) -> None:
@@ -383,7 +377,6 @@ class _Request:
         opened.on_finish, opened.recalled_at = self._finished, self.store
         opened.keeps_pins = not self.trial  # A trial ends, so that its rule shows why.
         self._tasks.add(opened)
-        self._hold = max(self._hold, grown(FIRST_HOLD, opened.ticket.attempts - 1))  # Pins may have run out.
         if path:
             self._awaited[path].append((opened, file))
         else:
@@ -394,8 +387,7 @@ class _Request:
         if path := self._staged.pop(file, None):
             del self._staged_at[file]
             self._advanced_at = time.monotonic()
-            self._arrived_after.pop(file, None)
-            self._used.append(path)
+            self._pins.done_with(path)
             self._changed.set()
             if not self._staged:
                 self.staged_since = None
@@ -410,25 +402,26 @@ class _Request:
         if not self._awaited:
             return
         slow = habits_of(self._context.db.grid.stores[self.store]).slow_tape_api
-        await self._stage(self._hold)
-        began, pause = time.monotonic(), FIRST_POLL
+        await self._ask()
+        began, pause, pins = time.monotonic(), FIRST_POLL, self._pins
         while not self._given_back and (self._staged or (self._awaited and await self._still_wanted())):
             self._changed.clear()
             self._backlog.note_use(self.flow)
-            if self._is_cut_short and self._staged:  # First, or the room that is released would go to our next files.
-                self._is_cut_short = bool(await outcome_of(self._stage(self._hold)))
-            released = await self._release()
-            await self._renew_if_due()
+            if pins.must_ask:  # First, or the room that is released would go to files that we have given up.
+                await outcome_of(self._ask())
+            released = await pins.release()
             arrived = bool(self._awaited) and await self._poll()
             await self._leave_if_fruitless()
-            pause = FIRST_POLL if arrived or released else min(LONGEST_POLL, pause * 1.3)
+            longest = LONGEST_POLL if slow else min(LONGEST_POLL, pins.brief / 6)
+            pause = FIRST_POLL if arrived or released else min(longest, pause * 1.3)
             least = least_pause(time.monotonic() - began) if slow else FIRST_POLL
+            await pins.keep(max(least, pause))
             await asyncio.sleep(least)
             await wait_for(self._changed, max(0, pause - least))
         if self._staged:
             await asyncio.sleep(2 * TICK)  # Their copies are stopped first, or they would blame the tape store.
-            self._used += self._staged.values()
-            self._staged.clear()
+            while self._staged:
+                pins.done_with(self._staged.popitem()[1])
 
     async def _leave_if_fruitless(self) -> None:
         """Trips the link's breaker, so that the status shows it and any other source is preferred."""
@@ -456,68 +449,37 @@ class _Request:
             if self.store not in down and lasted > PINNED_IN_OUTAGE:
                 return True
             self._backlog.note_use(flow)
+            await self._pins.keep(OUTAGE_LOOK)
             await asyncio.sleep(OUTAGE_LOOK)
         self._closed_since = None
         return _recalls_from(flow, self.store)
 
-    async def _release(self) -> bool:
-        """Returns whether it released any. Those that it could not are tried again with the next."""
-        if not (self._staging and (used := list(self._used))):
-            return False
-        try:
-            await self._context.tape.release(self._context.db.grid.stores[self.store], self._staging.id, used)
-        except StorageError:
-            return False
-        del self._used[: len(used)]
-        return True
-
-    async def _stage(self, hold: int) -> None:
-        """Any earlier request is ended only after this one is made, so that no file loses its pin or its place."""
+    async def _ask(self) -> None:
         tasks = {opened.ticket.id for waiters in self._awaited.values() for opened, _ in waiters}
-        paths, began, earlier = [*self._staged.values(), *self._awaited], time.monotonic(), self._staging
-        self._staging = await self._stagings.make(
-            self.store, paths, hold, lambda tx, id_: transfers.note_recall(tx, tasks, self.store, id_)
-        )
-        self._hold, self._polled_at, self._arrived_after = hold, began, dict.fromkeys(self._staged, began)
-        self._used = [path for path in self._used if path in paths]
-        if earlier:
-            await self._stagings.end(earlier)
-
-    async def _renew_if_due(self) -> None:
-        """Asks again, for longer, once a pin may be half spent. Files may have arrived while no poll was answered."""
-        now, stores = time.monotonic(), self._context.db.grid.stores
-        oldest = min([*self._arrived_after.values(), self._polled_at if self._awaited else now])
-        if now - oldest > self._hold / 2 and now - self._renewal_tried_at > FIRST_HOLD / 8:
-            if not stores[self.store].down and (why := await outcome_of(self._stage(grown(self._hold, 1)))):
-                log.warning("A recall's pins could not be renewed: %s", why.reason)
-            self._renewal_tried_at = time.monotonic()
+        await self._pins.ask(self._awaited, lambda tx, id_: transfers.note_recall(tx, tasks, self.store, id_))
 
     async def _poll(self) -> bool:
-        assert self._staging
-        store, began = self._context.db.grid.stores[self.store], time.monotonic()
+        store = self._context.db.grid.stores[self.store]
         try:
-            states = await self._context.tape.poll(store, self._staging.id)
+            ended = await self._pins.poll(self._awaited)
         except StorageError as failure:
             self._note_failed_poll(failure)
             return False
         self._failing_since = None
-        if states is None:
+        if ended is None:
             raise Later(f"{store.name} has forgotten the recall.", delay=1)
-        ended = [path for path in self._awaited if path in states and (states[path].on_disk or states[path].error)]
         failed = []
-        for path in ended:
+        for path, state in ended.items():
             for opened, file in self._awaited.pop(path):
-                if error := states[path].error:
+                if error := state.error:
                     failed.append((file, store.id))
                     self._backlog.finish(
                         opened, file, Later(f"{store.name} cannot recall it: {error}", blamed=store.id)
                     )
                 else:
-                    self._staged[file], self._arrived_after[file] = path, self._polled_at
+                    self._staged[file] = path
                     self._note_arrival(file)
                     self._backlog.make_ready(opened, file)
-        if began - self._polled_at < self._hold:  # Else a file may have come and gone, and only a renewal brings it.
-            self._polled_at = began
         if failed:
             await self._context.db.run(lambda tx: replicas.suspect(tx, failed))
         return bool(ended)
@@ -537,9 +499,7 @@ class _Request:
             self._failing_since = time.monotonic()
             log.warning("A recall goes on, though it cannot be followed now: %s", error)
         elif time.monotonic() - self._failing_since > LONGEST_BLINDNESS and not self._staged:
-            assert self._staging
-            self._stagings.leave(self._staging)
-            self._staging = None
+            self._pins.leave_queued()
             raise error  # So that the rule shows it.
 
     def abandon(self, why: Later) -> None:
@@ -550,9 +510,4 @@ class _Request:
     async def end(self) -> None:
         for file in list(self._claimed):
             self._drop_claim(file)
-        if self._staging:
-            try:
-                if self.store not in self._backlog.grid.down:
-                    await self._release()
-            finally:
-                await self._stagings.end(self._staging)
+        await self._pins.end()
