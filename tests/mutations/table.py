@@ -1530,6 +1530,12 @@ MUTATIONS = {
         "SET trusted = trusted",
         "launcher/test_restoring_cells.py::test_trust_in_a_backup_does_not_give_its_files_to_a_later_erasure",
     ),
+    "undo-forgets-division": Mutation(
+        "model/erasure.py",
+        "(Reason.DRAIN, Reason.DIVIDED)",
+        "(Reason.DRAIN,)",
+        "transfers/test_full_stores.py::test_an_undo_leaves_a_divided_rules_files_where_they_were",
+    ),
     "migration-during-backup": Mutation(
         "catalogue/db/migrate.py",
         "pg_advisory_lock_shared({_SCHEMA_LOCK})",

@@ -6,11 +6,13 @@ from functools import partial
 import pytest
 
 from kestrel.catalogue.policy import crowding, planning, revision, rules
-from kestrel.daemons import evaluator
+from kestrel.daemons import evaluator, mover, reaper, verifier
+from kestrel.model.errors import InsufficientAccountLimit
 from kestrel.model.files import DidKind
 from kestrel.model.rules import Grouping
 from tests.support.rig import eventually
-from tests.support.rule_steps import locked_at, sql
+from tests.support.rule_steps import change_store, locked_at, new_account, revising, settle, sql
+from tests.support.tapes import erase, undo
 
 
 async def placed_at_b(rig, top, **terms):
@@ -130,7 +132,6 @@ async def test_rules_that_ask_the_same_share_their_store_though_another_has_open
     assert {await locked_at(rig, f"f{n}") for n in range(10)} == {"BB"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="kp2-rooms-add-up")
 async def test_a_dataset_that_fits_no_store_whole_is_divided_under_a_containers_rule(start):
     rig = await start()
     await placed_at_b(rig, "top")
@@ -170,25 +171,71 @@ async def outgrown(rig, monkeypatch, top, terms, wide):
     return rule, stated
 
 
-@KEEPING_THEIR_TERMS
-async def test_a_rule_that_cannot_be_divided_keeps_its_terms_and_copies_and_says_that_it_is_stuck(
-    start, monkeypatch, top, terms, wide
-):
-    rig = await start()
-    rule, stated = await outgrown(rig, monkeypatch, top, terms, wide)
-    assert (await rig.db.read(lambda tx: rules.get(tx, [rule])))[rule].terms == stated
-    assert {await locked_at(rig, f"f{n}") for n in range(10)} == {"B"} and len(rig.files_at("B")) == 4
-    assert (await rig.progress(rule)).state == "STUCK"
+async def places(rig):
+    return [await locked_at(rig, f"f{n}") for n in range(10)]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="kp2-rooms-add-up")
 @KEEPING_THEIR_TERMS
 async def test_a_rule_that_keeps_its_terms_is_divided_if_a_dataset_fits_no_store_whole(
     start, monkeypatch, top, terms, wide
 ):
-    await outgrown(rig := await start(), monkeypatch, top, terms, wide)
-    if {await locked_at(rig, f"f{n}") for n in range(10)} != {"B", "C"}:
-        pytest.fail("It stays at the full store.")
+    rule, stated = await outgrown(rig := await start(), monkeypatch, top, terms, wide)
+    copies = rig.files_at("B")
+    async with rig.running():
+        await rig.until_state(rule)
+    assert (await rig.db.read(lambda tx: rules.get(tx, [rule])))[rule].terms == stated
+    assert sorted(await places(rig)) == [*"BBBBCCCCCC"] and rig.files_at("B") == copies
+
+
+async def divided(rig, monkeypatch, top, **terms):
+    """A rule that is met, and where it has each file."""
+    rule, _ = await outgrown(rig, monkeypatch, top, terms, wide=False)
+    async with rig.running():
+        await rig.until_state(rule)
+    return rule, await places(rig)
+
+
+async def test_the_other_datasets_of_a_divided_rule_stay_whole(start, monkeypatch):
+    await divided(rig := await start(), monkeypatch, "top")
+    for name in "BC":
+        await rig.change(name, capacity=10**6)
+    for name in "ghij":
+        await rig.fill(name, "A", 4)
+        await rig.attach("top", name)
+        await rig.evaluate()
+        assert len({await locked_at(rig, f"{name}-{n}") for n in range(4)}) == 1
+
+
+async def test_a_divided_rule_changes_hands_with_just_enough_quota_and_no_copy_moves(start, monkeypatch):
+    rule, before = await divided(rig := await start(), monkeypatch, "top")
+    with pytest.raises(InsufficientAccountLimit):
+        await rig.db.run(revising(rule, account=await new_account(rig, "poor", {"*": 999})))
+    await rig.db.run(revising(rule, account=await new_account(rig, "ben", {"*": 1000})))
+    await rig.evaluate()
+    assert await places(rig) == before and (await rig.progress(rule)).state == "OK" and not await rig.breaches()
+
+
+async def test_an_undo_leaves_a_divided_rules_files_where_they_were(start, monkeypatch):
+    rule, before = await divided(rig := await start(), monkeypatch, "top")
+    for step in erase, undo:
+        await step(rig, "top")
+        await rig.evaluate()
+    assert await places(rig) == before and (await rig.progress(rule)).state == "OK"
+
+
+async def test_a_divided_rule_can_be_widened(start, monkeypatch):
+    rule, before = await divided(rig := await start(), monkeypatch, "top")
+    await rig.db.run(revising(rule, "A|B|C", 2))
+    await rig.evaluate()
+    assert await places(rig) == [f"A{store}" for store in before]
+
+
+async def test_a_divided_rule_leaves_a_draining_store_that_it_never_chose(start, monkeypatch):
+    _, before = await divided(rig := await start(), monkeypatch, "set", locked=True)
+    await rig.change("B", capacity=10**6)
+    await change_store(rig, "C", draining=True)
+    await settle(rig)
+    assert set(await places(rig)) == {"B"} and await locked_at(rig, f"f{before.index('C')}", leaving=True) == "C"
 
 
 @pytest.mark.parametrize("capacity", [500, 1000], ids=["full", "nearly full"])
@@ -223,19 +270,22 @@ async def test_rules_that_ask_the_same_leave_a_full_store_together(start):
     assert {await locked_at(rig, f"f{n}") for n in range(10)} == {"CC"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="kp2-rooms-add-up")
-async def test_two_copies_are_divided_among_three_stores_whose_rooms_add_up(start):
+@pytest.mark.parametrize("locked", [False, True])
+async def test_two_copies_are_divided_among_three_stores_whose_rooms_add_up(start, monkeypatch, locked):
     """The first two have filled with the same files by then, so each of the rest needs two stores and one has room."""
+    monkeypatch.setattr(evaluator, "FIRST_REST", 0.5)
+    monkeypatch.setattr(evaluator, "LONGEST_REST", 1)
     rig = await start(D={})
-    await rig.create("set")
-    await grow(rig)
+    await rig.fill("set", "A", 8, size=100)
+    await rig.change("D", can_write=False)
     for name in "BCD":
         await rig.change(name, capacity=800)
-    rule = await rig.add_rule("set", "B|C|D", 2)
-
-    async def met():
-        return (await rig.progress(rule)).state == "OK"
-
+    rule = await rig.add_rule("set", "B|C|D", 2, locked=locked)
     async with rig.running():
-        await eventually(lambda: sql(rig, "SELECT FROM rules WHERE grouping = 'NONE'"))
-        await eventually(met, timeout=5)
+        await rig.until_state(rule)
+    await rig.change("D", can_write=True)
+    for name in "ninth", "tenth":
+        await rig.upload(name, "A", bytes(100), "set")
+    async with rig.running(evaluator, mover, verifier, reaper):
+        await rig.until_state(rule)
+    assert len(rig.files_at("D")) >= 4

@@ -16,7 +16,7 @@ from typing import NamedTuple, TypeVar
 from weakref import WeakKeyDictionary, proxy
 
 from kestrel.model.grid import Grid
-from kestrel.model.rules import Clause, Moves, MoveState, Reason, Rule, Terms, granted
+from kestrel.model.rules import Clause, Moves, MoveState, Reason, Rule, Terms, divided, granted
 
 Ids = frozenset[int]
 T = TypeVar("T")
@@ -91,7 +91,7 @@ def _met(grid: Grid) -> dict[Hashable, Clause]:
 
 def party_of(rule: Rule, grid: Grid) -> Party:
     worded_at = None if rule.subscription else rule.worded_at
-    return party(grid, rule.terms, rule.moves, worded_at, as_one=rule.stores is not None)
+    return party(grid, rule.terms, rule.moves, worded_at, as_one=rule.stores is not None and not divided(rule.moves))
 
 
 @_per_grid

@@ -6,13 +6,16 @@ from collections.abc import Collection, Mapping
 from datetime import datetime, timedelta
 from itertools import combinations
 
-from kestrel.decisions.placement import Placer, Unit
+from kestrel.decisions.placement import Placer, Stores, Unit
+from kestrel.model.files import File
 from kestrel.model.grid import Grid
+from kestrel.model.rules import Move, MoveState, Rule
 from kestrel.model.settings import RELOCATE_AFTER
 from kestrel.model.stores import Store
 
 REMEMBERED_FOR = timedelta(days=1)  # Only another try shows whether a disk has been enlarged.
 GROWN = 1.05
+GOLDEN = 0x9E3779B97F4A7C15  # Its multiples spread any run of ids evenly over 64 bits.
 
 
 def out_of_patience(grid: Grid, store: Store, failing_since: datetime | None, now: datetime, times: int = 1) -> bool:
@@ -88,3 +91,33 @@ def outgrows_capacities(placer: Placer, unit: Unit) -> bool:
     """Whether no room that could appear would let the rule keep it whole."""
     limits = {id_: math.inf if store.limit is None else store.limit for id_, store in placer.stores.items()}
     return not placer.could_hold({id_ for id_, limit in limits.items() if limit >= unit.bytes})
+
+
+def shares_to_shed(placer: Placer, unit: Unit, lacking: Mapping[int, int], free: Mapping[int, int]) -> dict[int, float]:
+    """How much of the unit must leave each store that is `lacking` room for so many of its bytes.
+
+    If too few stores have room for all the copies of one file, the last files fit only once finished ones make way.
+    """
+    open_ = placer.taking - placer.unwell - set(placer.avoid)
+    roomy = {id_ for id_ in open_ if free.get(id_, math.inf) >= unit.bytes / max(1, unit.files)}
+    spare = sum(free.get(id_, math.inf) for id_ in roomy)
+    if placer.could_hold(roomy) or not unit.bytes or spare < sum(lacking.values()):
+        return {}
+    disks = (placer.stores[id_] for id_ in lacking.keys() & placer.stores.keys())
+    return {one.id: min(1, lacking[one.id] / unit.bytes) for one in disks if one.can_delete and not one.tape}
+
+
+def not_shed(rule: Rule, file: File, holders: Stores) -> Stores:
+    """Those at which the file need not make way. That would gain nothing where another rule keeps it."""
+    if not (shed := {move.source for move in rule.moves if _is_its_turn(move, file.id)}):
+        return holders
+    shed -= {lock.store for lock in file.locks if lock.rule != rule.id}
+    return tuple(store for store in holders if store not in shed)
+
+
+def _is_its_turn(move: Move, file: int) -> bool:
+    """Each file has its place on a circle, and the move names an arc."""
+    if not (move.sheds and move.source) or move.state is MoveState.DONE:
+        return False
+    start, share = move.sheds
+    return ((file + move.source) * GOLDEN % 2**64 / 2**64 - start) % 1 < share

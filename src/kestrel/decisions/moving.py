@@ -1,6 +1,6 @@
 """Keeps the record of a rule's moves."""
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from datetime import datetime
 
 from msgspec.structs import replace
@@ -79,6 +79,8 @@ def reworded(moves: Moves, old: Terms, new: Terms, grid: Grid) -> Moves:
         if to := tuple(sorted(granted(moves, before) - grid.index.excluded(after.expression))):
             moves = tuple(replace(move, to=move.to | {after.words: to}) if move.to else move for move in moves)
         moves = homeward(moves, {before.words} - {clause.words for clause in new.clauses})
+    if new.grouping is not old.grouping:
+        moves = without(moves, Reason.DIVIDED)
     kept = narrower or {clause.words for clause in old.clauses} & {clause.words for clause in new.clauses}
     return tuple(move for move in moves if move.reason is not Reason.FULL and (kept or move.reason is not Reason.DRAIN))
 
@@ -104,6 +106,23 @@ def avoiding(moves: Moves, stores: Iterable[int], now: datetime) -> Moves:
     known = {move.source: move for move in moves if move.reason is Reason.FULL}
     full = (known.get(store) or Move(Reason.FULL, store, since=now) for store in sorted(stores))
     return (*without(moves, Reason.FULL), *full)
+
+
+def dividing(moves: Moves, stores: Iterable[int]) -> Moves:
+    """With these as the only chosen stores whose files may go elsewhere."""
+    own = (Move(Reason.DIVIDED, store, state=MoveState.DONE) for store in sorted(stores))
+    return (*own, *without(moves, Reason.DIVIDED))
+
+
+def shedding(moves: Moves, shares: Mapping[int, float]) -> Moves:
+    """So much of what the rule has at these full stores leaves them. Each time it is the turn of other files."""
+
+    def anew(move: Move) -> Move:
+        if not (share := shares.get(move.source or 0)):
+            return replace(move, sheds=None)
+        return replace(move, sheds=(sum(move.sheds or ()) % 1, share), state=MoveState.MOVING)
+
+    return tuple(anew(move) if move.reason is Reason.FULL else move for move in moves)
 
 
 def without(moves: Moves, reason: Reason) -> Moves:

@@ -24,7 +24,7 @@ class EndedRule(msgspec.Struct):
     stores: tuple[int, ...] | None = None
     ended_at: datetime | None = None  # None if version 0.2 ended it.
     unrecorded: bool = True  # As in `CameBack`.
-    moves: Moves = ()  # Those of drains.
+    moves: Moves = ()  # Those of drains and divisions.
     worded_at: datetime | None = None
     completed: bool = False
 
@@ -32,7 +32,7 @@ class EndedRule(msgspec.Struct):
     def of(cls, rule: Rule, now: datetime, *, by_upload: bool) -> "EndedRule":
         kept = rule.expires_at, rule.subscription, by_upload, rule.clause_ends, rule.stores, now
         unrecorded = bool(rule.came_back and rule.came_back.unrecorded)
-        moves = tuple(move for move in rule.moves if move.reason is Reason.DRAIN)
+        moves = tuple(move for move in rule.moves if move.reason in (Reason.DRAIN, Reason.DIVIDED))
         return cls(rule.uuid, rule.account, rule.terms, *kept, unrecorded, moves, rule.worded_at, rule.completed)
 
 

@@ -147,6 +147,7 @@ class CameBack(Struct, frozen=True):
 class Reason(StrEnum):
     DRAIN = "drain"  # Its store is being drained.
     FULL = "full"  # Its store is full or keeps failing. That one gets new copies only if nothing else fits.
+    DIVIDED = "divided"  # What it chose this store for fits none whole. Each such file may go to another.
     UNDO = "undo"  # An erasure had ended the rule, and it goes back to where it was.
     REVIEW = "review"  # It is too wide to be placed again at once. The evaluator judges each dataset as it meets it.
 
@@ -167,6 +168,7 @@ class Move(Struct, frozen=True, omit_defaults=True):
     since: datetime | None = None
     back: CameBack | None = None
     until: datetime | None = None  # When a drain's was found done.
+    sheds: tuple[float, float] | None = None  # Which finished copies leave a full store too. See `leaving.not_shed`.
 
 
 Moves = tuple[Move, ...]
@@ -179,6 +181,10 @@ def granted(moves: Moves, clause: Clause) -> frozenset[int]:
 
 def avoided(moves: Moves) -> tuple[int, ...]:
     return tuple(move.source for move in moves if move.reason is Reason.FULL and move.source)
+
+
+def divided(moves: Moves) -> frozenset[int]:
+    return frozenset([move.source for move in moves if move.reason is Reason.DIVIDED and move.source])
 
 
 def came_back(moves: Moves) -> CameBack | None:

@@ -12,6 +12,11 @@ GROUP BY 1, 2;
 SELECT EXISTS (SELECT FROM tasks WHERE rule = $1 AND attempts > 0 AND blamed = store AND store = ANY($2::int[])
                AND since < catalogue_now() - $3::interval);
 
+-- name: queued
+-- By store: the bytes that the rule has yet to copy, whether any has been turned away, and some of the files.
+SELECT store, sum(bytes)::bigint, bool_or(attempts > 0 AND blamed = store) IS TRUE, (array_agg(files[1]))[:$2]
+FROM tasks WHERE rule = $1 AND job::text = 'copy' GROUP BY 1;
+
 -- name: live
 -- A rule whose locks are being moved may have left the store already.
 SELECT * FROM rules r WHERE id = ANY($1::bigint[]) AND ended IS NOT TRUE

@@ -16,7 +16,7 @@ from kestrel.catalogue.policy.rule_rows import moves_of
 from kestrel.decisions.placement import weight_of
 from kestrel.model.expressions import StoreIndex
 from kestrel.model.grid import Grid
-from kestrel.model.rules import Clause, Moves, Reason, granted
+from kestrel.model.rules import Clause, Moves, Reason, divided, granted
 
 SQL = statements_beside(__file__)
 
@@ -36,7 +36,7 @@ class Drift:
         """Takes those columns of a rule."""
         if any(move.reason is Reason.DRAIN and move.source == self._now.id for move in moves):
             return True
-        if stores is not None and self._now.id not in stores:
+        if stores is not None and self._now.id not in stores and not divided(moves):
             return False
         return any(self._left(Clause(**clause), weight, moves) for clause in clauses)
 

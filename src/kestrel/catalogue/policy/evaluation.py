@@ -15,7 +15,7 @@ from kestrel.catalogue.policy.apartness import Apartness
 from kestrel.catalogue.policy.arrivals import Arrivals, Choices, covering
 from kestrel.catalogue.policy.former_locks import FormerLocks
 from kestrel.catalogue.queues.aside import WHOLE, Share
-from kestrel.decisions import company
+from kestrel.decisions import company, leaving
 from kestrel.decisions.company import Company, Hindrance
 from kestrel.decisions.locking import Purse, Relocking
 from kestrel.decisions.placement import Placer, Stores, Unit, one_fewer
@@ -23,7 +23,7 @@ from kestrel.decisions.planner import likeliest
 from kestrel.decisions.portions import Portion
 from kestrel.model.errors import KestrelError
 from kestrel.model.files import LIVE, File
-from kestrel.model.rules import Reason, Rule
+from kestrel.model.rules import Grouping, Reason, Rule, divided
 from kestrel.model.tasks import Urgency
 
 SQL = statements_beside(__file__)
@@ -74,7 +74,7 @@ class _Coverage:
         self._grid, self._rules, self._above = tx.grid, found, above
         self._purse, self._former, self._apart = purse, former, apart
         self._arrivals = Arrivals(found, above, former, apart)
-        self.by_file = {id_ for id_, rule in found.items() if rule.each_file_alone}
+        self.by_file = {id_ for id_, rule in found.items() if rule.each_file_alone or divided(rule.moves)}
         self._placers: dict[int, Placer] = {}
         self._free: dict[int, int] = {}
         self._runs: dict[int, list[tuple[int, Stores]]] = {}
@@ -93,7 +93,7 @@ class _Coverage:
         former = await FormerLocks.read(tx, held.values(), found, releasing=releasing, moving=moving)
         apart = await Apartness.read(tx, found, held.values(), former, moving=moving)
         coverage = cls(tx, found, above, purse := await quotas.purse(tx, found.values(), held), former, apart)
-        if any(rule.each_file_alone for rule in found.values()):
+        if coverage.by_file:
             coverage._free = await planning.free_space(tx)
             coverage._runs = await planning.runs_of(tx, [id_ for id_ in purse.reserved if found[id_].each_file_alone])
         if any(rule.stores is None for rule in found.values()):
@@ -105,11 +105,21 @@ class _Coverage:
             self._placers[rule.id] = planning.placer_for(rule, self._grid, self._free)
         return self._placers[rule.id]
 
+    def _as_it_applies(self, id_: int, chosen: Collection[Stores | None]) -> Rule:
+        """To files whose datasets have all been divided, a rule is as one that places each file alone."""
+        rule = self._rules[id_]
+        if id_ in self.by_file and all(divided(rule.moves).intersection(stores or ()) for stores in chosen):
+            return replace(rule, stores=None, terms=replace(rule.terms, grouping=Grouping.NONE))
+        return rule
+
     def _apply_file_by_file(
-        self, relocking: Relocking, rule: Rule, kept_off: Unit | None, *, counted: bool
+        self, relocking: Relocking, rule: Rule, homes: Iterable[Stores | None], kept_off: Unit | None, *, counted: bool
     ) -> set[int]:
-        """Returns all the stores that it has chosen. `kept_off` says what other rules stand in its way."""
-        chosen = set[int]()
+        """Returns all the stores that it has chosen. `kept_off` says what other rules stand in its way.
+
+        `homes` are the stores of the files' datasets, if those were divided.
+        """
+        chosen, home = set[int](), tuple({store for stores in homes for store in stores or ()})
         runs = self._runs.get(rule.id, []) if counted else []
         kinds: dict[tuple[int, Stores], list[File]] = defaultdict(list)
         for file in relocking.files:
@@ -118,7 +128,9 @@ class _Coverage:
         for (run, present), same in kinds.items():
             for lot in self._purse.lots(rule, same):
                 relocking.weigh(rule, lot)
-                stores = self._choose_for_lot(relocking, rule, lot, present, runs[run - 1][1] if run else (), kept_off)
+                reserved_at = runs[run - 1][1] if run else home if counted else ()
+                staying = leaving.not_shed(rule, lot[0], present) if rule.moves else present
+                stores = self._choose_for_lot(relocking, rule, lot, staying, home, reserved_at, kept_off)
                 relocking.apply(lot, rule, stores)
                 chosen.update(stores)
         return chosen
@@ -129,6 +141,7 @@ class _Coverage:
         rule: Rule,
         lot: list[File],
         present: Stores,
+        home: Stores,
         reserved_at: Stores,
         kept_off: Unit | None,
     ) -> Stores:
@@ -136,11 +149,13 @@ class _Coverage:
         regained = self._former.to_regain(lot[0], rule)  # These are not paid for.
         current = (relocking.locked_at(rule) | regained).difference(kept_off.barred if kept_off else ())
         unit = Unit(lot[0].id, len(lot), size, dict.fromkeys(present, size), current, dict.fromkeys(held, size))
+        if home:
+            unit = replace(unit, shared=home)
         if back := rule.came_back:
             used = relocking.used_by_others(rule, lot[0])
             unit = replace(unit, awaited=likeliest(present, used, back, placer, self._grid))
         if not regained and (kept := placer.keeps(unit)):
-            self._purse.free_up(rule, set(kept) - held, size)  # If the rule has changed hands.
+            self._purse.free_up(rule, set(reserved_at if home else kept) - held, size)  # If the rule has changed hands.
             return kept
         self._purse.free_up(rule, set(reserved_at) - held, size)
         if regained:
@@ -148,13 +163,13 @@ class _Coverage:
         if kept_off:
             taken, awaited = {*unit.taken, *kept_off.taken}, {*unit.awaited, *kept_off.awaited}
             unit = replace(unit, barred=kept_off.barred, taken=taken, awaited=awaited, contested=kept_off.contested)
-        leaving = [store for store in held if store in rule.avoid or store not in placer.stores]
-        self._purse.refund_unmet(rule.account, lot, leaving)
+        left = [store for store in held if store in rule.avoid or store not in placer.stores]
+        self._purse.refund_unmet(rule.account, lot, left)
         try:
             chosen = placer.place(unit, self._purse.budgets[rule.account])
         except KestrelError as refusal:
             self._shortfalls[rule.id], chosen = refusal.message, placer.salvage(unit)
-        self._purse.refund_unmet(rule.account, lot, leaving, undo=True)
+        self._purse.refund_unmet(rule.account, lot, left, undo=True)
         if rule.avoid:  # Or all that has no room where it is would go on to the same store.
             placer.filling = Counter(placer.filling) + Counter(dict.fromkeys(set(chosen) - {*present, *current}, size))
         return chosen
@@ -185,6 +200,9 @@ class _Coverage:
                 choices[id_].add(route[id_])
                 if self._purse.joinings.was_counted(id_, self._rules[id_].did, alike[0].id, did):
                     promised.setdefault(id_, set()).update(route[id_] or ())
+        for id_ in self.by_file & choices.keys():  # A file that is in a whole dataset too has its copies there.
+            outgrown = divided(self._rules[id_].moves)
+            choices[id_] = {stores for stores in choices[id_] if outgrown.isdisjoint(stores or ())} or choices[id_]
         alone = self.by_file & choices.keys() if self._apart and len(alike) > 1 else ()
         if alone and len(self.rules_of(alike[0])) > 1:  # Each file's choices bear on its other rules.
             if others_asked := set(asked).difference(alone):
@@ -206,7 +224,7 @@ class _Coverage:
             self._apply_apart(self._apart, others, relocking, routes, choices, promised)
         else:
             for id_, chosen in choices.items():
-                self._apply(relocking, self._rules[id_], chosen, promised)
+                self._apply(relocking, self._as_it_applies(id_, chosen), chosen, promised)
         relocking.finish()
         if self._apart and others:
             self._apart.conclude(others, before, alike[0].locks)
@@ -221,7 +239,7 @@ class _Coverage:
     ) -> Collection[int]:
         """Returns the stores that it is to lock."""
         if rule.each_file_alone:
-            return self._apply_file_by_file(relocking, rule, None, counted=rule.id in promised)
+            return self._apply_file_by_file(relocking, rule, chosen, None, counted=rule.id in promised)
         stores = rule.stores if rule.stores is not None else {store for stores in chosen for store in stores or ()}
         placed = rule.stores is not None or all(len(stores or ()) == rule.terms.copies for stores in chosen)
         if refused:
@@ -246,7 +264,7 @@ class _Coverage:
 
         file = relocking.files[0]
         short = {lock.rule for lock in file.locks if lock.store < 0}
-        asked = sorted((self._rules[id_] for id_ in choices), key=freedom)
+        asked = sorted((self._as_it_applies(*choice) for choice in choices.items()), key=freedom)
         undecided = {apart.party(rule).words: rule for rule in asked if rule.each_file_alone}
         for rule in asked:
             by_dataset = {did: route[rule.id] or () for did, route in routes.items() if rule.id in route}
@@ -256,7 +274,7 @@ class _Coverage:
                 undecided.pop(apart.party(rule).words, None)
                 kept_off = self._kept_off(apart, rule, found, undecided.values())
                 stores: Collection[int] = self._apply_file_by_file(
-                    relocking, rule, kept_off, counted=rule.id in promised
+                    relocking, rule, choices[rule.id], kept_off, counted=rule.id in promised
                 )
             else:
                 refused = apart.refused(rule, chosen, found, choice=self._has_choice(rule, found, relocking))

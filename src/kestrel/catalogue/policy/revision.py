@@ -52,6 +52,7 @@ from kestrel.model.rules import (
     RuleState,
     Terms,
     avoided,
+    divided,
     granted,
 )
 from kestrel.net.clock import clock
@@ -155,10 +156,22 @@ async def replace(tx: Tx, id_: int, avoid: Collection[int] = (), counter: planni
     keeps_avoiding = not avoid and rule.due
     record = rule.moves if keeps_avoiding else moving.avoiding(rule.moves, avoid, clock.now())
     new = changed(rule, moves=moving.resumed(record, rule.terms, tx.grid))
-    if avoid and await crowding.must_divide(tx, new):
-        await _set_terms(tx, rule, new := changed(new, terms=changed(rule.terms, grouping=Grouping.NONE)), None)
-        await quotas.cancel_in_all_parts(tx, rule)
+    if set(avoid).intersection(rule.avoid) and (shares := await crowding.to_shed(tx, new)) is not None:
+        new = changed(new, moves=moving.shedding(new.moves, shares))
+    if avoid and (outgrown := await crowding.to_divide(tx, new)):
+        new = await _divide(tx, new, outgrown)
     return await _place_again(tx, rule, new, Task.FOLLOW, counter=counter) is not None
+
+
+async def _divide(tx: Tx, rule: Rule, outgrown: set[int]) -> Rule:
+    """A locked rule keeps its terms, and so does one whose other datasets are to stay whole."""
+    if rule.terms.locked or rule.stores is None:
+        names = ", ".join(sorted(tx.grid.stores[store].name for store in outgrown))
+        tx.events.append(Event("rule.replaced", rule.did, rule.uuid, detail=f"file by file, beyond {names}"))
+        return changed(rule, moves=moving.dividing(rule.moves, divided(rule.moves) | outgrown))
+    await _set_terms(tx, rule, new := changed(rule, terms=changed(rule.terms, grouping=Grouping.NONE)), None)
+    await quotas.cancel_in_all_parts(tx, rule)
+    return new
 
 
 async def replace_counted(db: Database, id_: int, avoid: Collection[int], *, at_leisure: bool) -> None:
@@ -278,14 +291,15 @@ async def _write(tx: Tx, old: Rule, new: Rule, plan: Plan, placed: dict[int, Sto
     rows = ((old.id, id_, stores) for id_, stores in plan.placements.items() if id_ not in kept)
     await placements.put(tx, rows, runs=[old.id] if new.terms.grouping is Grouping.NONE else [])
     record = moving.without(plan.moves, Reason.REVIEW)
-    if not (moved or old.shortfall or not following or old.due):
+    stores = {store for stores in (plan.stores or (), *plan.placements.values()) for store in stores}
+    record = moving.dividing(record, divided(record) & stores)
+    if not (moved or old.shortfall or not following or old.due or divided(new.moves)):
         if (record := moving.avoiding(record, old.avoid, clock.now())) != old.moves:
             await moves.put(tx, {old.id: record})
         return False
     # A new try leaves the unplaced copies as they are until its walk, so they keep their reason.
     await _walk(tx, changed(new, moves=record), plan.stores, plan.shortfall or (old.shortfall if following else None))
     if moved and following:
-        stores = {store for stores in (plan.stores or (), *plan.placements.values()) for store in stores}
         detail = plan.shortfall or "to " + ", ".join(sorted(tx.grid.stores[store].name for store in stores))
         tx.events.append(Event("rule.replaced", old.did, old.uuid, detail=detail))
     return True
@@ -307,7 +321,7 @@ async def _place_in_parts(
     known = {"free": free, "evictable": evictable, "others": others or {}, "clashes": clashes}
     plan = planner.plan(planning.snapshot_of(Task.FOLLOW, new, tx.grid, grouping, [unit], budget, **known))
     shortfall = plan.shortfall or old.shortfall
-    if set(plan.stores or ()) == set(old.stores or ()) and not (shortfall or old.due):
+    if set(plan.stores or ()) == set(old.stores or ()) and not (shortfall or old.due or divided(new.moves)):
         return None
     await _walk(tx, changed(new, moves=plan.moves), plan.stores, shortfall)
     return Plan(budget)
