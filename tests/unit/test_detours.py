@@ -45,6 +45,7 @@ def test_a_store_that_fails_from_everywhere_does_not_have_the_file_spread_everyw
     grid = grid_with(*((source, 7) for source in (1, 2, 3, 4)))
     assert detours.next_stop(grid, MOMENT, 7, [1, 2, 3], None) in (5, 6)
     assert detours.next_stop(grid, MOMENT, 7, [1, 2, 3, 4], None) is None
+    assert detours.next_stop(grid, MOMENT, 7, [1, 2, 3, 4], None, origins={1, 2, 3, 4}) in (5, 6)
 
 
 def test_the_copy_at_a_stop_stays_until_it_has_been_passed_on():

@@ -23,8 +23,12 @@ def next_stop(
     expression: str | None,
     wanting: Container[int] = (),
     full: Container[int] = (),
+    origins: Collection[int] = (),
 ) -> int | None:
-    """For a store that is cut off: the first on the way with the fewest stops. One `wanting` the file is preferred."""
+    """For a store that is cut off: the first on the way with the fewest stops. One `wanting` the file is preferred.
+
+    `origins` are the holders that are known to be no stops.
+    """
     if not (goal := grid.stores.get(store)) or goal.down or not goal.writable(now):
         return None
     network, sources = grid.network, _sources(grid, now, holders, expression)
@@ -45,7 +49,7 @@ def next_stop(
         ]
         if ways:
             *_, cost, _, stop = min(ways)
-            return None if _is_hopeless(grid, store, sources, cost) else stop
+            return None if _is_hopeless(grid, store, set(sources).difference(origins), cost) else stop
     return None
 
 

@@ -43,11 +43,12 @@ class Detours:
             return []
         unmet, found = _unmet(file), []
         wanting = frozenset(lock.store for lock in unmet)
+        origins = frozenset(lock.store for lock in file.locks)
         full = (id_ for id_, free in self._free.items() if free < file.bytes)
         no_room = frozenset(id_ for id_ in full if not file.at(id_, ReplicaState.COPYING))
         for lock in (lock for lock in unmet if lock.rule in self._expressions):
             way = file.seen_at, lock.store, file.sources, self._expressions[lock.rule]
-            if detours.is_cut_off(self._grid, *way) and (stop := self._next_stop(*way, wanting, no_room)):
+            if detours.is_cut_off(self._grid, *way) and (stop := self._next_stop(*way, wanting, no_room, origins)):
                 found.append(Lock(lock.rule, stop, lock.account))
         return found
 

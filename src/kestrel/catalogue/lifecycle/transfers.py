@@ -85,6 +85,7 @@ async def advance(
     """
     stores = {step.ticket.store for step in steps if isinstance(step, Request)} & tx.grid.stores.keys()
     requeued: Requeued = defaultdict(dict)
+    diverted: Requeued = defaultdict(dict)
     answers: list[Answer | Later] = []
     async with files.hold(tx, [step.file for step in steps]) as held:
         ours = await leases.held(tx, mover, stores) if stores else {}
@@ -98,11 +99,20 @@ async def advance(
                 answers.append(_end(tx, held.get(step.file), step))
             elif ours.get(step.ticket.store) == step.ticket.portion:
                 answers.append(_begin(tx, held.get(step.file), step, room, requeued, folders, ways, credit))
+                if step.ticket.attempts and step.file in held:  # With many failing sources it gets no review.
+                    _divert(held[step.file], step.ticket, ways, diverted)
             else:
                 answers.append(Later("Another mover has taken the store over.", delay=0))
     await links.save_credit(tx, mover, credit)
     await tasks.enqueue(tx, requeued)
+    await tasks.enqueue(tx, await detours.not_yet_queued(tx, diverted))
     return answers
+
+
+def _divert(file: File, ticket: Ticket, ways: Detours, diverted: Requeued) -> None:
+    for stop in ways.stops(file):
+        if stop.rule == ticket.rule and (queue := _queue_of(file, ticket, ways)):
+            diverted[queue._replace(store=stop.store)][file.id] = file.bytes
 
 
 def _needs(held: files.Held, steps: list[Request | Result], stores: Collection[int]) -> dict[int, int]:
@@ -237,15 +247,13 @@ async def review(tx: Tx, tickets: Collection[Ticket]) -> dict[int, list[int]]:
         ways, diverted = await Detours.read(tx, held.values()), defaultdict[Queue, dict[int, int]](dict)
         for ticket in tickets:
             for file in (held[id_] for id_ in listed.get(ticket.id, ()) if id_ in held):
-                stops = ways.stops(file)
-                if ticket.rule is None and _is_passing(file, ticket.store, stops):
+                if ticket.rule is None and _is_passing(file, ticket.store, ways.stops(file)):
                     left[ticket.id].append(file.id)  # Its rule's task may go unseen.
                 elif not (queue := _queue_of(file, ticket, ways)):
                     _give_up_unwanted(tx, file, ticket.store)
                 elif queue.sources == ticket.sources:
                     left[ticket.id].append(file.id)
-                    for stop in (stop for stop in stops if stop.rule == ticket.rule):
-                        diverted[queue._replace(store=stop.store)][file.id] = file.bytes
+                    _divert(file, ticket, ways, diverted)
                 else:
                     requeued[queue][file.id] = file.bytes
     await tasks.enqueue(tx, requeued)
