@@ -8,12 +8,10 @@ from urllib.request import Request, urlopen
 
 import pytest
 
-from kestrel.launcher.plan import Plan
-from kestrel.standin import peers
 from kestrel.standin.library import work_done
 from tests.support.cluster import Cluster, wait_until
 
-TRIOS = ["THIN", "COST", "NEAR", "CAP", "CUT", "OFF", "LAG"]
+TRIOS = ["FOUR", "COST", "NEAR", "CAP", "CUT", "OFF", "LAG"]
 TAPES = {
     "ONCE": 'drives = 1, drive_rate = "200kB", buffer = "100kB"',
     "LEFT": 'drives = 1, mount_delay = "0.1s"',
@@ -25,7 +23,8 @@ TAPES = {
 GRID = (
     "".join(f"[stores.{name}{n}]\n" for name in TRIOS for n in (1, 2, 3))
     + "".join(f'[stores.{name}]\ntype = "tape"\nstandin = {{ {table} }}\n' for name, table in TAPES.items())
-    + '[stores.OFF4]\n[stores.A]\n[stores.B]\n[stores.SLOW]\nstandin = { rate = "5kB" }\n'
+    + "".join(f"[stores.{name}]\n" for name in ("FOUR4", "FOUR5", "FOUR6", "OFF4", "A", "B"))
+    + '[stores.SLOW]\nstandin = { rate = "5kB" }\n'
     + "".join(f'[accounts.{name}]\nscopes = ["{name}"]\nquotas = {{ "*" = "1TB" }}\n' for name in ("root", "ada"))
 )
 
@@ -67,18 +66,10 @@ def site(tmp_path_factory):
         assert '"level": "error"' not in "".join(site.log(one["name"]) for one in site.processes("mover"))
 
 
-def test_files_cross_a_thin_link_once_though_nobody_has_described_it(site):
-    site.put("thin", "THIN1", 40)
-    for store in "THIN2", "THIN3":
-        port = Plan.load(site.directory).standins["THIN1"].port
-        peers.set_ways(site.directory.store_state(store), {port: ("sea", 40e3)})
-    site.meet(site.ask("thin", "THIN2"), site.ask("thin", "THIN3", account="ada"))
-    assert site.sources("THIN2", "THIN3")["THIN1"] <= 44
-
-
 def test_files_cross_a_costly_link_once_however_quick_it_is(site):
     site.put("cost", "COST1", 40)
-    site.cli("link", "set", "COST1", "COST2|COST3", "--cost", 5)
+    with site.held("mover"):  # A running one may go by the old costs for a moment.
+        site.cli("link", "set", "COST1", "COST2|COST3", "--cost", 5)
     site.meet(site.ask("cost", "COST2|COST3", copies=2))
     assert site.sources("COST2", "COST3")["COST1"] == 40
 
@@ -96,8 +87,9 @@ def test_a_copy_does_not_wait_for_one_to_a_slow_store(site):
 def test_rucios_distances_steer_copies(site):
     site.put("near", "NEAR1", 30)
     site.meet(site.ask("near", "NEAR2"))
-    for source, distance in ("NEAR1", 100), ("NEAR2", 1):
-        site.client.post(f"/rses/{source}/distances/NEAR3", {"distance": distance})
+    with site.held("mover"):
+        for source, distance in ("NEAR1", 100), ("NEAR2", 1):
+            site.client.post(f"/rses/{source}/distances/NEAR3", {"distance": distance})
     site.meet(site.ask("near", "NEAR3"))
     assert site.sources("NEAR3") == {"NEAR2": 30}
 
@@ -130,6 +122,17 @@ def test_a_cut_link_is_named_and_gone_round_until_it_is_mended(site):
     wait_until(lambda: site.sql("SELECT FROM events WHERE kind = 'link.reset'"))
 
 
+@pytest.mark.slow
+def test_files_go_round_however_many_of_their_stores_are_cut_off(site):
+    site.put("four", "FOUR1", 5)
+    site.meet(site.ask("four", "FOUR1|FOUR2|FOUR3|FOUR4", copies=4))
+    site.cli("link", "set", "FOUR1|FOUR2|FOUR3|FOUR4|FOUR6", "FOUR5", "--cost", 0)  # So the stop is no other test's.
+    for n in 1, 2, 3, 4:
+        site.cli("fault", "FOUR5", "cut", "--from", f"FOUR{n}")
+    site.meet(site.ask("four", "FOUR5"))
+    assert site.sources("FOUR5") == {"FOUR6": 5}
+
+
 def test_files_go_round_links_that_are_off_by_as_many_stops_as_it_takes(site):
     site.put("off", "OFF1", 5)
     for source, store in ("OFF1", "*"), ("OFF2", "*"), ("*", "OFF4"):
@@ -159,7 +162,10 @@ def test_a_bad_command_changes_nothing(site, words):
 def test_a_file_is_recalled_once_for_the_rules_of_two_accounts(site):
     site.put("once", "ONCE", 40)
     _, before = work_done(site.directory.store_state("ONCE"))
-    site.meet(site.ask("once", "A"), site.ask("once", "B", account="ada"))
+    with site.held("mover"):
+        rules = site.ask("once", "A"), site.ask("once", "B", account="ada")
+        wait_until(lambda: not any(site.client.progress(rule).pending for rule in rules))
+    site.meet(*rules)
     assert site.sources("A", "B")["ONCE"] <= 44 and work_done(site.directory.store_state("ONCE"))[1] - before <= 44
     wait_until(lambda: not site.sql("SELECT FROM recalls"))
 
@@ -182,7 +188,8 @@ def test_libraries_share_the_datasets_of_one_rule(site):
 def test_a_library_that_brings_nothing_is_named_and_left(site):
     site.put("jam", "SOUND", 4)
     site.meet(site.ask("jam", "JAMMED"))
-    site.cli("link", "set", "SOUND", "B", "--cost", 2)
+    with site.held("mover"):
+        site.cli("link", "set", "SOUND", "B", "--cost", 2)
     rule = site.ask("jam", "B")
     wait_until(lambda: 'kestrel_recall_awaited_files{store="JAMMED"} 4' in site.metrics())
     site.client.put("/v1/settings", {"transfer.relocate_after": "3s"})

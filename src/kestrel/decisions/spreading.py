@@ -10,6 +10,7 @@ from kestrel.model.grid import Grid
 
 PATIENCE, LEAST_RATE = 30.0, 1e6  # Another's copy is given so many seconds, and the time for its bytes at this rate.
 HEAD_START = 5.0  # Seconds for a store that is nearer the source to begin.
+GATHERING = 1.0  # Seconds in which rules that are stated together get their locks.
 MOST_LOCKS = 32  # That are looked at.
 
 

@@ -342,7 +342,9 @@ class _Request:
         alone, shared, left, cost = {}, {}, set(), grid.network[self.link].cost
         servers: set[int] = set()
         for ticket, file in {file.id: (ticket, file) for ticket, file in wanted}.values():
-            if not (peers := spreading.wanting(grid, file, store, allowed)):
+            if grid.stores[store].tape and now - ticket.known_since < spreading.GATHERING:  # It can serve no other.
+                left.add(file.id)
+            elif not (peers := spreading.wanting(grid, file, store, allowed)):
                 alone[file.id] = file
             elif now - ticket.known_since < spreading.HEAD_START and any(
                 grid.network[self.store, peer].cost < cost or grid.stores[store].tape for peer in peers

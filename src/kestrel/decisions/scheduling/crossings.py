@@ -65,9 +65,12 @@ class Crossings:
         for peer in arriving:
             if price(peer) < ours:
                 return peer
-        if waited < spreading.HEAD_START and ours[0] > NEAR:
-            for peer in spreading.wanting(grid, file, lane.store, allowed):
-                if price(peer) < ours and (price(lane.source, peer) < ours or grid.stores[lane.store].tape):
+        to_tape = grid.stores[lane.store].tape  # It could pass the file on to nobody.
+        if (to_tape or waited < spreading.HEAD_START) and ours[0] > NEAR:
+            for peer in (id_ for id_ in spreading.wanting(grid, file, lane.store, allowed) if price(id_) < ours):
+                served_at = self._links.lane(peer, copy.task.flow, now).last[0] if to_tape else wait.since
+                fresh = now - max(wait.since, served_at) < spreading.HEAD_START
+                if fresh and (to_tape or price(lane.source, peer) < ours):
                     return peer
         for peer in arriving if file.holders else ():  # An upload that is not yet saved waits for no guess.
             if price(peer) == ours and self.is_thin(lane, peer, file.bytes) and not self._would_do(newer, peer, lane):
