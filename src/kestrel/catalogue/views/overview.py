@@ -45,6 +45,7 @@ class RuleSummary:
     bytes_ok: int
     pending: bool
     error: str | None
+    complete: bool
 
 
 @dataclass(frozen=True, slots=True)
