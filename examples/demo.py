@@ -172,6 +172,7 @@ def main() -> None:
     folder = Path(tempfile.mkdtemp(prefix="kestrel-demo-")).resolve()
     os.chdir(folder)
     os.environ["KESTREL_DIR"] = str(folder / "cluster")
+    os.environ["KESTREL_CORES"] = "1"  # One process of each kind, however large the machine.
     try:
         start()
         disks = upload()

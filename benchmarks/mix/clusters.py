@@ -11,21 +11,22 @@ from unittest.mock import patch
 import psutil
 
 from benchmarks.mix import programs
-from benchmarks.mix.staging import K_A_CORE, K_A_PROCESS
+from kestrel.launcher import fitting
 from tests.support.cluster import Cluster
 
 CONTINENTS = ("europe", "north-america", "asia", "south-america")
+K_A_CORE = 3.5  # A run is sized as `kestrel up` sizes a machine with the cores that its K needs, or else this one.
 K_A_STANDIN = 30  # A process of the stores uses at most one core.
 K_A_PART = 17  # Each part of the load polls for its own rules, over its own connections.
 IN_FLIGHT = 1000  # Copies at a store. The default of 200 caps the busiest store at about 800 a second.
 
 
-def _processes(shape, k_each):
-    return math.ceil(min(shape.k, K_A_CORE * len(os.sched_getaffinity(0))) / k_each)
+def _cores(shape):
+    return min(math.ceil(shape.k / K_A_CORE), len(os.sched_getaffinity(0)))
 
 
 def load_parts(shape):
-    return _processes(shape, K_A_PART)
+    return math.ceil(min(shape.k, 2 * K_A_CORE * _cores(shape)) / K_A_PART)
 
 
 def store_table(rank, in_flight, standin):
@@ -44,7 +45,7 @@ def layout(shape):
         counts[rank] += shape.k > K_A_STANDIN  # For the big rule's copies.
     grid = "".join(store_table(rank, IN_FLIGHT, f"processes = {count}") for rank, count in enumerate(counts, 1))
     memory = min(max(2000 * (shape.files + shape.big), 2**30), psutil.virtual_memory().total // 4)
-    settings = {f"processes.{role}": _processes(shape, k_each) for role, k_each in K_A_PROCESS.items()} | {
+    settings = {f"processes.{role}": fitting.processes(role, _cores(shape)) for role in fitting.CORES_A_PROCESS} | {
         "catalogue.memory": f"{memory >> 20}MiB",
         "standin.sync": "false",
         "standin.synthetic": "true",

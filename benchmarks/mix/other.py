@@ -14,9 +14,10 @@ import tempfile
 from pathlib import Path
 
 from benchmarks.mix import programs
+from kestrel.launcher import fitting
 
 MIX = Path(__file__).parent
-THEIRS = ("staging.py", "trace.py")  # Like benchmarks/background.py, they know the schema and the processes.
+THEIRS = ("staging.py", "trace.py")  # Like benchmarks/background.py, they know the schema.
 # In place of the Python stand-in, since older versions do not look at the variable.
 HANDOVER = f"""
 import os, sys
@@ -37,6 +38,8 @@ def combine(checkout, tree):
     for name in theirs:
         shutil.copy(checkout / "benchmarks/mix" / name, tree / "benchmarks/mix")
     (tree / "src/kestrel/standin/server.py").write_text(HANDOVER)
+    if not (tree / "src/kestrel/launcher/fitting.py").exists():
+        shutil.copy(fitting.__file__, tree / "src/kestrel/launcher")
     programs.program("store")
     (tree / "build").symlink_to(programs.BUILT.parent)
     return [] if "trace.py" in theirs else ["--without=trace"]

@@ -15,10 +15,6 @@ from benchmarks.mix.scenario import PAUPER, SCOPE, account_names, archive, draw,
 from kestrel.launcher.plan import Plan
 from tests.support.cluster import wait_until
 
-# The K that one process of each kind is given. Reapers are counted for large files, which cost them twice as much.
-K_A_PROCESS = {"api": 15, "evaluator": 80, "mover": 24, "verifier": 200, "reaper": 35}
-K_A_CORE = 7  # More processes than this calls for would only take turns.
-
 
 def unusual_settings(cluster):
     plan = Plan.load(cluster.directory)

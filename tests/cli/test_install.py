@@ -22,7 +22,7 @@ class User:
         self.python = (self.as_root and shutil.which("python3", path=os.defpath)) or sys.executable
         ours = ("KESTREL_", "XDG_", "PYTHON")
         self.environment = {key: value for key, value in os.environ.items() if not key.startswith(ours)}
-        self.environment |= {"HOME": str(home), "PATH": os.defpath}
+        self.environment |= {"HOME": str(home), "PATH": os.defpath, "KESTREL_CORES": "1"}
 
     def take_home(self):
         if self.as_root:

@@ -31,6 +31,9 @@ from kestrel.standin.faults import set_fault
 from kestrel.standin.log import read_log
 from tests.support import clocks
 
+# Dozens of clusters run at once. One that needs more than a process of each kind says so in its settings.
+os.environ["KESTREL_CORES"] = "1"
+
 _SCHEMA = "".join(path.read_text() for path in Path(catalogue.__file__).with_name("schema").glob("*.sql"))
 _VIEWS_OF_THE_GRID = {"own_accounts", "shut_out_people", "usable_memberships", "live_subscriptions"}
 _VIEWS = set(re.findall(r"CREATE VIEW (\w+)", _SCHEMA)) - _VIEWS_OF_THE_GRID

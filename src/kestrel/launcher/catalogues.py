@@ -37,6 +37,10 @@ class Catalogue(msgspec.Struct, tag=str.lower, kw_only=True):
     def ports(self) -> list[int]:
         return []
 
+    def servers(self) -> int:
+        """Of PostgreSQL, on this machine."""
+        return min(1, len(self.ports()))
+
     def check(self, directory: Directory) -> None:
         """Refuses a folder in which a start would pass over the catalogue that it has had."""
 
@@ -146,6 +150,9 @@ class Replicated(Catalogue):
 
     def names(self) -> list[str]:
         return self.hosted
+
+    def servers(self) -> int:
+        return len(self.hosted)
 
     def ports(self) -> list[int]:
         return [

@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 
 from kestrel.client.private_files import write_private
-from kestrel.launcher import cells
+from kestrel.launcher import cells, fitting
 from kestrel.launcher.catalogues import Lone, Replicated
 from kestrel.launcher.cluster_file import ClusterFile, Group, read_cluster_file
 from kestrel.launcher.contents import Contents, Founding
@@ -21,6 +21,8 @@ from kestrel.model.errors import InvalidObject
 from kestrel.model.grid_file import GridFile, flattened, parse_grid_file
 from kestrel.model.settings import TOKEN_ISSUER
 from kestrel.model.spelling import suggestion
+
+UNDECLARED_CORES = 128  # Shared by the machines whose cores the file does not give. Unused connections cost memory.
 
 
 class Passwords(msgspec.Struct):
@@ -110,13 +112,16 @@ def _catalogue(host: str, nodes: list[Address], passwords: Passwords) -> Lone | 
 
 def _count_processes(cluster: ClusterFile, plans: dict[str, Plan]) -> None:
     """Every cell is sized like the one with the most daemons."""
-    apis = sum(plan.processes_in(0).get("api", 0) for plan in plans.values())
-    daemons = max(
-        sum(count for plan in plans.values() for role, count in plan.processes_in(cell).items() if role != "api")
+    undeclared = [plan for plan in plans.values() if plan.roles and not plan.options["machine.cores"]]
+    for plan in undeclared:
+        plan.most_cores = fitting.capped(max(1, UNDECLARED_CORES // len(undeclared)))
+    by_cell = [
+        sum((Counter(plan.processes_in(cell, at_most=True)) for plan in plans.values()), Counter[str]())
         for cell in cluster.cell_numbers
-    )
+    ]
+    apis, daemons = by_cell[0]["api"], max(counts.total() - counts["api"] for counts in by_cell)
     for plan in (plans[host] for host in cluster.hosts("catalogue")):
-        plan.processes_elsewhere = apis + daemons - sum(plan.processes_in(0).values())
+        plan.processes_elsewhere = apis + daemons - sum(plan.processes_in(0, at_most=True).values())
         plan.daemons_per_cell = daemons
 
 

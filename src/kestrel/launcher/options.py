@@ -82,21 +82,24 @@ def _folder(text: str) -> Path | None:
     return Path(text) if text else None
 
 
-def _kept_wal(text: str) -> int | None:
-    if text == "auto":
-        return None
+def _or_auto(parse: Callable[[str], int]) -> tuple[Callable[[str], int | None], str]:
+    return (lambda text: None if text == "auto" else parse(text)), "auto"
+
+
+def _kept_wal(text: str) -> int:
     if not parse_size("128MiB") <= (size := parse_size(text)) <= parse_size("1PB"):
         raise InvalidObject(f"{text!r} is not from 128MiB to 1PB, or auto.")
     return size
 
 
 KEYS: dict[str, tuple[Callable[[str], Any], str]] = {
-    **{f"processes.{role}": (_count(1 if role in ("api", STEWARD) else 0, 256), "1") for role in ALL_ROLES},
-    "catalogue.memory": (_memory, "512MiB"),
+    "machine.cores": _or_auto(_count(1, 512)),
+    **{f"processes.{role}": _or_auto(_count(1 if role in ("api", STEWARD) else 0, 256)) for role in ALL_ROLES},
+    "catalogue.memory": _or_auto(_memory),
     "catalogue.spare_connections": (_count(10, 5000), "100"),
     "catalogue.failover_after": (_silence, "3s"),
     "catalogue.role": (_role, "auto"),
-    "catalogue.kept_wal": (_kept_wal, "auto"),
+    "catalogue.kept_wal": _or_auto(_kept_wal),
     "cells.directories": (_count(0, 64), "0"),
     "backup.to": (_folder, ""),
     "backup.every": (read_duration, "1d"),

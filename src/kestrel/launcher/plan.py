@@ -3,7 +3,7 @@
 import msgspec
 
 from kestrel.client.private_files import write_private
-from kestrel.launcher import belonging
+from kestrel.launcher import belonging, fitting
 from kestrel.launcher.catalogues import External, Lone, Replicated, Single
 from kestrel.launcher.contents import Founding
 from kestrel.launcher.directory import Directory
@@ -34,6 +34,7 @@ class Plan(msgspec.Struct, kw_only=True):
     deployed: bool = False  # Written from a cluster file, for one machine of several.
     processes_elsewhere: int = 0  # Those of other machines that use the catalogue.
     daemons_per_cell: int = 0  # On all machines together, if there are several.
+    most_cores: int = 1  # For whose processes a deployed catalogue keeps connections, if `machine.cores` is not given.
 
     @classmethod
     def load(cls, directory: Directory) -> "Plan":
@@ -61,29 +62,51 @@ class Plan(msgspec.Struct, kw_only=True):
     def cell_numbers(self) -> range:
         return range(1 + len(self.cells))
 
-    def processes_in(self, cell: int) -> dict[str, int]:
-        """By role. The API's belong to cell 0, and reach the others from there."""
+    @property
+    def _servers(self) -> int:
+        return sum(each.servers() for each in (self.catalogue, *self.cells) if each)
+
+    def processes_in(self, cell: int, *, at_most: bool = False) -> dict[str, int]:
+        """By role. The API's belong to cell 0, and reach the others from there.
+
+        `at_most` is for whoever cannot see the machine: it then has all the cores that it may use.
+        """
         daemons = [role for role in self.roles if role != "api"]
         roles = ["api"] if "api" in self.roles and not cell else []
         if daemons and (self.daemon_cells is None or cell in self.daemon_cells):
             roles += [*daemons, STEWARD] if self.cells else daemons
-        return {role: self.options[f"processes.{role}"] for role in roles}
+        cores = self.options["machine.cores"] or (self.most_cores if at_most else self._usable_cores())
+        return {role: self._processes(role, cores) for role in roles}
+
+    def _usable_cores(self) -> int:
+        return min(fitting.cores_here(), self.most_cores) if self.deployed else fitting.cores_here()
+
+    def _processes(self, role: str, cores: int) -> int:
+        if (given := self.options[f"processes.{role}"]) is not None:
+            return int(given)
+        parts = {"api" if each == "api" else "daemons" for each in self.roles}
+        cells = set(self.cell_numbers if self.daemon_cells is None else self.daemon_cells) - set(self.directories)
+        sharing = 1 if role == "api" else max(1, len(cells))
+        return fitting.processes(role, cores, {*parts, "catalogue"} if self._servers else parts, sharing)
 
     @property
     def sizing(self) -> Sizing:
         options = self.options
-        connections = CONNECTIONS_PER_PROCESS * (sum(self.processes_in(0).values()) + self.processes_elsewhere)
+        here = sum(self.processes_in(0, at_most=self.deployed).values())  # So that all nodes come to the same.
+        connections = CONNECTIONS_PER_PROCESS * (here + self.processes_elsewhere)
         if self.cells:  # With room for more, since raising the limit takes a restart.
             others = max(4, 1 << len(self.cells).bit_length()) - 1
             daemons = self.daemons_per_cell or sum(self.processes_in(1).values())
             connections += CONNECTIONS_PER_VISITOR * others * daemons
         connections += options["catalogue.spare_connections"]
+        cores = min(filter(None, (options["machine.cores"], fitting.cores_here())))  # No more memory than there is.
         return Sizing(
-            options["catalogue.memory"],
+            options["catalogue.memory"] or fitting.catalogue_memory(cores, self._servers),
             connections,
             options["catalogue.kept_wal"],
             bool(options["backup.to"]),
             bool(self.cells),
+            options["catalogue.memory"] or 0,  # A large machine may have a small disk.
         )
 
     def with_cells_of(self, later: "Plan") -> "Plan":

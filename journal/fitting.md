@@ -1,0 +1,29 @@
+# Defaults that fit the machine
+
+**Status:** built, in `launcher/fitting.py`.
+
+## The problem
+`kestrel up` started one process of each kind, so any machine held about K = 10. The benchmark had a table of its own, and its figures were for no cluster that a user got.
+That table gave an API process K = 15, at which it is full. So K = 30 was missed on look-ups with most of 32 cores idle.
+
+## The rule
+Under the mix the API takes about four tenths of the CPU, and the daemons and PostgreSQL three each. A machine's cores go to the parts that it runs in those shares.
+The API gets more processes than it can fill, since look-ups queue in one that is 70% busy. The benchmark calls the same function, for as many cores as its K needs.
+
+| Choice | Why |
+|---|---|
+| Counted at each start, and not kept in the plan | A folder may be moved, and a VM resized |
+| A core counts only with 2 GiB of memory | A laptop with 16 threads and 16 GB would else start six API processes |
+| Limits of cgroups count | A container sees all of its host's cores and memory |
+| The WAL does not grow with the fitted memory | It follows a given `catalogue.memory`. By that rule 32 cores would keep 60 GiB, on a disk of which nothing is known |
+| A variable, beside the setting | Tests and the demo start `kestrel up` in many ways, and some of them an older release, which would refuse the setting |
+
+## Deployments
+`kestrel deploy` cannot see the machines, yet must fix the catalogue's connections, which only a restart raises.
+
+| Option | Verdict |
+|---|---|
+| The administrator's own cores | That is often a laptop |
+| Connections for 64 cores on every machine | 100 small machines would ask for about 70,000, each with room for 2,048 locks |
+| Machines report, and the catalogue restarts itself | Adding an API machine would cause a failover |
+| **128 cores, shared by the machines that declare none** | Chosen. Each plan has its ceiling, so the connections always suffice |
