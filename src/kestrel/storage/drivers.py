@@ -46,9 +46,10 @@ def drivers(
     busy: float = PATIENCE,
     new_markers: Callable[[Driver, Store], Awaitable[Store]] | None = None,
     may_delete: Callable[[float], Awaitable[None]] | None = None,
+    gathering: Callable[[], float] = float,
 ) -> Driver:
     """One driver for all stores, with connections of its own."""
-    webdav = WebDav(signer, ca_file, busy=busy, new_markers=new_markers, may_delete=may_delete)
+    webdav = WebDav(signer, ca_file, busy=busy, new_markers=new_markers, may_delete=may_delete, gathering=gathering)
     return cast(Driver, _Drivers(webdav, S3(webdav, new_markers, may_delete)))
 
 

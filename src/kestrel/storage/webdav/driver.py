@@ -57,8 +57,9 @@ class WebDav:
         busy: float = PATIENCE,
         new_markers: Callable[[Driver, Store], Awaitable[Store]] | None = None,
         may_delete: Callable[[float], Awaitable[None]] | None = None,
+        gathering: Callable[[], float] = float,
     ) -> None:
-        self.session = Session(signer, ca_file, timeout, Busy(busy))
+        self.session = Session(signer, ca_file, timeout, Busy(busy), gathering)
         self.stall = stall
         self._redirectors = Redirectors(self.session)
         self.server_markers = ServerMarkers(self.session, self._redirectors)

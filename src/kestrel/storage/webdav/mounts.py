@@ -101,6 +101,8 @@ class Mounts:
             look.exception()  # All who asked may have been stopped, and it would then be logged as an error.
 
     async def _look(self, store: Store) -> None:
+        if pause := self._session.gathering():
+            await asyncio.sleep(pause)
         async with self._turns[store.url]:
             del self._next[store.url, store.marker]
             await self._require_marker(store)

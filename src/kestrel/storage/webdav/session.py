@@ -109,7 +109,15 @@ class SharedToken:
 
 
 class Session:
-    def __init__(self, signer: Callable[[], Signer], ca_file: str | None, timeout: float, busy: Busy) -> None:
+    def __init__(
+        self,
+        signer: Callable[[], Signer],
+        ca_file: str | None,
+        timeout: float,
+        busy: Busy,
+        gathering: Callable[[], float] = float,
+    ) -> None:
+        self.gathering = gathering  # Seconds for which a request that many can share waits for more of them.
         self.signer = signer
         self.busy = busy
         self.http = Http(ca_file)
