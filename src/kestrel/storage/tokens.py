@@ -1,16 +1,19 @@
 """WLCG tokens: what Kestrel shows to a store, or lends to a client."""
 
+import json
 import re
 import secrets
+from base64 import urlsafe_b64encode
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
-from functools import cached_property, lru_cache
+from functools import lru_cache
 from typing import Any, Literal
 from urllib.parse import quote, urlsplit
 
-import jwt
-from cryptography.hazmat.primitives import serialization
-from cryptography.hazmat.primitives.asymmetric import ec, rsa
+import msgspec
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec, padding, rsa
+from cryptography.hazmat.primitives.asymmetric.utils import decode_dss_signature
 from jwt.algorithms import ECAlgorithm, RSAAlgorithm
 
 from kestrel.decisions.store_habits import habits_of
@@ -36,6 +39,8 @@ _NEEDS_ESCAPING = re.compile(r"[^\w.~+=@/-]")
 _PLAIN = re.compile(r"[A-Za-z0-9_.~/-]*")  # What `quote` leaves as it is, at several times the cost.
 _UNSPELLABLE = re.compile(r"\s|%[0-9a-fA-F]{2}")
 _CLOCK_SKEW = 300  # A store whose clock is this many seconds behind still accepts a new token.
+_SHA256 = hashes.SHA256()
+_ECDSA = ec.ECDSA(_SHA256)
 
 
 @dataclass(frozen=True, slots=True)
@@ -83,11 +88,19 @@ class Signer:
     def __init__(self, issuer: str, key: SigningKey) -> None:
         self.issuer = issuer
         self.key = key
-        self._private = jwt.PyJWK(ECAlgorithm.to_jwk(_load(key), as_dict=True), "ES256")
+        self._private = _load(key)
+        self._header = _segment({"alg": "ES256", "kid": key.id, "typ": "JWT"})
+        self._rsa_header = _segment({"alg": "RS256", "kid": key.rsa_id, "typ": "JWT"})
 
-    @cached_property
-    def _rsa(self) -> jwt.PyJWK:
-        return jwt.PyJWK(RSAAlgorithm.to_jwk(_load_rsa(self.key), as_dict=True), "RS256")
+    def _signed(self, claims: object, *, by_rsa: bool) -> str:
+        """What `jwt.encode` gives. That takes longer over its checks and its JSON than over the signature."""
+        text = b"%b.%b" % (self._rsa_header if by_rsa else self._header, _segment(claims))
+        if by_rsa:
+            signature = _load_rsa(self.key).sign(text, padding.PKCS1v15(), _SHA256)
+        else:
+            r, s = decode_dss_signature(self._private.sign(text, _ECDSA))
+            signature = r.to_bytes(32) + s.to_bytes(32)
+        return (b"%b.%b" % (text, _base64(signature))).decode()
 
     def token(
         self, store: Store, operation: Operation, paths: Sequence[str], expires: float, *, lent: bool = True
@@ -114,14 +127,22 @@ class Signer:
             "jti": secrets.token_hex(8),
             "scope": " ".join(f"storage.{right}:/{scope}" for scope in scopes for right in rights),
         }
-        if habits.needs_rsa:
-            return jwt.encode(claims, self._rsa, "RS256", {"kid": self.key.rsa_id})
-        return jwt.encode(claims, self._private, "ES256", {"kid": self.key.id})
+        return self._signed(claims, by_rsa=habits.needs_rsa)
 
     def signed_url(self, store: Store, operation: Operation, path: str, expires: float) -> str:
         """For a client, so it opens that path alone, even at a store that then refuses it."""
         token = self.token(store, operation, [path], expires)
         return f"{url_of(store, path)}?{habits_of(store).token_parameter}{token}"
+
+
+def _segment(value: object) -> bytes:
+    """In ASCII, so that no store's choice of a character set can change a path."""
+    text = msgspec.json.encode(value)
+    return _base64(text if text.isascii() else json.dumps(value, separators=(",", ":")).encode())
+
+
+def _base64(data: bytes) -> bytes:
+    return urlsafe_b64encode(data).rstrip(b"=")
 
 
 def scope_root(store: Store) -> str:
