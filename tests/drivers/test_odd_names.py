@@ -7,7 +7,6 @@ import pytest
 
 from kestrel.net.client import Http
 from kestrel.storage.webdav.driver import _nodes_by_path
-from kestrel.storage.webdav.session import Answer
 
 
 @pytest.mark.parametrize("escaping", [False, True])
@@ -33,5 +32,5 @@ async def test_a_redirect_leads_to_the_file_that_was_asked_for(name, escaping):
 def test_one_odd_name_hides_no_other_in_a_listing(odd):
     entry = b"<response><href>/%s</href><collection/></response>"
     body = b'<?xml version="1.0" encoding="utf-8"?><multistatus xmlns="DAV:">%s</multistatus>'
-    listed = _nodes_by_path(Answer(207, str, body % (entry % odd + entry % "é".encode() + entry % b".kestrel-1")))
+    listed = _nodes_by_path(body % (entry % odd + entry % "é".encode() + entry % b".kestrel-1"))
     assert len(listed) == 3 and {"é", ".kestrel-1"} < listed.keys()

@@ -20,7 +20,12 @@ class _ByStore:
         self._choose = choose
 
     def __getattr__(self, name: str) -> Callable[..., Any]:
-        return lambda store, *rest, **named: getattr(self._choose(store), name)(store, *rest, **named)
+        def hand_on(store: Store, *rest: Any, **named: Any) -> Any:
+            return getattr(choose(store), name)(store, *rest, **named)
+
+        choose = self._choose
+        setattr(self, name, hand_on)  # Getting here costs an exception.
+        return hand_on
 
 
 class _Drivers(_ByStore):

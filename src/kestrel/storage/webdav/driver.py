@@ -7,6 +7,7 @@ from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Awaita
 from contextlib import asynccontextmanager, suppress
 from datetime import UTC, datetime
 from email.utils import mktime_tz, parsedate_tz
+from functools import lru_cache
 from math import inf
 from urllib.parse import unquote, urlsplit
 from xml.etree import ElementTree
@@ -35,6 +36,7 @@ from kestrel.storage.webdav.uploading import UploadFolders
 _WHOLE_SIZE = re.compile(r"bytes \d+-\d+/(\d+)")
 _NOT_XML = re.compile("[\x00-\x08\x0b\x0c\x0e-\x1f\ufffe\uffff]")  # XRootD lists the raw bytes of a name.
 _NO_PARENT = (400, 404, 409)
+_SHORT_LISTING = 4096
 _MOST_TRIES = 8  # At finding a data server that shows its marker, if the redirector has named no other.
 
 
@@ -450,7 +452,8 @@ class WebDav:
         if answer.status != 207:
             raise refusal(store, "PROPFIND", url, answer)
         try:
-            return _nodes_by_path(answer)
+            usual = path == store.marker and len(answer.body) < _SHORT_LISTING
+            return dict(_of_marker(answer.body)) if usual else _nodes_by_path(answer.body)
         except (ElementTree.ParseError, ValueError) as error:
             message = f"{store.name} sent an unreadable listing of {url}: {error}"
             raise StorageError(message, store=store.id, kind=Failure.OTHER) from None
@@ -461,8 +464,8 @@ def require_file_path(store: Store, path: str) -> None:
         raise StorageError(f"{path!r} names no file under the root of {store.name}.", store=None, kind=Failure.OTHER)
 
 
-def _nodes_by_path(answer: Answer) -> dict[str, Node]:
-    text = _NOT_XML.sub("\ufffd", answer.body.decode(errors="replace"))
+def _nodes_by_path(listing: bytes) -> dict[str, Node]:
+    text = _NOT_XML.sub("\ufffd", listing.decode(errors="replace"))
     return {
         _clean_path(entry.findtext("{DAV:}href", "")): Node(
             None
@@ -472,6 +475,9 @@ def _nodes_by_path(answer: Answer) -> dict[str, Node]:
         )
         for entry in ElementTree.fromstring(text).iter("{DAV:}response")
     }
+
+
+_of_marker = lru_cache(2048)(_nodes_by_path)  # A store gives the same bytes each time that it is asked.
 
 
 def moment_in(text: str) -> datetime | None:
