@@ -8,6 +8,7 @@ from kestrel.model.files import File, Replica
 from kestrel.model.stores import Store
 from kestrel.runner.batcher import batched_reads
 from kestrel.runner.context import Context
+from kestrel.runner.pace import PROMPT
 from kestrel.storage.driver import Sums
 
 OTHER_MD5 = "its bytes have another MD5 than the file's"
@@ -16,7 +17,7 @@ OTHER_MD5 = "its bytes have another MD5 than the file's"
 class Md5s:
     def __init__(self, context: Context) -> None:
         self._context = context
-        self.wanted = batched_reads(context.db, uploads.md5s)
+        self.wanted = batched_reads(context.db, uploads.md5s, PROMPT)
 
     async def sums_for(self, file: File, store: Store) -> Sums | None:
         """For a write at a store that must be told them."""

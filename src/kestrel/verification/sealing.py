@@ -76,14 +76,14 @@ class Sealer:
     async def move(self, file: File, upload: Replica, *, by_verifier: bool) -> Outcome | None:
         """None if nothing lies at the final path afterwards. It needs no look first, and may be repeated."""
         final, server = file.path(file.sealed(upload)), record_of(upload).server
+        md5 = await self._md5_to_check(file, upload)  # While its batch is still together, so that one read serves all.
         sums = await self._md5s.sums_for(file, store := self._store(upload))
         await self._context.driver.seal(store, file.path(upload), final, Seal.MOVE, server, sums=sums)
-        return await self._check_final(file, upload, by_verifier)
+        return await self._check_final(file, upload, md5, by_verifier)
 
-    async def _check_final(self, file: File, upload: Replica, by_verifier: bool) -> Outcome | None:
+    async def _check_final(self, file: File, upload: Replica, md5: bytes | None, by_verifier: bool) -> Outcome | None:
         """For bytes whose way there is not on record, so that they must be taken for the client's own."""
         store, final = self._store(upload), file.sealed(upload)
-        md5 = await self._md5_to_check(file, upload)
         small = file.bytes <= self._context.db.grid[READ_DIRECTLY] and not store.tape
         read = small or (bool(md5) and not store.tape and (by_verifier or file.bytes <= LARGEST_CARRIED))
         if not (checked := await self._check(file, final, whole=read, md5=read and bool(md5))):
@@ -142,8 +142,10 @@ class Sealer:
             return Unneeded()
         copied = attempts.is_being_copied(record_of(upload), file.seen_at)
         sealed = lies_at.incarnation != upload.incarnation and not copied
-        if sealed and (outcome := await self._check_final(file, upload, by_verifier)):
-            return outcome
+        if sealed:
+            md5 = await self._md5_to_check(file, upload)
+            if outcome := await self._check_final(file, upload, md5, by_verifier):
+                return outcome
         latest: File | None = file
         for look in range(LOOKS):
             if not latest or not (now := latest.still(upload)) or not uploading.is_wanted(latest, upload.store):
