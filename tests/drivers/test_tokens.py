@@ -5,7 +5,7 @@ import time
 import jwt
 import pytest
 
-from kestrel.model.stores import Store
+from kestrel.model.stores import Store, StoreKind
 from kestrel.storage.tokens import Signer, jwks, new_signing_key
 
 STORE = Store(1, "LYON_DISK", "https://lyon.example/data/")
@@ -43,3 +43,13 @@ def test_scopes(operation, paths, scope):
 def test_the_private_key_is_neither_published_nor_printed():
     assert "d" not in jwks([KEY])["keys"][0]
     assert "PRIVATE" not in repr(KEY)
+
+
+@pytest.mark.parametrize("kind", StoreKind)
+def test_a_token_is_spelt_as_pyjwt_spells_it(kind):
+    token = SIGNER.token(Store(1, "A", STORE.url, kind=kind), "read", ['é/"\\😀'], time.time() + 60)
+    header = jwt.get_unverified_header(token)
+    public = jwt.PyJWKSet.from_dict(jwks([KEY]))[header["kid"]]
+    said = jwt.decode(token, public, [header["alg"]], audience=STORE.url)
+    private = KEY.rsa_pem if header["alg"] == "RS256" else KEY.private_pem.removesuffix(KEY.rsa_pem)
+    assert token.split(".")[:2] == jwt.encode(said, private, header["alg"], header).split(".")[:2]
