@@ -15,6 +15,7 @@ from pathlib import Path
 
 from benchmarks.mix import programs
 from kestrel.launcher import fitting
+from kestrel.standin import log
 
 MIX = Path(__file__).parent
 THEIRS = ("staging.py", "trace.py")  # Like benchmarks/background.py, they know the schema.
@@ -38,6 +39,7 @@ def combine(checkout, tree):
     for name in theirs:
         shutil.copy(checkout / "benchmarks/mix" / name, tree / "benchmarks/mix")
     (tree / "src/kestrel/standin/server.py").write_text(HANDOVER)
+    shutil.copy(log.__file__, tree / "src/kestrel/standin")  # It reads what our stores write.
     if not (tree / "src/kestrel/launcher/fitting.py").exists():
         shutil.copy(fitting.__file__, tree / "src/kestrel/launcher")
     programs.program("store")

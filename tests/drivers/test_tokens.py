@@ -52,4 +52,5 @@ def test_a_token_is_spelt_as_pyjwt_spells_it(kind):
     public = jwt.PyJWKSet.from_dict(jwks([KEY]))[header["kid"]]
     said = jwt.decode(token, public, [header["alg"]], audience=STORE.url)
     private = KEY.rsa_pem if header["alg"] == "RS256" else KEY.private_pem.removesuffix(KEY.rsa_pem)
-    assert token.split(".")[:2] == jwt.encode(said, private, header["alg"], header).split(".")[:2]
+    theirs = jwt.encode(said, jwt.Key.load(private, header["alg"]), header["alg"], header)
+    assert token.split(".")[:2] == theirs.split(".")[:2]
