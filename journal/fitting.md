@@ -27,3 +27,7 @@ The API gets more processes than it can fill, since look-ups queue in one that i
 | Connections for 64 cores on every machine | 100 small machines would ask for about 70,000, each with room for 2,048 locks |
 | Machines report, and the catalogue restarts itself | Adding an API machine would cause a failover |
 | **128 cores, shared by the machines that declare none** | Chosen. Each plan has its ceiling, so the connections always suffice |
+
+## What it costs
+Each process has its own batches, tokens and connections, so more processes take more CPU for the same work. K = 80 on 12 API processes took 209 ms for K = 1, and K = 100 on 11 took 182.
+Those are single runs, in which the big rule's share and the host's load also differed. An idle cluster's cost at these sizes was not measured.
