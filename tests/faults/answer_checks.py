@@ -5,6 +5,7 @@ from collections import defaultdict
 from itertools import pairwise
 
 from tests.faults.bystanders import other_cells_work_on
+from tests.faults.lost_cell import Loss
 from tests.faults.record import NEVER
 from tests.faults.schedule import MENUS, OF_CELLS, SICK, WIDE
 from tests.faults.session import LATE, PATIENCE_SECONDS, TRY_SECONDS, UNNUMBERED
@@ -41,14 +42,15 @@ def writes_go_on(h):
     waits = [
         (call.sent, end) for call in writes if call.failed_tries and (end := min(call.answered, call.given_up)) < NEVER
     ]
-    faults = [fault for fault in h.faults if fault.part in _OF_THE_CATALOGUE]
+    faults = [(fault.began, fault.began + fault.seconds) for fault in h.faults if fault.part in _OF_THE_CATALOGUE]
+    faults += [(loss.end, loss.restored)] if (loss := Loss.of(h)) else []
     bounds = [min(start for start, _ in waits), max(end for _, end in waits)] if waits else []
     for start, end in (gap for gap in pairwise(sorted(taken + bounds)) if gap[1] - gap[0] > 1):
         overdue = [
             second
             for second in range(int(start) + 1, int(end))
             if any(sent <= second < over for sent, over in waits)
-            and not any(fault.began <= second < fault.began + fault.seconds for fault in faults)
+            and not any(began <= second < over for began, over in faults)
         ]
         complaint = len(overdue) > OUTAGE_SECONDS and f"None from {start} to {end}, of which {len(overdue)} s were calm"
         yield "Writes go on once a fault is over", complaint

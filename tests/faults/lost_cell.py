@@ -8,7 +8,7 @@ from tests.faults.census import FILES_LOST
 from tests.faults.history import file_of
 from tests.faults.record import NEVER
 from tests.faults.schedule import CELL_LOST
-from tests.faults.session import QUESTIONS, TRY_SECONDS
+from tests.faults.session import LATE, PATIENCE_SECONDS, QUESTIONS, TRY_SECONDS
 
 MOST_LOST_SECONDS = 6  # Three cuts.
 DYING_SECONDS = 2  # From one machine's end to the last one's.
@@ -21,12 +21,14 @@ class Loss:
     def __init__(self, h, fault, restore):
         self._h, self.cell, self.end = h, fault.cell, fault.began + DYING_SECONDS
         self.start = datetime.fromisoformat(re.search(r"Restored to (\S+)\.", restore.answer)[1]).timestamp()
+        self.restored = restore.answered
         births = {file_of(call.about["path"]): cell_in(call.about["path"]) for call in h.calls["put"]}
         self.elsewhere = {name for name, cell in births.items() if cell != self.cell}
         self.doubtful = set(self._changed_meanwhile()) - self.elsewhere
-        if not self.cell:  # The restore ends all sign-ins.
+        if not self.cell:  # The restore ends all sign-ins. A try that was held back may have an old token.
             used = {c.about.get("account", "") for cs in h.calls.values() for c in cs if c.sent < restore.answered}
             self._revoked = {account for account in used if account.startswith("token-")}
+            self._revoked |= {late.id for late in h.calls[LATE] if late.sent < restore.answered + 2 * PATIENCE_SECONDS}
 
     @classmethod
     def of(cls, h):
