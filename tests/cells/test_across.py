@@ -241,3 +241,21 @@ async def test_a_daemon_outlives_the_closing_of_its_database(cells, postgres_ser
         async with away(postgres_server, cells[0]):
             await asyncio.sleep(wakeups.QUIET + 1.5)
         await asyncio.wait_for(cells[0].until_state(await cells[0].add_rule("d", "B")), 20)
+
+
+@pytest.mark.parametrize("frozen", [1, 2], ids=["its leader", "another"])
+async def test_a_crossing_lets_go_when_one_of_its_cells_falls_silent(cells, frozen, monkeypatch):
+    db, tries = cells[1].db, []
+
+    async def silent():
+        return len(tries) > 1
+
+    async def work(tx):
+        await writing(0, 1, 2)(tx)
+        tries.append(tx)
+        if len(tries) == 1:
+            monkeypatch.setattr(db.cell(frozen), "commits_promptly", silent)
+            await (await tx.at(frozen)).execute("SELECT pg_sleep(3000)")
+
+    await asyncio.wait_for(db.run(work, long=True), 60)
+    assert await written([rig.db for rig in cells]) == [1, 1, 1]

@@ -16,7 +16,7 @@ from kestrel.catalogue.policy import limits, shortfalls
 from kestrel.daemons import evaluator
 from kestrel.model.errors import InsufficientAccountLimit, KestrelError, ServiceUnavailable
 from kestrel.model.rules import Grouping
-from tests.cells.spread import FILES, locks, uncommitted
+from tests.cells.spread import FILES, half_committed, locks, uncommitted
 from tests.support import history
 from tests.support.cells import away, cell_at, change_grid, running_cells
 from tests.support.database import fresh_database, migrate_quickly
@@ -326,3 +326,11 @@ async def unstick(world):
     await world.evaluate()
     for expression, size in had.items():
         await world.rigs[0].set_quota(expression, size)
+
+
+async def test_borrowing_holds_up_only_the_account_that_lacks(world):
+    await world.rigs[0].set_quota("*", 1000)
+    alone = """SELECT objid::int4 FROM pg_locks WHERE (locktype, classid, mode) = ('advisory', 4, 'ExclusiveLock')
+        AND database = (SELECT oid FROM pg_database WHERE datname = current_database())"""
+    held = await half_committed(take(world, "a", 10, 1), lambda: world.sql(alone))
+    assert held == [[1], [], [1]]

@@ -14,6 +14,7 @@ from tests.faults.user import OWNER, SCOPE
 
 STORIES_A_SECOND = 3
 NOTICED_SECONDS = 3  # Into an absence. What is done before may have been on its way.
+JUDGED_SECONDS = 18  # Less than a transaction may last, or its end would pass for a cure.
 STEPS = ("upload", "finish", "look up", "add rule", "copied", "remove rule")
 
 
@@ -84,7 +85,7 @@ def other_cells_work_on(h):
     for fault in (f for f in h.faults if f.kind in ABSENCES and f.cell and f.seconds > LONG_ABSENCE_SECONDS - 2):
         done = defaultdict(set)
         for call in (call for call in h.calls[PROBE] if call.done):
-            during = fault.began + NOTICED_SECONDS < call.sent and call.answered < fault.began + fault.seconds
+            during = fault.began + NOTICED_SECONDS < call.sent and call.answered < fault.began + JUDGED_SECONDS
             if during and (call.about["step"] != "copied" or _all_ok(call.answer)):
                 done[_cell_of(call)].add(call.about["step"])
         for cell, step in itertools.product(cells - {fault.cell}, STEPS):

@@ -36,16 +36,19 @@ async def present(tx: Tx, keys: Collection[Key]) -> list[Fund]:
 async def cover(tx: Tx) -> None:
     """Borrows whatever the finished work lacks, in any of its cells, from as few others as will do."""
     assert tx.crossing
-    keys, payers, short = set[Key](), set[int](), set[int]()
+    keys, short = set[Key](), set[int]()
     for member in tx.crossing.members:
         await member.flush()
-        if grown := member.spending.grown():
-            payers.update(one["payer"] for one in grown)
-            if lacking := await member.rows(SQL.lacking, grown, member.spending.claimed()):
-                keys.update(map(tuple, lacking))
-                short.add(member.grid.cell)
+        grown = member.spending.grown()
+        if grown and (lacking := await member.rows(SQL.lacking, grown, member.spending.claimed())):
+            keys.update(map(tuple, lacking))
+            short.add(member.grid.cell)
     if not keys:
         return
+    payers = {payer for payer, _ in keys}
+    for member in tx.crossing.members:
+        if grown := member.spending.grown():
+            payers.update(await member.column(SQL.tight, grown, [one["payer"] for one in grown]))
     claimers = {fund: one for one in tx.crossing.members for fund in one.spending.claimed()}
     claimed = {fund.key: fund for fund in claimers}
     funds = [claimed.get(fund.key, fund) for fund in await present(tx, keys)]

@@ -1,6 +1,12 @@
 -- name: lock
--- `Gate.ACCOUNT`.
-SELECT pg_advisory_xact_lock(4, payer) FROM unnest($1::int[]) payer;
+-- `Gate.ACCOUNT`. All the payer's charges wait, so a process that freezes must not keep it for as long as other locks.
+SELECT pg_advisory_xact_lock(4, payer) FROM unnest($1::int[]) payer
+WHERE (SELECT set_config('idle_in_transaction_session_timeout', '5s', true)) IS NOT NULL;
+
+-- name: tight
+-- Those that the commit would lock alone. They are locked with the borrowers, to keep one order.
+SELECT payer FROM lacking_allowances($1, '[]', $2,
+    current_setting('max_connections')::bigint + current_setting('max_prepared_transactions')::bigint);
 
 -- name: lacking
 SELECT payer, expression FROM lacking_allowances($1, $2, '{}', 1);

@@ -103,6 +103,7 @@ class Database:
         self.send: Work[None] = _nothing
         self.directory = Directory(self.reach, self.know_of, lambda: self.grid)
         self.tally = Tally()
+        self._probe: asyncio.Future[tuple[bool | BaseException]] | None = None  # Slow crossings share it.
         self.silent = False  # As `watch` has found.
         self.url, self._size, self._own = url, size, True
         self._cells: dict[int, Database] = {}  # All the cells of one process share this.
@@ -320,7 +321,7 @@ class Database:
                 tx = Tx(connection, self.grid, actor, self.glance)
                 async with AsyncExitStack() if tx.grid.cells else nullcontext() as others:
                     if others is not None:
-                        crossing = Crossing(tx, partial(self._join, others, actor, long), self.directory)
+                        crossing = Crossing(tx, partial(self._join, others, actor, long, [connection]), self.directory)
                         crossing.counted, began = needs.counted, time.monotonic()
                     try:
                         outcome = await work(tx)
@@ -363,7 +364,9 @@ class Database:
             needs.counted.update(outcome.accounts if isinstance(outcome, Uncounted) else ())
         return outcome
 
-    async def _join(self, loans: AsyncExitStack, actor: str, long: bool, cell: int) -> Tx:
+    async def _join(
+        self, loans: AsyncExitStack, actor: str, long: bool, unminded: list[asyncpg.Connection], cell: int
+    ) -> Tx:
         """It waits for no turn, since two crossings could each hold the connections that the other waits for."""
         if (db := self.cell(cell)).silent:
             raise Away(cell)
@@ -378,7 +381,19 @@ class Database:
                 loans.push_async_exit(loan.pop_all())
         except (ConnectionError, TimeoutError) as error:
             raise Away(cell) from error
+        loans.callback(asyncio.create_task(db._drop_if_silent(connection)).cancel)
+        if unminded:  # The leader's, which needs that only from now on.
+            loans.callback(asyncio.create_task(self._drop_if_silent(unminded.pop())).cancel)
         return Tx(connection, db.grid, actor, db.glance)
+
+    async def _drop_if_silent(self, connection: asyncpg.Connection) -> None:
+        """Or a crossing would wait for this cell until its deadline, and keep its locks in the others."""
+        while True:
+            await asyncio.sleep(SILENT_AFTER + self.pool.allowance)
+            if not self._probe or self._probe.done():
+                self._probe = asyncio.gather(self.commits_promptly(), return_exceptions=True)
+            if not all(await asyncio.shield(self._probe)):
+                return connection.terminate()
 
     async def _finish(self, verdict: Verdict) -> None:
         give_up = time.monotonic() + CELL_PATIENCE
