@@ -9,6 +9,7 @@ from kestrel.standin.log import read_log
 from tests.faults import restoring
 from tests.faults.bystanders import Bystander
 from tests.faults.census import take_census
+from tests.faults.crossing_stories import CrossingStories
 from tests.faults.deployment import store_names
 from tests.faults.layout import cells_of
 from tests.faults.operator_stories import OperatorStories
@@ -51,9 +52,16 @@ def start_users(machine, layout, config_file, record, *, k, seed, until, timed, 
 
         _as_user(config_file, record, probe, signs_in_again=signs_in_again)
 
+    def cross():
+        async def tell(user):
+            rng = random.Random(f"{seed}/{min(roots)}/crossing")
+            await CrossingStories(user, rng, store_names(layout), roots, large_files=False).tell(until)
+
+        _as_user(config_file, record, tell, proxy="proxy" not in without, signs_in_again=signs_in_again)
+
     forked = multiprocessing.get_context("fork").Process
     processes = [forked(target=work, args=[number]) for number in range(count)]
-    processes += [forked(target=stand_by)] if roots and cells_of(layout)[1:] else []
+    processes += [forked(target=stand_by), forked(target=cross)] if roots and cells_of(layout)[1:] else []
     for process in processes:
         process.start()
     return processes
