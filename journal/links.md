@@ -37,6 +37,18 @@ The timeline showed why. The peer's copies queued at the peer, so one that went 
 The last three differ by no more than two runs of one do. That is a cold start, with some twenty files for each link: with five times the traffic it is 1.09.
 `busiest --files 15000`, in three alternating pairs: the mover used 544, 547 and 482 µs a copy before these mechanisms, and 476, 518 and 463 with them. That is within the noise.
 
+## A second grid
+An independent tester, a model, drew up `continents --lopsided`. With seed 1 it gave 1.33 times the least bytes and 2.49 times the least recalls. Of 404 needless crossings:
+
+| Crossings | Cause | Outcome |
+|---|---|---|
+| About 260 | A tape store gave a nearby disk only 5 s to begin, and then fetched what lay further back in that disk's queue | It now waits while files keep coming from that disk. Waiting out the whole patience was rejected: a full disk would keep data off tape for hours |
+| 108 | Two tape stores alone wanted a file in their continent | Left. It needs a stop that is made to save cost |
+| About 35 | Mostly a far store that asked first, so that the file crossed back | Left |
+
+Only 286 copies left tape for 686 readings. A tape destination now waits a second before it recalls, so that a disk's rule from the same burst is seen.
+Both changes together gave 1.25 and 1.00, in single runs on a very busy machine. The other seeds gave 1.08 and 1.23 for bytes.
+
 ## Caps
 A pull cannot be throttled from outside, and a limit on copies in flight is no rate. So starts are paced, by one row for each cap that is changed in the transaction
 which commits the paths. With several cells, each mover has a row of its own, and a share of the rate as it has of slots. Links with no cap pay nothing for it. The terms are one setting, and so reach cells and backups as all settings do.
@@ -44,7 +56,7 @@ which commits the paths. With several cells, each mover has a row of its own, an
 ## Going round
 A lock at the stop would count in the rule's progress and its account's quota, and every planner would have to know of it. The reaper already refuses, under the file's hold,
 to delete what an unfinished copy needs as its source. That check now knows of links, so the stop needs no record, and the next one is worked out from where the file is.
-A destination that fails from everywhere would draw the file to every store in turn, so the search ends after four sources.
+A destination that fails from everywhere would draw the file to every store in turn, so the search ends after four stops.
 
 ## Tape
 Cancelling only what a slow destination still awaits would not help: what it has staged fills the buffer for as long as all those copies take. So it gives back an eighth, which are recalled again. In the longer `--unnamed` run, giving back half cost 1.13 recalls a file and 1.02 mounts a dataset, and an eighth 1.05 and 1.24.
