@@ -19,7 +19,7 @@ async def test_it_returns_early_if_the_new_primary_has_nobody_to_confirm(monkeyp
 
     monkeypatch.setattr(stepping_out, "asyncio", SimpleNamespace(sleep=(sleep := AsyncMock(side_effect=beat))))
     monkeypatch.setattr(stepping_out, "DiskProbe", lambda _: SimpleNamespace(sample=lambda: DiskSample(0, 0, 0)))
-    node = SimpleNamespace(name="a", data=None, others=[SimpleNamespace(name=each) for each in "bc"])
+    node = SimpleNamespace(name="a", data=None, group=[], others=[SimpleNamespace(name=each) for each in "bc"])
     out = stepping_out.SteppingOut(node, timedelta(seconds=3), AsyncMock(), lambda: View("b", "b"))
     await out._rest(int(60 / BEAT))
     assert sleep.call_count * BEAT == rests
