@@ -65,6 +65,7 @@ def _fork_on_request(channel):
             spec, prelude, environment = pickle.load(stream)
         if not (pid := os.fork()):
             channel.close()
+            os.open(os.devnull, os.O_RDONLY)  # Or a socket would be descriptor 0, which libuv dies rather than close.
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)
             os.dup2(errors[0], 2)
             os.environ.clear()
