@@ -14,6 +14,7 @@ import pytest
 
 from kestrel.catalogue.db.primary import Lookout, Server
 from kestrel.launcher import roster
+from kestrel.launcher.deployment import deploy
 from kestrel.launcher.ha.node import NODE_NAMES
 from tests.launcher.test_after_restore import upload
 from tests.launcher.test_deploy import some_ports, write
@@ -178,6 +179,54 @@ def test_a_survivor_that_was_left_behind_says_so_and_assumes_the_worst(site, tmp
     assert site.roles()[0] == survivor
     assert site.app.sql("SELECT name FROM dids WHERE name IN ('new', 'unseen')") == [{"name": "new"}]
     wait_until(lambda: not site.admin.cli("deletion", "resume", check=False).returncode, 120, every=1)
+
+
+def is_left_out(machine):
+    return any("does not join" in log.read_text() for log in machine.dir.glob("logs/*-patroni.log"))
+
+
+@pytest.mark.slow
+def test_replacements_may_have_new_hosts_and_the_machines_that_they_replace_stay_out(site, tmp_path):
+    survivor, *lost = NODE_NAMES
+    site.roles()
+    lose_all_but(site, survivor).cli("take-over", "--yes")
+    upload(site.admin.client, tmp_path, "demo:set", "alone")
+    file = tmp_path / "cluster.toml"
+    file.write_text(file.read_text().replace("127.0.0.12", "127.0.0.32").replace("127.0.0.13", "127.0.0.33"))
+    deploy(file, site.home)
+    for name in lost:
+        site.nodes[f"old {name}"], site.nodes[name] = site.nodes[name], Cluster(tmp_path / f"127.0.0.3{name[-1]}")
+        site.replace(name)
+        site.boot(name)
+    wait_until(lambda: all(is_left_out(site.nodes[name]) for name in lost), 120)
+
+    shutil.copytree(site.home.machine("127.0.0.11").root, site.nodes[survivor].dir, dirs_exist_ok=True)
+    site.lose(survivor)
+    site.boot(survivor)
+    site.roles()
+    for name in lost:
+        site.boot(f"old {name}")
+        wait_until(partial(is_left_out, old := site.nodes[f"old {name}"]), 120)
+        assert "interim" in (old.dir / f"{name}.era").read_text()
+    site.admin.client.download("demo:alone", to=tmp_path / "back")
+
+
+@pytest.mark.slow
+def test_the_machine_that_took_over_can_be_replaced_and_another_take_over(site, tmp_path):
+    first = site.roles()[0]
+    lose_all_but(site, first).cli("take-over", "--yes")
+    upload(site.admin.client, tmp_path, "demo:set", "alone")
+    for name in set(NODE_NAMES) - {first}:
+        site.boot(name)
+    site.roles()
+    site.lose(first)
+    upload(site.admin.client, tmp_path, "demo:set", "failed-over")
+    site.replace(first)
+    site.nodes[first].start()
+
+    assert lose_all_but(site, site.roles()[0]).json("take-over", "--yes")["complete"]
+    site.admin.client.download("demo:set", to=tmp_path / "back")
+    assert {path.name for path in (tmp_path / "back").rglob("*") if path.is_file()} == {"alone", "failed-over"}
 
 
 @pytest.mark.slow

@@ -1263,6 +1263,30 @@ MUTATIONS = {
         "pass",
         "cells/test_rule_routes.py::test_a_dry_run_needs_a_silent_cell_only_beyond_its_own_allowance",
     ),
+    "batch-asks-for-the-version": Mutation(
+        "api/authentication.py",
+        " and (await access.version(tx), self._issuer.terms()) == self._version:",
+        ":",
+        "api/test_batched_revocations.py::test_one_revoked_token_among_several_stops_the_commit",
+    ),
+    "batch-trusts-only-remembered-tokens": Mutation(
+        "api/authentication.py",
+        "self.remembered(request, now) is began",
+        "True",
+        "api/test_batched_revocations.py::test_one_revoked_token_among_several_stops_the_commit",
+    ),
+    "replaced-host-stays-out": Mutation(
+        "launcher/ha/interim.py",
+        "{one.hosts for one in ours} - {self._hosts}",
+        "set()",
+        "launcher/test_take_over.py::test_replacements_may_have_new_hosts_and_the_machines_that_they_replace_stay_out",
+    ),
+    "heirs-namesake-does-not-lead": Mutation(
+        "launcher/ha/eras.py",
+        " and not self.heard",
+        "",
+        "launcher/test_take_over.py::test_the_machine_that_took_over_can_be_replaced_and_another_take_over",
+    ),
     "no-earlier-era": Mutation(
         "catalogue/db/primary.py",
         "if timeline and era == self._era:",

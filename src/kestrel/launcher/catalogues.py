@@ -212,7 +212,8 @@ class Replicated(Catalogue):
 def _manager(node: Node, sizing: Sizing) -> Callable[[bool], Awaitable[list[str]]]:
     """Patroni's command, or after a take-over that of what stands in for it."""
     directory, has_asked = node.directory, False
-    interim = kestrel_run("interim", f"--dir={directory.root}", f"--cell={directory.cell}", f"--node={node.name}")
+    place = f"--dir={directory.root}", f"--cell={directory.cell}", f"--node={node.name}", f"--hosts={node.hosts}"
+    interim = kestrel_run("interim", *place)
 
     async def command(gave_up: bool) -> list[str]:
         nonlocal has_asked

@@ -50,7 +50,7 @@ def examine(group: Group, node: Node, backups: Path | None, *, ran_on: bool) -> 
     if not found or not end or found.system != belonging.recorded(node.directory) or half_rewound.is_spoilt(node.data):
         raise LaunchError(f"{name} has no whole copy of the catalogue in {node.data}. Restore a backup instead.")
     era = eras.of(node)
-    if era.heir == node.name and era.stage is not Stage.WHOLE:
+    if era.is_led_by(node):
         return Survivor(group, node, era.complete, f"{name} has already taken over.")
     end_of_wait = time.monotonic() + _TO_NOTICE
     while not (contact := last_contact.recorded(node)) and time.monotonic() < end_of_wait:
@@ -95,7 +95,7 @@ def _later_backup(folder: Path | None, system: str, reached: datetime | None) ->
 def begin(survivor: Survivor, *, trusted: bool) -> None:
     """The supervisor does the rest, also if it is stopped and started meanwhile."""
     node, before = survivor.node, eras.of(survivor.node)
-    if before.heir != node.name or before.stage is Stage.WHOLE:
+    if not before.is_led_by(node):
         number = max(before.number + 1, int(time.time()))  # So two take-overs that know nothing of each other differ.
         eras.enter(node, Era(number, node.name, complete=survivor.complete, trusted=trusted), Stage.BEGUN)
 

@@ -90,7 +90,7 @@ def take_over(
     )
 
 
-def run_interim(directory: Directory, name: str | None) -> None:
+def run_interim(directory: Directory, name: str | None, hosts: str) -> None:
     from kestrel.launcher.ha import eras
     from kestrel.launcher.ha.interim import Interim
     from kestrel.launcher.plan import Plan
@@ -102,7 +102,8 @@ def run_interim(directory: Directory, name: str | None) -> None:
         raise click.UsageError("An interim needs --node NAME, naming a node here whose group has been taken over.")
 
     async def run() -> None:
-        running = asyncio.create_task(Interim(node, groups[0].sizing, partial(protect, groups[0], node)).run())
+        interim = Interim(node, hosts or node.hosts, groups[0].sizing, partial(protect, groups[0], node))
+        running = asyncio.create_task(interim.run())
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, running.cancel)
         with suppress(asyncio.CancelledError):
             await running

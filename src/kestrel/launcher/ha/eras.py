@@ -21,7 +21,7 @@ log = logging.getLogger(__name__)
 SERVER_ERRORS = (OSError, asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.InternalClientError)
 _PATIENCE = 4.0
 _SAYS = f"""SELECT {ERA}, current_setting('kestrel.heir', true), current_setting('synchronous_standby_names') <> '',
-    system_identifier::text FROM pg_control_system()"""
+    system_identifier::text, current_setting('kestrel.hosts', true) FROM pg_control_system()"""
 
 
 class Stage(StrEnum):
@@ -37,10 +37,14 @@ class Era(msgspec.Struct, frozen=True):
     stage: Stage = Stage.WHOLE
     complete: bool = True  # The heir has all that was acknowledged. Only its own record says so,
     trusted: bool = False  # and whether the operator vouched that nothing was undone or revoked in what it lacks.
+    heard: bool = False  # From another node. So this machine is not the heir, even if it has the heir's name.
 
-    @property
-    def parameters(self) -> dict[str, str]:
-        return {"kestrel.era": str(self.number), "kestrel.heir": self.heir} if self.number else {}
+    def is_led_by(self, node: Node) -> bool:
+        return self.heir == node.name and not self.heard and self.stage is not Stage.WHOLE
+
+    def parameters(self, hosts: str) -> dict[str, str]:
+        said = {"kestrel.era": str(self.number), "kestrel.heir": self.heir, "kestrel.hosts": hosts}
+        return said if self.number else {}
 
 
 class Word(NamedTuple):
@@ -50,6 +54,7 @@ class Word(NamedTuple):
     heir: str
     managed: bool  # By Patroni.
     system: str
+    hosts: str  # Of its group.
 
 
 def of(node: Node) -> Era:
@@ -126,7 +131,7 @@ async def keep_learning(node: Node) -> None:
 def _heed(node: Node, word: Word) -> None:
     if word.era > of(node).number:
         try:
-            enter(node, Era(word.era, word.heir), Stage.BEGUN)
+            enter(node, Era(word.era, word.heir, heard=True), Stage.BEGUN)
         finally:
             if server := roster.find_postmaster(node.data):
                 roster.kill(server)

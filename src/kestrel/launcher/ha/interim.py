@@ -31,21 +31,35 @@ log = logging.getLogger(__name__)
 _EVERY = 0.3
 _TO_STOP = 15.0  # Seconds. A server that is killed has more to replay.
 _STRANDED_LOOKS = 200
+_OTHER_HOSTS = (
+    "{} does not join: it has the catalogue's hosts as {}, but the group that took over has {}. If this machine was "
+    "replaced, stop it for good. Otherwise copy the latest folder to each machine, and restart its service."
+)
+_IS_OURS = "SELECT current_setting('kestrel.era') = $1 AND current_setting('kestrel.hosts') = $2"
 _IN_STEP = """SELECT count(DISTINCT application_name) FROM pg_stat_replication
     WHERE application_name = ANY($1) AND state = 'streaming' AND pg_current_wal_lsn() - replay_lsn < 2 ^ 26"""
 _UNFED_AT = """SELECT pg_last_wal_replay_lsn()
     WHERE NOT EXISTS (SELECT FROM pg_stat_wal_receiver WHERE status = 'streaming')"""
 
 
+class _LeftOut(Exception):
+    """A machine that was replaced under another host name has the same node's name, and the same keys."""
+
+
 class Interim:
-    def __init__(self, node: Node, sizing: postgres.Sizing, protect: Callable[[Address], Awaitable[None]]) -> None:
-        """`protect` is given the heir's server before anyone else can reach it. It may be repeated."""
-        self._node, self._sizing, self._protect = node, sizing, protect
+    def __init__(
+        self, node: Node, hosts: str, sizing: postgres.Sizing, protect: Callable[[Address], Awaitable[None]]
+    ) -> None:
+        """`protect` is given the heir's server before anyone else can reach it. It may be repeated.
+
+        `hosts` are those with which the supervisor will start etcd. The plan on the disk may be newer.
+        """
+        self._node, self._hosts, self._sizing, self._protect = node, hosts, sizing, protect
         self._era = eras.of(node)
         [self._heir] = [each for each in node.group if each.name == self._era.heir]
 
     async def run(self) -> None:
-        node, leads = self._node, self._heir == self._node.address
+        node, leads = self._node, self._era.is_led_by(self._node)
         if server := roster.find_postmaster(node.data):
             roster.ask_to_stop(server, signal.SIGINT)
             if not await asyncio.to_thread(roster.wait_until_gone, [server], _TO_STOP * leads):
@@ -60,7 +74,7 @@ class Interim:
                 log.warning("The disk that %s had before the take-over is kept as %s.", node.name, aside)
             eras.enter(node, self._era, Stage.INTERIM)
         async with node.session() as session:
-            await (self._lead if leads else self._follow)(Consensus(session, [node.address]))
+            await (self._lead if leads else self._join)(Consensus(session, [node.address]))
         eras.enter(node, self._era, Stage.WHOLE)
 
     def _forget_etcd(self) -> None:
@@ -91,14 +105,26 @@ class Interim:
                         return await etcd.adopt(found.system, self._node.name)
                 await asyncio.sleep(_EVERY)
 
+    async def _join(self, etcd: Consensus) -> None:
+        said = None
+        while True:
+            try:
+                return await self._follow(etcd)
+            except _LeftOut as why:
+                if said != str(why):
+                    log.warning("%s", said := str(why))
+            await asyncio.sleep(2)
+
     async def _follow(self, etcd: Consensus) -> None:
+        if await self._is_over(etcd):
+            return
         node = self._node
         password = f"&passfile={quote(str(patroni.password_file(node)))}"
         source = node.admin_url(self._heir).replace(f":{node.admin_password}@", "@") + password
         while data_folder.is_empty(node.data):
             if await self._is_over(etcd):
                 return
-            if await self._ask(self._heir, "SELECT current_setting('kestrel.era')") == str(self._era.number):
+            if await self._ask(self._heir, _IS_OURS, str(self._era.number), self._hosts):
                 await self._clone(source)
             await asyncio.sleep(_EVERY)
         (node.data / "standby.signal").touch()
@@ -129,12 +155,14 @@ class Interim:
         return gathered
 
     async def _is_over(self, etcd: Consensus) -> bool:
+        words = (await eras.words_of_others(self._node)).items()
+        ours = [one for name, one in words if one.era == self._era.number and (one.managed or name == one.heir)]
+        if theirs := {one.hosts for one in ours} - {self._hosts}:
+            raise _LeftOut(_OTHER_HOSTS.format(self._node.name, self._hosts, min(theirs)))
         with suppress(Unanswered):
             if eras.of(self._node).stage is Stage.GATHERED and (await etcd.view()).system:
                 return True
-        return any(
-            one.managed and one.era == self._era.number for one in (await eras.words_of_others(self._node)).values()
-        )
+        return any(one.managed for one in ours)
 
     def _name_of(self, follower: Address) -> str:
         """An old node that has not heard of the take-over may follow the heir too."""

@@ -56,6 +56,10 @@ class Node:
         return [address for address in self.group if address != self.address]
 
     @property
+    def hosts(self) -> str:
+        return " ".join(address.host for address in self.group)
+
+    @property
     def data(self) -> Path:
         return self.directory.postgres_data(self.name)
 

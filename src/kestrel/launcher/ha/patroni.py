@@ -62,7 +62,7 @@ def own_parameters(node: Node, sizing: postgres.Sizing) -> dict[str, str | int]:
     return {
         **{name: value for name, value in postgres.parameters(sizing).items() if name not in _THE_SAME},
         **_REPLICATION,
-        **eras.of(node).parameters,
+        **eras.of(node).parameters(node.hosts),
         "ssl": "on",
         "ssl_cert_file": str(service.cert_file),
         "ssl_key_file": str(service.key_file),
