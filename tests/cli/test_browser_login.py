@@ -85,6 +85,14 @@ def test_a_newcomer_signs_in_uploads_is_renewed_and_signs_out(cluster, provider,
     assert not list(saved.parent.glob("*.json"))
 
 
+def test_a_command_that_still_runs_with_an_earlier_login_does_not_end_the_saved_one(cluster, provider, tmp_path):
+    earlier, saved = (sign_in(cluster, provider, "lea", "/exp").profile for _ in range(2))
+    for profile in saved, earlier, saved:
+        with Client(profile, session_file=tmp_path / "session.json") as command:
+            command.token(refused=command.token())
+            assert command.whoami() == "lea"
+
+
 @pytest.mark.parametrize("polling", [False, True])
 def test_the_stock_client_signs_in_by_browser(cluster, provider, tmp_path, polling):
     provider.put_in("raj", "/exp/higgs")

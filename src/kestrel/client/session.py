@@ -1,6 +1,7 @@
 """What one command leaves for the next: its token, and the API that answered."""
 
 import fcntl
+import hashlib
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
@@ -36,9 +37,15 @@ def session_beside(profile_file: Path) -> Path:
     return profile_file.with_name("session.json")
 
 
-def renewal_beside(path: Path) -> Path:
-    """A session that only the holder of `renewing` writes."""
-    return path.with_name("renewal.json")
+def renewal_beside(path: Path, profile: Profile) -> Path:
+    """A session that only the holder of `renewing` writes. Each login has its own, since an earlier may be in use."""
+    login = hashlib.sha256((profile.refresh_token or "").encode()).hexdigest()[:16]
+    return path.with_name(f"renewal-{login}.json")
+
+
+def forget_sessions(path: Path) -> None:
+    for file in (path, *path.parent.glob("renewal-*.json")):
+        file.unlink(missing_ok=True)
 
 
 @contextmanager

@@ -57,7 +57,7 @@ class Transport:
         self.patience = patience
         self.doubts = 0  # Calls whose answer came from a repeat, after a try that may have taken effect.
         self._session_file = session_file
-        self._renewal_file = session_file and renewal_beside(session_file)
+        self._renewal_file = session_file and renewal_beside(session_file, profile)
         self._session = load_session(session_file, profile)
         self._logging_in = threading.Lock()
 

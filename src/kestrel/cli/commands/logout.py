@@ -1,7 +1,7 @@
 from kestrel.cli import cli, output
 from kestrel.client import Client
 from kestrel.client.profile import login_file, saved_login
-from kestrel.client.session import renewal_beside, session_beside
+from kestrel.client.session import forget_sessions, session_beside
 from kestrel.model.errors import CannotAuthenticate, KestrelError
 
 
@@ -20,7 +20,6 @@ def logout() -> None:
         pass
     except KestrelError as error:
         output.warn(f"The token was not revoked, and lasts until it expires. {error.message}")
-    renewal_beside(session_file).unlink(missing_ok=True)
-    session_file.unlink(missing_ok=True)
+    forget_sessions(session_file)
     login_file().unlink(missing_ok=True)
     output.show({"logged_in": False}, "Logged out.")
