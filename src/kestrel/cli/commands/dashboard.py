@@ -18,7 +18,8 @@ def dashboard(link: bool) -> None:
     client.whoami()  # Renews the token if it has expired.
     url = f"{client.url.rstrip('/')}/ui/"
     if link:
-        url += f"#/?token={quote(_token_for_browser(client))}"
+        chosen = f"account={quote(client.profile.account)}&" if client.profile.account else ""
+        url += f"#/?{chosen}token={quote(_token_for_browser(client))}"
     elif sys.stdout.isatty() and (sys.platform == "darwin" or {"DISPLAY", "WAYLAND_DISPLAY"} & os.environ.keys()):
         webbrowser.open(url)  # Without the token, since other users can see a browser's arguments.
     output.show({"url": url}, url)

@@ -3,6 +3,7 @@
 import { queryString } from "./dom.js";
 
 const TOKEN = "kestrel.token";
+const ACCOUNT = "kestrel.account"; // An issuer's token names none.
 const TIMEOUT_MS = 20000;
 
 export class Refusal extends Error {
@@ -13,8 +14,12 @@ export class Refusal extends Error {
 }
 
 export const signedIn = () => sessionStorage.getItem(TOKEN) !== null;
-export const useToken = (token) => sessionStorage.setItem(TOKEN, token);
 export const signOut = () => sessionStorage.removeItem(TOKEN);
+
+export function useToken(token, account = "") {
+  sessionStorage.setItem(TOKEN, token);
+  sessionStorage.setItem(ACCOUNT, encodeURIComponent(account));
+}
 
 async function send(path, options) {
   let response;
@@ -34,8 +39,10 @@ export async function signIn(username, password, account) {
   useToken((await (await send("/v1/login", { method: "POST", body })).json()).token);
 }
 
-const authorised = (method, path, body) =>
-  send(path, { method, headers: { "X-Rucio-Auth-Token": sessionStorage.getItem(TOKEN) }, body: body && JSON.stringify(body) });
+function authorised(method, path, body) {
+  const headers = { "X-Rucio-Auth-Token": sessionStorage.getItem(TOKEN), "X-Rucio-Account": sessionStorage.getItem(ACCOUNT) ?? "" };
+  return send(path, { method, headers, body: body && JSON.stringify(body) });
+}
 
 async function call(method, path, body) {
   const response = await authorised(method, path, body);

@@ -138,9 +138,9 @@ addEventListener("visibilitychange", showAge);
 
 function arrive() {
   // `kestrel dashboard --link` hands over its token in the fragment, which browsers never send to a server.
-  const [, { token }] = place();
+  const [, { token, account }] = place();
   if (token) {
-    useToken(token);
+    useToken(token, account);
     history.replaceState(null, "", "#/");
   }
   scrollTo(0, 0);
