@@ -81,7 +81,9 @@ async def enrol(tx: Tx, person: Person) -> list[Seat]:
             if len(scope := f"{seat.kind}.{name}") <= LONGEST_SCOPE and not await dids.scope_owners(tx, [scope]):
                 await scopes.add(tx, scope, name)
         if not seat.taken:
-            await access.add_members(tx, [Membership(person.identity, name, None, seat.kind == "user", by_group=True)])
+            entered = any(not by_group for *_, by_group in await tx.rows(SQL.memberships, person.identity))
+            preferred = seat.kind == "user" and not entered
+            await access.add_members(tx, [Membership(person.identity, name, None, preferred, by_group=True)])
         if seat.quotas != given:
             changed = seat.quotas.items() - given.items()
             await limits.set_limits(tx, {(name, where): size for where, size in changed}, inherited=True)
@@ -116,6 +118,6 @@ async def _free_names(tx: Tx, person: Person) -> list[str]:
 
 
 async def _was_put_out(tx: Tx, person: Person) -> bool:
-    """Of an account that was made and suspended after the backup, a restore keeps only the name."""
+    """The name counts too, for someone who signed in with a password until they were put out."""
     namesakes = (await accounts.find(tx, _names(person))).values()
     return any(one.status != "active" for one in namesakes) or bool(await tx.value(SQL.has_left, person.identity))

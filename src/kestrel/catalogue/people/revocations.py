@@ -68,6 +68,8 @@ async def repeat(tx: Tx, newer: Access) -> list[str]:
         await tx.for_all(SQL.add_keys, newer.keys)
     newcomers = await tx.for_all(SQL.add_shut_out, newer.accounts)
     await tx.for_all(SQL.note_leavers, newer.leavers)
+    closed = {name for name, status, _, kind in newer.accounts if kind == "user" and status != "active"}
+    await tx.for_all(SQL.note_put_out, (row[:2] for row in newer.members if row[1] in closed))
     # With no hash at all, the grid file's first password would be set again.
     unknown = await passwords.hashed(secrets.token_hex())
     identities, accounts, hashes = _columns(newer.members, 3)

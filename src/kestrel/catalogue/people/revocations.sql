@@ -46,6 +46,11 @@ ON CONFLICT DO NOTHING RETURNING name;
 INSERT INTO leavers SELECT n.name, a.id FROM unnest($1::text[], $2::text[]) n (name, account)
 JOIN accounts a ON a.name = n.account ON CONFLICT DO NOTHING;
 
+-- name: note_put_out
+-- The backup may lack the membership that shuts them out, and a group would then give them a new account.
+INSERT INTO departures SELECT n.identity, a.id, wall_clock() FROM unnest($1::text[], $2::text[]) n (identity, account)
+JOIN accounts a ON a.name = n.account WHERE n.identity LIKE 'SUB=%' ON CONFLICT DO NOTHING;
+
 -- name: shut_out
 UPDATE accounts a SET status = 'suspended' FROM unnest($1::text[], $2::text[], $3::bool[], $4::text[]) n (name, status, admin, kind)
 WHERE a.name = n.name AND a.status = 'active' AND n.status <> 'active' RETURNING a.name;

@@ -1,0 +1,47 @@
+"""Which account a person's groups give them, beside what administrators and restores did."""
+
+import pytest
+
+from kestrel.catalogue.admin import enrolment
+from kestrel.catalogue.people import access, accounts, revocations
+from kestrel.model.accounts import Membership, oidc_identity
+from kestrel.model.groups import GroupTerms
+
+GROUPS = GroupTerms("/exp"), GroupTerms("/exp/higgs", "higgs")
+MEI = enrolment.Person(oidc_identity("17", "https://127.0.0.1"), "mei", GROUPS)
+
+
+async def signs_in_as(tx, person, account=None):
+    by_group = [seat.account for seat in await enrolment.enrol(tx, person)]
+    login = await access.find_login(tx, person.identity, account, by_group)
+    return login and login.caller.account
+
+
+@pytest.mark.parametrize("kind", ["user", "group", "service"])
+async def test_someone_who_was_entered_by_hand_goes_on_acting_as_that_account(rig, kind):
+    async def work(tx):
+        await accounts.save(tx, {"reco": {"kind": kind}})
+        await access.add_members(tx, [Membership(MEI.identity, "reco")])
+        return await signs_in_as(tx, MEI), await signs_in_as(tx, MEI, "higgs")
+
+    assert await rig.db.run(work) == ("reco", "higgs")
+
+
+async def test_the_same_subject_and_name_at_another_issuer_is_another_person(rig):
+    other = MEI._replace(identity=oidc_identity("17", "https://127.0.0.1/other"))
+    assert await rig.db.run(lambda tx: signs_in_as(tx, MEI)) == "mei"
+    assert (await rig.db.run(lambda tx: signs_in_as(tx, other))).startswith("mei-")
+    assert await rig.db.run(lambda tx: signs_in_as(tx, other, "mei")) is None
+
+
+@pytest.mark.parametrize("name", ["mei", "mei.chen"])
+async def test_a_restore_keeps_out_someone_who_joined_and_was_suspended_after_the_backup(rig, name):
+    async def work(tx):
+        await tx.execute("SAVEPOINT backup")
+        await accounts.change(tx, await signs_in_as(tx, MEI), status="suspended")
+        newer = await revocations.read(tx)
+        await tx.execute("ROLLBACK TO backup")
+        await revocations.repeat(tx, newer)
+        return await signs_in_as(tx, MEI._replace(name=name), "higgs")
+
+    assert await rig.db.run(work) is None
