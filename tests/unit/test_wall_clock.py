@@ -12,6 +12,7 @@ MAY_READ_IT = {
     "db/transaction.py": "Tx.wall",
     "grid/signing_keys.py": "stores judge tokens by it",
     "people/access.sql": "tokens expire, and issuers date theirs, by it",
+    "people/revocations.sql": "a departure is compared with the time at which an issuer gave out a token",
     "policy/counting.sql": "how long this transaction has run",
     "policy/revision.sql": "a date that was typed needs both clocks",
     "policy/rules.sql": "likewise",
