@@ -146,6 +146,8 @@ class Supervisor:
                     continue
                 trouble = f"{program.name} ended with status {code}."
             except Exception as error:  # Whatever went wrong, the program must not be forgotten.
+                if (this := asyncio.current_task()) and this.cancelling():  # The error came of stopping it.
+                    raise asyncio.CancelledError from error
                 code, trouble = 1, f"{program.name} could not start: {error}"
             log.warning("%s", trouble)
             entry.restarts += 1

@@ -1,0 +1,27 @@
+import asyncio
+
+from kestrel.launcher.directory import Directory
+from kestrel.launcher.roster import Entry, Roster
+from kestrel.launcher.supervisor import Program, Supervisor
+
+
+async def test_an_error_while_a_program_is_stopped_does_not_start_it_again(tmp_path, monkeypatch):
+    (directory := Directory(tmp_path)).make()
+    stop, starts = Entry.stop, []
+
+    async def command(gave_up):
+        starts.append(gave_up)
+        if len(starts) > 1:  # Or the supervisor would never end.
+            raise asyncio.CancelledError
+        return ["sleep", "600"]
+
+    def vanishing(entry):
+        stop(entry)
+        raise FileNotFoundError("/proc/1/stat")
+
+    monkeypatch.setattr(Entry, "stop", vanishing)
+    async with Supervisor(directory) as supervisor:
+        supervisor.start([Program("reaper", "reaper-1", command)])
+        while not any(entry.find() for entry in Roster.load(directory).entries.values()):
+            await asyncio.sleep(0.02)
+    assert len(starts) == 1
