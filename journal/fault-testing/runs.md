@@ -2,6 +2,25 @@
 
 [The last round](../../docs/performance/faults.md) supersedes these. The newest come first.
 
+## On three replicated cells
+
+Eighteen machines in namespaces, with random births, on 32 cores that other work kept at a load of 70 to 175. So the waits say little, and few of the usual datasets came to the end of their stories.
+Only runs from `ci` on have `crossing_stories.py`; none before it judged an undo. Seeds 3403 and 3404 had two API processes on each machine, since one was short of CPU in 3401 and 3402.
+
+| Seed | Run | Faults | Calls | Never answered | Result |
+|---|---|---|---|---|---|
+| 3401 | 140 s, K = 0.4, no restore, with longer rests between the catalogues' faults | 160 | 39,719 | 1,035 | No breach |
+| 3402 | 140 s, K = 0.4, cell 2 lost | 46 | 47,831 | 846 | No breach, but **not a whole run**: one site's census looped on its expired cursor, and was ended by hand before its `kestrel check`. The other's was clean. The backup lacked under a second. One change of a rule went with it, and one rule was stuck on an upload that had been open |
+| 3403 | The same, cell 0 lost | 46 | 23,622 | 1,157 | **The run broke off** before its census. The restore, `recover` and the resumption succeeded, but the test's users did not expect their new accounts to be suspended |
+| 3404 | 200 s, K = 0.3, then all cells restored | 206 | 43,796 | 2,966 | No breach of P1 to P7, or after the restore, but **the run failed**: writes stopped for 31 s after a blackout of cell 0, where 30 are allowed. Its record also showed that [a frozen cell stopped the others' uploads](../bugs/frozen-cell-stops-uploads.md), which the check now finds |
+| 3404 | With that fixed, and no restore | 206 | 49,150 | 2,123 | No breach |
+| ci | 60 s, K = 0.2, narrow, as in `make faults`, at `3ac66bb3` | 60 | 23,216 | 154 | No breach. Waits are not judged |
+
+The 31 s are neither explained nor mended. At a load of 160, cell 0 took 18 s to answer again. The bystanders' writes went through from then on, but those of the main clients, which had a backlog, only 12 s later.
+That looks like [KH9](../bugs/KH9-impatient-clients-after-long-pause.md).
+
+The excuses in `lost_cell.py` were written from the manual after seeing the records of 3402 and 3403. The manual had not said that an open upload with no bytes is reported lost after a restore.
+
 ## With the new uploads, heirs, write-offs and the one clock
 
 Seed 88117 ran at `b45dbe7d` in namespaces on a busy machine, wide, for 200 s: 113 faults, 126,058 calls, none unanswered, and no breach.
