@@ -1,6 +1,7 @@
 """A webhook gets each event, in order, whatever befalls its receiver, its sender or the feed."""
 
 import json
+import socket
 import threading
 from datetime import timedelta
 from functools import partial
@@ -10,6 +11,7 @@ import pytest
 from kestrel.catalogue.views import feed, webhooks
 from kestrel.model.errors import Duplicate, InvalidObject
 from kestrel.model.events import Event
+from kestrel.net import client
 from kestrel.runner import webhooks as sending
 from tests.support.receiver import receiving
 
@@ -124,5 +126,15 @@ async def test_bad_input_is_refused_without_being_quoted(rig):
             await add(rig, *arguments)
         assert "token" not in refusal.value.message
     assert await add(rig, good) == await add(rig, good)
+    assert (await rig.db.read(webhooks.standing))[0].url == "https://127.0.0.1:1/..."
     with pytest.raises(Duplicate):
         await add(rig, good, secret=SECRET[1:])
+
+
+async def test_a_receiver_that_takes_no_connection_has_failed(rig, monkeypatch):
+    monkeypatch.setattr(client, "_CONNECT_TIMEOUT", 0.1)
+    with socket.create_server(("127.0.0.1", 0)) as mute:
+        await add(rig, f"https://127.0.0.1:{mute.getsockname()[1]}/")
+        await happen(rig, 1)
+        await send(rig)
+    assert "not reached" in (await rig.db.read(webhooks.standing))[0].error

@@ -739,6 +739,18 @@ MUTATIONS = {
         "",
         "catalogue/test_webhooks.py::test_its_place_holds_in_a_backup_from_a_server_with_later_transactions",
     ),
+    "trial-sends-to-no-webhook": Mutation(
+        "catalogue/views/webhooks.sql",
+        "NOT paused AND due",
+        "due",
+        "operations/test_workflows.py::test_a_restore_that_may_be_a_trial_sends_nothing_to_the_real_receiver",
+    ),
+    "grant-spares-others-files": Mutation(
+        "catalogue/lifecycle/adoption.py",
+        "upload.author.account not in owners",
+        "False",
+        "operations/test_workflows.py::test_a_grant_gives_no_hold_on_anothers_file",
+    ),
     "right-to-register-is-rechecked": Mutation(
         "catalogue/lifecycle/adoption.py",
         "if upload.by_grant",

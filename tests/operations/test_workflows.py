@@ -144,6 +144,17 @@ def test_an_account_registers_only_where_it_has_been_given_the_right(cluster):
     cluster.check()
 
 
+def test_a_grant_gives_no_hold_on_anothers_file(cluster):
+    prod, file = cluster.client_as("prod", "prod-secret"), lying(cluster, "demo:roots")
+    cluster.client.post("/v1/registrations", {"store": "A", "files": [file]})
+    cluster.client.put("/v1/grants", {"scope": "demo", "account": "prod", "store": "B"})
+    files = [lying(cluster, "demo:roots", "B"), lying(cluster, "demo:prods", "B")]
+    answers = [prod.post("/v1/registrations", {"store": "B", "files": files}) for _ in range(2)]
+    cluster.cli("scope", "revoke", "demo", "prod", "--at", "B")
+    for answer in answers:
+        assert [one["error"] and one["error"]["ExceptionClass"] for one in answer] == ["AccessDenied", None]
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize("cells", [1, 3])
 def test_a_restore_sends_what_waited_and_gives_back_nothing_that_was_taken_away(
@@ -170,3 +181,29 @@ def test_a_restore_sends_what_waited_and_gives_back_nothing_that_was_taken_away(
     complete(cluster, "after")
     cluster.wait_until(lambda: metas(kept) == {"before", "after"})
     cluster.check()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("cells", [1, 3])
+def test_a_restore_that_may_be_a_trial_sends_nothing_to_the_real_receiver(start_cluster, new_receiver, tmp_path, cells):
+    settings = {"deletion.token_life": "2s"}
+    first = start_cluster(settings | {"backup.to": str(tmp_path / "backup")}, grid=GRID, cells=cells)
+    real, other, for_trial = new_receiver(), new_receiver(), new_receiver()
+    ids = [first.json("webhook", "add", one.url)["id"] for one in (real, other)]
+    wait_until_backed_up(first)
+    first.stop()
+    real.requests.clear()
+
+    trial = start_cluster(settings, grid=GRID, cells=cells)
+    trial.cli("restore", tmp_path / "backup", "--yes", timeout=300)
+    for name in (names := {f"trial{n}" for n in range(6)}):
+        complete(trial, name)
+    trial.cli("webhook", "set", ids[1], "--url", for_trial.url)
+    trial.wait_until(lambda: metas(for_trial) == names)
+    assert not real.requests
+    trial.wait_until(lambda: "deletion resume" in str(failing(trial)))
+
+    trial.wait_until(lambda: not trial.cli("deletion", "resume", check=False).returncode)
+    trial.cli("deletion", "pause")
+    complete(trial, "paused")
+    trial.wait_until(lambda: metas(real) == names | {"paused"})

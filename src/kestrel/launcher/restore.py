@@ -22,7 +22,7 @@ from kestrel.catalogue.people import access, passwords
 from kestrel.catalogue.policy import quotas
 from kestrel.catalogue.restoring import mending, origins, replaced, reports, stamps
 from kestrel.catalogue.restoring.replaced import Replaced, Unreadable, attempt
-from kestrel.catalogue.views import feed
+from kestrel.catalogue.views import feed, webhooks
 from kestrel.client.private_files import write_private
 from kestrel.client.profile import read_rucio_config
 from kestrel.launcher import backing_up, backup
@@ -212,6 +212,7 @@ async def _in_first_cell(old: Replaced | None, plan: Plan, directory: Directory)
     if not (root_password := await _root_password(old, plan, directory)):
         write_private(directory.next_password, root_password := new_password())
     backups, stated = await attempt(old, reports.listed), await attempt(old, _settings)
+    own_webhooks = await attempt(old, webhooks.sending) or []
     founding, password_hash = plan.founding.contents.settings, await passwords.hashed(root_password)
 
     async def work(tx: Tx) -> list[str]:
@@ -227,7 +228,7 @@ async def _in_first_cell(old: Replaced | None, plan: Plan, directory: Directory)
         await reports.replace(tx, backups or [])
         if job := backing_up.job(plan, directory):  # Other machines' backups enter themselves, if they are running.
             await reports.expect(tx, job.writer, str(job.folder), job.every)
-        return notes + await draining.doubt_deaths(tx)
+        return notes + await webhooks.pause_others(tx, own_webhooks) + await draining.doubt_deaths(tx)
 
     return work
 

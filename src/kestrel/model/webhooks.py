@@ -29,7 +29,7 @@ class Webhook:
 def shown_url(url: str) -> str:
     """Many receivers have a token in their path or query."""
     scheme, _, host, *rest = url.split("/", 3)
-    return f"{scheme}://{host}/{'...' * any(rest)}"
+    return f"{scheme}//{host}/{'...' * any(rest)}"
 
 
 def check_url(url: str) -> None:

@@ -14,7 +14,7 @@ from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.webhooks import SIGNATURE, Webhook
 from kestrel.net.client import Http
 from kestrel.net.clock import clock
-from kestrel.net.wire import Unreachable
+from kestrel.net.wire import HttpError
 from kestrel.runner.context import Context
 
 log = logging.getLogger(__name__)
@@ -81,7 +81,7 @@ class Sender:
                     return None if 200 <= reply.status < 300 else f"It answered with status {reply.status}."
         except TimeoutError:
             return "It did not answer in time."
-        except Unreachable as error:
+        except HttpError as error:
             return f"It was not reached: {error}."
 
 

@@ -28,6 +28,7 @@ NOTE_TOKEN_LIFE = """
     INSERT INTO former_token_lives SELECT $1, catalogue_now() + $2
     WHERE EXISTS (SELECT FROM dids) OR EXISTS (SELECT FROM cells)"""
 REVOKE_EXCHANGED = "DELETE FROM tokens WHERE identity = ANY(ARRAY(SELECT id FROM identities WHERE name LIKE 'SUB=%'))"
+RESUME_WEBHOOKS = "UPDATE webhooks SET paused = false WHERE paused"
 FORMER_TOKEN_LIFE = "SELECT max(life) FROM former_token_lives WHERE until > catalogue_now()"
 
 
@@ -46,6 +47,8 @@ async def change(tx: Tx, values: Mapping[str, str]) -> None:
             "The last restore has not finished sparing what was saved since its backup. "
             "If it is no longer running, finish it on a catalogue machine: kestrel recover"
         )
+    if resuming:
+        await tx.execute(RESUME_WEBHOOKS)  # The restore was no trial.
     await note_token_life(tx, values)
     if any(values.get(one.key, old := tx.grid.settings[one.key]) != old for one in OIDC_TRUST):
         await tx.execute(REVOKE_EXCHANGED)  # They were given on the word of an issuer.

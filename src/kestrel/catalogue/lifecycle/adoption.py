@@ -129,6 +129,8 @@ async def register(
             try:
                 if upload.by_grant:
                     registrars.check(granted[upload.author.account], upload.did.scope, store)
+                    if upload.did in known:
+                        _check_own(upload, known[upload.did].owner, owners[upload.did.scope])
                 else:
                     dids.check_scope(owners, upload.did.scope, upload.author)
                 file = created.get(upload.did) or uploads.existing(held, upload.did, known[upload.did])
@@ -170,6 +172,12 @@ async def register(
     await pending.add_files(tx, added)
     await quotas.confirm(tx, room.budgets, room.charged, with_held=True)
     return [outcomes[index] for index in range(len(checked))]
+
+
+def _check_own(upload: Upload, *owners: int) -> None:
+    """A new copy is paid for by the file's owner, calls off its erasure, and may come to replace the other copies."""
+    if upload.author.account not in owners:
+        raise AccessDenied(f"{upload.did} is another account's, so this one may not register a copy of it.")
 
 
 def _check(tx: Tx, file: File, upload: Upload, datasets: Entries) -> None:

@@ -13,7 +13,8 @@ CREATE TABLE webhooks (
     sender        bigint,  -- A worker. This only spares the receiver repeats: no promise rests on it.
     due           timestamptz NOT NULL DEFAULT '-infinity',
     failures      integer NOT NULL DEFAULT 0,  -- In a row.
-    error         text
+    error         text,
+    paused        boolean NOT NULL DEFAULT false  -- By a restore that may be a trial.
 ) WITH (fillfactor = 50);
 
 CREATE FUNCTION begin_at_start() RETURNS trigger LANGUAGE plpgsql AS $$

@@ -18,6 +18,7 @@ SQL = statements_beside(__file__)
 
 MOST = 100
 BATCHES_AT_ONCE, EVENTS_AT_ONCE = 2000, 1000
+PAUSED = "Nothing is sent after this restore, which may be a trial, until: kestrel deletion resume."
 
 Place = tuple[int, int]  # An event's transaction and id.
 
@@ -51,6 +52,18 @@ async def change(tx: Tx, id_: str, **fields: Any) -> None:
         _check(new, all_)
         await tx.execute(SQL.change, *astuple(new))
         tx.events.append(Event("webhook.changed", detail=f"{new.label}: {', '.join(fields)}"))
+    if "url" in fields:
+        await tx.execute(SQL.resume, id_)
+
+
+async def sending(tx: Tx) -> list[str]:
+    return await tx.column(SQL.sending)
+
+
+async def pause_others(tx: Tx, own: list[str]) -> list[str]:
+    """In a restore. Those that this cluster was not `sending` to may be another's, which still runs. Returns notes."""
+    paused = any(await tx.column(SQL.pause_others, own))
+    return ["Webhooks that this cluster was not sending to wait until deletion is resumed."] * paused
 
 
 async def remove(tx: Tx, id_: str) -> None:
@@ -80,7 +93,7 @@ def _check(new: Webhook, all_: list[Webhook]) -> None:
 
 
 async def standing(tx: Tx) -> list[Delivery]:
-    rows = await tx.rows(SQL.standing)
+    rows = await tx.rows(SQL.standing, PAUSED)
     return [Delivery(id_, shown_url(url), kinds, behind, error) for id_, url, kinds, error, behind in rows]
 
 

@@ -10,15 +10,24 @@ UPDATE webhooks SET url = $2, kinds = $3, secret = $4 WHERE id = $1;
 -- name: remove
 DELETE FROM webhooks WHERE id = $1;
 
+-- name: sending
+SELECT id FROM webhooks WHERE NOT paused;
+
+-- name: pause_others
+UPDATE webhooks SET paused = id <> ALL($1::text[]) RETURNING paused;
+
+-- name: resume
+UPDATE webhooks SET paused = false WHERE id = $1 AND paused;
+
 -- name: standing
-SELECT id, url, kinds, error, coalesce((
+SELECT id, url, kinds, CASE WHEN paused THEN $1 ELSE error END, coalesce((
     SELECT greatest(0, extract(epoch FROM catalogue_now() - at))::float8 FROM event_batches
     WHERE (tx, last_id) > (after_tx, after_id) ORDER BY tx, last_id LIMIT 1), 0)
 FROM webhooks ORDER BY id;
 
 -- name: due
 -- Those that have events to look at, and no live sender but $1.
-SELECT id, sender FROM webhooks w WHERE due <= catalogue_now()
+SELECT id, sender FROM webhooks w WHERE NOT paused AND due <= catalogue_now()
     AND (SELECT tx FROM event_batches WHERE (tx, last_id) > (after_tx, after_id) ORDER BY tx, last_id LIMIT 1)
         < pg_snapshot_xmin(pg_current_snapshot())
     AND NOT EXISTS (SELECT FROM workers WHERE id = w.sender AND id <> $1

@@ -1,0 +1,1 @@
+ALTER TABLE webhooks ADD paused boolean NOT NULL DEFAULT false;
