@@ -137,5 +137,6 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Defaults that fit the machine](fitting.md)
 - [The one row in which Rucio was faster](rucio-comparison.md)
 - [What timing every interface found](breadth.md)
+- [The mix on several cells](cells-under-load.md)
 - [A thousand stores, and separate machines](thousand-stores.md)
 - [A catalogue larger than its memory](larger-than-memory.md)
