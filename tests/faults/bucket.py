@@ -50,7 +50,7 @@ class Gate:
     def __init__(self, bucket, recorder, http):
         self._bucket, self._recorder, self._http = bucket, recorder, http
         self._turns = defaultdict(asyncio.Lock)  # So that what lies at a path after a change is that change's doing.
-        self._parts, self._written_at = {}, {}
+        self._parts, self._written_at, self._completed = {}, {}, set()
 
     async def serve(self, request):
         """A user's part is recorded at a path of its own, from which its completion moves it."""
@@ -72,10 +72,14 @@ class Gate:
             elif request.method == "DELETE" and part in self._parts and answer.status < 300:
                 record("delete", part, (self._parts.pop(part)[0], None))
 
+            written = answer.status == 200 and request.method == ("POST" if write else "PUT")
+            anew = written and write not in self._completed  # A completion that is repeated writes nothing.
+            if written and write:
+                self._completed.add(write)
             if after and not before and request.method == "POST" and self._parts.pop(part, None) == after:
                 self._written_at[path] = began
                 record("move", path, after, source=part)
-            elif after and (after != before or (request.method == "PUT" and not write and answer.status == 200)):
+            elif after and (after != before or anew):
                 self._written_at[path] = began
                 record("copy" if request.method == "POST" else "put", path, after)
             elif not after and (before or (request.method == "DELETE" and not write)):

@@ -211,6 +211,24 @@ def test_replacements_may_have_new_hosts_and_the_machines_that_they_replace_stay
     site.admin.client.download("demo:alone", to=tmp_path / "back")
 
 
+@pytest.mark.known
+@pytest.mark.xfail(raises=AssertionError, reason="new-host-never-joins")
+def test_one_lost_machine_is_replaced_under_a_new_host_name(site, tmp_path):
+    *others, lost = NODE_NAMES
+    site.roles()
+    site.lose(*NODE_NAMES)
+    file = tmp_path / "cluster.toml"
+    file.write_text(file.read_text().replace("127.0.0.13", "127.0.0.33"))
+    deploy(file, site.home)
+    site.nodes[lost] = new = Cluster(tmp_path / "127.0.0.33")
+    site.replace(lost)
+    for name in others:
+        shutil.copytree(site.home.machine(site.nodes[name].dir.name).root, site.nodes[name].dir, dirs_exist_ok=True)
+    for name in NODE_NAMES:
+        site.boot(name)
+    wait_until(lambda: roster.Roster.load(new.directory).ready, 90, what="the new machine is ready")
+
+
 @pytest.mark.slow
 def test_the_machine_that_took_over_can_be_replaced_and_another_take_over(site, tmp_path):
     first = site.roles()[0]
