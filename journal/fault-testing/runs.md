@@ -15,7 +15,7 @@ Only runs from `ci` on have `crossing_stories.py`; none before it judged an undo
 | 3404 | 200 s, K = 0.3, then all cells restored | 206 | 43,796 | 2,966 | No breach of P1 to P7, or after the restore, but **the run failed**: writes stopped for 31 s after a blackout of cell 0, where 30 are allowed. Its record also showed that [a frozen cell stopped the others' uploads](../bugs/frozen-cell-stops-uploads.md), which the check now finds |
 | 3404 | With that fixed, and no restore | 206 | 49,150 | 2,123 | No breach |
 | ci | 60 s, K = 0.2, narrow, as in `make faults`, at `3ac66bb3` | 60 | 23,216 | 154 | No breach. Waits are not judged |
-| 3403 | Cell 0 lost, with the users mended, at `3ac66bb3` | 47 | 54,983 | 979 | **The run failed**: both readers heard one `rule.added` twice. Probably the restore called off an erasure and so stated the rule again, which the check expects only of a client's undo. No other breach that is not excused. All 1,707 confirmed files were listed, and `kestrel check` was clean |
+| 3403 | Cell 0 lost, with the users mended, at `3ac66bb3` | 47 | 54,983 | 979 | **The run failed**: both readers heard one `rule.added` twice. The restore had called off an erasure in its window, and so stated the rule again. The check still expects that only of a client's undo. No other breach that is not excused. All 1,707 confirmed files were listed, and `kestrel check` was clean |
 
 The 31 s are neither explained nor mended. At a load of 160, cell 0 took 18 s to answer again. The bystanders' writes went through from then on, but those of the main clients, which had a backlog, only 12 s later.
 That looks like [KH9](../bugs/KH9-impatient-clients-after-long-pause.md).

@@ -3,6 +3,7 @@
 from collections import defaultdict
 from datetime import datetime
 
+from tests.faults.bystanders import cell_in
 from tests.faults.further_checks import feeds
 from tests.faults.record import NEVER
 from tests.faults.terms import UPLOAD_WINDOW
@@ -84,11 +85,14 @@ def losses_are_told(h):
             yield "Lost files come back with their bytes", listed and not excused and f"{call}"
         elif listed:
             known.setdefault(name, call.answered)
+    paths = {call.about.get("file"): call.about["path"] for call in h.calls["put"]}
     for call in (call for call in h.calls["problems"] if call.done):
         name = call.about["file"]
         if known.get(name, NEVER) <= call.sent and call.answered < sent_again.get(name, NEVER):
             kinds = [problem["kind"] for problem in call.answer["problems"]]
-            yield "Status tells of a lost file", "files_lost" not in kinds and f"{call.id} has {kinds}, not {name}"
+            silent = [case for p in call.answer["problems"] if p["kind"] == "cell_silent" for case in p["cases"]]
+            told = "files_lost" in kinds or any(case["subject"] == f"Cell {cell_in(paths[name])}" for case in silent)
+            yield "Status tells of a lost file", not told and f"{call.id} has {kinds}, not {name}"
 
 
 CHECKS = [uploads_fit_the_quota, newcomers_spend_no_reservation, lapsed_orders_give_the_rules_back, losses_are_told]

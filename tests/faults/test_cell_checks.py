@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.faults import bystanders, schedule
+from tests.faults import bystanders, schedule, side_checks
 from tests.faults.history import History
 from tests.faults.layout import on_network
 from tests.faults.lost_cell import Loss, a_lost_cell_comes_back
@@ -64,3 +64,10 @@ def test_a_backup_that_lags_or_a_file_that_stays_away_is_found():
     assert complaints(a_lost_cell_comes_back, *lost(70))
     assert complaints(a_lost_cell_comes_back, *lost(60)[:1])
     assert complaints(a_lost_cell_comes_back, *lost(60), call("after the loss", 99, status=404, file="f"))
+
+
+@pytest.mark.parametrize("silent", [1, 2])
+def test_the_status_may_leave_a_lost_file_out_only_if_it_names_its_cell_as_silent(silent):
+    status = {"problems": [{"kind": "cell_silent", "cases": [{"subject": f"Cell {silent}"}]}]}
+    lines = [call("put", 1, file="f", store="A", path=path_in(1)), call("lost files", 2, [{"did": "run:f"}], file="f")]
+    assert len(complaints(side_checks.losses_are_told, *lines, call("problems", 3, status, file="f"))) == (silent == 2)
