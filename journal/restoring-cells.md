@@ -49,3 +49,10 @@ On real processes, a cluster of one cell could not even replay a backup of sever
 
 Refilling the directory reads every name of every cell. A mark of each cell's last id, kept in the directory, would bound that.
 None of this was timed on a large catalogue.
+
+A second reader found the fault test's `lost_cell.py` more lenient than the manual. It must be tightened before a run with a lost cell counts:
+
+- One doubtful name excuses any complaint at any time, even of wrong bytes. A doubtful dataset excuses other cells' files. It should list the promises that may be excused.
+- It excuses every earlier erasure, also finished ones and other cells', and skips files whose erasure was surely undone.
+- It excuses a 401 from before cell 0's loss, and so also a revoked token that was accepted.
+- `other_cells_work_on` ignores a lost cell, so all cells could stall until its restore. The run in `make faults` leaves that check out.

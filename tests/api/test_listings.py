@@ -119,12 +119,13 @@ def test_rules_are_listed_in_full_and_filtered(root):
     assert len(root.ok("GET", f"/rules/{rule['id']}/locks")) == rule["locks_ok_cnt"] == BIG.files
 
 
-def test_a_listing_that_fails_part_way_is_not_mistaken_for_a_whole_one(catalogue_url, tmp_path):
+@pytest.mark.parametrize("name", ["big", pytest.param("all", marks=pytest.mark.one_cell)])
+def test_a_listing_that_fails_part_way_is_not_mistaken_for_a_whole_one(catalogue_url, tmp_path, name):
     failing = """
 from kestrel.catalogue.copies import lookups
 read, pages = lookups._read_page, iter([True, True, False])
 lookups._read_page = lambda tx, **page: read(tx if next(pages) else None, **page)
 """
     with running_api(catalogue_url, tmp_path, failing) as root, pytest.raises(requests.RequestException):
-        root("GET", "/dids/s/big/files")
+        root("GET", f"/dids/s/{name}/files")
     assert "an answer was cut short" in (tmp_path / "api.log").read_text()
