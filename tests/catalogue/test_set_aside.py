@@ -52,6 +52,7 @@ WITHOUT_ITEMS = {
     "abilities.step": "stores, side by side",
     "overlaps.step": "stores",
     "space.step": "stores, side by side",
+    "webhooks._start_due": "each webhook is served by a task of its own",
 }
 # The loops that pass their items to `steps` themselves. Those that are named as a step are nothing else.
 THROUGH_STEPS = {

@@ -77,6 +77,7 @@ async def test_they_are_not_billed_as_uploads_and_go_at_once_when_it_is_final(ri
     ]
     await pass_time(rig, 4 * DAY)
     await expire(rig)
+    await rig.evaluate()
     await reap(rig)
     assert not rig.on_disk("f")
 

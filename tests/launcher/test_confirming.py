@@ -82,15 +82,16 @@ def test_a_standby_keeps_its_name_until_the_other_has_been_heard_from(primary, m
     wait_until(gives_up_the_name)
 
 
-def test_a_synchronous_standby_that_lags_loses_its_precedence(monkeypatch):
+def test_a_synchronous_standby_that_lags_loses_its_precedence(monkeypatch, tmp_path):
     def states(now, named, other):
         rows = [
-            {"pid": 1, "sync_state": "sync", "flush_lsn": named},
-            {"pid": 2, "sync_state": "async", "flush_lsn": other},
+            {"pid": 1, "application_name": "n1", "sync_state": "sync", "flush_lsn": named},
+            {"pid": 2, "application_name": "n2", "sync_state": "async", "flush_lsn": other},
         ]
         monkeypatch.setattr(confirming, "_standbys", lambda server: rows)
         monkeypatch.setattr(confirming, "time", SimpleNamespace(monotonic=lambda: now))
-        return confirming._only_followers(SimpleNamespace(query=lambda _: [(1, ""), (2, "")]))[0]["sync_state"]
+        server = SimpleNamespace(query=lambda _: [(1, ""), (2, "")], data_dir=tmp_path / "postgres")
+        return confirming._only_followers(server)[0]["sync_state"]
 
     busy = [states(second, (second + 1) << 30, (second + 3) << 30) for second in range(20)]
     assert set(busy) == {"sync"}, "gigabytes behind, but only by two seconds"
