@@ -2,6 +2,7 @@
 
 import asyncio
 import hashlib
+import itertools
 import os
 import zlib
 from datetime import timedelta
@@ -238,9 +239,12 @@ async def test_a_power_cut_after_the_confirmation_loses_nothing(grid, store, los
     await rig.create("set")
     await rig.add_rule("set", "A")
     await claimed(rig, data, dataset="set")
+    # A leap of the clock makes a witness's check stale, so leaps must come further apart than a check takes.
+    pauses = (0.01 * 1.3**leaps for leaps in itertools.count())
 
     async def is_whole():
         await settle(rig)
+        await asyncio.sleep(next(pauses))
         file = await rig.file("f")
         copies = [rig.sites["A"].root / file.path(one) for one in file.replicas]
         return len(copies) == 1 and copies[0].exists() and copies[0].read_bytes() == data
