@@ -108,6 +108,6 @@ def test_a_deployed_catalogue_has_connections_for_machines_of_any_size(machine, 
     assert connections > CONNECTIONS_PER_PROCESS * sum(sum(plan.processes_in(0).values()) for plan in plans)
 
 
-def test_a_cluster_starts_the_processes_that_fit(start_cluster):
+def test_up_starts_the_processes_that_fit(start_cluster):
     cluster = start_cluster({"machine.cores": 5}, grid="[stores.A]")
     assert (len(cluster.processes("api")), len(cluster.processes("expirer"))) == (2, cluster.cells)
