@@ -2,8 +2,10 @@
 
 import os
 import random
+import zlib
 from contextlib import AsyncExitStack, closing, nullcontext
 from dataclasses import replace
+from datetime import timedelta
 from functools import partial
 from unittest.mock import Mock, patch
 from urllib.parse import urlsplit
@@ -14,17 +16,18 @@ from kestrel.catalogue.cells import comparison
 from kestrel.catalogue.db.across import Crossing
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.lifecycle import collections
+from kestrel.catalogue.lifecycle import collections, uploads
 from kestrel.catalogue.names import claims, homes
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.restoring import mending, refilling, replaced
 from kestrel.launcher.postgres import connected, with_database
 from kestrel.model.errors import Conflict, ServiceUnavailable, UnsupportedOperation
 from kestrel.model.files import DidKind
+from kestrel.model.names import Did
 from tests.cells.test_against_one import answer, seen
 from tests.support.cells import cell_at, change_grid, running_cells
 from tests.support.history import STORES, History, set_zone
-from tests.support.rig import Rig, did
+from tests.support.rig import Rig, did, only
 from tests.support.world import World
 
 SEEDS = range(*map(int, os.environ.get("KESTREL_SEEDS", "0 6").split()))
@@ -192,3 +195,33 @@ async def test_a_lost_file_goes_back_into_a_dataset_only_if_that_was_closed_with
     assert (await world.sql("SELECT open FROM collections"))[1] == [False]
     await world.evaluate()
     assert not await world.breaches()
+
+
+@pytest.mark.parametrize("back", [1, 2], ids=["the home", "the part"])
+@pytest.mark.parametrize("asker", ["ada", "bob"])
+async def test_a_cell_that_missed_an_erasure_takes_only_what_that_could(cells, backups, back, asker):
+    """The dataset is bob's, in ada's scope, so either may erase it. Each has a file in it that is not the other's."""
+    await change_grid(cells, "INSERT INTO accounts (name) VALUES ('bob')")
+    await change_grid(cells, "INSERT INTO scopes VALUES ('b', 2)")
+    await change_grid(cells, "INSERT INTO limits (account, expression) VALUES (2, '*')")
+    world, bob, bobs = World(cells), Author(2, admin=True), Did("b", "bob")
+    with patch.object(cells[1], "author", bob):
+        await world.create("d", cell=1)
+    await world.upload("ada", "A", dataset="d", cell=2)
+    upload = uploads.Upload(bobs, 1, zlib.adler32(b"x"), "A", bob, did("d"))
+    await cells[2].arrive(*only(await cells[2].db.run(lambda tx: uploads.start(tx, [upload]))), b"x")
+    await backups.take(world, back)
+
+    async def left():
+        for _ in range(3):
+            await world.advance(timedelta(days=40))
+            await world.evaluate()
+            await world.expire()
+        return await world.sql("SELECT name FROM names")
+
+    world.author = Author(1 if asker == "ada" else 2)
+    await world.erase("d")
+    assert (before := await left()) == [[], [], ["bob" if asker == "ada" else "ada"]]
+    world = await backups.restore(world)
+    assert await left() == before
+    assert not any(await world.sql("SELECT id FROM collections")) and not await world.breaches()

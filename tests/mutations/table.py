@@ -1560,6 +1560,12 @@ MUTATIONS = {
         "offered=True",
         "audit/test_import_whole.py::test_a_subscription_gets_only_what_rucios_has_not_seen_and_that_once",
     ),
+    "mending-repeats-the-same-order": Mutation(
+        "catalogue/parts/mending.sql",
+        "coalesce(account, owner), coalesce(giver, 0)",
+        "owner, owner",
+        "cells/test_mending.py::test_a_cell_that_missed_an_erasure_takes_only_what_that_could",
+    ),
     "trust-covers-later-erasure": Mutation(
         "catalogue/parts/mending.sql",
         "SET trusted = false",

@@ -39,7 +39,10 @@ GROUP BY did;
 UPDATE erasures SET due = catalogue_now() WHERE did = $1;
 
 -- name: finish
-WITH collection AS (DELETE FROM collections WHERE id = ANY($1::bigint[])),
+WITH collection AS (DELETE FROM collections WHERE id = ANY($1::bigint[]) RETURNING id),
+spent AS (
+    INSERT INTO spent_orders SELECT did, account, giver, person, cause, serial FROM erasures
+    WHERE did = ANY(ARRAY(TABLE collection)) AND EXISTS (SELECT FROM cells WHERE id > 0) ON CONFLICT DO NOTHING),
 described AS (DELETE FROM metadata WHERE did = ANY($1)),
 imported AS (DELETE FROM imported_dids WHERE did = ANY($1)),
 counted AS (DELETE FROM counters WHERE kind IN ('content', 'present') AND subject = ANY($1))

@@ -77,8 +77,9 @@ class Mender:
         await home.for_all(SQL.drop_parts, ((id_, one.cell) for id_, one in elsewhere if one.erased))
         listed = {cell for _, cell in await home.rows(parts.LISTED, ids)}
         await _make_alike(home, ids, furthest)
+        final = await (await home.at(furthest)).column(SQL.final_orders, ids)
         for cell in sorted({home.grid.cell, *listed}):
-            await (await home.at(cell)).execute(SQL.empty_erased, ids)
+            await (await home.at(cell)).execute(SQL.empty_erased, ids, final)
         for tx, had in orders.items():
             if not had.issuperset(await tx.column(SQL.orders, ids)):
                 await tx.execute(SQL.distrust)

@@ -40,10 +40,16 @@ SELECT did || ' ' || serial FROM (
     UNION ALL SELECT did, coalesce(order_serial, 0) FROM rules WHERE did = ANY($1) AND erases AND NOT ended) given
 WHERE EXISTS (SELECT FROM contents WHERE dataset = did OFFSET 0);
 
+-- name: final_orders
+SELECT to_jsonb(given) FROM (
+    SELECT did, account, giver, person, cause, serial FROM erasures WHERE did = ANY($1::bigint[]) AND stage::text = 'final'
+    UNION ALL SELECT * FROM spent_orders WHERE did = ANY($1)) given;
+
 -- name: empty_erased
--- A cell that has emptied its own part no longer has the order to hand on.
-INSERT INTO erasures (did, account, giver, cause, stage, due)
-SELECT id, owner, owner, 'erase', 'final', catalogue_now() FROM dids d
+-- By the orders $2. One that no cell knows has no giver, and so takes no file.
+INSERT INTO erasures (did, account, giver, person, cause, serial, stage, due)
+SELECT id, coalesce(account, owner), coalesce(giver, 0), person, coalesce(cause, 'erase'), coalesce(serial, 0), 'final', catalogue_now()
+FROM dids d LEFT JOIN jsonb_populate_recordset(NULL::spent_orders, $2) given ON did = id
 WHERE id = ANY($1::bigint[]) AND state::text = 'erased' AND EXISTS (SELECT FROM collections WHERE id = d.id OFFSET 0)
 ON CONFLICT DO NOTHING;
 

@@ -86,3 +86,13 @@ CREATE TRIGGER waits AFTER UPDATE ON erasures FOR EACH ROW
 WHEN ((OLD.stage = 'waiting') <> (NEW.stage = 'waiting')) EXECUTE FUNCTION doubt_keeper();
 
 CREATE TRIGGER called_off AFTER DELETE ON erasures FOR EACH ROW WHEN (OLD.stage = 'waiting') EXECUTE FUNCTION doubt_keeper();
+
+-- With several cells, the orders by which collections were erased. A cell that is restored may have to repeat one.
+CREATE TABLE spent_orders (
+    did     bigint PRIMARY KEY,
+    account integer NOT NULL,
+    giver   integer NOT NULL,
+    person  text,
+    cause   text NOT NULL,
+    serial  bigint NOT NULL
+);
