@@ -20,6 +20,9 @@ The event comes from the `RETURNING` of the update that marks the rule, which mo
 The statement that reads progress became dearer. Timed alternately 900 times on a loaded machine, its median went from 175 to 188 µs for one rule,
 and from 515 to 551 µs for 40, all on open datasets. The mix was not timed.
 
+A dataset may be closed while a file only settles, so we feared that the event could come without that file. It cannot: the file's lock is unmet meanwhile, and a file that was once verified is never abandoned.
+If its last copy vanishes, also after an undone move, it stays in its datasets as a lost file and the rule is stuck. A test in `tests/transfers/test_saving.py` forces six such ends, and needed no fix.
+
 ## Where a webhook keeps its place
 
 | Option | Verdict |

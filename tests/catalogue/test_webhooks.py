@@ -1,5 +1,6 @@
 """A webhook gets each event, in order, whatever befalls its receiver, its sender or the feed."""
 
+import asyncio
 import json
 import socket
 import threading
@@ -11,6 +12,7 @@ import pytest
 from kestrel.catalogue.views import feed, webhooks
 from kestrel.model.errors import Duplicate, InvalidObject
 from kestrel.model.events import Event
+from kestrel.model.webhooks import SIGNATURE, Webhook
 from kestrel.net import client
 from kestrel.runner import webhooks as sending
 from tests.support.receiver import receiving
@@ -65,6 +67,26 @@ async def test_a_backlog_goes_on_from_the_body_that_was_refused(rig, receiver, s
     assert all(len(body) <= sending.LARGEST_BODY and json.loads(body) for _, body in receiver.requests)
     [standing] = await rig.db.read(webhooks.standing)
     assert (standing.error, standing.behind_seconds) == (None, 0)
+
+
+@pytest.mark.parametrize("change", ["url", "secret", "kinds", "removal"])
+async def test_a_change_holds_from_the_next_request_of_a_backlog(rig, receiver, change):
+    id_, loop = await add(rig, receiver.url), asyncio.get_running_loop()
+    await happen(rig, *range(999))
+    with receiving() as other:
+        new = {"url": other.url, "secret": SECRET.upper(), "kinds": ["key"]}
+        work = partial(webhooks.change, **{change: new[change]}) if change in new else webhooks.remove
+
+        def answer():
+            if len(receiver.requests) == 1:
+                asyncio.run_coroutine_threadsafe(rig.db.run(partial(work, id_=id_)), loop).result()
+            return 200
+
+        receiver.answer = answer
+        await send(rig)
+    old = Webhook(id_, receiver.url, [], SECRET)
+    assert sum(headers[SIGNATURE] == old.signature(body) for headers, body in receiver.requests) == 1
+    assert (details(receiver) + details(other) == list(map(str, range(999)))) == (change in ("url", "secret"))
 
 
 async def test_a_receiver_that_hangs_has_failed(rig, receiver, monkeypatch):

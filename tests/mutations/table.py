@@ -727,6 +727,12 @@ MUTATIONS = {
         "reply.status < 400",
         "catalogue/test_webhooks.py::test_a_backlog_goes_on_from_the_body_that_was_refused",
     ),
+    "webhook-follows-its-change": Mutation(
+        "runner/webhooks.py",
+        "now != stretch.webhook",
+        "False",
+        "catalogue/test_webhooks.py::test_a_change_holds_from_the_next_request_of_a_backlog",
+    ),
     "trimming-waits-for-webhooks": Mutation(
         "catalogue/views/feed.sql",
         "(after_tx, after_id) < (tx, last_id)",

@@ -6,16 +6,20 @@ import itertools
 import os
 import zlib
 from datetime import timedelta
+from functools import partial
 from unittest.mock import Mock
 
 import pytest
 
 from kestrel.catalogue.copies import paths
-from kestrel.catalogue.lifecycle import upload_steps, uploads
+from kestrel.catalogue.lifecycle import collections, replicas, upload_steps, uploads
+from kestrel.catalogue.lifecycle.replicas import Observation, Verdict
 from kestrel.catalogue.views import measures
 from kestrel.daemons import evaluator, mover, reaper, verifier
 from kestrel.decisions import saving
-from kestrel.decisions.attempts import Promised
+from kestrel.decisions.attempts import MoveUndone, Promised
+from kestrel.decisions.transitions import new_incarnation
+from kestrel.decisions.uploading import open_at
 from kestrel.model.attempts import Stage
 from kestrel.model.errors import FileConsistencyMismatch, InvalidObject
 from kestrel.model.stores import Store
@@ -483,3 +487,26 @@ async def test_the_status_counts_settling_uploads_in_a_queue_of_their_own(grid):
 
     queues = {queue.job: queue.bytes for queue in (await rig.db.read(take)).queues}
     assert (queues["settle"], queues["archive"]) == (len(SMALL), 18)
+
+
+@pytest.mark.parametrize("fates", ["A", "a", "AB", "Ab", "aB", "ab"])
+async def test_a_rule_is_never_complete_without_a_file_that_was_settling_at_the_close(grid, fates):
+    """Each store's copy vanishes in turn. At one in lower case its move is undone first, and its owner disowns it."""
+    rig = await grid()
+    await rig.create("set")
+    rule = await rig.add_rule("set", "A")
+    for store in fates.upper():
+        await claimed(rig, store=store, dataset="set")
+    await rig.db.run(lambda tx: collections.set_status(tx, did("set"), rig.author, open=False))
+    for fate in fates:
+        await rig.evaluate()
+        [copy] = (file := await rig.file("f")).verified(rig.store(fate.upper()).id)
+        if fate.isupper():
+            await rig.db.run(partial(replicas.record, observations=[Observation(file.id, copy, Verdict.FAULTY)]))
+        else:
+            file = await rig.step(file, copy, MoveUndone(new_incarnation(file)))
+            await rig.fail_upload(file, *open_at(file, copy.store), disowned=True, other_bytes=True)
+    assert not await rig.db.run(partial(upload_steps.disown, id_=file.id, person=None))
+    await rig.evaluate()
+    assert (await rig.progress(rule)).state == "STUCK"
+    assert not await rig.value("SELECT count(*) FROM events WHERE kind = 'rule.complete'")

@@ -67,9 +67,12 @@ class Sender:
                     rest = min(LONGEST_REST, FIRST_REST * 2 ** min(stretch.failures, 20))
                     await self._db.run(partial(webhooks.fail, id_=id_, worker=worker, error=error, rest=rest))
                     return
-                if not await self._db.run(partial(webhooks.advance, id_=id_, to=end)):
+                if not (now := await self._db.run(partial(webhooks.advance, id_=id_, to=end))):
                     return
-            more = stretch.more
+                if now != stretch.webhook:
+                    break
+            else:
+                more = stretch.more
 
     async def _post(self, webhook: Webhook, body: bytes) -> str | None:
         """What went wrong. It quotes nothing of the answer, which may echo a secret."""

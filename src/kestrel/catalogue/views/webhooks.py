@@ -116,12 +116,13 @@ async def next_stretch(tx: Tx, id_: str, worker: int) -> Stretch | None:
     return Stretch(webhook, row["failures"], events, places[-1] if cut else end, cut or row["count"] == BATCHES_AT_ONCE)
 
 
-async def advance(tx: Tx, id_: str, to: Place) -> bool:
+async def advance(tx: Tx, id_: str, to: Place) -> Webhook | None:
     """Invariant: the receiver has acknowledged all that it wants up to there. So any sender may say so.
 
-    Returns false if the webhook is gone, or another sender is ahead.
+    Returns the webhook as it is now, unless it is gone or another sender is ahead.
     """
-    return bool(await tx.value(SQL.advance, id_, *to))
+    row = await tx.row(SQL.advance, id_, *to)
+    return Webhook(*row) if row else None
 
 
 async def fail(tx: Tx, id_: str, worker: int, error: str, rest: float) -> None:

@@ -62,7 +62,7 @@ ORDER BY tx, id;
 
 -- name: advance
 UPDATE webhooks SET after_tx = $2, after_id = $3, failures = 0, error = NULL
-WHERE id = $1 AND (after_tx, after_id) < ($2::xid8, $3::bigint) RETURNING true;
+WHERE id = $1 AND (after_tx, after_id) < ($2::xid8, $3::bigint) RETURNING id, url, kinds, secret;
 
 -- name: fail
 -- Another machine may have the next try, and may be able to reach it.
