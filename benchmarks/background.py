@@ -14,7 +14,7 @@ import time
 import uuid
 from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import closing
+from contextlib import asynccontextmanager, closing
 from datetime import UTC, datetime, timedelta
 from functools import partial
 from itertools import cycle, product, zip_longest
@@ -26,7 +26,7 @@ import click
 import psycopg
 
 from kestrel.catalogue.cells import grid_changes
-from kestrel.catalogue.copies import by_store, packing
+from kestrel.catalogue.copies import packing
 from kestrel.catalogue.db import transaction
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.lifecycle import collections, spread_collections
@@ -39,7 +39,7 @@ from kestrel.launcher.directory import Directory
 from kestrel.launcher.plan import Plan
 from kestrel.model.cells import home_of
 from kestrel.model.counts import Counter, LockStatus, Occupancy
-from kestrel.model.directory import marked
+from kestrel.model.directory import holder_of, key_of, marked
 from kestrel.model.files import DidKind, Lock, Replica, ReplicaState
 from kestrel.model.names import Did, replica_path
 from kestrel.model.rules import DEFAULT_ACTIVITY
@@ -53,9 +53,14 @@ COLUMNS = {
     "links": "parent child",
     "contents": "file dataset",
     "file_states": "file noted replicas locks datasets",
-    "store_changes": "stores files",
-    "rules": "id uuid did account clauses grouping stores activity priority locked purge created_at announced",
+    "rules": "id uuid did account clauses grouping stores activity priority locked purge created_at"
+    " announced completed",
+    "stated_rules": "uuid did",
 }
+BLOCK = 512  # Files in a row of `store_files`.
+ADD_BITS = """INSERT INTO store_files AS old (store, block, bits)
+    SELECT store, block, bits::bit(512) FROM unnest($1::int[], $2::bigint[], $3::text[]) new (store, block, bits)
+    ON CONFLICT (store, block) DO UPDATE SET bits = old.bits | excluded.bits"""
 
 
 class Dataset(NamedTuple):
@@ -104,19 +109,19 @@ class Loaded(NamedTuple):
         return {home_of(piece.first_id) for piece in self.pieces if self.dataset.attached} - {home_of(self.id)}
 
 
-def load(database_url, scope, datasets, *, container=None, jobs=None, only=None, skip=()):
+def load(database_url, scope, datasets, *, container=None, jobs=None, home=None, skip=()):
     """Returns a Loaded for each Dataset. The stores and owners must exist; the cluster may be running.
 
     `container` names a new container of them all. It starts processes, so a script needs a `__main__` guard.
     With several cells, the datasets are dealt out over those that take births, and large ones get parts.
-    It then leaves out those whose names are in `skip`, and those that are not dealt to the cell `only`.
+    It then leaves out those whose names are in `skip`. With `home`, they are all dealt to that cell.
     """
     datasets = list(datasets)
     if any(len(each.stores) != 1 and not (each.ruled and each.stores) for each in datasets):
         raise ValueError("A dataset needs a store, and a rule if it has several: spare replicas would be deleted.")
     urls = asyncio.run(_with_catalogue(database_url, _prepare, scope))
-    dealt = zip(datasets, cycle(urls), strict=False)
-    loaded = _number(urls, scope, [(one, at) for one, at in dealt if only in (None, at) and one.name not in skip])
+    dealt = zip(datasets, cycle(urls if home is None else [home]), strict=False)
+    loaded = _number(urls, scope, [(one, at) for one, at in dealt if one.name not in skip])
     if not loaded:
         return []
     parent = container and asyncio.run(_with_catalogue(database_url, _add_container, Did(scope, container), loaded))
@@ -127,8 +132,13 @@ def load(database_url, scope, datasets, *, container=None, jobs=None, only=None,
     with ProcessPoolExecutor(jobs, multiprocessing.get_context("spawn")) as pool:
         list(pool.map(partial(_write, database_url, parent), _chunks((each, None) for each in spread)))
         list(pool.map(partial(_write, database_url, parent), chunks))
-        list(pool.map(_vacuum, *zip(*product([*COLUMNS, "counters", "store_files"], filled), strict=True)))
+        list(pool.map(vacuum, *zip(*product([*COLUMNS, "counters", "store_files"], filled), strict=True)))
     return loaded
+
+
+def open_cells(database_url, scope):
+    """Those to which `load` deals the datasets, in turn."""
+    return list(asyncio.run(_with_catalogue(database_url, _prepare, scope)))
 
 
 async def _with_catalogue(database_url, step, *arguments):
@@ -141,7 +151,8 @@ async def _with_catalogue(database_url, step, *arguments):
 async def _prepare(db, scope):
     """Returns the URL of each cell to fill."""
     statement = "INSERT INTO scopes SELECT $1, id FROM accounts WHERE name = 'root' ON CONFLICT DO NOTHING"
-    await grid_changes.make(db, lambda tx: tx.execute(statement, scope))
+    if not await db.read(lambda tx: tx.value("SELECT true FROM scopes WHERE name = $1", scope)):
+        await grid_changes.make(db, lambda tx: tx.execute(statement, scope))
     return {cell: db.cell(cell).url for cell in births.open_cells(db.grid.cells.values())}
 
 
@@ -226,7 +237,7 @@ class _Rows:
     def __init__(self):
         self.text = defaultdict(list)
         self.counts = defaultdict(lambda: [0, 0])
-        self.arrivals = []  # Of a store and a file.
+        self.bits = defaultdict(int)  # By store and block.
         self.names, self.rule_ids = [], []
         self.parts = defaultdict(list)  # By cell, the datasets that are to have one there.
 
@@ -248,7 +259,8 @@ class _Rows:
             stores = "{" + ",".join(map(str, loaded.store_ids)) + "}"
             terms = clauses.replace("\\", "\\\\"), "DATASET", stores, DEFAULT_ACTIVITY, 3, False, False
             self.rule_ids.append(marked(uuid.uuid4(), home_of(id_)) if home_of(id_) else uuid.uuid4())
-            self.add("rules", loaded.rule, self.rule_ids[-1], id_, owner, *terms, born, "OK")
+            self.add("rules", loaded.rule, self.rule_ids[-1], id_, owner, *terms, born, "OK", not dataset.open)
+            self.add("stated_rules", self.rule_ids[-1], id_)
 
     def add_files(self, loaded, born, piece):
         dataset, owner, numbers = loaded.dataset, loaded.owner, piece.numbers
@@ -270,7 +282,10 @@ class _Rows:
             packing.pack_ids(frozenset([loaded.id] if dataset.attached else [])),
         )
         self._add_for_each("file_states", ids, [(False, *(rf"\\x{value.hex()}" for value in packed))])
-        self.arrivals += [(str(store), id_) for store in loaded.store_ids for id_ in ids]
+        first, end = piece.first_id, piece.first_id + len(numbers)
+        for store, start in product(loaded.store_ids, range(first - first % BLOCK, end, BLOCK)):
+            after = start + BLOCK
+            self.bits[store, start // BLOCK] |= (1 << after - max(first, start)) - (1 << after - min(end, after))
         keys = [(Counter.CONTENT, loaded.id, 0)]
         for store in loaded.store_ids:
             keys += [(Counter.PRESENT, loaded.id, store), (Counter.STORED, store, Occupancy.AVAILABLE)]
@@ -287,27 +302,54 @@ class _Rows:
         self.text[table] += [id_ + ending for id_ in ids for ending in endings]
 
     async def write(self, db, cell):
-        if db.grid.cells and {*(await homes.ask(db, dict.fromkeys(self.names, cell))).values()} != {cell}:
-            raise ValueError(f"Some names from {self.names[0]} on belong to other cells. Choose another prefix.")
-        if self.arrivals:
-            self.add("store_changes", *("{" + ",".join(column) + "}" for column in zip(*self.arrivals, strict=True)))
-        connection = await asyncpg.connect(db.cell(cell).url, target_session_attrs="primary")
-        async with connection.transaction():
-            if db.grid.cells:
-                await claims.permit(transaction.Tx(connection, db.grid, db.name), [*self.names, *self.rule_ids])
+        if db.grid.cells:
+            await _claim(db, self.names, cell)
+        async with _connected(db, cell) as connection, connection.transaction():
             for table, lines in self.text.items():
-                source = io.BytesIO("".join(lines).encode())
-                await connection.copy_to_table(table, source=source, columns=COLUMNS[table].split())
+                if db.grid.cells and (won := {"dids": self.names, "stated_rules": self.rule_ids}.get(table)):
+                    await claims.permit(transaction.Tx(connection, db.grid, db.name), won)
+                await _copy(connection, table, lines, COLUMNS[table].split())
             if counts := [(*key, *total) for key, total in self.counts.items()]:
                 await connection.execute(transaction.SQL.add_counts, *zip(*counts, strict=True))
-        async with connection.transaction():
-            await connection.execute(transaction.SQL.lock, transaction.Gate.STORE_FILES, [0])
-            await connection.execute("SET LOCAL enable_hashjoin = off; SET LOCAL enable_mergejoin = off")
-            await connection.execute(by_store.SQL.fold, by_store.FOLDED_AT_ONCE)
-        await connection.close()
+            if blocks := [(*key, f"{bits:0{BLOCK}b}") for key, bits in self.bits.items()]:
+                await connection.execute(transaction.SQL.lock, transaction.Gate.STORE_FILES, [0])
+                await connection.execute(ADD_BITS, *zip(*blocks, strict=True))
         for there, ids in self.parts.items():
             for some in _cut(ids, SPREAD_AT_ONCE):
                 await db.cell(cell).run(partial(spreading.spread, ids=some, cell=there))
+
+
+async def _claim(db, names, cell):
+    """Copies the entries straight into the directory, unless one is there already or cell 0 may have the name."""
+    directories, shares = await db.insist(partial(db.directory.cells, claiming=True)), defaultdict(list)
+    for key in dict.fromkeys(map(key_of, names if directories != [0] else ())):
+        shares[holder_of(key, directories)].append(f"{key}\t{cell}\n")
+
+    async def entered(directory, lines):
+        try:
+            async with _connected(db, directory) as connection:
+                await _copy(connection, "directory", lines, ["key", "cell"])
+        except asyncpg.UniqueViolationError:
+            return False
+        return True
+
+    if shares and all(await asyncio.gather(*map(entered, shares, shares.values()))):
+        return
+    if {*(await homes.ask(db, dict.fromkeys(names, cell))).values()} != {cell}:
+        raise ValueError(f"Some names from {names[0]} on belong to other cells. Choose another prefix.")
+
+
+@asynccontextmanager
+async def _connected(db, cell):
+    connection = await asyncpg.connect(db.cell(cell).url, target_session_attrs="primary")
+    try:
+        yield connection
+    finally:
+        await connection.close()
+
+
+async def _copy(connection, table, lines, columns):
+    await connection.copy_to_table(table, source=io.BytesIO("".join(lines).encode()), columns=columns)
 
 
 def _tabbed(fields):
@@ -325,7 +367,7 @@ def _write(database_url, parent, chunk):
     asyncio.run(_with_catalogue(database_url, rows.write, _cell_of(*chunk[0])))
 
 
-def _vacuum(table, database_url):
+def vacuum(table, database_url):
     """Old rows were frozen long ago, so that work must not fall into a measurement."""
     with psycopg.connect(database_url, target_session_attrs="primary", autocommit=True) as connection:
         connection.execute(f"VACUUM (FREEZE, ANALYZE) {table}")

@@ -95,7 +95,7 @@ def highest(holds, k):
 def _play(cluster, run, run_file, loads, timeline):
     shape = run.scenario.shape
     print(f"The load, in {loads} parts, warms up for {shape.window.start} s, then {shape.duration} s are measured.\n")
-    start = time.time() + 7 + len(run.scenario.background) / 100_000  # They have to start and read the run.
+    start = time.time() + 7 + len(run.scenario.fresh) / 100_000  # They have to start and read the run.
     played = machine.play(run_file, start, cluster.directory, range(loads), loads)
     return judge_run(cluster, run.scenario, [played], timeline)
 
@@ -109,9 +109,8 @@ def _prepare(cluster, shape, run_file):
     if "trace" not in shape.without:
         trace.install(cluster)
     records.save(run, run_file)
-    datasets = run.scenario.background
-    files, took = sum(dataset.files for dataset in datasets), time.monotonic() - began
-    print(f"The catalogue has {files:,} files under {len(datasets):,} rules, after {took:.0f} s.", flush=True)
+    rules, took = len(run.scenario.archive) + len(run.scenario.fresh), time.monotonic() - began
+    print(f"The catalogue has {run.scenario.files:,} files under {rules:,} rules, after {took:.0f} s.", flush=True)
     return run
 
 

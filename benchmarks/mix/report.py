@@ -205,7 +205,7 @@ def _in_short(ledger, machines, verdicts):
     roles = sorted(cpu, key=lambda role: (role in BESIDES_KESTREL, -cpu[role]))
     yield "Cores: " + ", ".join(f"{BESIDES_KESTREL.get(role, role)} {cpu[role] / shape.duration:.2f}" for role in roles)
     yield from _cost_of_a_deletion(ledger, sum((Counter(machine.tally) for machine in machines), Counter()))
-    files, cores = sum(dataset.files for dataset in ledger.scenario.background), sum(m.cores for m in machines)
+    files, cores = ledger.scenario.files, sum(m.cores for m in machines)
     outcome = ("for large files " if shape.large else "") + ("holds" if all(v.met for v in verdicts) else "is missed")
     yield f"K = {shape.k:g} {outcome} on {cores} cores with {files:,} files in the catalogue."
     if departures := shape.departures():

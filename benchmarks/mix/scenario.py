@@ -23,6 +23,7 @@ SIZES = (1, 2, 3, 6, 12, 25, 50, 100, 200, 400, 800)
 SHARING = 50  # At least one rule in so many has the big rule's account and destination.
 LENDERS = 2  # Cells from which a borrowing dataset has its files.
 LEAD = 3  # A dataset is made this long before its first upload.
+PATTERNS = 10_007  # Of owner and stores, in the archive. A prime, so that every cell gets them all.
 SCOPE = "mix"
 PAUPER = "pauper"  # An account whose quota is too small for any rule.
 PARTS = ("uploads", "rules", "lookups", "losses", "big", "hang", "check", "trace")
@@ -94,11 +95,29 @@ class Loss(Struct):
     path: str = ""
 
 
+class Archive(Struct):
+    """The datasets that no run changes. They follow from their numbers, so a larger archive takes no more room."""
+
+    naming: str  # A format for the number.
+    datasets: int
+    patterns: list[Dataset]  # They take turns.
+
+    def __len__(self):
+        return self.datasets
+
+    def __iter__(self):
+        return self.share(0, 1)
+
+    def share(self, turn, turns):
+        for number in range(turn, self.datasets, turns):
+            yield self.patterns[number % len(self.patterns)]._replace(name=self.naming % number)
+
+
 class Scenario(Struct):
     shape: Shape
     stores: list[str]  # The busiest first, as in every list here.
     accounts: list[str]
-    archive: list[Dataset]
+    archive: Archive
     popular: list[Dataset]
     big: Dataset
     big_rule: Rule
@@ -111,8 +130,17 @@ class Scenario(Struct):
         return None if "hang" in self.shape.without else self.stores[2]
 
     @property
+    def fresh(self):
+        """The background that is new in each run."""
+        return [*self.popular, *(loss.dataset for loss in self.losses), self.big]
+
+    @property
     def background(self):
-        return [*self.archive, *self.popular, *(loss.dataset for loss in self.losses), self.big]
+        return [*self.archive, *self.fresh]
+
+    @property
+    def files(self):
+        return len(self.archive) * self.shape.dataset_size + sum(dataset.files for dataset in self.fresh)
 
     @property
     def expiring(self):
@@ -216,11 +244,10 @@ class _Drawing:
     def _archive(self, files):
         """No run changes these, so later runs on the same cluster need not load them again."""
         shape, chance = self.shape, random.Random(0)
-        kind = f"data.{shape.stores}.{shape.accounts}.{shape.dataset_size}"
-        return [
-            self._dataset(f"{kind}.{number:08d}.physics_Main.merge.AOD", shape.dataset_size, chance)
-            for number in range(math.ceil(files / shape.dataset_size))
-        ]
+        naming = f"data.{shape.stores}.{shape.accounts}.{shape.dataset_size}.%08d.physics_Main.merge.AOD"
+        count = max(0, math.ceil(files / shape.dataset_size))
+        patterns = [self._dataset("", shape.dataset_size, chance) for _ in range(min(count, PATTERNS))]
+        return Archive(naming, count, patterns)
 
     def _popular(self):
         """A tenth of the catalogue up to a million files, and at least twice what the rules use at one time."""

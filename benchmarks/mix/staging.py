@@ -4,7 +4,9 @@ What depends on Kestrel's version belongs here, since `other.py` takes this file
 """
 
 import platform
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import psycopg
@@ -14,6 +16,9 @@ from benchmarks.mix.records import Run
 from benchmarks.mix.scenario import PAUPER, SCOPE, account_names, archive, draw, scope_of
 from kestrel.launcher.plan import Plan
 from tests.support.cluster import wait_until
+
+ARCHIVED = """SELECT count(*) FROM dids
+    WHERE kind <> 'file' AND scope = %s AND name >= %s AND name < %s AND id >> 48 = (SELECT id FROM this_cell)"""
 
 
 def unusual_settings(cluster):
@@ -42,10 +47,15 @@ def add_accounts(cluster, shape):
     return list(quotas)
 
 
-def fill(cluster, shape, cell):
+def fill(cluster, shape, cell, jobs=None):
     """Loads one cell's share of the files that no run changes. `prepare` then finds them there."""
-    datasets = archive(shape, _stores(cluster, shape))
-    return background.load(cluster.database_url, SCOPE, datasets, only=cell, skip=_present(cluster, cell))
+    datasets = share_of(cluster, archive(shape, _stores(cluster, shape)), cell)
+    return background.load(cluster.database_url, SCOPE, datasets, jobs=jobs, home=cell, skip=_present(cluster, cell))
+
+
+def share_of(cluster, whole, cell):
+    cells = background.open_cells(cluster.database_url, SCOPE)
+    return whole.share(cells.index(cell), len(cells)) if cell in cells else iter(())
 
 
 def prepare(cluster, shape):
@@ -66,7 +76,13 @@ def _present(cluster, cell=None):
 
 
 def _load_background(cluster, scenario):
-    new = background.load(cluster.database_url, SCOPE, scenario.background, skip=_present(cluster))
+    ends = [scenario.archive.naming % number for number in (0, len(scenario.archive))]
+    if sum(row["count"] for row in cluster.sql(ARCHIVED, [SCOPE, *ends])) == len(scenario.archive):
+        new = background.load(cluster.database_url, SCOPE, scenario.fresh)
+    else:
+        new = background.load(cluster.database_url, SCOPE, scenario.background, skip=_present(cluster))
+    with ThreadPoolExecutor(len(cluster.cell_numbers)) as threads:
+        list(threads.map(partial(background.vacuum, "directory"), map(cluster.url_of, cluster.cell_numbers)))
     loaded = {each.dataset.name: each for each in new}
     for loss in scenario.losses:
         loss.path = loaded[loss.dataset.name].path(0, loss.dataset.stores[0])

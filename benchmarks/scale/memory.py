@@ -84,7 +84,7 @@ def _play(cluster, cage, run):
     steps = math.ceil(shape.duration / 60)
     with tempfile.NamedTemporaryFile() as file:
         records.save(run, Path(file.name))
-        start = time.time() + 7 + len(run.scenario.background) / 100_000
+        start = time.time() + 7 + len(run.scenario.fresh) / 100_000
         moments = [start + shape.window.start + shape.duration * step / steps for step in range(steps + 1)]
         with _sampled(cluster, cage, moments) as samples:
             played = machine.play(Path(file.name), start, cluster.directory, range(loads), loads)

@@ -1,9 +1,39 @@
 """The bulk loader leaves a catalogue that Kestrel could have written itself."""
 
+from collections import Counter
+
+import pytest
+
 from benchmarks import background
 from benchmarks.background import Dataset
+from kestrel.catalogue.cells.sides import DECLARED
+from kestrel.model.directory import holder_of, key_of
+from kestrel.model.names import Did
+from kestrel.standin import synthetic
 
 CLUSTER = {"settings": {"standin.synthetic": "true"}}
+PASSING = {"event_batches", "link_totals", "traffic_days", "stored_elsewhere", "tasks", "tries"}  # Work and its traces.
+SUMMED = {"counters", "store_files"}  # Their rows are shared between files, and ROWS compares what they say.
+LASTING = {*background.COLUMNS, "directory", "store_rules"} - {"links"}
+UNSETTLED = """SELECT FROM rules WHERE announced <> 'OK' UNION ALL SELECT FROM replicas WHERE state <> 'available'
+    UNION ALL SELECT FROM store_changes UNION ALL SELECT FROM pending"""
+# All but ids, moments and the optional MD5, which the mix's uploads lack too.
+ROWS = """
+    SELECT to_jsonb(d) - '{id, created_at, scope, md5}'::text[] AS did,
+        (SELECT to_jsonb(c) - 'id' FROM collections c WHERE c.id = d.id) AS collection,
+        (SELECT (noted, length(datasets))::text FROM file_states WHERE file = d.id) AS state,
+        ARRAY(SELECT name FROM contents JOIN dids ON id = dataset WHERE file = d.id) AS datasets,
+        ARRAY(SELECT (store, state, verified_at IS NULL, keep_until, cached_at, path)::text FROM replicas
+            WHERE file = d.id ORDER BY store) AS replicas,
+        ARRAY(SELECT (store, account, leaving)::text FROM locks WHERE file = d.id ORDER BY store) AS locks,
+        ARRAY(SELECT s.id FROM stores s, files_at(s.id, d.id, d.id) ORDER BY 1) AS stores,
+        ARRAY(SELECT to_jsonb(r) - '{id, uuid, did, created_at, updated_at, stores}'::text[]
+            FROM rules r JOIN stated_rules USING (uuid, did) WHERE did = d.id) AS rules,
+        ARRAY(SELECT store FROM store_rules JOIN rules r ON r.id = rule WHERE did = d.id ORDER BY 1) AS placed,
+        ARRAY(SELECT (t.kind, part, files, t.bytes)::text FROM totals t WHERE files <> 0 AND subject = CASE
+            WHEN t.kind IN ('content', 'present') THEN d.id
+            WHEN t.kind = 'rule' THEN (SELECT id FROM rules WHERE did = d.id) END ORDER BY 1) AS totals
+    FROM dids d WHERE scope = %s ORDER BY name"""
 
 
 def test_loaded_datasets_pass_the_check_and_leave_the_ids_usable(cluster):
@@ -18,3 +48,39 @@ def test_loaded_datasets_pass_the_check_and_leave_the_ids_usable(cluster):
     files = {store["name"]: store["files"] for store in cluster.client.get("/v1/stores")}
     assert (files["GENEVA_DISK"], files["LYON_DISK"]) == (background.CHUNK + 7, background.CHUNK + 10)
     assert cluster.sql("SELECT count(*) FROM links") == [{"count": 3}]
+
+
+def test_a_loaded_dataset_has_the_rows_and_directory_entries_of_an_uploaded_one(start_cluster, tmp_path):
+    settings = CLUSTER["settings"] | {"cells.directories": 2, "cells.births": "together", "scrub.every": "never"}
+    cluster, stores = start_cluster(settings, cells=2), ("GENEVA_DISK", "LYON_DISK")
+    background.open_cells(cluster.database_url, "real")
+    background.open_cells(cluster.database_url, "bulk")
+    dataset, empty = Dataset("set", 60, stores), _sizes(cluster)
+    names = [*map(dataset.file, range(dataset.files))]
+    for name in names:
+        (tmp_path / name).write_bytes(synthetic.content(name))
+    cluster.client.upload([tmp_path / name for name in names], to=stores[0], dataset="real:set", rule=False)
+    cluster.client.add_rule("real:set", where="|".join(stores), copies=2, id=None)
+    cluster.wait_until(lambda: not cluster.sql(UNSETTLED, cell=1))
+    uploaded = _sizes(cluster)
+    background.load(cluster.database_url, "bulk", [dataset])
+    gained = _sizes(cluster) - uploaded
+    assert {
+        table: count for table, count in (uploaded - empty).items() if count >= dataset.files or table in LASTING
+    } == {table: gained[table] for table in LASTING}
+    assert cluster.sql(ROWS, ["bulk"], cell=1) == cluster.sql(ROWS, ["real"], cell=1) != []
+    keys = [key_of(Did(scope, name)) for scope in ("real", "bulk") for name in (dataset.name, *names)]
+    entries = {(cell, *row.values()) for cell in range(4) for row in cluster.sql("TABLE directory", cell=cell)}
+    assert entries == {(holder_of(key, [2, 3]), key, 1) for key in keys}
+    cluster.check()
+
+    taken = key_of(Did("bulk", "other.00000001"))
+    cluster.sql("INSERT INTO directory VALUES (%s, 0)", [taken], cell=holder_of(taken, [2, 3]))
+    with pytest.raises(ValueError, match="belong to other cells"):
+        background.load(cluster.database_url, "bulk", [Dataset("other", 2, stores)])
+
+
+def _sizes(cluster):
+    tables = sorted({*DECLARED["own"], *DECLARED["shared"]} - PASSING - SUMMED)
+    statement = " UNION ALL ".join(f"SELECT '{table}' AS name, count(*) FROM {table}" for table in tables)
+    return sum((Counter({row["name"]: row["count"]}) for row in cluster.sql(statement)), Counter())

@@ -20,6 +20,11 @@ def key_of(name: Name) -> int:
     return int.from_bytes(_digest(family) + _digest(text), signed=True)
 
 
+def holder_of(key: int, cells: list[int]) -> int:
+    """Which of the directory's cells has the key."""
+    return cells[(key >> 32) % len(cells)]
+
+
 def _digest(text: str) -> bytes:
     return blake2b(text.encode(), digest_size=4).digest()
 

@@ -32,12 +32,19 @@ func (l *listing) describes(name string) bool {
 	return err == nil && l.Name == name && l.Bytes == len(data) && uint32(listed) == sum
 }
 
-func (w *work) lookUpAny() {
-	from := w.popular
-	if w.chance.IntN(2) == 0 {
-		from = w.anywhere
+// sought gives a popular dataset half of the time. Otherwise every file of the catalogue has the same chance.
+func (p *part) sought() *dataset {
+	archived := float64(p.Archive.files())
+	if p.chance.IntN(2) != 0 {
+		return p.popular.draw(p.chance)
+	} else if p.chance.Float64()*(archived+p.fresh.weight()) < archived {
+		return p.Archive.draw(p.chance)
 	}
-	of, second := from.draw(w.chance), int(w.due)
+	return p.fresh.draw(p.chance)
+}
+
+func (w *work) lookUpAny() {
+	of, second := w.sought(), int(w.due)
 	place := len(w.seen.Lookups[second])
 	w.seen.Lookups[second] = append(w.seen.Lookups[second], never)
 	if _, ok := w.lookUp(did{w.Scope, of.file(w.chance.IntN(of.Files))}, of.Stores, w.measures(w.due), w.chance.IntN(sighted) == 0); ok {

@@ -20,7 +20,9 @@ type orders struct {
 	Scope, Pauper          string
 	Hung, Prefix           string
 	Accounts               []string
-	Popular, Others        []dataset
+	Popular                []dataset
+	Big                    dataset
+	Archive                archive
 	Rules                  []*rule
 	Streams                [][]*rule
 	Losses                 []*loss
@@ -34,6 +36,26 @@ type dataset struct {
 }
 
 func (d *dataset) file(number int) string { return fmt.Sprintf("%s.%08d", d.Name, number) }
+
+type archive struct {
+	Naming   string
+	Datasets int
+	Patterns []dataset
+}
+
+func (a *archive) files() int {
+	if a.Datasets == 0 {
+		return 0
+	}
+	return a.Datasets * a.Patterns[0].Files
+}
+
+func (a *archive) draw(chance *rand.Rand) *dataset {
+	number := chance.IntN(a.Datasets)
+	one := a.Patterns[number%len(a.Patterns)]
+	one.Name = fmt.Sprintf(a.Naming, number)
+	return &one
+}
 
 type rule struct {
 	ID, Account, Scope, Dataset, Store, Source string
@@ -70,7 +92,9 @@ func newUrn[T any](items []T, weight func(index int) float64) urn[T] {
 
 func zipf(index int) float64 { return 1 / float64(index+1) }
 
+func (u urn[T]) weight() float64 { return u.edges[len(u.edges)-1] }
+
 func (u urn[T]) draw(chance *rand.Rand) *T {
-	point := chance.Float64() * u.edges[len(u.edges)-1]
+	point := chance.Float64() * u.weight()
 	return &u.items[sort.Search(len(u.edges)-1, func(index int) bool { return u.edges[index] > point })]
 }

@@ -9,7 +9,7 @@ from kestrel.catalogue.db.connections import for_everyone
 from kestrel.catalogue.db.fences import FENCE
 from kestrel.catalogue.db.transaction import Away
 from kestrel.catalogue.db.verdicts import Reach
-from kestrel.model.directory import Name, key_of
+from kestrel.model.directory import Name, holder_of, key_of
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.grid import Grid
 from kestrel.model.names import Did
@@ -70,7 +70,7 @@ class Directory:
             shares: dict[int, list[tuple[N, int, int | None]]] = defaultdict(list)
             for name in some:
                 key = key_of(name)
-                shares[cells[(key >> 32) % len(cells)]].append((name, key, wishes[name]))
+                shares[holder_of(key, cells)].append((name, key, wishes[name]))
             for answer in await asyncio.gather(*map(self._ask_one, shares, shares.values()), return_exceptions=True):
                 if isinstance(answer, BaseException):
                     raise answer
