@@ -95,6 +95,12 @@ def uncollected():
         gc.enable()
 
 
+def ahead(reading):
+    """By how much our clock is ahead of another. A reading gives ours, then the other, then ours again."""
+    asked, theirs, answered = min((reading() for _ in range(9)), key=lambda times: times[2] - times[0])
+    return (asked + answered) / 2 - theirs
+
+
 def name_in(path):
     return path.rpartition("/")[2].rpartition(".")[0]
 

@@ -3,10 +3,14 @@
 A trigger writes it, so it does not depend on what Kestrel's code believes or announces.
 """
 
+import time
 from collections import defaultdict
+from functools import partial
 
 import psycopg
 from msgspec import Struct
+
+from benchmarks.mix.records import ahead
 
 # The trigger's time counts as the catalogue's, so it keeps the rows packed. It looks at the states of four replicas,
 # and keeps any row that has more.
@@ -63,6 +67,10 @@ def collect(cluster, start):
         with psycopg.connect(url, target_session_attrs="primary", autocommit=True) as connection:
             if connection.execute("SELECT to_regclass('mix.steps')").fetchone()[0]:
                 connection.execute("DROP TRIGGER IF EXISTS mix_note ON file_states")
-                for key, *step in connection.execute(READ, [start]):
+                for key, *step in connection.execute(READ, [start - ahead(partial(_read_clock, connection))]):
                     steps[key].append(Step(*step))
     return dict(steps)
+
+
+def _read_clock(connection):
+    return time.time(), connection.execute("SELECT date_part('epoch', clock_timestamp())").fetchone()[0], time.time()

@@ -21,6 +21,11 @@ WAITS = """
     SELECT split_part(application_name, '@', 1), coalesce(wait_event_type || ':' || wait_event, 'CPU') AS wait,
         left(regexp_replace(query, '\\s+', ' ', 'g'), 70)
     FROM pg_stat_activity WHERE state <> 'idle' AND backend_type = 'client backend' AND pid <> pg_backend_pid()"""
+CENSUS = """
+    SELECT (SELECT coalesce(sum(files), 0)::bigint FROM counters WHERE kind = 'content') AS files,
+        (SELECT count(*) FROM rules WHERE id >> 48 = (SELECT id FROM this_cell)) AS rules,
+        (SELECT reltuples::bigint FROM pg_class WHERE oid = 'directory'::regclass) AS entries,
+        pg_total_relation_size('directory') AS directory, pg_database_size(current_database()) AS bytes"""
 _TROUBLE = re.compile(r'"level": "(?:warning|error)".*?"message": "([^"]{1,150})|((?:ERROR|FATAL|PANIC): .{1,120})')
 _PARTICULARS = re.compile(r"[\w.-]*\d[\w.-]*")
 
@@ -29,6 +34,7 @@ class Digest(Struct):
     idle: dict[str, float] = {}  # Cores, by role.
     files: dict[str, int] = {}  # The most that one process had open, by role.
     memory: dict[str, int] = {}  # Likewise.
+    cores: dict[str, float] = {}  # Likewise.
     logs: dict[str, int] = field(default_factory=Counter)
 
     def time_idleness(self, cluster, seconds):
@@ -38,9 +44,14 @@ class Digest(Struct):
         time.sleep(seconds)
         self.idle = {role: used / seconds for role, used in (cpu_by_role(rows) - before).items() if role != OTHERS}
 
-    def weigh(self, cluster):
-        for role, pid in {(row["role"], row["pid"]) for row in cluster.processes() if row["role"] != "catalogue"}:
+    def weigh(self, cluster, seconds):
+        roles = {row["pid"]: row["role"] for row in cluster.processes() if row["role"] != "catalogue"}
+        before = cpu_by_role(apart := [{"role": pid, "pid": pid} for pid in roles])
+        time.sleep(seconds)
+        used = cpu_by_role(apart) - before
+        for pid, role in roles.items():
             with suppress(psutil.Error):
+                self.cores[role] = max(self.cores.get(role, 0), used[pid] / seconds)
                 self.files[role] = max(self.files.get(role, 0), psutil.Process(pid).num_fds())
                 self.memory[role] = max(self.memory.get(role, 0), psutil.Process(pid).memory_info().rss)
 
@@ -51,15 +62,16 @@ class Digest(Struct):
 
 
 def together(digests):
-    idle, logs, largest = Counter(), Counter(), defaultdict(lambda: (0, 0))
+    idle, logs, largest = Counter(), Counter(), defaultdict(lambda: (0, 0, 0))
     for each in digests:
         idle.update(each.idle)
         logs.update(each.logs)
         for role, files in each.files.items():
-            largest[role] = max(largest[role][0], files), max(largest[role][1], each.memory[role])
-    yield f"\n{'':<12}{'idle, all machines':>20}{'most open files':>18}{'most MB':>10}"
+            largest[role] = tuple(map(max, largest[role], (files, each.memory[role], each.cores[role])))
+    yield f"\n{'':<12}{'idle, all machines':>20}{'most open files':>18}{'most MB':>10}{'busiest':>9}"
     for role in sorted(idle.keys() | largest.keys()):
-        yield f"{role:<12}{idle[role]:>20.1%}{largest[role][0]:>18,}{largest[role][1] / 1e6:>10,.0f}"
+        files, memory, cores = largest[role]
+        yield f"{role:<12}{idle[role]:>20.1%}{files:>18,}{memory / 1e6:>10,.0f}{cores:>9.0%}"
     yield "\nWarnings and errors in the logs:"
     yield from (f"{count:>9,}  {line}" for line, count in logs.most_common(KINDS))
 
@@ -75,19 +87,31 @@ def footing(cluster):
     return f"The primary: a round trip takes {trip * 1e3:.1f} ms, {fenced * 1e3:.1f} if fenced; huge pages are {huge}."
 
 
+def census(cluster):
+    whole = sum(map(Counter, cluster.sql(CENSUS)), Counter())
+    return (
+        f"The catalogue has {whole['files']:,} files and {whole['rules']:,} rules in {whole['bytes'] / 1e9:.1f} GB. "
+        f"Of that, the directory has about {whole['entries']:,} entries in {whole['directory'] / 1e9:.1f} GB."
+    )
+
+
 def waits(cluster, since, until, cell=0):
-    """What the sessions of that cell's primary were doing, sampled twice a second."""
+    """What the sessions of that cell's primary were doing, sampled ten times a second."""
     time.sleep(max(0, since - time.time()))
     seen, samples = Counter(), 0
     while time.time() < until:
-        with suppress(psycopg.Error):
-            seen.update(tuple(row.values()) for row in cluster.sql(WAITS, cell=cell))
-            samples += 1
+        options = {"target_session_attrs": "primary", "connect_timeout": 5, "autocommit": True}
+        with suppress(psycopg.Error), psycopg.connect(cluster.url_of(cell), **options) as connection:
+            while time.time() < until:
+                seen.update(connection.execute(WAITS))
+                samples += 1
+                time.sleep(0.1)
         time.sleep(0.5)
     by_wait = Counter()
     for (_, wait, _), count in seen.items():
         by_wait[wait] += count
     return [
-        "\nSessions at work, on average: " + ", ".join(f"{w} {n / samples:.1f}" for w, n in by_wait.most_common(8)),
+        f"\nSessions at work in cell {cell}, on average: "
+        + ", ".join(f"{w} {n / samples:.1f}" for w, n in by_wait.most_common(8)),
         *(f"{count / samples:>9.1f}  {'  '.join(map(str, what))}" for what, count in seen.most_common(KINDS)),
     ]

@@ -2,10 +2,14 @@
 
 import threading
 import time
+from contextlib import closing
 from functools import partial
+from http.client import HTTPConnection
 from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from urllib.request import Request, urlopen
+
+from benchmarks.mix.records import ahead
 
 
 class _Handler(SimpleHTTPRequestHandler):
@@ -13,6 +17,11 @@ class _Handler(SimpleHTTPRequestHandler):
         publish(Path(self.translate_path(self.path)), self.rfile.read(int(self.headers["Content-Length"])))
         self.send_response(204)
         self.end_headers()
+
+    def do_GET(self):
+        if self.path != "/time":
+            return super().do_GET()
+        self.wfile.write(f"HTTP/1.0 200 OK\r\n\r\n{time.time()}".encode())
 
     def log_message(self, *_):
         pass
@@ -32,6 +41,19 @@ def publish(file, content):
     """Nobody sees half of it."""
     (partial_file := file.with_name(f"{file.name}.part")).write_bytes(content)
     partial_file.replace(file)
+
+
+def ahead_of(address):
+    """Seconds by which this machine's clock is ahead of that one's."""
+
+    def reading():
+        with closing(HTTPConnection(address, timeout=30)) as connection:
+            connection.connect()
+            asked = time.time()
+            connection.request("GET", "/time")
+            return asked, float(connection.getresponse().read()), time.time()
+
+    return ahead(reading)
 
 
 def call(address, name, content=None, patience=600):

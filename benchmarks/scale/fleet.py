@@ -1,16 +1,19 @@
-"""Runs the mix on a new cluster of many machines, with a storm and a failover if asked.
+"""Runs the mix on a cluster of many machines, with a storm and a failover if asked.
 
 `describe` writes a folder. Copy it to the same path on every machine, and run `join` on all of them at once.
 """
 
+import os
 import shutil
 import signal
 import tempfile
 import threading
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from functools import partial
+from itertools import chain
 from pathlib import Path
 
 import click
@@ -18,12 +21,14 @@ import msgspec
 import psycopg
 from msgspec.structs import replace
 
-from benchmarks.mix import clusters, machine, records, staging, trace
+from benchmarks import background
+from benchmarks.mix import clusters, machine, programs, records, staging, trace
 from benchmarks.mix.__main__ import EXISTING, FOLDER, judge_run
-from benchmarks.mix.scenario import Shape
-from benchmarks.scale import digest, exchange
+from benchmarks.mix.scenario import SCOPE, Archive, Shape
+from benchmarks.scale import digest, exchange, outage
 from benchmarks.scale.storm import Storm
 from kestrel.cli.arguments import PAIR
+from kestrel.launcher import fitting
 from kestrel.launcher.deployment import deploy
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.plan import Plan
@@ -33,6 +38,9 @@ from tests.support.cluster import Cluster, wait_until
 PORT = 8700
 ABSENCE = 30  # Seconds for which the primary's machine stays down.
 LONGEST_LOADING = 6 * 3600  # Seconds.
+LISTED = 80  # Machines, in the report.
+LEFT_OVER = """SELECT (SELECT count(*) FROM rules WHERE expires_at IS NOT NULL OR ended) AS rules,
+    (SELECT coalesce(sum(cardinality(files)), 0) FROM tasks WHERE due < catalogue_now() - interval '2s') AS files"""
 
 
 class Fleet(msgspec.Struct):
@@ -47,6 +55,8 @@ class Fleet(msgspec.Struct):
     failover: int | None
     cells: list[tuple[list[str], list[str]]] = []  # From cell 1 on: the machines of its catalogue, and of its daemons.
     failing_cell: int = 0
+    rate: str | None = None
+    daemons: list[str] | None = None  # Cell 0's, if they are not on `services`.
 
     @property
     def catalogues(self):
@@ -58,15 +68,21 @@ class Fleet(msgspec.Struct):
     @property
     def hosts(self):
         of_cells = [host for nodes, daemons in self.cells for host in nodes + daemons]
-        return list(dict.fromkeys([*self.catalogue, *of_cells, *self.services, *self.loads, *self.stores]))
+        return list(
+            dict.fromkeys(
+                [*self.catalogue, *of_cells, *self.services, *(self.daemons or ()), *self.loads, *self.stores]
+            )
+        )
 
     @property
     def exchange(self):
         return f"{self.loads[0]}:{PORT}"
 
 
-def _hosts(name, meaning):
-    return click.option(f"--{name}", required=True, type=lambda text: text.split(","), metavar="HOST,...", help=meaning)
+def _hosts(name, meaning, required=True):
+    return click.option(
+        f"--{name}", required=required, type=lambda text: text.split(","), metavar="HOST,...", help=meaning
+    )
 
 
 def _cell(text):
@@ -76,13 +92,14 @@ def _cell(text):
 
 @click.group(help=__doc__, context_settings={"show_default": True})
 def main():
-    pass
+    del os.environ[fitting.CEILING]  # The tests' clusters are kept small by it.
 
 
 @main.command()
 @click.argument("site", type=FOLDER)
-@_hosts("catalogue", "Three machines. With --cell, they have cell 0.")
-@_hosts("services", "Machines for the API, and for cell 0's daemons.")
+@_hosts("catalogue", "One or three machines. With --cell, they have cell 0.")
+@_hosts("services", "Machines for the API.")
+@_hosts("daemons", "Machines for cell 0's daemons.  [default: those of --services]", required=False)
 @click.option(
     "--cell",
     "cells",
@@ -95,22 +112,23 @@ def main():
 @_hosts("stores", "Machines for stand-ins, which are dealt to them in turn, the busiest first.")
 @click.option("--shape", "sizes", type=PAIR, multiple=True, help="KEY=NUMBER, as in the mix's options: k=40.")
 @click.option("--set", "settings", type=PAIR, multiple=True, help="KEY=VALUE, for every machine.")
+@click.option("--set-on", "own", type=(str, PAIR), multiple=True, metavar="HOST,... KEY=VALUE", help="For those.")
 @click.option("--load-processes", default=4, help="On each machine of --loads.")
 @click.option("--store-processes", default=1, help="For the busiest store. The others have fewer, by their share.")
 @click.option("--in-flight", default=4000, help="Copies at a store, each way.")
-@click.option("--rate", help="Of each store's link, such as 12MB.")
+@click.option("--rate", help="Of each store's link, such as 12MB. The stores are then Python's, not Go's.")
 @click.option("--idle", default=0, help="Seconds for which the idle cluster is watched first.")
 @click.option("--storm", type=int, help="The second of the run at which it begins.")
 @click.option("--failover", type=int, help="The second of the run at which the primary's machine is killed.")
 @click.option("--failing-cell", default=0, help="The cell whose primary that is.")
-def describe(site, sizes, settings, store_processes, in_flight, rate, **given):
-    """Write SITE, a new folder with all that the machines need."""
+def describe(site, sizes, settings, own, store_processes, in_flight, **given):
+    """Write SITE, a folder with all that the machines need. Write it again for another run on the same catalogue."""
     fleet = Fleet(msgspec.convert(dict(sizes), Shape, strict=False), **given)
     if fleet.failover and [len(nodes) for nodes in fleet.catalogues[fleet.failing_cell :][:1]] != [3]:
         raise click.UsageError("--failover needs a --failing-cell that has three machines.")
-    site.mkdir(parents=True)
+    site.mkdir(parents=True, exist_ok=True)
     (site / "fleet.json").write_bytes(msgspec.json.encode(fleet))
-    link = f', rate = "{rate}"' if rate else ""
+    link = f', rate = "{fleet.rate}"' if fleet.rate else ""
     # The second and the fourth are the big rule's sources.
     counts = [
         max(1, round(store_processes / (rank - (rank in (2, 4)) / 2))) for rank in range(1, fleet.shape.stores + 1)
@@ -121,19 +139,21 @@ def describe(site, sizes, settings, store_processes, in_flight, rate, **given):
     (site / "cluster.toml").write_text(
         f'grid = "grid.toml"\ncells = {len(fleet.catalogues) - int(shared.get("cells.directories", 0))}\n[settings]\n'
         + "".join(f'{key} = "{value}"\n' for key, value in shared.items())
-        + "".join(_machine_table(fleet, host) for host in fleet.hosts if host not in fleet.loads + fleet.stores)
+        + "".join(_machine_table(fleet, host, own) for host in fleet.hosts if host not in fleet.loads + fleet.stores)
         + f'[[machines]]\nhosts = {fleet.stores}\nruns = ["stores"]\n'
     )
     deploy(site / "cluster.toml", Directory(site))
 
 
-def _machine_table(fleet, host):
-    nodes, daemons = fleet.cells_on(host), [fleet.services, *(hosts for _, hosts in fleet.cells)]
+def _machine_table(fleet, host, own):
+    nodes, daemons = fleet.cells_on(host), [fleet.daemons or fleet.services, *(hosts for _, hosts in fleet.cells)]
     served = [cell for cell, hosts in enumerate(daemons) if host in hosts]
     if nodes and served and nodes != served:
         raise click.UsageError(f"{host} must have the daemons of the same cells as it has catalogues, or none.")
     runs = [part for part, has in (("catalogue", nodes), ("api", host in fleet.services), ("daemons", served)) if has]
-    return f'[[machines]]\nhosts = ["{host}"]\nruns = {runs}\ncells = {(nodes or served) if fleet.cells else []}\n'
+    return f'[[machines]]\nhosts = ["{host}"]\nruns = {runs}\ncells = {nodes or served}\n' + "".join(
+        f'settings.{key} = "{value}"\n' for hosts, (key, value) in own if host in hosts.split(",")
+    )
 
 
 @main.command()
@@ -141,13 +161,19 @@ def _machine_table(fleet, host):
 @click.argument("host")
 @click.argument("folder", type=FOLDER)
 def join(site, host, folder):
-    """Be HOST for one run, with its data in FOLDER, which is new. The first machine of --loads prints the report."""
+    """Be HOST for one run, with its data in FOLDER. The first machine of --loads prints the report.
+
+    A later run in the same FOLDER goes on with the same catalogue, and loads only what is missing.
+    """
     fleet, home = msgspec.json.decode((site / "fleet.json").read_bytes(), type=Fleet), Directory(site)
     if host in fleet.hosts:
         signal.signal(signal.SIGTERM, signal.default_int_handler)
         # A load machine starts nothing. It has a service machine's plan only to reach the catalogue.
-        shutil.copytree(home.machine(fleet.services[0] if host in fleet.loads else host).root, folder)
+        planned = home.machine(fleet.services[0] if host in fleet.loads else host)
+        shutil.copytree(planned.root, folder, dirs_exist_ok=True)
         shutil.copy(home.client_config, folder)
+        for earlier in chain(*map(folder.glob, ("logs/*.log", "shared/*", "stores/*/state/log.jsonl"))):
+            earlier.unlink()
         if host != fleet.loads[0]:
             return _follow(fleet, host, Cluster(folder))
         threading.Thread(target=_follow, args=(fleet, host, Cluster(folder)), daemon=True).start()
@@ -155,27 +181,47 @@ def join(site, host, folder):
 
 
 def _follow(fleet, host, cluster):
-    own, told = digest.Digest(), cluster.dir / "run"
+    try:
+        _get_ready(fleet, host, cluster)
+        _play(fleet, host, cluster)
+    except Exception as error:
+        exchange.call(fleet.exchange, f"{host}.failed", repr(error).encode(), patience=10)
+        raise
+    finally:
+        if host not in fleet.loads:
+            cluster.stop()
+
+
+def _get_ready(fleet, host, cluster):
     hosting = host not in fleet.loads
+    if host in fleet.stores and not fleet.rate:
+        os.environ[programs.HOOK] = str(programs.program("store"))
     if hosting:
         cluster.start()
     exchange.call(fleet.exchange, f"{host}.up", b"up")
-    if fleet.cells and (first_of := [cell for cell, nodes in enumerate(fleet.catalogues) if nodes[0] == host]):
+    if first_of := [cell for cell, nodes in enumerate(fleet.catalogues) if nodes[0] == host]:
         exchange.call(fleet.exchange, "accounts")
         for cell in first_of:
-            staging.fill(cluster, fleet.shape, cell)
+            staging.fill(cluster, fleet.shape, cell, jobs=len(os.sched_getaffinity(0)))
         exchange.call(fleet.exchange, f"{host}.filled", b"filled")
-    told.write_bytes(exchange.call(fleet.exchange, "outline" if hosting else "run", patience=LONGEST_LOADING))
-    start = float(exchange.call(fleet.exchange, "start"))
+    told = exchange.call(fleet.exchange, "outline" if hosting else "run", patience=LONGEST_LOADING)
+    (cluster.dir / "run").write_bytes(told)
     for cell in fleet.cells_on(host):
         _checkpoint(cluster, host, cell)
+    exchange.call(fleet.exchange, f"{host}.ready", b"ready")
+
+
+def _play(fleet, host, cluster):
+    own, told, hosting, window = digest.Digest(), cluster.dir / "run", host not in fleet.loads, fleet.shape.window
+    start = float(exchange.call(fleet.exchange, "start")) + exchange.ahead_of(fleet.exchange)
     if hosting and fleet.idle:
         time.sleep(CALM_AFTER)
         own.time_idleness(cluster, fleet.idle)
     all_parts = range(len(fleet.loads) * fleet.load_processes)
     parts = () if hosting else all_parts[fleet.loads.index(host) :: len(fleet.loads)]
     with ThreadPoolExecutor(2) as threads:
-        sidelines = [threads.submit(_at, start + fleet.shape.window.stop, own.weigh, cluster)] if hosting else []
+        weigh = partial(own.weigh, seconds=len(window))
+        sidelines = [threads.submit(_at, start + window.start, weigh, cluster)] if hosting else []
         if fleet.failover and fleet.failing_cell in fleet.cells_on(host):
             kill = partial(_kill_if_primary, fleet.failing_cell)
             sidelines.append(threads.submit(_at, start + fleet.failover, kill, cluster))
@@ -187,7 +233,7 @@ def _follow(fleet, host, cluster):
     records.save(played, cluster.dir / "record")
     exchange.call(fleet.exchange, f"{host}.digest", msgspec.json.encode(own))
     exchange.call(fleet.exchange, f"{host}.machine", (cluster.dir / "record").read_bytes())
-    if hosting and host not in fleet.stores:
+    if hosting:
         exchange.call(fleet.exchange, "judged", patience=LONGEST_LOADING)
 
 
@@ -213,51 +259,85 @@ def _kill_if_primary(cell, cluster):
 
 
 def _lead(fleet, cluster):
-    (shared := cluster.dir / "shared").mkdir()
+    (shared := cluster.dir / "shared").mkdir(exist_ok=True)
     exchange.serve(shared, fleet.exchange)
     _await_all(fleet.hosts, shared, "up", 400)
     print("Settings:", *(f"{key}={value}" for key, value in staging.unusual_settings(cluster).items()), flush=True)
     print(digest.footing(cluster), flush=True)
-    if fleet.cells:
+    with _timed("Adding the accounts"):
         staging.add_accounts(cluster, fleet.shape)
+        background.open_cells(cluster.database_url, SCOPE)
+    with _timed("Loading the archive"):
         exchange.publish(shared / "accounts", b"accounts")
         _await_all({nodes[0] for nodes in fleet.catalogues}, shared, "filled", LONGEST_LOADING)
-    run = staging.prepare(cluster, fleet.shape)
+    with _timed("Finishing earlier runs' work"):
+        _await_calm(cluster)
+    with _timed("Loading this run's background"):
+        run = staging.prepare(cluster, fleet.shape)
+    print(digest.census(cluster), flush=True)
     if "trace" not in fleet.shape.without:
         trace.install(cluster)
     scenario, window = run.scenario, fleet.shape.window
     storm = fleet.storm and Storm(cluster, scenario)
-    outline = replace(run, tokens={}, scenario=replace(scenario, archive=[], popular=[], rules=[], streams=[]))
+    bare = replace(scenario, archive=Archive("", 0, []), popular=[], rules=[], streams=[])
+    outline = replace(run, tokens={}, scenario=bare)
     for name, record in (("run", run), ("outline", outline)):
         with tempfile.NamedTemporaryFile() as file:
             records.save(record, Path(file.name))
             exchange.publish(shared / name, Path(file.name).read_bytes())
-    start = time.time() + (fleet.idle and fleet.idle + CALM_AFTER) + 25 + len(fleet.hosts) / 40
+    _await_all(fleet.hosts, shared, "ready", 600)
+    start = time.time() + (fleet.idle and fleet.idle + CALM_AFTER) + 15 + len(fleet.hosts) / 40
     exchange.publish(shared / "start", str(start).encode())
     print(f"K = {fleet.shape.k:g} on {len(fleet.hosts):,} machines starts at {time.ctime(start)}.", flush=True)
-    with ThreadPoolExecutor(1) as thread:
-        raging = storm and thread.submit(storm.rage, start, fleet.storm)
-        waits = digest.waits(cluster, start + window.start, start + window.stop, len(fleet.cells))
+    with ThreadPoolExecutor(5) as threads:
+        raging = storm and threads.submit(storm.rage, start, fleet.storm)
+        gap = fleet.failover and threads.submit(
+            outage.gap, cluster, scenario, fleet.failing_cell, start + fleet.failover
+        )
+        sampled = sorted({0, min(1, len(fleet.cells)), len(fleet.cells)})
+        waits = threads.map(partial(digest.waits, cluster, start + window.start, start + window.stop), sampled)
     _await_all(fleet.loads, shared, "machine", 120)
     exchange.publish(shared / "quiet", b"quiet")
     _await_all(fleet.hosts, shared, "machine", 120)
-    machines = {host: records.read(records.Machine, shared / f"{host}.machine") for host in fleet.hosts}
+    hosts = dict.fromkeys([*fleet.loads, *fleet.hosts])  # The judge goes by the first one's clock.
+    machines = {host: records.read(records.Machine, shared / f"{host}.machine") for host in hosts}
     try:
+        digests = [msgspec.json.decode(file.read_bytes(), type=digest.Digest) for file in shared.glob("*.digest")]
+        print(*_busiest(machines, fleet.shape), *chain(*waits), *digest.together(digests), "", sep="\n", flush=True)
+        if gap:
+            print(gap.result(), end="\n\n")
         met = judge_run(cluster, scenario, list(machines.values()), timeline=True)
         if storm:
             raging.result()
             print(verdict := storm.verdict(machines.values()))
             met &= verdict.met
-        digests = [msgspec.json.decode(file.read_bytes(), type=digest.Digest) for file in shared.glob("*.digest")]
-        print(*_busiest(machines, fleet.shape), *waits, *digest.together(digests), sep="\n", flush=True)
     finally:
         exchange.publish(shared / "judged", b"judged")
         time.sleep(4)  # For the others to hear of it.
     return met
 
 
+@contextmanager
+def _timed(what):
+    began = time.monotonic()
+    yield
+    print(f"{what} took {time.monotonic() - began:.0f} s.", flush=True)
+
+
+def _await_calm(cluster):
+    def left():
+        return sum((Counter(row) for row in cluster.sql(LEFT_OVER)), Counter())
+
+    with suppress(AssertionError):
+        wait_until(lambda: not left(), 180, every=2)
+    if still := left():
+        print(f"Earlier runs have left {still['rules']:,} rules, and overdue work on {still['files']:,} files.")
+
+
 def _await_all(hosts, shared, suffix, seconds):
     def missing():
+        for failure in shared.glob("*.failed"):
+            raise click.ClickException(f"{failure.stem} failed: {failure.read_text()}")
         return [host for host in hosts if not (shared / f"{host}.{suffix}").exists()]
 
     with suppress(AssertionError):
@@ -269,7 +349,7 @@ def _await_all(hosts, shared, suffix, seconds):
 def _busiest(machines, shape):
     busy = {host: sum(each.cpu.values()) / each.cores / shape.duration for host, each in machines.items()}
     yield "\nThe busiest machines:"
-    for host in sorted(busy, key=busy.get, reverse=True)[:16]:
+    for host in sorted(busy, key=busy.get, reverse=True)[:LISTED]:
         roles = sorted(machines[host].cpu.items(), key=lambda item: -item[1])[:4]
         cores = ", ".join(f"{role} {seconds / shape.duration:.1f}" for role, seconds in roles)
         yield f"{busy[host]:>9.0%}  {host}, of {machines[host].cores} cores: {cores}"
