@@ -9,6 +9,7 @@ import pytest
 
 from kestrel.catalogue.admin import drain_reports, draining, handover
 from kestrel.catalogue.audit import scrubbing
+from kestrel.catalogue.cells import tallies
 from kestrel.catalogue.grid import markers, settings
 from kestrel.catalogue.lifecycle import reports
 from kestrel.model.errors import NotFound, ServiceUnavailable
@@ -29,6 +30,8 @@ async def test_each_cell_scrubs_its_own_files_with_its_part_of_the_stores_budget
     for number, cell in enumerate((1, 2, 2, 2)):
         await world.upload(f"f{number}", "A", cell=cell)
     await world.advance(timedelta(days=2))
+    for rig in (*world.rigs, *world.rigs):
+        await tallies.exchange(rig.db)
     for rig in world.rigs:
         await rig.db.run(scrubbing.step)
     queued = await world.sql("SELECT unnest(files) FROM tasks WHERE job IN ('check', 'probe')")

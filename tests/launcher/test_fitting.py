@@ -8,6 +8,7 @@ import psutil
 import pytest
 
 from kestrel.launcher import fitting, local
+from kestrel.launcher.catalogues import Single
 from kestrel.launcher.deployment import deploy
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
@@ -106,6 +107,14 @@ def test_a_deployed_catalogue_has_connections_for_machines_of_any_size(machine, 
     assert [plan.processes_in(0)["api"] for plan in plans[3:]] == [min(cores, 32), 50]
     assert plans[1].sizing.connections == connections
     assert connections > CONNECTIONS_PER_PROCESS * sum(sum(plan.processes_in(0).values()) for plan in plans)
+
+
+def test_a_cells_connections_do_not_grow_with_the_cluster(machine):
+    machine(2)
+    servers = [Single(port=5000 + cell, password="") for cell in range(60)]
+    plan = Plan(api_urls=[], api_port=1, catalogue=servers[0], cells=servers[1:], directories=[59], roles=[])
+    plan.processes_elsewhere, plan.daemons_per_cell = 500, 7
+    assert [plan.sizing_of(cell).connections for cell in (0, 1, 59)] == [891, 391, 891]
 
 
 def test_up_starts_the_processes_that_fit(start_cluster):

@@ -20,6 +20,7 @@ MAY_READ_IT = {
     "restoring/mending.sql": "it orders the cells by how far they have come",
     "restoring/newer.sql": "an upload's URL expires by it",
     "views/feed.sql": "event ids are drawn from it after a restore",
+    "cells/bulletins.sql": "A bulletin's age is added to the time of day that it gives.",
     "views/measures.sql": "PostgreSQL's own statistics are by it",
 }
 ONE_CLOCK = "0420_one_clock.sql"

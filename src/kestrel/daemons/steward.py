@@ -7,12 +7,13 @@ from functools import partial
 
 import asyncpg
 
-from kestrel.catalogue.cells import following, lending, tallies
+from kestrel.catalogue.cells import bulletins, following, lending, tallies
 from kestrel.catalogue.db import verdicts
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.verdicts import Branch, Verdict
 from kestrel.catalogue.names import loads
 from kestrel.runner.context import Context
+from kestrel.runner.pace import PROMPT
 from kestrel.runner.process import together
 
 log = logging.getLogger(__name__)
@@ -28,8 +29,14 @@ async def main(context: Context) -> None:
         context.repeat(partial(tallies.exchange, context.db), every=EVERY),
         context.repeat(lending.Lender(context.db).renew_lapsed, every=EVERY),
         context.repeat(loads.Meter(context.db).report, every=loads.EVERY),
+        context.repeat(partial(post_bulletin, context), every=EVERY, woken_by=context.pulsed, patience=PROMPT),
         context.repeat(partial(following.trim, context.db), every=3600),
     )
+
+
+async def post_bulletin(context: Context) -> None:
+    if context.db.grid.cell and context.pulse:
+        context.visitors = await bulletins.post(context.db, context.pulse)
 
 
 async def settle_crossings(db: Database, seen: set[Branch | Verdict]) -> None:

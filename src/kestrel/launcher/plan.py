@@ -3,7 +3,7 @@
 import msgspec
 
 from kestrel.client.private_files import write_private
-from kestrel.launcher import belonging, fitting
+from kestrel.launcher import belonging, fitting, postgres
 from kestrel.launcher.catalogues import External, Lone, Replicated, Single
 from kestrel.launcher.contents import Founding
 from kestrel.launcher.directory import Directory
@@ -91,6 +91,10 @@ class Plan(msgspec.Struct, kw_only=True):
 
     @property
     def sizing(self) -> Sizing:
+        """Of cell 0. No other has higher limits."""
+        return self.sizing_of(0)
+
+    def sizing_of(self, cell: int) -> Sizing:
         options = self.options
         here = sum(self.processes_in(0, at_most=self.deployed).values())  # So that all nodes come to the same.
         connections = CONNECTIONS_PER_PROCESS * (here + self.processes_elsewhere)
@@ -98,6 +102,8 @@ class Plan(msgspec.Struct, kw_only=True):
             others = max(4, 1 << len(self.cells).bit_length()) - 1
             daemons = self.daemons_per_cell or sum(self.processes_in(1).values())
             connections += CONNECTIONS_PER_VISITOR * others * daemons
+            visitors = postgres.MOST_VISITORS_OF_HUB if cell in (0, *self.directories) else postgres.MOST_VISITORS
+            connections = min(connections, CONNECTIONS_PER_PROCESS * daemons + visitors)
         connections += options["catalogue.spare_connections"]
         cores = min(filter(None, (options["machine.cores"], fitting.cores_here())))  # No more memory than there is.
         return Sizing(
@@ -136,7 +142,7 @@ class Plan(msgspec.Struct, kw_only=True):
     def groups(self, directory: Directory) -> list[Group]:
         """By cell."""
         catalogues = [self.catalogue, *self.cells] if self.catalogue else []
-        return [Group(directory.at(cell), each, self.sizing) for cell, each in enumerate(catalogues)]
+        return [Group(directory.at(cell), each, self.sizing_of(cell)) for cell, each in enumerate(catalogues)]
 
     def database_url(self, directory: Directory) -> str:
         """Of the directory's cell."""

@@ -7,7 +7,6 @@ import os
 import signal
 import socket
 from collections.abc import Callable, Coroutine
-from functools import partial
 from pathlib import Path
 
 from kestrel.catalogue.db.transaction import Tx
@@ -67,27 +66,13 @@ async def attend(context: Context, main: Main, meanwhile: Main | None = None) ->
         finally:
             standing_in.cancel()
         log.info("started")
-        await together(context.wakeups.run(), context.repeat(lambda: _beat(context), every=workers.BEAT), main(context))
+        await together(context.wakeups.run(), context.repeat(lambda: beat(context), every=workers.BEAT), main(context))
     finally:
         with contextlib.suppress(ServiceUnavailable, TimeoutError):
             async with asyncio.timeout(1):
                 await context.db.peek(lambda tx: aside.put_all_down(tx, context.worker))
                 await context.db.peek(lambda tx: workers.leave(tx, context.worker))
         await context.close()
-
-
-async def attend_others(context: Context) -> None:
-    """For a process that works in every cell. It has a heartbeat and wake-ups in each, and knows which are silent."""
-    attended = {context.db.grid.cell}
-    async with asyncio.TaskGroup() as loops:
-        while True:
-            for cell in context.db.grid.cells.keys() - attended:
-                attended.add(cell)
-                there = context.at(cell)
-                loops.create_task(there.wakeups.run())
-                loops.create_task(there.repeat(partial(_beat, there), every=workers.BEAT))
-                loops.create_task(there.repeat(there.db.watch, every=workers.BEAT))
-            await asyncio.sleep(workers.BEAT)
 
 
 async def together(*loops: Coroutine[None, None, None]) -> None:
@@ -108,7 +93,7 @@ async def _await_catalogue(context: Context) -> None:
         try:
             await context.db.peek(lambda tx: _relieve_the_dead(tx, context.role))
             await context.hands.tidy(context.db)  # Before it takes up the work that they died of.
-            return await _beat(context)
+            return await beat(context)
         except ServiceUnavailable as error:
             log.warning("%s", error.message)
             await asyncio.sleep(0.5)
@@ -121,21 +106,22 @@ async def _relieve_the_dead(tx: Tx, role: str) -> None:
             await workers.leave(tx, worker)
 
 
-async def _beat(context: Context) -> None:
+async def beat(context: Context, *, counts: bool = True) -> None:
+    """A visitor's work `counts` only while no steward reports it."""
     who = context.worker, context.role, socket.gethostname(), os.getpid(), context.arrears, context.sightings.own()
     await context.db.keep_time()
-    busy = pressure.measure() if (own := context is context.own) else pressure.own
-    rates = context.db.tally.rates()
+    own = context is context.own
+    busy, rates = _effort(context) if counts else (0.0, (0.0, 0.0, 0.0))
     pulse = await context.db.peek(lambda tx: workers.beat(tx, *who, busy, context.failing, own=own, rates=rates))
-    context.worst_arrears = _with_other_cells(context, pulse.worst_arrears) if own else pulse.worst_arrears
-    context.presence.note_beat(pulse.wall)
-    context.sightings.note(pulse.reports)
-    await context.db.refresh_grid()
+    context.note_pulse(pulse)
+    if pulse.grid_version != context.db.grid.version:
+        await context.db.refresh_grid()
     if own:
         pressure.note(pulse.cores)
         context.calm.note((pulse.latest_event, context.db.grid.version))
 
 
-def _with_other_cells(context: Context, worst: dict[int, int]) -> dict[int, int]:
-    each = [worst, *(other.worst_arrears for other in context.others.values() if not other.db.silent)]
-    return dict(sorted(pair for arrears in each for pair in arrears.items()))
+def _effort(context: Context) -> tuple[float, tuple[float, float, float]]:
+    (commits, crossings, claims), more = context.db.tally.rates(), context.visitors
+    busy = pressure.measure() if context is context.own else pressure.own
+    return busy + more.cores, (commits + more.commits, crossings + more.crossings, claims)

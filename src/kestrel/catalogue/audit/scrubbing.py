@@ -47,7 +47,7 @@ async def step(tx: Tx) -> None:
 
 async def _parts_of_budgets(tx: Tx, ids: list[int]) -> dict[int, float]:
     """The cells divide a store's budget as they do its replicas."""
-    if not (others := await tx.elsewhere(lambda cell: stores.contents(cell, ids), leaving_out_silent=True)):
+    if not tx.grid.cells:
         return {}
     own = await stores.contents(tx, ids)
-    return {id_: own[id_][0] / max(1, sum(each[id_][0] for each in (own, *others.values()))) for id_ in ids}
+    return {id_: own[id_][0] / max(1, own[id_][0] + others) for id_, others in await tx.rows(SQL.elsewhere, ids)}

@@ -14,3 +14,6 @@ SELECT s.id FROM unnest($1::int[]) s (id) WHERE NOT EXISTS (
 
 -- name: move
 UPDATE scrubber SET after_file = $1, moved_at = catalogue_now();
+
+-- name: elsewhere
+SELECT store, files FROM stored_elsewhere WHERE store = ANY($1::int[]);

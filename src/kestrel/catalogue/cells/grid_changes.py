@@ -4,6 +4,7 @@ With one cell, each function here is just `Database.run`.
 """
 
 import asyncio
+from contextlib import suppress
 from functools import partial
 from typing import TypeVar
 
@@ -63,11 +64,16 @@ async def _first(db: Database) -> Database:
 
 
 async def _reaches(first: Database, cell: int, wanted: int) -> bool:
-    try:
-        await asyncio.wait_for(following.catch_up(first.cell(cell), first, wanted), database.CELL_PATIENCE)
-    except (TimeoutError, ServiceUnavailable):
-        return False
-    return True
+    """It waits for as long as a failover takes, which a read alone does not."""
+    with suppress(TimeoutError):
+        async with asyncio.timeout(database.CELL_PATIENCE):
+            while True:
+                with suppress(ServiceUnavailable):
+                    await following.catch_up(first.cell(cell), first, wanted)
+                    return True
+                if not first.cell(cell).silent:
+                    break
+    return False
 
 
 async def whole(tx: Tx, work: Work[T]) -> T:

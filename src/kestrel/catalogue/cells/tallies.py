@@ -12,10 +12,10 @@ async def exchange(db: Database) -> None:
     """The steward's step. It needs only cell 0, where a silent cell's last tally stands."""
     if db.grid.cells:
         own = await db.peek(_tallies)
-        others = await db.cell(0).peek(lambda tx: tx.rows(SQL.exchange, db.grid.cell, own))
-        await db.peek(lambda tx: tx.execute(SQL.keep, *([row[column] for row in others] for column in range(4))))
+        others = await db.cell(0).peek(lambda tx: tx.value(SQL.exchange, db.grid.cell, own))
+        await db.peek(lambda tx: tx.execute(SQL.keep, *([row[column] for row in others] for column in range(5))))
 
 
-async def _tallies(tx: Tx) -> list[tuple[int, int, int, int]]:
-    stored = [(store, used, written, 0) for store, used, written in await tx.rows(SQL.own)]
-    return stored + [(store, 0, 0, size) for store, size in (await room.awaited(tx)).items()]
+async def _tallies(tx: Tx) -> list[tuple[int, int, int, int, int]]:
+    stored = [(store, used, written, 0, files) for store, used, written, files in await tx.rows(SQL.own)]
+    return stored + [(store, 0, 0, size, 0) for store, size in (await room.awaited(tx)).items()]

@@ -19,7 +19,7 @@ import asyncpg
 
 from kestrel.catalogue.db import allowances, timekeeping, verdicts
 from kestrel.catalogue.db.across import CROSSING, Crossing
-from kestrel.catalogue.db.connections import BORROWER, Pool, for_everyone
+from kestrel.catalogue.db.connections import BORROWER, Pool, Silenced, for_everyone
 from kestrel.catalogue.db.directory import Directory
 from kestrel.catalogue.db.fences import FENCE, require_replicated
 from kestrel.catalogue.db.tally import Tally
@@ -44,6 +44,8 @@ GLANCE_DEADLINE = 2.5  # Less than the transaction that waits for it may be idle
 PATIENCE = 30.0  # How long a call waits for a catalogue that is away.
 CELL_PATIENCE = 10.0  # How long it waits for another cell, which may be failing over.
 SILENT_AFTER = 1.0  # Seconds without a commit.
+CUT_OFF_AFTER = 3.0  # The same, while the cell's steward says that it commits.
+READ_PATIENCE = 3.0  # How long a read waits for a cell that is known to be silent.
 # These share a message with BEGIN or COMMIT. Such a message is not prepared, so each would else be planned every time.
 PREPARED = """PREPARE fence AS {fence}; PREPARE grid_is (bigint) AS SELECT FROM grid_version WHERE version = $1;
     PREPARE confirm (text) AS SELECT confirm_charges(convert_from(decode($1, 'hex'), 'UTF8')::jsonb)"""
@@ -104,7 +106,8 @@ class Database:
         self.directory = Directory(self.reach, self.know_of, lambda: self.grid)
         self.tally = Tally()
         self._probe: asyncio.Future[tuple[bool | BaseException]] | None = None  # Slow crossings share it.
-        self.silent = False  # As `watch` has found.
+        self.vouched_for = False  # Its steward has lately said that it commits.
+        self._fences = 0
         self.url, self._size, self._own = url, size, True
         self._cells: dict[int, Database] = {}  # All the cells of one process share this.
 
@@ -116,8 +119,13 @@ class Database:
             self._cells.setdefault(self.grid.cell, self)
             self._cells[number] = other = self.beside(self.grid.cells[number])
             other.pool.on_estranged, other.send, other._cells = self.pool.on_estranged, self.send, self._cells
-            other.grid, other.pool.listed = self.grid.lent_to(number), True
+            other.grid, other.pool.listed, other.pool.visiting = self.grid.lent_to(number), True, True
         return self._cells[number]
+
+    @property
+    def silent(self) -> bool:
+        """As `watch` has found."""
+        return self.pool.silent
 
     @property
     def clock(self) -> CellClock:
@@ -131,14 +139,20 @@ class Database:
         return answers
 
     async def watch(self) -> None:
-        """Finds out whether the cell is `silent`. It waits in steps, so that a pause of our own does not count."""
+        """Finds out whether the cell is `silent`. It waits in steps, so that a pause of our own does not count.
+
+        Any other work that commits meanwhile shows that the cell is only slow, as with a new connection under load.
+        """
         async with asyncio.TaskGroup() as tasks:
             fence = tasks.create_task(self.await_fence())
             await self.allow_for_distance(fence)
-            for _ in range(4):
-                await asyncio.wait([fence], timeout=SILENT_AFTER / 4)
-            self.silent = not fence.done()
-        self.silent = False
+            quiet, step = 0.0, SILENT_AFTER / 4
+            while not fence.done():
+                self.pool.note_silence(quiet >= (CUT_OFF_AFTER if self.vouched_for else SILENT_AFTER))
+                fences = self._fences
+                await asyncio.wait([fence], timeout=step)
+                quiet = quiet + step if fences == self._fences else 0
+        self.pool.note_silence(False)
 
     async def allow_for_distance(self, fence: asyncio.Task[None]) -> None:
         """Before a fence's silence is timed."""
@@ -277,8 +291,7 @@ class Database:
         return ServiceUnavailable(f"Cell {self.grid.cell} of the catalogue {how}", cell=self.grid.cell)
 
     async def _persist(self, attempt: Callable[[], Awaitable[T | Exception]]) -> T:
-        give_up = time.monotonic() + PATIENCE
-        pause = 0.002
+        began, pause, silenced = time.monotonic(), 0.002, False
         while True:
             try:
                 outcome = await attempt()
@@ -292,7 +305,11 @@ class Database:
                 raise outcome
             if isinstance(outcome, Away):
                 await self._await_cell(outcome)
-            if time.monotonic() > give_up:
+            if isinstance(outcome, Silenced):  # The next try lets its borrower choose to wait.
+                if silenced and time.monotonic() - began > READ_PATIENCE:
+                    raise not_answering(self.grid.cell) from Away(self.grid.cell)
+                silenced = True
+            elif time.monotonic() - began > PATIENCE:
                 raise self._unavailable(f"is away or too busy: {outcome}. It is safe to try again.")
             await asyncio.sleep(random.uniform(0, pause))
             pause = min(2 * pause, 0.4)
@@ -341,7 +358,7 @@ class Database:
                             await crossing.roll_back()
                     else:
                         require_replicated(connection)
-                        committed = True
+                        committed, self._fences = True, self._fences + 1
                         whole = not (crossing and crossing.others) or await crossing.commit()
         except ConnectionError as error:
             if committing and not committed:
@@ -409,7 +426,7 @@ class Database:
                 await asyncio.sleep(0.2)
 
     async def _read(self, work: Work[T]) -> T | Exception:
-        async with self.pool.borrow(DEADLINE, repeatable=lambda: True) as connection:
+        async with self.pool.borrow(DEADLINE, repeatable=lambda: True, patient=False) as connection:
             tx = _Reading(connection, self.grid, self.name, self.glance)
             outcome: T | Exception
             try:
@@ -421,6 +438,7 @@ class Database:
                     raise
                 outcome = Retry()
             if tx.fenced or await self._is_current(connection, "EXECUTE fence", tx.grid):
+                self._fences += 1
                 return outcome
             await self._load_grid(connection, tx.grid)
             return Retry("the stores or settings keep changing")

@@ -75,11 +75,18 @@ class Lookout:
         self._url, self._on_change, self._settings = url, on_change, {"application_name": name}
         self._timelines: dict[Server, str] = {}  # Of the servers that say now that they are primary.
         self._primary: Server | None = None
-        self._era, self._began = 0, time.monotonic()
+        self._era = 0
         self._round_trips = deque[float](maxlen=5)
         self._found = asyncio.Event()
-        self._unheard, self._all_heard = set(servers_in(url)), asyncio.Event()
-        self._watching = [asyncio.create_task(self._watch(server)) for server in servers_in(url)]
+        self._watching: list[asyncio.Task[None]] = []
+        self.resume()
+
+    def resume(self) -> None:
+        """After `close`, it hears all servers anew. It still knows the latest era."""
+        if not self._watching:
+            self._timelines.clear()
+            self._began, self._unheard, self._all_heard = time.monotonic(), set(servers_in(self._url)), asyncio.Event()
+            self._watching = [asyncio.create_task(self._watch(server)) for server in servers_in(self._url)]
 
     @property
     def round_trip(self) -> float:
@@ -106,8 +113,8 @@ class Lookout:
         return await asyncio.wait_for(self._named(), CONNECT_TIMEOUT)
 
     def close(self) -> None:
-        for task in self._watching:
-            task.cancel()
+        while self._watching:
+            self._watching.pop().cancel()
 
     async def _watch(self, server: Server) -> None:
         while True:

@@ -14,7 +14,7 @@ ON CONFLICT (cell) DO UPDATE SET seen_at = excluded.seen_at, load = excluded.loa
 -- name: listed
 -- A disk is as `model.measures.Disk`.
 SELECT cell, load::text, seen_at < catalogue_now() - make_interval(secs => $1), room,
-    (SELECT coalesce(sum(claims), 0) FROM workers w WHERE w.seen_at > catalogue_now() - make_interval(secs => $1))
+    (SELECT coalesce(sum(claims), 0) FROM workers w WHERE w.seen_at > (SELECT catalogue_now() - make_interval(secs => $1)))
 FROM cell_loads LEFT JOIN (
     SELECT (disk ->> 4)::int AS cell, min((disk ->> 1)::bigint - (disk ->> 2)::bigint) AS room
     FROM machines, jsonb_array_elements(disks) disk WHERE seen_at > catalogue_now() - interval '1h' GROUP BY 1

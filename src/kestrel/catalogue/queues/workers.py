@@ -25,6 +25,7 @@ class Pulse(NamedTuple):
     worst_arrears: dict[int, int]  # Of any live worker.
     reports: dict[int, Report]  # Of every live mover, and of any other worker that doubts a store.
     cores: float  # That all live workers use.
+    grid_version: int
 
 
 async def beat(
@@ -43,13 +44,13 @@ async def beat(
 ) -> Pulse:
     """In the process's `own` cell, it also sets the time of day of its `clock`."""
     asked, own_time = steady(), time.time()  # noqa: TID251 (this machine's vote)
-    [(latest_event, now, worst, reports, skews, cores)] = await tx.rows(
+    [(latest_event, now, worst, reports, skews, cores, version)] = await tx.rows(
         SQL.beat, worker, role, host, pid, arrears, SILENCE, sightings or {}, own_time, busy, failing or {}, *rates
     )
     if own:
         clock.note(now.timestamp() + median_skew(skews), asked, steady())
     by_worker = {id_: Report(is_mover, _SIGHTINGS.decode(seen)) for id_, is_mover, seen in reports}
-    return Pulse(latest_event, now, dict(worst), by_worker, cores)
+    return Pulse(latest_event, now, dict(worst), by_worker, cores, version)
 
 
 async def neighbours(tx: Tx, role: str, host: str) -> dict[int, int]:

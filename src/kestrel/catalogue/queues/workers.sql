@@ -7,13 +7,14 @@ SET seen_at = catalogue_now(), arrears = excluded.arrears, sightings = excluded.
     failing = excluded.failing, commits = excluded.commits, crossings = excluded.crossings, claims = excluded.claims
 RETURNING pg_sequence_last_value('event_batches_last_id_seq'), wall_now(),
     ARRAY(SELECT (key::int, max(value::bigint)) FROM workers, jsonb_each(arrears)
-          WHERE seen_at > catalogue_now() - make_interval(secs => $6) GROUP BY key),
+          WHERE seen_at > (SELECT catalogue_now() - make_interval(secs => $6)) GROUP BY key),
     ARRAY(SELECT (id, role = 'mover', sightings::text) FROM workers
-          WHERE seen_at > catalogue_now() - make_interval(secs => $6) AND (role = 'mover' OR sightings <> '{}')),
+          WHERE seen_at > (SELECT catalogue_now() - make_interval(secs => $6)) AND (role = 'mover' OR sightings <> '{}')),
     -- A heartbeat that is held up on its way makes its clock seem behind, so a machine's vote is its highest.
     skew || ARRAY(SELECT max(skew) FROM workers
-          WHERE seen_at > catalogue_now() - make_interval(secs => $6) AND host <> $3 AND skew IS NOT NULL GROUP BY host),
-    (SELECT coalesce(sum(busy), 0) FROM workers WHERE seen_at > catalogue_now() - make_interval(secs => $6));
+          WHERE seen_at > (SELECT catalogue_now() - make_interval(secs => $6)) AND host <> $3 AND skew IS NOT NULL GROUP BY host),
+    (SELECT coalesce(sum(busy), 0) FROM workers WHERE seen_at > (SELECT catalogue_now() - make_interval(secs => $6))),
+    (SELECT version FROM grid_version);
 
 -- name: neighbours
 SELECT id, pid FROM workers WHERE role = $1 AND host = $2;

@@ -51,7 +51,8 @@ CREATE TABLE workers (
     -- With several cells: the transactions that it leads in this one each second, and those of them that cross.
     commits    double precision NOT NULL DEFAULT 0,
     crossings  double precision NOT NULL DEFAULT 0,
-    claims     double precision NOT NULL DEFAULT 0  -- The names that it is asked to make each second, in any cell.
+    claims     double precision NOT NULL DEFAULT 0,  -- The names that it is asked to make each second, in any cell.
+    led        jsonb NOT NULL DEFAULT '{}'  -- An API process's `commits` and `crossings` in each other cell.
 );
 
 -- Which mover writes to each store. A lease lasts as long as its mover's heartbeat.

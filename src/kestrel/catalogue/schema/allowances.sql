@@ -63,12 +63,39 @@ END $$;
 -- In cell 0: what each cell last said that it has at the stores, as rows of `stored_elsewhere`.
 CREATE TABLE store_tallies (cell integer PRIMARY KEY, tallies jsonb NOT NULL) WITH (fillfactor = 50);
 
+CREATE FUNCTION tallies_less(tallies jsonb, less jsonb) RETURNS jsonb LANGUAGE sql IMMUTABLE
+RETURN (
+    SELECT coalesce(jsonb_agg(sums), '[]') FROM (
+        SELECT jsonb_build_array((one -> 0)::int, sum(sign * (one -> 1)::bigint), sum(sign * (one -> 2)::bigint),
+            sum(sign * (one -> 3)::bigint), sum(sign * (one -> 4)::bigint)) AS sums
+        FROM (SELECT 1, jsonb_array_elements(tallies) UNION ALL SELECT -1, jsonb_array_elements(less)) every (sign, one)
+        GROUP BY (one -> 0)::int) stores
+    WHERE sums - 0 <> '[0, 0, 0, 0]');
+
+-- Returns the sums of the other cells. Row -1 has those of all, so that this takes no longer with more cells.
+CREATE FUNCTION exchange_tallies(own integer, latest jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+    whole jsonb;
+    was jsonb;
+BEGIN
+    PERFORM set_config('synchronous_commit', 'off', true);
+    INSERT INTO store_tallies VALUES (-1, '[]'), (own, '[]') ON CONFLICT DO NOTHING;
+    SELECT tallies INTO whole FROM store_tallies WHERE cell = -1 FOR UPDATE;
+    SELECT tallies INTO was FROM store_tallies WHERE cell = own;
+    IF latest <> was THEN
+        UPDATE store_tallies SET tallies = CASE cell WHEN own THEN latest ELSE tallies_less(whole || latest, was) END
+        WHERE cell IN (-1, own);
+    END IF;
+    RETURN tallies_less(whole, was);
+END $$;
+
 -- The sums of the other cells' tallies, some seconds old. They guide choices, and no promise rests on them.
 CREATE TABLE stored_elsewhere (
     store   integer PRIMARY KEY,
     used    bigint NOT NULL,
     written bigint NOT NULL,  -- Of those bytes, the ones that are not merely on their way.
-    awaited bigint NOT NULL  -- Copies that rules have chosen it for, and have yet to make.
+    awaited bigint NOT NULL,  -- Copies that rules have chosen it for, and have yet to make.
+    files   bigint NOT NULL DEFAULT 0
 ) WITH (fillfactor = 30);
 
 -- In cell 0: what each process needs of the things that all cells share by turns, such as a store's slots, and may use.

@@ -20,7 +20,7 @@ def measures(first: Measures, others: Mapping[int, Measures | None], joint: Surv
         first,
         cells={0: first, **others},
         grid=grid([one.grid for one in all_]),
-        # An API process has a heartbeat in every cell.
+        # An API process may have a heartbeat in any cell.
         workers=[worker for one in all_ for worker in one.workers if worker.role != "api" or not worker.cell],
         queues=folded((one.queues for one in all_), "job", files=sum, bytes=sum, oldest_seconds=max),
         failing=folded((one.failing for one in all_), "job store blamed", files=sum),
