@@ -1,7 +1,7 @@
 """The cluster's state as Prometheus gauges. All come from the catalogue, so every API process gives the same."""
 
 from collections import Counter
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 
 from prometheus_client.core import GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
@@ -23,9 +23,9 @@ _NO_TOTALS = {
 
 
 class Gauges(Collector):
-    def __init__(self, measures: Measures | None) -> None:
+    def __init__(self, measures: Measures | None, totals: Sequence[Metric] = ()) -> None:
         """None if the catalogue did not answer."""
-        self._measures = measures
+        self._measures, self._totals = measures, totals
 
     def collect(self) -> Iterator[Metric]:
         yield _by("version", "build_info", "The version of the API process that answered.", {kestrel.__version__: 1})
@@ -35,6 +35,7 @@ class Gauges(Collector):
                 for metric in group(self._measures):
                     if not self._measures.silent or group is _cells or metric.name in _NO_TOTALS:
                         yield metric
+            yield from () if self._measures.silent else self._totals
 
 
 def _gauge(name: str, meaning: str, value: float) -> Metric:

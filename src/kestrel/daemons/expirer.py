@@ -1,13 +1,14 @@
 """The expirer: ends the rules whose time has come, carries out erasures and drains, and trims history.
 
-It also folds the stores' lists of files, and sends the cell's events to the webhooks.
+It also folds the stores' lists of files, keeps the accounts, and sends the cell's events to the webhooks.
 """
 
 import asyncio
 from collections.abc import Awaitable, Callable, Coroutine
 from functools import partial
-from typing import Any
+from typing import Any, get_args
 
+from kestrel.catalogue.accounting import counting
 from kestrel.catalogue.admin import draining
 from kestrel.catalogue.audit import following
 from kestrel.catalogue.copies import by_store
@@ -16,16 +17,20 @@ from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import erasing
 from kestrel.catalogue.lifecycle import write_offs
+from kestrel.catalogue.names import reads
 from kestrel.catalogue.policy import former_locks, keepers, revision, rules
 from kestrel.catalogue.queues import steps
 from kestrel.catalogue.queues.aside import WHOLE, Kind, Share
 from kestrel.catalogue.queues.steps import Step
 from kestrel.catalogue.views import feed, history
+from kestrel.model.accounting import Holder
 from kestrel.model.settings import DELETION_PAUSED, HISTORY_KEEP
 from kestrel.runner.context import Context
 from kestrel.runner.process import together
 from kestrel.runner.retrying import retry_set_aside
 from kestrel.runner.webhooks import Sender
+
+DATASETS_A_SECOND, LONGEST_GATHERING = 300, 120.0
 
 
 def unless_paused(name: str, kind: Kind, work: Callable[[Tx, Share], Awaitable[bool]]) -> Step:
@@ -64,6 +69,15 @@ async def trim_tries(db: Database) -> None:
     await db.run(lambda tx: tries.forget(tx, tx.grid[HISTORY_KEEP]), long=True)
 
 
+async def fold_reads(db: Database) -> None:
+    """The more datasets are being read, the longer their notes gather, so that each row is written less often."""
+    written, more = 0, await db.peek(reads.any_noted)
+    while more:
+        datasets, more = await db.run(reads.fold)
+        written += datasets
+    await asyncio.sleep(min(written / DATASETS_A_SECOND, LONGEST_GATHERING))
+
+
 async def end_moves(db: Database, share: Share = WHOLE) -> None:
     after = 0
     while after := await db.run(partial(draining.end_moves, after=after, share=share)):
@@ -91,6 +105,9 @@ async def main(context: Context) -> None:
         poll(partial(by_store.fold, context.db), every=3),
         poll(partial(following.end_if_unused, context.db), every=10),
         poll(partial(trim_events, context.db), every=1),
+        poll(partial(fold_reads, context.db), every=2),
+        *(poll(partial(counting.count_if_due, context.db, kind), every=5) for kind in get_args(Holder)),
+        poll(partial(context.db.run, counting.trim, long=True), every=6 * 3600),
         poll(partial(trim_tries, context.db), every=3600),
         poll(partial(trim_findings, context.db), every=3600),
     )

@@ -177,6 +177,13 @@ BIRTHS = _define(
 )
 
 HISTORY_KEEP = _define("history.keep", "90d", read_duration, "How long events stay in the feed and the history.")
+USAGE_KEEP = _define("usage.keep", "730d", read_duration, "How long the daily figures of usage and traffic are kept.")
+METRICS_NAMES = _define(
+    "metrics.names",
+    "0",
+    lambda text: 0 if text.strip() == "0" else min(parse_positive(text), 10_000),
+    "How many of the largest accounts and scopes /metrics names, up to 10,000. It can be read without signing in.",
+)
 DRAIN_WINDOW = _define("drain.window", "200000", parse_positive, "Last copies that drains may be moving at once.")
 
 AUDIT_GRACE = _define("audit.grace", "3d", read_duration, "How long a dump waits, and how far apart two must be.")

@@ -49,6 +49,7 @@ class Listed(Struct, gc=False):
     replicas: Sequence[ListedReplica]
     parents: Sequence[Did] = ()  # Those of the collections asked for that hold it.
     events: int | None = None  # Only in a listing without replicas.
+    datasets: builtins.bytes = b""  # Packed. Only in a listing with replicas.
 
 
 class Found(NamedTuple):
@@ -64,10 +65,11 @@ async def by_name(tx: Tx, calls: list[list[Did]]) -> list[Found]:
     askers = [answer for answer, names in zip(found, calls, strict=True) for _ in names]
     asked = [name for names in calls for name in names]
     rows = await tx.last_rows(SQL.named, [did.scope for did in asked], [did.name for did in asked])
-    for position, kind, id_, scope, name, size, adler32, md5, guid, packed, paths, hidden in rows:
+    for position, kind, id_, scope, name, size, adler32, md5, guid, packed, paths, hidden, datasets in rows:
         if kind == "file":
             replicas = _listed(packed, paths, hidden)
-            askers[position - 1].files.append(Listed(id_, scope, name, size, adler32, md5, guid, replicas))
+            file = Listed(id_, scope, name, size, adler32, md5, guid, replicas, (), None, datasets)
+            askers[position - 1].files.append(file)
         else:
             askers[position - 1].collections[id_] = Did(scope, name)
     return found
@@ -189,7 +191,8 @@ async def _read_window(
 async def _read_page(tx: Tx, ids: list[int], with_replicas: bool) -> list[Listed]:
     rows = await tx.rows(SQL.page, ids, not with_replicas)
     stored = await tx.last_rows(SQL.replicas_of, ids) if with_replicas else ()
-    replicas = {id_: _listed(*columns) for id_, *columns in stored}
+    replicas = {id_: _listed(packed, paths, hidden) for id_, packed, paths, hidden, _ in stored}
+    datasets = {row[0]: row[4] for row in stored}
     return [
         Listed(
             id_,
@@ -202,6 +205,7 @@ async def _read_page(tx: Tx, ids: list[int], with_replicas: bool) -> list[Listed
             replicas.get(id_, ()),
             (),
             None if events is None else int(events),
+            datasets.get(id_, b""),
         )
         for id_, scope, name, size, adler32, md5, guid, events in rows
     ]

@@ -1,5 +1,5 @@
 -- name: named
-SELECT wanted.n, d.kind, d.id, d.scope, d.name, d.bytes, d.adler32, d.md5, d.guid, f.replicas, f.paths, f.hidden
+SELECT wanted.n, d.kind, d.id, d.scope, d.name, d.bytes, d.adler32, d.md5, d.guid, f.replicas, f.paths, f.hidden, f.datasets
 FROM unnest($1::text[], $2::text[]) WITH ORDINALITY wanted (scope, name, n) JOIN names d USING (scope, name)
 LEFT JOIN listed_replicas f ON f.file = d.id;
 
@@ -33,7 +33,7 @@ FROM dids
 WHERE id = ANY($1::bigint[]) AND state::text IN ('provisional', 'registered') ORDER BY id;
 
 -- name: replicas_of
-SELECT file, replicas, paths, hidden FROM listed_replicas WHERE file = ANY($1::bigint[]);
+SELECT file, replicas, paths, hidden, datasets FROM listed_replicas WHERE file = ANY($1::bigint[]);
 
 -- name: wanted
 SELECT DISTINCT file, store FROM locks WHERE file = ANY($1::bigint[]) AND store > 0 AND NOT leaving;

@@ -70,6 +70,11 @@ _COLUMNS: dict[str, tuple[str, Callable[[str], object]]] = {
     "is_open": ("(SELECT open FROM collections WHERE id = d.id)", parse_flag),
     "monotonic": ("(SELECT monotonic FROM collections WHERE id = d.id)", parse_flag),
 }
+# Datasets have these. They are free keys too, and one that was set takes their place.
+_OF_READS: dict[str, tuple[str, Callable[[str], object]]] = {
+    "access_cnt": ("coalesce((SELECT reads FROM dataset_reads WHERE dataset = d.id), 0)::numeric", _number),
+    "accessed_at": ("(SELECT read_at FROM dataset_reads WHERE dataset = d.id)", _date),
+}
 
 
 class Search(NamedTuple):
@@ -83,6 +88,12 @@ class Search(NamedTuple):
         """All that can match, if each alternative spells out a name."""
         names = [next((one.value for one in conditions if _is_a_name(one)), None) for conditions in self.alternatives]
         return [] if self.recursive or None in names else [Did(self.scope, name or "") for name in names]
+
+    @property
+    def keys_of_reads(self) -> set[str]:
+        """None if no dataset can match."""
+        kinds = {one.value.lower() for conditions in self.alternatives for one in conditions if one.key == "type"}
+        return set() if (kinds or {self.kind.lower()}) <= {"file", "container"} else set(_OF_READS)
 
 
 class Hit(Struct, gc=False):
@@ -148,17 +159,27 @@ class _Statement:
             return f"d.owner IN (SELECT id FROM accounts a WHERE {self._text('a.name', one)})"
         if one.key in _COLUMNS:
             column, parse = _COLUMNS[one.key]
-            try:
-                value = parse(one.value)
-                given = self._given(self._grid.timeline.from_wall(value) if isinstance(value, datetime) else value)
-            except (ValueError, ArithmeticError):
-                raise InvalidObject(f"{one.value[:100]!r} cannot be a value of {one.key}.") from None
+            value, given = self._parsed(one, parse)
             test = f"{column} {one.relation} {given}"
             if one.key != "created_at":
                 return test
             in_rucio = f"created_at {one.relation} {self._given(value)}"
             return f"coalesce((SELECT {in_rucio} FROM imported_dids WHERE did = d.id), {test})"
+        if one.key in self._search.keys_of_reads:
+            column, parse = _OF_READS[one.key]
+            own = (
+                f"SELECT ({self._value(one)}) IS TRUE FROM metadata m WHERE did = d.id AND key = {self._given(one.key)}"
+            )
+            return f"coalesce(({own}), d.kind = 'dataset' AND {column} {one.relation} {self._parsed(one, parse)[1]})"
         return f"d.id IN (SELECT did FROM metadata m WHERE m.key = {self._given(one.key)} AND {self._value(one)})"
+
+    def _parsed(self, one: Condition, parse: Callable[[str], object]) -> tuple[object, str]:
+        """The value, and its parameter."""
+        try:
+            value = parse(one.value)
+            return value, self._given(self._grid.timeline.from_wall(value) if isinstance(value, datetime) else value)
+        except (ValueError, ArithmeticError):
+            raise InvalidObject(f"{one.value[:100]!r} cannot be a value of {one.key}.") from None
 
     def _value(self, one: Condition) -> str:
         """Order is by number wherever both sides read as one. But text equals only itself: version 1.1 is not 1.10."""

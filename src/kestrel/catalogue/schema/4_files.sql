@@ -240,7 +240,8 @@ SELECT file, replicas,
         END AS paths,
     -- The least file is asked for once, and spares most probes.
     CASE WHEN file >= (SELECT min(file) FROM outages)
-        THEN ARRAY(SELECT incarnation FROM outages o WHERE o.file = f.file AND until > catalogue_now()) END AS hidden
+        THEN ARRAY(SELECT incarnation FROM outages o WHERE o.file = f.file AND until > catalogue_now()) END AS hidden,
+    datasets
 FROM file_states f;
 
 -- One row of columns, on which both ends spend less than on a row for each file.

@@ -85,7 +85,8 @@ CREATE TABLE link_totals (
     bytes       bigint NOT NULL,
     failed      bigint NOT NULL,
     error       text,  -- The last one.
-    PRIMARY KEY (bucket, source, destination)
+    activity    text NOT NULL DEFAULT '',
+    PRIMARY KEY (bucket, source, destination, activity)
 ) WITH (fillfactor = 70);
 
 -- The requests that are open at tape stores. Each pins files in a buffer until it is ended, whatever becomes of its task.

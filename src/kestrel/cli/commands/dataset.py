@@ -46,6 +46,7 @@ def show(did: Did) -> None:
     client = connect()
     found = client.get(route("dids", *did), dynamic_depth="FILE")
     held = client.get(route("replicas", *did, "datasets")) if found["type"] == "DATASET" else []
+    read = client.get(route("v1", "collections", *did, "reads")) if found["type"] == "DATASET" else {}
     result = {
         "did": str(did),
         "type": found["type"],
@@ -54,6 +55,8 @@ def show(did: Did) -> None:
         "files": found["length"],
         "bytes": found["bytes"],
         "at_most": found.get("at_most", False),
+        "reads": read.get("reads"),
+        "read_at": read.get("read_at"),
         "stores": {one["rse"]: one["available_length"] for one in held},
         "rules": list(client.rules(did)),
         "erasures": client.get("/v1/erasures", did=str(did)),
@@ -69,6 +72,8 @@ def _describe(found: dict[str, Any]) -> None:
             "Open": found["open"],
             "Files": f"at most {found['files']:,}" if found["at_most"] else found["files"],
             "Size": "at most " * found["at_most"] + output.size(found["bytes"]),
+            "Reads": found["reads"],
+            "Last read": output.when(found["read_at"]),
         }
     )
     if found["stores"]:

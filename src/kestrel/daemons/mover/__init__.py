@@ -126,6 +126,7 @@ class Mover:
             trickles.readings.close()
             self._copier.close()
             self._recalls.close()
+            await outcomes.close()
 
 
 async def main(context: Context) -> None:

@@ -135,7 +135,7 @@ class Copier:
         if mishap:
             raise await self._give_up(copy, file, source, replica, mishap)
         self._scheduler.succeeded(copy, file.bytes, now := time.monotonic())
-        self._outcomes.succeeded(lane, file.bytes, now)
+        self._outcomes.succeeded(copy, file.bytes, now)
         detail = f"from {stores[lane.source].name}"
         if not await self._writer.record(copy, replica, Ending.VERIFIED, detail, source):
             await strays.hand_to_reaper(self._context, file, replica)
@@ -188,7 +188,7 @@ class Copier:
     def _blame(self, copy: Copy, mishap: Mishap) -> None:
         if mishap.side not in (None, Side.FILE) and not mishap.unfit:
             self._scheduler.failed(copy, time.monotonic())
-        self._outcomes.failed(copy.lane, copy.file, mishap)
+        self._outcomes.failed(copy, mishap)
 
     async def _pull(
         self, copy: Copy, file: File, source: Replica, replica: Replica, token: Permit | None

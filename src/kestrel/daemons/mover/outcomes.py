@@ -5,16 +5,20 @@ import logging
 import time
 from collections import Counter, defaultdict
 from collections.abc import Collection
+from contextlib import suppress
 from enum import Enum, auto
 from functools import partial
 from typing import NamedTuple
 
+from kestrel.catalogue.db.outbox import Outbox
 from kestrel.catalogue.queues import health, traffic
 from kestrel.catalogue.queues.health import Direction
 from kestrel.catalogue.queues.traffic import Totals
 from kestrel.daemons.mover.link_breakers import LinkBreakers
 from kestrel.decisions.breakers import CONVINCING, REMEMBERED, Evidence
-from kestrel.decisions.scheduling.lanes import Lane
+from kestrel.decisions.scheduling.lanes import Copy, Lane
+from kestrel.model.errors import ServiceUnavailable
+from kestrel.model.rules import DEFAULT_ACTIVITY
 from kestrel.runner.context import Context
 
 log = logging.getLogger(__name__)
@@ -49,7 +53,7 @@ class Outcomes:
         self.copied: Counter[int] = Counter()  # By destination, until the load is next published.
         self.news = asyncio.Event()
         self.links = LinkBreakers(context)
-        self._totals: dict[tuple[int, int], Totals] = defaultdict(Totals)
+        self._carried: Outbox[dict[traffic.Key, Totals]] = Outbox(lambda: defaultdict(Totals), traffic.add)
         self._evidence: dict[tuple[int, Direction], Evidence] = {}
         self._complaints: dict[tuple[int, Direction], str] = {}
 
@@ -57,8 +61,13 @@ class Outcomes:
         self._breakers.heard_of(lane.source, now)
         self._breakers.heard(lane.store, now)
 
-    def succeeded(self, lane: Lane, size: int, now: float) -> None:
-        totals = self._totals[lane.source, lane.store]
+    def _totals(self, copy: Copy) -> Totals:
+        rule = copy.task.flow.standing
+        activity = rule.activity[: traffic.LONGEST_ACTIVITY] if rule and rule.activity else DEFAULT_ACTIVITY
+        return self._carried.gathered[copy.lane.source, copy.lane.store, activity]
+
+    def succeeded(self, copy: Copy, size: int, now: float) -> None:
+        lane, totals = copy.lane, self._totals(copy)
         totals.files += 1
         totals.bytes += size
         self.copied[lane.store] += 1
@@ -69,10 +78,10 @@ class Outcomes:
                 if evidence := self._evidence.get(end):
                     evidence.succeeded()
 
-    def failed(self, lane: Lane, file: int, mishap: Mishap) -> None:
+    def failed(self, copy: Copy, mishap: Mishap) -> None:
         if mishap.side in (None, Side.BUSY):
             return
-        now, totals = time.monotonic(), self._totals[lane.source, lane.store]
+        now, lane, file, totals = time.monotonic(), copy.lane, copy.file, self._totals(copy)
         totals.failed += 1
         totals.error = mishap.text
         if mishap.unfit:
@@ -123,6 +132,8 @@ class Outcomes:
             del self._evidence[id_, direction]
 
     async def publish(self) -> None:
-        totals, self._totals = self._totals, defaultdict(Totals)
-        if totals:
-            await self._db.run(lambda tx: traffic.add(tx, totals))
+        await self._carried.send(self._db)
+
+    async def close(self) -> None:
+        with suppress(TimeoutError, ServiceUnavailable):
+            await asyncio.wait_for(self.publish(), 1)

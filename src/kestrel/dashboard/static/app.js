@@ -16,9 +16,10 @@ import { rule, rules } from "./views/rules.js";
 import { signInForm } from "./views/sign-in.js";
 import { store, stores } from "./views/stores.js";
 import { transfers } from "./views/transfers.js";
+import { usage } from "./views/usage.js";
 
 const VIEWS = new Map(Object.entries({
-  "": overview, rules, rule, transfers, stores, store, datasets, dataset, quotas, findings, "new-rule": newRule,
+  "": overview, rules, rule, transfers, stores, store, datasets, dataset, quotas, usage, findings, "new-rule": newRule,
 }));
 const REFRESH_MS = 4000;
 const LATE_MS = 6000; // After it was due to be renewed.

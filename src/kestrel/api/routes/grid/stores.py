@@ -10,12 +10,14 @@ from kestrel.api.call import Call
 from kestrel.api.inputs import refuse_options
 from kestrel.api.rucio_forms import rucio_date, rucio_id
 from kestrel.api.table import Input, Who, route
+from kestrel.catalogue.accounting import reports
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import addresses, store_removal, stores
 from kestrel.catalogue.views import measures
 from kestrel.model import read_urls
 from kestrel.model.errors import Duplicate, NotFound, UnsupportedOperation
 from kestrel.model.stores import Store
+from kestrel.model.sums import folded
 from kestrel.net.clock import clock
 
 # With this profile the client asks us for each path and for a signed URL, and writes straight to the final name.
@@ -98,6 +100,14 @@ class ProtocolFilter(Input):
 
 class UsageFilter(Input):
     source: str = "rucio"
+    per_account: bool = False
+
+
+class AccountUsage(msgspec.Struct):
+    account: str
+    files: int
+    used: int
+    percentage: float = 0  # Of the store's. Accounts that lock the same replicas add up to over 100.
 
 
 class RseUsage(msgspec.Struct):
@@ -108,6 +118,7 @@ class RseUsage(msgspec.Struct):
     free: int | None
     total: int
     updated_at: str | None
+    account_usages: list[AccountUsage] | msgspec.UnsetType = msgspec.UNSET
 
 
 def _protocols(store: Store) -> list[Protocol]:
@@ -264,4 +275,10 @@ async def show_rse_usage(call: Call, rse: str, query: UsageFilter) -> AsyncItera
     files, _, used = map(sum, zip(*each, strict=True))
     free = None if store.limit is None else store.limit - used
     usage = RseUsage(rse, "rucio", files, used, free, store.limit or used, rucio_date(clock.now()))
+    if query.per_account:
+        cells = await call.everywhere(lambda tx: reports.accounts_at(tx, store.id))
+        paying = folded(([AccountUsage(*row) for row in own] for own in cells), "account", files=sum, used=sum)
+        for one in paying:
+            one.percentage = round(100 * one.used / used, 2) if used else 0
+        usage.account_usages = sorted(paying, key=lambda one: (-one.used, one.account))
     yield [usage] if query.source == usage.source else []

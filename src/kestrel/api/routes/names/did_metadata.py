@@ -16,7 +16,7 @@ from kestrel.api.subjects import DESCRIPTIONS, date_made
 from kestrel.api.table import Input, Who, nothing, route
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import erasures
-from kestrel.catalogue.names import dids, homes, listings, metadata
+from kestrel.catalogue.names import dids, homes, listings, metadata, reads
 from kestrel.catalogue.names.dids import Author
 from kestrel.model.cells import home_of
 from kestrel.model.errors import DataIdentifierNotFound, InvalidObject
@@ -91,6 +91,13 @@ _OWN: Merged[int, tuple[Metadata, datetime | None]] = Merged(_own, writes=False,
 
 
 _EVENTS: Merged[int, int | None] = Merged(metadata.events_in, writes=False, cell_of=home_of)
+_READS: Merged[int, reads.Reads] = Merged(reads.of, writes=False, cell_of=home_of)
+
+
+async def _reads_of(call: Call, described: list[listings.Description]) -> dict[int, Metadata]:
+    ids = [one.id for one in described if one.type == "DATASET"]
+    found = zip(ids, await _READS.together(call, ids), strict=True) if ids else ()
+    return {id_: {"access_cnt": one.reads, "accessed_at": rucio_date(one.read_at)} for id_, one in found}
 
 
 async def _events_in(call: Call, described: list[listings.Description]) -> dict[int, int | None]:
@@ -109,9 +116,13 @@ async def _shown(call: Call, described: list[listings.Description], plugin: Plug
     own = await _OWN.together(call, [one.id for one in described])
     if plugin == "JSON":
         return [values for values, _ in own]
-    events = await _events_in(call, described)
+    events, read = await _events_in(call, described), await _reads_of(call, described)
     return [
-        {"events": events.get(one.id)} | values | _columns(one) | {"expired_at": rucio_date(expiry)}
+        {"events": events.get(one.id)}
+        | read.get(one.id, {})
+        | values
+        | _columns(one)
+        | {"expired_at": rucio_date(expiry)}
         for one, (values, expiry) in zip(described, own, strict=True)
     ]
 

@@ -28,6 +28,7 @@ async def search_dids(call: Call, scope: str, query: SearchQuery) -> AsyncIterat
     """
     wanted = search.Search(scope, query.type, _alternatives(query.filters), query.recursive)
     columns = {one.key for conditions in wanted.alternatives for one in conditions} & KEPT_BY_RUCIO
+    columns -= wanted.keys_of_reads
     if unknown := columns and columns.difference(*await call.everywhere(lambda tx: metadata.keys_in_use(tx, columns))):
         raise UnsupportedOperation(f"Kestrel does not keep {min(unknown)!r} as Rucio does, and no data has that key.")
     named = call.grid.cells and wanted.only_names

@@ -5,6 +5,7 @@ import time
 
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
+from kestrel.api import accounting
 from kestrel.api.call import Call
 from kestrel.api.gauges import Gauges
 from kestrel.api.measuring import Measurer
@@ -22,14 +23,16 @@ LONGEST_REUSE = 15.0
 class Exposition:
     """Anyone may ask, so an answer is reused for ten times as long as it took to make."""
 
-    def __init__(self, _context: Context) -> None:
+    def __init__(self, context: Context) -> None:
+        self._db = context.db
         self._making = asyncio.Lock()
         self._text, self._stale_at = b"", 0.0
 
     async def text(self, measurer: Measurer) -> bytes:
         async with self._making:
             if (started := time.monotonic()) >= self._stale_at:
-                self._text = await asyncio.to_thread(generate_latest, Gauges(await _measure(measurer)))
+                gauges = Gauges(*await asyncio.gather(_measure(measurer), accounting.gauges(self._db)))
+                self._text = await asyncio.to_thread(generate_latest, gauges)
                 now = time.monotonic()
                 self._stale_at = now + min(max(FRESH, 10 * (now - started)), LONGEST_REUSE)
             return self._text
@@ -44,6 +47,6 @@ async def _measure(measurer: Measurer) -> Measures | None:
 
 @route("GET", "/metrics", Who.PUBLIC, reply=str)
 async def metrics(call: Call) -> Response:
-    """The whole cluster's, whichever process answers. They name stores, but no account or file."""
+    """The whole cluster's, whichever process answers. Only `metrics.names` makes them name accounts or scopes."""
     text = await call.shared(Exposition).text(call.shared(Measurer))
     return Response(body=text, headers={"Content-Type": CONTENT_TYPE_LATEST})

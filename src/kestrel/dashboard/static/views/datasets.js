@@ -105,10 +105,11 @@ export async function dataset({ did = "" }) {
   const [found, { rules }] = await Promise.all([
     get(route("dids", ...parts), { dynamic_depth: "FILE" }), get("/v1/overview/rules", { state: "all", did }),
   ]);
-  const [lost, erasing, { warning, places }] = await Promise.all([
+  const [lost, erasing, { warning, places }, read] = await Promise.all([
     found.type !== "FILE" && lossesIn(did),
     erasures(did),
     found.type === "FILE" ? whereFileIs(parts) : found.type === "DATASET" ? whereDatasetIs(parts, found.length) : {},
+    found.type === "DATASET" && get(route("v1", "collections", ...parts, "reads")),
   ]);
   const body = [
     title(did, badge(found.type), h("a.button.end", { href: address("new-rule", { did }) }, "Add a rule")),
@@ -119,6 +120,7 @@ export async function dataset({ did = "" }) {
         Owner: found.account,
         Size: `${found.at_most ? "at most " : ""}${plural(found.length, "file")}, ${size(found.bytes)}`,
         State: found.type !== "FILE" && (found.open ? "open: more may join it" : "closed"),
+        Reads: read && (read.reads ? `${count(read.reads)}, the last ${when(read.read_at)}` : "none"),
       })),
       places && card("Where it is", null, places)),
     card("Rules", null, ruleTable(rules, "It has no rule of its own.")),

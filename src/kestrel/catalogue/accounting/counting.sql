@@ -1,0 +1,73 @@
+-- name: claim
+UPDATE usage_counts SET due = catalogue_now() + $2::interval
+WHERE kind = (SELECT kind FROM usage_counts WHERE kind = $1 AND due <= catalogue_now() FOR UPDATE SKIP LOCKED) RETURNING true;
+
+-- name: keep_claim
+UPDATE usage_counts SET due = greatest(due, catalogue_now() + $2::interval) WHERE kind = $1;
+
+-- name: page
+-- Opens the next three statements: about $2 counters of each of the kinds $3, of whole subjects after $1. Each of them
+-- gives at least one row, with the last subject, or NULL if none follows. One subject's are read at one instant.
+WITH edge AS MATERIALIZED (
+    SELECT min((SELECT subject FROM counters WHERE kind = wanted AND subject > $1 ORDER BY subject OFFSET $2 LIMIT 1)) AS last
+    FROM unnest($3::counter_kind[]) wanted),
+page AS (
+    SELECT c.* FROM unnest($3) wanted, LATERAL (
+        SELECT * FROM counters
+        WHERE kind = wanted AND subject > $1 AND subject <= (SELECT coalesce(last, 9223372036854775807) FROM edge) OFFSET 0) c)
+
+-- name: of_stores
+-- As `kestrel store list` has them: the available replicas, and the room that all take.
+SELECT last, name, name, files, bytes FROM edge LEFT JOIN (
+    SELECT (SELECT name FROM stores WHERE id = subject), coalesce(sum(files) FILTER (WHERE part = 0), 0)::bigint AS files,
+        coalesce(sum(bytes) FILTER (WHERE part <> 3), 0)::bigint AS bytes
+    FROM page GROUP BY subject) found ON true;
+
+-- name: of_accounts
+SELECT * FROM edge LEFT JOIN (
+    SELECT (SELECT name FROM stores WHERE id = part) AS store, (SELECT name FROM accounts WHERE id = subject),
+        sum(files)::bigint AS files, sum(bytes)::bigint AS bytes
+    FROM page WHERE (files, bytes) <> (0, 0) GROUP BY subject, part) found ON true;
+
+-- name: of_datasets
+SELECT * FROM edge LEFT JOIN (
+    SELECT (SELECT name FROM stores WHERE id = part) AS store, scope, sum(files)::bigint AS files, sum(bytes)::bigint AS bytes
+    FROM (SELECT part, (SELECT scope FROM dids WHERE id = subject), sum(files) AS files, sum(bytes) AS bytes
+          FROM page GROUP BY subject, part HAVING sum(files) > 0) datasets
+    GROUP BY part, scope) found ON true;
+
+-- name: of_lone_files
+-- Likewise for the files that are in no dataset. They are found by their rules.
+WITH edge AS MATERIALIZED (SELECT (SELECT did FROM rules WHERE NOT ended AND did > $1 ORDER BY did OFFSET $2 LIMIT 1) AS last),
+page AS (
+    SELECT DISTINCT did FROM rules WHERE NOT ended AND did > $1 AND did <= (SELECT coalesce(last, 9223372036854775807) FROM edge))
+SELECT * FROM edge LEFT JOIN (
+    SELECT (SELECT name FROM stores WHERE id = r.store), scope, count(*), sum(bytes)::bigint
+    FROM page, LATERAL (SELECT file, replicas FROM file_states WHERE file = did AND datasets = '' OFFSET 0) f,
+        LATERAL (SELECT scope, bytes FROM dids WHERE id = f.file OFFSET 0) d, unpacked_replicas(f.replicas) r
+    WHERE r.state = 'available' GROUP BY r.store, scope) found ON true;
+
+-- name: counted
+-- Nothing if a count that began later has been recorded.
+UPDATE usage_counts SET first_at = coalesce(first_at, $2), last_at = $2, due = catalogue_now() + $3::interval
+WHERE kind = $1 AND coalesce(last_at < $2, true) RETURNING true;
+
+-- name: present
+SELECT store, name, files, bytes FROM usage_spans WHERE kind = $1 AND until = 'infinity';
+
+-- name: record
+-- A figure that is replaced is kept if it is from before midnight, $3.
+WITH new (store, name, files, bytes) AS (SELECT * FROM unnest($4::text[], $5::text[], $6::bigint[], $7::bigint[])),
+old AS (
+    SELECT s.*, (new.files, new.bytes) = (0, 0) AS emptied FROM new, LATERAL (
+        SELECT ctid AS place, * FROM usage_spans
+        WHERE (kind, store, name, until) = ($1, new.store, new.name, (SELECT timestamptz 'infinity')) OFFSET 0) s),
+kept AS (INSERT INTO usage_spans SELECT since, $2, files, bytes, kind, store, name FROM old WHERE since < $3),
+emptied AS (DELETE FROM usage_spans WHERE ctid = ANY(ARRAY(SELECT place FROM old WHERE emptied)))
+INSERT INTO usage_spans SELECT $2, 'infinity', files, bytes, $1, store, name FROM new WHERE (files, bytes) <> (0, 0)
+ON CONFLICT (kind, store, name, until) DO UPDATE SET since = $2, files = excluded.files, bytes = excluded.bytes;
+
+-- name: trim
+-- The days that go must not read as empty.
+WITH spans AS (DELETE FROM usage_spans WHERE until < $1), days AS (DELETE FROM traffic_days WHERE day < $2)
+UPDATE usage_counts SET first_at = $1, from_empty = false WHERE first_at < $1;

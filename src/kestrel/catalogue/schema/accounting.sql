@@ -1,0 +1,57 @@
+-- Accounting: usage and traffic by day, and the reads of datasets. Rows have names, so they outlive a store or an account.
+
+-- A figure held from `since` to `until`, which is infinity for the present one. With no row it was nothing.
+-- An empty name or store stands for the sum over all.
+CREATE TABLE usage_spans (
+    since timestamptz NOT NULL,
+    until timestamptz NOT NULL,
+    files bigint NOT NULL,
+    bytes bigint NOT NULL,
+    kind  text NOT NULL,
+    store text NOT NULL,
+    name  text NOT NULL,
+    PRIMARY KEY (kind, store, name, until)
+) WITH (fillfactor = 80);
+CREATE INDEX usage_spans_present ON usage_spans (kind) WHERE until = 'infinity';
+
+-- When each kind of usage was counted.
+CREATE TABLE usage_counts (
+    kind       text PRIMARY KEY,
+    from_empty boolean NOT NULL,  -- Otherwise the cell was upgraded, and nothing is known of the time before `first_at`.
+    first_at   timestamptz,
+    last_at    timestamptz,
+    due        timestamptz NOT NULL DEFAULT '-infinity'
+);
+
+-- An empty source stands for the sum over all. Days are by the time of day, in UTC.
+CREATE TABLE traffic_days (
+    files       bigint NOT NULL,
+    bytes       bigint NOT NULL,
+    failed      bigint NOT NULL,
+    day         date NOT NULL,
+    source      text NOT NULL,
+    destination text NOT NULL,
+    activity    text NOT NULL,
+    PRIMARY KEY (day, source, destination, activity)
+) WITH (fillfactor = 80);
+
+-- At each dataset's home. One that was never read has no row.
+CREATE TABLE dataset_reads (
+    dataset   bigint PRIMARY KEY,
+    reads     bigint NOT NULL,
+    read_at   timestamptz NOT NULL,
+    -- It seldom changes, so most updates write to no index.
+    magnitude smallint NOT NULL GENERATED ALWAYS AS (floor(2 * ln(reads::float8))) STORED
+) WITH (fillfactor = 80);
+CREATE INDEX dataset_reads_magnitude ON dataset_reads (magnitude);
+
+-- What API processes have noted, and is yet to be added to `dataset_reads`.
+CREATE TABLE read_batches (
+    id       bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+    at       timestamptz NOT NULL DEFAULT catalogue_now(),
+    datasets bigint[] NOT NULL,
+    reads    bigint[] NOT NULL
+) WITH (vacuum_truncate = false);
+
+-- The last batch of figures that each sender has added.
+CREATE TABLE receipts (sender bigint PRIMARY KEY, batch bigint NOT NULL, at timestamptz NOT NULL) WITH (fillfactor = 50);
