@@ -134,10 +134,17 @@ async def test_traffic_adds_up_by_link_and_by_activity(api, world):
     assert sums(await report(source="B")) == []
     worst = await report(order="failed", limit=1)
     assert sums(worst) == [("A > C", 3, 30, 6)] and worst["more"] and sum(worst["total"]["bytes"]) == 345
-    shown = await metrics(api)
-    if len((await report())["days"]) == 1:  # No midnight came between.
-        assert shown['kestrel_link_failed_copies_today{destination="C",source="A"}'] == 6
-        assert shown['kestrel_activity_copied_bytes_today{activity="Export"}'] == 330
+    wanted = {
+        'kestrel_link_failed_copies_today{destination="C",source="A"}': 6,
+        'kestrel_activity_copied_bytes_today{activity="Export"}': 330,
+    }
+
+    async def shown():
+        if not (await report(days=1))["series"]:  # Midnight has passed.
+            await carry(world)
+        return wanted.items() <= (await metrics(api)).items()
+
+    await eventually(shown)
 
 
 async def test_a_silent_cell_gives_no_figure(api, spread, postgres_server):

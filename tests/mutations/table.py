@@ -1560,6 +1560,18 @@ MUTATIONS = {
         "ours != taken",
         "audit/test_import_whole.py::test_metadata_follows_rucio_unless_it_was_changed_here",
     ),
+    "figures-count-twice": Mutation(
+        "catalogue/db/outbox.py",
+        "r.batch < excluded.batch",
+        "true",
+        "cells/test_accounting.py::test_figures_count_once_after_an_outage",
+    ),
+    "uncounted-cell-is-empty": Mutation(
+        "catalogue/accounting/reports.py",
+        "if not one.from_empty",
+        "if False",
+        "cells/test_accounting.py::test_days_before_the_last_upgraded_cell_counted_are_left_out",
+    ),
     "import-offers-seen": Mutation(
         "api/routes/grid/importing.py",
         "offered=False",

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Iterator
+from contextlib import suppress
 from datetime import UTC, date
 
 from prometheus_client.core import GaugeMetricFamily, Metric
@@ -9,7 +10,7 @@ from prometheus_client.core import GaugeMetricFamily, Metric
 from kestrel.catalogue.accounting import reports
 from kestrel.catalogue.db.connections import for_everyone
 from kestrel.catalogue.db.database import Database
-from kestrel.model.accounting import ARROW, Holder, Report, last_days
+from kestrel.model.accounting import ARROW, Holder, Series, last_days
 from kestrel.model.errors import ServiceUnavailable, TookTooLong
 from kestrel.model.settings import METRICS_NAMES
 from kestrel.net.clock import clock
@@ -30,32 +31,29 @@ def days_up_to_today(count: int, series: int = 1) -> list[date]:
 
 
 async def gauges(db: Database) -> list[Metric]:
-    """Those that cannot be had from all cells in time are left out."""
-    found: list[Metric] = []
-    if any(db.cell(cell).silent for cell in db.grid.cells):
-        return found
-    today, all_ = days_up_to_today(1), reports.Copies()
-    try:
-        with for_everyone():
+    """Those that cannot be had from all cells in time have no samples."""
+    found: dict[str, list[Series]] = {kind: [] for kind in ("activity", "link", *_NAMED)}
+    if not any(db.cell(cell).silent for cell in db.grid.cells):
+        with for_everyone(), suppress(TimeoutError, ServiceUnavailable, TookTooLong):
             async with asyncio.timeout(PATIENCE):
-                found += _families("activity", await reports.traffic(db, "activity", today, MOST_ACTIVITIES, all_))
-                links = await reports.traffic(db, "link", today, MOST_LINKS, all_)
-                if links.more:
-                    links.series += (
-                        await reports.traffic(db, "link", today, MOST_LINKS, all_, by_failures=True)
-                    ).series
-                found += _families("link", links)
-                for kind in _NAMED if (most := db.grid[METRICS_NAMES]) else ():
-                    found += _families(kind, await reports.usage(db, kind, today, most))
-    except (TimeoutError, ServiceUnavailable, TookTooLong):
-        pass
-    return found
+                await _read(db, found)
+    return [family for kind, series in found.items() for family in _families(kind, series)]
 
 
-def _families(kind: str, report: Report) -> Iterator[Metric]:
+async def _read(db: Database, found: dict[str, list[Series]]) -> None:
+    today, all_ = days_up_to_today(1), reports.Copies()
+    found["activity"] = (await reports.traffic(db, "activity", today, MOST_ACTIVITIES, all_)).series
+    found["link"] = (links := await reports.traffic(db, "link", today, MOST_LINKS, all_)).series
+    if links.more:
+        found["link"] += (await reports.traffic(db, "link", today, MOST_LINKS, all_, by_failures=True)).series
+    for kind in _NAMED if (most := db.grid[METRICS_NAMES]) else ():
+        found[kind] = (await reports.usage(db, kind, today, most)).series
+
+
+def _families(kind: str, series: list[Series]) -> Iterator[Metric]:
     labels = ["source", "destination"] if kind == "link" else [kind]
     for field, (ending, meaning) in (_HELD if kind in _NAMED else _CARRIED).items():
         family = GaugeMetricFamily(f"kestrel_{kind}_{ending}", meaning, labels=labels)
-        for name, value in {one.name: getattr(one, field)[-1] for one in report.series}.items():
+        for name, value in {one.name: getattr(one, field)[-1] for one in series}.items():
             family.add_metric(name.split(ARROW) if kind == "link" else [name], value)
         yield family

@@ -39,7 +39,7 @@ async def count_if_due(db: Database, kind: Holder) -> None:
 
 
 async def count(db: Database, kind: Holder) -> None:
-    """The pause until the next grows with the rows that were read, so counting takes under 1% of a core."""
+    """The pause until the next grows with the rows that were read, so that counting stays a small part of the work."""
     figures: Figures = defaultdict(lambda: (0, 0))
     began, pages = await db.read(Tx.now), 1
     for walk in _WALKS[kind]:
@@ -55,7 +55,7 @@ async def count(db: Database, kind: Holder) -> None:
                 await asyncio.sleep(min(REST * (time.monotonic() - started), 5))
                 await db.peek(lambda tx: tx.execute(SQL.keep_claim, kind, CLAIM))
     pause = min(pages * PAUSE_A_PAGE, LONGEST_PAUSE)
-    await db.run(partial(_record, kind=kind, figures=figures, began=began, pause=pause))
+    await db.run(partial(_record, kind=kind, figures=figures, began=began, pause=pause), long=True)
 
 
 async def _page(walk: Walk, after: int, tx: Tx) -> list[asyncpg.Record]:
@@ -67,18 +67,10 @@ async def _record(tx: Tx, kind: Holder, figures: Figures, began: datetime, pause
     """Only changes are written, so a day with no count has the figures of the day before."""
     if not await tx.value(SQL.counted, kind, began, pause):
         return
-    old = {
-        (store, name): (files, size) async for store, name, files, size in tx.paced(await tx.rows(SQL.present, kind))
-    }
-    changed = [
-        (*key, *new)
-        async for key in tx.paced(old.keys() | figures.keys())
-        if (new := figures.get(key, (0, 0))) != old.get(key, (0, 0))
-    ]
-    if changed:
-        timeline = tx.grid.timeline
-        midnight = timeline.from_wall(start_of(timeline.to_wall(began).astimezone(UTC).date()))
-        await tx.execute(SQL.record, kind, began, midnight, *zip(*changed, strict=True))
+    timeline = tx.grid.timeline
+    midnight = timeline.from_wall(start_of(timeline.to_wall(began).astimezone(UTC).date()))
+    columns = [[pair[index] for pair in pairs] for pairs in (figures.keys(), figures.values()) for index in (0, 1)]
+    await tx.execute(SQL.record, kind, began, midnight, *columns)
 
 
 async def trim(tx: Tx) -> None:

@@ -57,14 +57,13 @@ SELECT store, name, files, bytes FROM usage_spans WHERE kind = $1 AND until = 'i
 
 -- name: record
 -- A figure that is replaced is kept if it is from before midnight, $3.
-WITH new (store, name, files, bytes) AS (SELECT * FROM unnest($4::text[], $5::text[], $6::bigint[], $7::bigint[])),
-old AS (
-    SELECT s.*, (new.files, new.bytes) = (0, 0) AS emptied FROM new, LATERAL (
-        SELECT ctid AS place, * FROM usage_spans
-        WHERE (kind, store, name, until) = ($1, new.store, new.name, (SELECT timestamptz 'infinity')) OFFSET 0) s),
-kept AS (INSERT INTO usage_spans SELECT since, $2, files, bytes, kind, store, name FROM old WHERE since < $3),
-emptied AS (DELETE FROM usage_spans WHERE ctid = ANY(ARRAY(SELECT place FROM old WHERE emptied)))
-INSERT INTO usage_spans SELECT $2, 'infinity', files, bytes, $1, store, name FROM new WHERE (files, bytes) <> (0, 0)
+WITH changed AS MATERIALIZED (
+    SELECT * FROM (SELECT ctid AS place, * FROM usage_spans WHERE kind = $1 AND until = 'infinity') old
+    FULL JOIN unnest($4::text[], $5::text[], $6::bigint[], $7::bigint[]) new (store, name, new_files, new_bytes) USING (store, name)
+    WHERE (coalesce(files, 0), coalesce(bytes, 0)) <> (coalesce(new_files, 0), coalesce(new_bytes, 0))),
+kept AS (INSERT INTO usage_spans SELECT since, $2, files, bytes, kind, store, name FROM changed WHERE since < $3),
+emptied AS (DELETE FROM usage_spans WHERE ctid = ANY(ARRAY(SELECT place FROM changed WHERE coalesce(new_files + new_bytes, 0) = 0)))
+INSERT INTO usage_spans SELECT $2, 'infinity', new_files, new_bytes, $1, store, name FROM changed WHERE new_files + new_bytes <> 0
 ON CONFLICT (kind, store, name, until) DO UPDATE SET since = $2, files = excluded.files, bytes = excluded.bytes;
 
 -- name: trim

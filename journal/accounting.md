@@ -1,0 +1,37 @@
+# Accounting that the main job does not pay for
+
+An operator who tried 0.3 could get no usage history, no traffic beyond the last hour, and no popularity. All three had to come with no statement
+for a look-up or a copy, no scan of 900 million files, and right sums over cells that are sometimes down.
+
+## Usage
+
+Stores and accounts have running totals already, so each cell's expirer copies them now and then. Scopes have none.
+
+| For scopes | Verdict |
+|---|---|
+| A counter by scope and store | Exact. But every copy and deletion writes one more row, and an upgrade must read every file to fill it. Not built |
+| The locks of the rules in the scope | Cheap, but a dataset with 100 analysts' rules counts 100 times. Not built |
+| The datasets' totals by store, and lone files found through their rules | Chosen. It reads no dataset's files. A file in two datasets counts twice |
+
+A row for each day was the first idea. It makes a day on which one cell did not count read as a drop, and it writes 100,000 unchanged rows a day.
+So a row says from when to when a figure held, and only changes are written. Those moments are the catalogue's own: with dates as keys, a machine whose clock was a year out
+would have covered a year of history. The days' ends are converted when they are read.
+
+The pause between counts goes by the rows read, not by the time taken. Otherwise one failover during a count would leave the figures stale for half an hour.
+
+The first version compared old and new figures in Python, in an ordinary transaction. On an overloaded machine, 100,000 pairs of account and store took 29 s, which is
+too near that transaction's limit of 20 s. The comparison is now one statement with no limit.
+
+## Reads
+
+A look-up reads the file's row, which has its datasets packed in it. So the note is one more column and one addition to a dictionary.
+
+API processes could add to the datasets' rows themselves. But 100 of them would meet on the popular rows, and write each of the others once for each read.
+So they append a batch, and the expirer adds the batches up, less often the more datasets there are. A process tells one cell a second, so 100 processes and 30 cells make 3 inserts a second in each.
+
+The list of the most read needs an index, and one on the count would make every addition write to it. It is on the count's logarithm, which seldom changes.
+
+## Once only
+
+`Database.run` repeats a transaction whose commit went unanswered, and the mover used to drop its totals in an outage. Neither mattered for a chart of the last hour.
+Now a batch has a number and is kept until it is in. Adding the figures in the copy's own transaction would survive a kill too, but would put a hot row into every batch of copies.
