@@ -382,7 +382,7 @@ MUTATIONS = {
     ),
     "scratch-slots-shared": Mutation(
         "catalogue/queues/scratch_loans.py",
-        "pool - sum(others)",
+        "pool - sum(theirs)",
         "pool",
         "transfers/test_witnesses.py::test_the_copies_that_read_replicas_keep_to_the_slots_that_the_movers_leave",
     ),

@@ -2,43 +2,47 @@
 
 import asyncio
 import contextvars
+import logging
 import secrets
 import time
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager
 from dataclasses import dataclass, field
 from functools import partial
 
 from kestrel.catalogue.queues import scratch_loans
-from kestrel.model.errors import KestrelError
 from kestrel.runner.context import Context
+from kestrel.runner.wakeups import wait_for
+
+log = logging.getLogger(__name__)
 
 RENEW_EVERY = 0.5  # Seconds.
+KEPT_IDLE = 3.0  # Seconds for which a loan outlasts its last copy, so that the next wave of work finds it there.
 
 
 @dataclass(slots=True)
 class _Loan:
     slots: int = 0
     until: float = 0
+    used_at: float = 0
     wanted: int = 0
     running: int = 0
     queue: asyncio.Lock = field(default_factory=asyncio.Lock)
     changed: asyncio.Event = field(default_factory=asyncio.Event)
-    renewing: asyncio.Task[None] | None = None
 
 
 class ScratchSlots:
     def __init__(self, context: Context) -> None:
         self._db, self._holder = context.db, secrets.randbits(63)
         self._loans: dict[int, _Loan] = {}
+        self._new_store = asyncio.Event()
+        self._renewing: asyncio.Task[None] | None = None
 
     @asynccontextmanager
     async def turn(self, store: int) -> AsyncIterator[None]:
         """Only for a store that has `scratch_slots`."""
-        loan = self._loans.setdefault(store, _Loan())
+        loan = self._loans.get(store) or self._ask_for(store)
         loan.wanted += 1
-        if not loan.renewing or loan.renewing.done():
-            loan.renewing = asyncio.create_task(self._keep(store, loan), context=contextvars.Context())
         try:
             async with loan.queue:
                 while loan.running >= loan.slots or time.monotonic() > loan.until:
@@ -52,18 +56,29 @@ class ScratchSlots:
                 loan.changed.set()
         finally:
             loan.wanted -= 1
+            loan.used_at = time.monotonic()
 
-    async def _keep(self, store: int, loan: _Loan) -> None:
-        while loan.wanted:
-            asked, held = time.monotonic(), max(loan.slots, loan.running)
-            with suppress(KestrelError):  # The loan then runs out, and no further copy begins.
-                loan.slots = await self._db.cell(0).run(
-                    partial(scratch_loans.renew, store=store, holder=self._holder, held=held)
-                )
-                loan.until = asked + scratch_loans.LIFE.total_seconds() / 2
-                loan.changed.set()
-            await asyncio.sleep(RENEW_EVERY)
-            if not loan.wanted:
-                loan.slots = 0
-                with suppress(KestrelError):
-                    await self._db.cell(0).run(partial(scratch_loans.repay, store=store, holder=self._holder))
+    def _ask_for(self, store: int) -> _Loan:
+        self._loans[store] = _Loan()
+        self._new_store.set()
+        if not self._renewing or self._renewing.done():
+            self._renewing = asyncio.create_task(self._keep(), context=contextvars.Context())
+        return self._loans[store]
+
+    async def _keep(self) -> None:
+        """One transaction serves all stores."""
+        while self._loans:
+            self._new_store.clear()
+            asked, loans = time.monotonic(), self._loans
+            idle = [store for store, loan in loans.items() if not loan.wanted and asked - loan.used_at > KEPT_IDLE]
+            for store in idle:
+                del loans[store]
+            held = {store: max(loan.slots, loan.running) for store, loan in loans.items()}
+            renew = partial(scratch_loans.renew, holder=self._holder, held=held, repaid=idle)
+            try:
+                for store, slots in (await self._db.cell(0).run(renew)).items():
+                    loans[store].slots, loans[store].until = slots, asked + scratch_loans.LIFE.total_seconds() / 2
+                    loans[store].changed.set()
+            except Exception as error:  # The loans then run out, and no further copy begins.
+                log.warning("slots for copies within stores were not renewed: %s", error)
+            await wait_for(self._new_store, RENEW_EVERY)

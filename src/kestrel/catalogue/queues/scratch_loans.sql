@@ -1,8 +1,9 @@
 -- name: repay
-DELETE FROM scratch_loans WHERE store = $1 AND (holder = $2 OR until < catalogue_now());
-
--- name: others
-SELECT slots FROM scratch_loans WHERE store = $1;
+-- Also gives the slots of each other holder.
+WITH repaid AS (DELETE FROM scratch_loans WHERE store = ANY($1::int[]) AND (holder = $2 OR until < catalogue_now()))
+SELECT store, array_agg(slots) FROM scratch_loans
+WHERE store = ANY($1) AND holder <> $2 AND until >= catalogue_now() GROUP BY store;
 
 -- name: lend
-INSERT INTO scratch_loans VALUES ($1, $2, $3, catalogue_now() + $4::interval);
+INSERT INTO scratch_loans SELECT store, holder, slots, catalogue_now() + life
+FROM unnest($1::int[], $2::bigint[], $3::int[], $4::interval[]) new (store, holder, slots, life);
