@@ -38,6 +38,7 @@ BULK_OVERRUN = steps.OVERRUN
 STIRRED_AT_ONCE = 200
 # Those who ask for a rule's state do not wait for this. An open dataset's rules are stirred many times a second.
 ANNOUNCING = Patience(1.0, 2)
+LOCKING = Patience(0.6, 2)  # The files of one dataset then share the reading of its rules, and their counters.
 REPLACED_AT_ONCE = 4
 MOST_SMALL_LANES = 4
 FIRST_REST, LONGEST_REST = 5.0, 600.0  # Seconds between tries to move one rule off a full store.
@@ -163,7 +164,7 @@ async def main(context: Context) -> None:
 
     await together(
         retry_set_aside(context, bulk_work, REPLACING, FOLLOWING, ANNOUNCE, *MATCHING),
-        poll(small, every=1, woken_by=listen(pending.QUEUE)),
+        poll(small, every=1, woken_by=listen(pending.QUEUE), patience=LOCKING),
         poll(bulk, every=1, woken_by=listen(pending.QUEUE)),
         poll(partial(steps.attempt, db, ANNOUNCE), every=1, woken_by=listen(progress.QUEUE), patience=ANNOUNCING),
         poll(retry_shortfalls, every=2),

@@ -22,6 +22,7 @@ from kestrel.model.tasks import LONGEST_RETRY, Later
 from kestrel.net.clock import clock
 from kestrel.runner.batcher import batched_writes, on_free_files
 from kestrel.runner.context import Context
+from kestrel.runner.pace import IN_WAVES
 from kestrel.runner.worker import looker
 from kestrel.storage.driver import Checked
 from kestrel.storage.errors import Failure, StorageError
@@ -60,7 +61,7 @@ class Sealer:
         self._context = context
         self._look = looker(context)
         self._md5s = Md5s(context)
-        self.advance = batched_writes(context.db, on_free_files(upload_steps.advance, attrgetter("file")))
+        self.advance = batched_writes(context.db, on_free_files(upload_steps.advance, attrgetter("file")), IN_WAVES)
         self._locality = Localities(context)
         self._recalls = recalls or SingleRecalls(context)
         self._slots: dict[int, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(COPIES_AT_ONCE))

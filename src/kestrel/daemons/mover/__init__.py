@@ -28,7 +28,7 @@ from kestrel.runner.process import together
 from kestrel.verification.stagings import SWEEP_EVERY
 
 STEP_AFTER = 0.001  # Seconds, in which more events gather for the same step.
-ARRIVALS = Patience(0.15, 2)  # Shorter than the writer's, whose batches then start in step with it.
+ARRIVALS = Patience(0.6, 2)  # The copies of one round share their transactions, tokens and looks at markers.
 
 
 class Mover:

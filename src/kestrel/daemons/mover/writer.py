@@ -18,6 +18,7 @@ from kestrel.decisions.scheduling.scheduler import Scheduler
 from kestrel.model.files import Replica
 from kestrel.runner.batcher import Batcher, BatchWork, on_free_files
 from kestrel.runner.context import Context
+from kestrel.runner.pace import IN_WAVES
 from kestrel.runner.worker import remainder_of
 
 UNSAVED_DELAY = 1.0  # After which a task whose result could not be saved is looked at again.
@@ -39,7 +40,7 @@ class Writer:
             lambda tx, steps: transfers.advance(tx, context.worker, steps, share_of), attrgetter("file")
         )
         # Heavy work has transactions of its own, so that a small rule's are short.
-        self._light: Batcher[_Command, Answer] = Batcher(self._write_timed)
+        self._light: Batcher[_Command, Answer] = Batcher(self._write_timed, IN_WAVES)
         self._heavy: Batcher[_Command, Answer] = Batcher(lambda batch: self._db.run(partial(self._write, batch)))
 
     def begin(self, copy: Copy) -> asyncio.Future[Transfer | NoRoom | Capped | None]:
