@@ -120,7 +120,7 @@ class Session:
         self.gathering = gathering  # Seconds for which a request that many can share waits for more of them.
         self.signer = signer
         self.busy = busy
-        self.http = Http(ca_file)
+        self.http = Http(ca_file, gathering)
         self.timeout = timeout
         self._calls: dict[int, _Lane] = {}
         self._downloads: dict[int, _Lane] = {}  # Apart, so that long ones hold up no call.
