@@ -7,15 +7,27 @@ _RECORD = 1 << 14  # The most bytes that one reading gives.
 
 
 class _Direct(ssl.SSLObject):
-    def do_handshake(self) -> None:
-        super().do_handshake()
-        if inner := getattr(self, "_sslobj", None):
+    """The loop asks for these methods once, before the handshake, and keeps them."""
 
-            def read(size: int = 1024, buffer: Any = None) -> Any:
-                """The loop asks for 256 KiB, which would be allocated each time."""
-                return inner.read(min(size, _RECORD)) if buffer is None else inner.read(size, buffer)
+    _sslobj: Any
 
-            vars(self).update(read=read, write=inner.write, pending=inner.pending)
+    @property
+    def read(self) -> Any:
+        inner = self._sslobj.read
+
+        def read(size: int = 1024, buffer: Any = None) -> Any:
+            """The loop asks for 256 KiB, which would be allocated each time."""
+            return inner(min(size, _RECORD)) if buffer is None else inner(size, buffer)
+
+        return read
+
+    @property
+    def write(self) -> Any:
+        return self._sslobj.write
+
+    @property
+    def pending(self) -> Any:
+        return self._sslobj.pending
 
 
 def tls_context(purpose: ssl.Purpose) -> ssl.SSLContext:

@@ -208,7 +208,7 @@ class Wire(asyncio.Protocol):
 
 
 def head(start: str, headers: Mapping[str, str], lines_in_start: int = 1) -> bytes:
-    text = "\r\n".join([start, *map(": ".join, headers.items()), "\r\n"])
-    if not text.count("\n") == text.count("\r") == len(headers) + lines_in_start + 1:
+    fields = "".join([*headers, *headers.values()])  # Tokens are long, and a search is far quicker than a count.
+    if "\n" in fields or "\r" in fields or not start.count("\n") == start.count("\r") == lines_in_start - 1:
         raise Unreachable("a URL or header holds a line break")
-    return text.encode()
+    return "\r\n".join([start, *map(": ".join, headers.items()), "\r\n"]).encode()

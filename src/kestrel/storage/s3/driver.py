@@ -93,7 +93,7 @@ class S3:
 
     async def get(self, store: Store, path: str) -> AsyncGenerator[bytes]:
         url = signed_url(store, "GET", path, clock.seconds() + TOKEN_LIFE)
-        async with self.calls.session.downloading(store, url, self._webdav.stall) as reply:
+        with await self.calls.session.downloading(store, url, self._webdav.stall) as reply:
             if reply.status != 200:
                 raise refusal(store, "GET", path, await answer_of(reply))
             while chunk := await reply.chunk():

@@ -4,7 +4,7 @@ import re
 import secrets
 import zlib
 from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager, suppress
+from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
 from datetime import UTC, datetime
 from email.utils import mktime_tz, parsedate_tz
 from functools import lru_cache
@@ -379,8 +379,11 @@ class WebDav:
             message = f"{store.name} lacks its marker folder, so it may have lost its mount."
             raise StorageError(message, store=store.id, kind=Failure.OTHER)
 
+    def mounted(self, store: Store) -> AbstractAsyncContextManager[None]:
+        return self._mounted_once_marked(store) if store.awaits_marker else self.mounts.shown(store)
+
     @asynccontextmanager
-    async def mounted(self, store: Store) -> AsyncIterator[None]:
+    async def _mounted_once_marked(self, store: Store) -> AsyncIterator[None]:
         async with self.mounts.shown(await self._marked(store)):
             yield
 

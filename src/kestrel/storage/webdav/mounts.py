@@ -4,9 +4,10 @@ import asyncio
 import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager
+from contextlib import AbstractAsyncContextManager, asynccontextmanager, nullcontext
 from contextvars import Context
 from dataclasses import dataclass, field
+from functools import partial
 from math import inf
 
 from kestrel.decisions.store_kinds import trust_in
@@ -26,10 +27,33 @@ class _Line:
     connection: int | None = None  # On which that look saw the marker.
 
 
+def _tell(askers: list[asyncio.Future[None]], look: asyncio.Task[None]) -> None:
+    error = None if look.cancelled() else look.exception()
+    for asker in askers:
+        if asker.done() or look.cancelled():
+            asker.cancel()
+        elif error:
+            asker.set_exception(error)
+        else:
+            asker.set_result(None)
+
+
+@dataclass(slots=True)
+class _AfterLook:
+    look: Callable[[Store], Awaitable[None]]
+    store: Store
+
+    async def __aenter__(self) -> None:
+        await self.look(self.store)
+
+    async def __aexit__(self, *_: object) -> None:
+        pass
+
+
 class Mounts:
     def __init__(self, session: Session, require_marker: Callable[[Store], Awaitable[None]]) -> None:
         self._session, self._require_marker = session, require_marker
-        self._next: dict[tuple[str, str | None], asyncio.Task[None]] = {}  # Looks that have not begun.
+        self._next: dict[tuple[str, str | None], list[asyncio.Future[None]]] = {}  # Those whose look has not begun.
         self._turns: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._seen: dict[tuple[str, str | None], float] = {}  # When the last look that passed began.
         self._lines: defaultdict[tuple[str, str | None], _Line] = defaultdict(lambda: _Line(-1 - len(self._lines)))
@@ -43,24 +67,18 @@ class Mounts:
         """Before a deletion. A cluster whose markers a restored successor has removed must stop deleting."""
         began = time.monotonic()
         if store.marker and began - self._seen.get((store.url, store.marker), -inf) > SEEN_FOR:
-            await asyncio.shield(self._next.get((store.url, store.marker)) or self._queue_look(store))
+            await self._next_look(store)
             self._seen[store.url, store.marker] = began
 
-    @asynccontextmanager
-    async def shown(self, store: Store) -> AsyncIterator[None]:
+    def shown(self, store: Store) -> AbstractAsyncContextManager[None]:
         """Raises unless the store shows its marker, if it has one. Ask one thing at a time inside.
 
         The marker comes first: afterwards it would pass a mount that returned in between. Where each door has a mount
         of its own, the marker and what follows go over one connection, and so to one door.
         """
         if not store.marker:
-            yield
-        elif trust_in(store).mounts_as_one:
-            await asyncio.shield(self._next.get((store.url, store.marker)) or self._queue_look(store))
-            yield
-        else:
-            async with self._at_one_door(store):
-                yield
+            return nullcontext()
+        return _AfterLook(self._next_look, store) if trust_in(store).mounts_as_one else self._at_one_door(store)
 
     @asynccontextmanager
     async def _at_one_door(self, store: Store) -> AsyncIterator[None]:
@@ -88,17 +106,14 @@ class Mounts:
             await self._require_marker(store)
             yield
 
-    def _queue_look(self, store: Store) -> asyncio.Task[None]:
-        """It serves all who ask before it begins."""
-        look = self._next[store.url, store.marker] = asyncio.create_task(self._look(store), context=Context())
-        self._looks.add(look)
-        look.add_done_callback(self._ended)
-        return look
-
-    def _ended(self, look: asyncio.Task[None]) -> None:
-        self._looks.discard(look)
-        if not look.cancelled():
-            look.exception()  # All who asked may have been stopped, and it would then be logged as an error.
+    def _next_look(self, store: Store) -> asyncio.Future[None]:
+        """It serves all who ask before it begins, and goes on if any of them is stopped."""
+        if not (askers := self._next.setdefault((store.url, store.marker), [])):
+            self._looks.add(look := asyncio.create_task(self._look(store), context=Context()))
+            look.add_done_callback(self._looks.discard)
+            look.add_done_callback(partial(_tell, askers))
+        askers.append(asyncio.get_running_loop().create_future())
+        return askers[-1]
 
     async def _look(self, store: Store) -> None:
         if pause := self._session.gathering():

@@ -60,7 +60,7 @@ class Checking:
         if not self._store.tape:
             return await self._read(md5=False)
         with_head = self._driver.session.reading(self._store, "HEAD", self._url, self._headers, self._timeout)
-        async with with_head as reply:
+        with await with_head as reply:
             answer = await answer_of(reply)
         if answer.status != 200:
             return await self._refused(answer)
@@ -68,7 +68,7 @@ class Checking:
 
     async def _sample(self) -> Checked | None:
         headers = self._headers | {"Range": f"bytes={self._size - 1}-{self._size - 1}"}
-        async with self._driver.session.reading(self._store, "GET", self._url, headers, self._timeout) as reply:
+        with await self._driver.session.reading(self._store, "GET", self._url, headers, self._timeout) as reply:
             answer = await answer_of(reply)
         if answer.status not in (200, 206) or not answer.body:
             return await self._refused(answer)
@@ -76,12 +76,12 @@ class Checking:
         return await self._judge(answer.header, whole[1] if whole else "")
 
     async def _read(self, md5: bool) -> Checked | None:
-        size, adler32, hashed = 0, 1, hashlib.md5(usedforsecurity=False)
-        async with self._driver.session.reading(self._store, "GET", self._url, self._headers, self._timeout) as reply:
+        size, adler32, hashed = 0, 1, hashlib.md5(usedforsecurity=False) if md5 else None
+        with await self._driver.session.reading(self._store, "GET", self._url, self._headers, self._timeout) as reply:
             answer = Answer(200, reply.header, b"") if reply.status == 200 else await answer_of(reply)
             while answer.status == 200 and size <= self._size and (chunk := await reply.chunk()):
                 size, adler32 = size + len(chunk), zlib.adler32(chunk, adler32)
-                if md5:
+                if hashed:
                     hashed.update(chunk)
         if answer.status != 200:
             return await self._refused(answer)
@@ -90,7 +90,7 @@ class Checking:
         if size == self._size and habits_of(self._store).sums_when_written and adler32_in(answer.header) is None:
             raise self._open()
         synced = program_sum_in(answer.header) == adler32
-        return Checked(Facts(size, adler32), read=True, synced=synced, md5=hashed.digest() if md5 else None)
+        return Checked(Facts(size, adler32), read=True, synced=synced, md5=hashed.digest() if hashed else None)
 
     async def _judge(self, header: Callable[[str], str], size: str) -> Checked | None:
         summed, by_program = adler32_in(header), program_sum_in(header)

@@ -1,11 +1,13 @@
 """Requests to stores: tokens, a bounded number at a time for each store, and errors that name the store."""
 
 import asyncio
-from collections.abc import AsyncGenerator, AsyncIterator, Callable, Mapping
-from contextlib import AbstractAsyncContextManager, asynccontextmanager
-from dataclasses import dataclass
+from collections import deque
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Mapping
+from contextlib import asynccontextmanager
 from itertools import count
 from typing import NamedTuple
+
+from msgspec import Struct
 
 from kestrel.decisions.store_habits import habits_of
 from kestrel.decisions.transitions import COPY_TOKEN_LIFE
@@ -36,23 +38,40 @@ class Answer(NamedTuple):
 
 class _Lane:
     def __init__(self, size: int) -> None:
-        self.size = size
-        self.slots = asyncio.Semaphore(size)
+        self.size = self._free = size
+        self._waiting: deque[asyncio.Future[None]] = deque()
         self.answers = 0
         self.silences = 0  # Requests that timed out while no other was answered.
 
     async def turn(self, store: Store, method: str, url: str) -> "_Turn":
         """The wait for a slot is not held against the store."""
-        silences = self.silences
-        await self.slots.acquire()
-        if self.silences != silences:  # Else a long queue at a hung store would time out one slotful at a time.
-            self.slots.release()
+        if self._free:
+            self._free -= 1
+        elif not await self._wait():  # Else a long queue at a hung store would time out one slotful at a time.
+            self.release()
             raise no_answer(store, method, url, Silent("it is answering no requests"))
         return _Turn(self, self.answers, store, method, url)
 
+    async def _wait(self) -> bool:
+        """Returns with a slot, and says whether the store has kept answering."""
+        silences = self.silences
+        self._waiting.append(slot := asyncio.get_running_loop().create_future())
+        try:
+            await slot
+        except asyncio.CancelledError:
+            if not slot.cancelled():
+                self.release()
+            raise
+        return self.silences == silences
 
-@dataclass(slots=True)
-class _Turn:
+    def release(self) -> None:
+        while self._waiting:
+            if not (slot := self._waiting.popleft()).done():
+                return slot.set_result(None)
+        self._free += 1
+
+
+class _Turn(Struct, gc=False):
     """Use it in a `with` block, which frees the slot and makes errors name the store."""
 
     lane: _Lane
@@ -66,7 +85,7 @@ class _Turn:
 
     def __exit__(self, _: object, error: BaseException | None, __: object) -> None:
         lane = self.lane
-        lane.slots.release()
+        lane.release()
         if error is None:
             lane.answers += 1
         elif isinstance(error, HttpError):
@@ -74,6 +93,20 @@ class _Turn:
             raise no_answer(self.store, self.method, self.url, error) from None
         elif isinstance(error, StorageError):
             lane.silences += error.kind is Failure.TIMEOUT and lane.answers == self.earlier_answers
+
+
+class _Opened(Struct, gc=False):
+    """A reply that keeps its turn until its `with` block ends."""
+
+    turn: _Turn
+    reply: Reply
+
+    def __enter__(self) -> Reply:
+        return self.reply
+
+    def __exit__(self, kind: object, error: BaseException | None, trace: object) -> None:
+        self.reply.__exit__(kind, error, trace)
+        self.turn.__exit__(kind, error, trace)
 
 
 def _lane_to(store: Store, lanes: dict[int, _Lane]) -> _Lane:
@@ -213,36 +246,39 @@ class Session:
             give_up = await self.busy.sit_out(store, answer.header("retry-after"), give_up)
 
     async def download(self, store: Store, url: str, timeout: float) -> AsyncGenerator[bytes]:
-        async with self.downloading(store, url, timeout) as reply:
+        with await self.downloading(store, url, timeout) as reply:
             if reply.status != 200:
                 raise refusal(store, "GET", url, await answer_of(reply))
             while chunk := await reply.chunk():
                 yield chunk
 
-    def downloading(self, store: Store, url: str, timeout: float) -> AbstractAsyncContextManager[Reply]:
+    def downloading(self, store: Store, url: str, timeout: float) -> Awaitable[_Opened]:
         return self._opened(self._downloads, store, "GET", url, {}, timeout)
 
     def reading(
         self, store: Store, method: str, url: str, headers: Mapping[str, str], timeout: float
-    ) -> AbstractAsyncContextManager[Reply]:
+    ) -> Awaitable[_Opened]:
         """For a request that the store may hold while the file is being written. It then holds up no other kind."""
         return self._opened(self._checks, store, method, url, headers, timeout)
 
-    @asynccontextmanager
     async def _opened(
         self, lanes: dict[int, _Lane], store: Store, method: str, url: str, headers: Mapping[str, str], timeout: float
-    ) -> AsyncIterator[Reply]:
+    ) -> _Opened:
         give_up, plain = None, habits_of(store).plain_data_servers
         while True:
             if self.busy.paces:
                 await self.busy.turn(store)
-            with await _lane_to(store, lanes).turn(store, method, url):
+            turn = await _lane_to(store, lanes).turn(store, method, url)
+            try:
                 signed = headers if store.keys else {"Authorization": self.store_wide(store, "read"), **headers}
-                with await self.http.send(method, url, signed, timeout, None, plain) as reply:
-                    if reply.status != TOO_MANY:
-                        yield reply
-                        return
-                    answer = await answer_of(reply)
+                opened = _Opened(turn, await self.http.send(method, url, signed, timeout, None, plain))
+            except BaseException:
+                with turn:
+                    raise
+            if opened.reply.status != TOO_MANY:
+                return opened
+            with opened as reply:
+                answer = await answer_of(reply)
             give_up = await self.busy.sit_out(store, answer.header("retry-after"), give_up)
 
 
