@@ -20,7 +20,7 @@ from kestrel.storage import signposts
 from kestrel.storage.driver import Sums
 from kestrel.storage.drivers import drivers
 from kestrel.storage.errors import Failure, StorageError
-from kestrel.storage.s3 import listings
+from kestrel.storage.s3 import listings, outbound
 from kestrel.storage.s3.labels import label
 from kestrel.storage.s3.writes import Writes
 from tests.support.seaweed import KEYS, Seaweed
@@ -185,6 +185,28 @@ async def test_a_bucket_with_versions_fails_its_test(driver, server):
     versions = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
     bucket.call("PUT", None, {"versioning": ""}, versions).raise_for_status()
     assert "keeps versions" in dict(await driver.test(bucket.store))["no versions"]
+
+
+@pytest.mark.parametrize("outage", ["503", "cut"])
+async def test_while_the_api_is_down_no_store_is_blamed_and_copies_out_pass_through_kestrel(
+    issuer, driver, bucket, other, path, monkeypatch, outage
+):
+    other.plant(path, DATA)
+    await driver.copy(other.store, path, bucket.store, path, sums=sums_of(DATA))
+    monkeypatch.setattr(issuer, "signposts", outage)
+    with pytest.raises(StorageError) as failure:
+        await driver.copy(bucket.store, path, other.store, f"{path}1")
+    assert (failure.value.store, failure.value.kind) == (None, Failure.BUSY) and "API" in str(failure.value)
+    await driver.copy(bucket.store, path, other.store, f"{path}2", (progress := []).append)
+    assert (other.root / f"{path}2").read_bytes() == DATA and progress[-1] == len(DATA)
+
+    monkeypatch.setattr(issuer, "signposts", "up")
+    monkeypatch.setattr(outbound, "ASK_EVERY", 0)
+    monkeypatch.setattr(driver.webdav, "put", None)
+    await driver.copy(bucket.store, path, other.store, f"{path}3")
+    with pytest.raises(StorageError) as failure:
+        await driver.copy(bucket.store, f"{path}-absent", other.store, f"{path}4")
+    assert failure.value.kind is not Failure.BUSY
 
 
 def test_a_signpost_opens_one_file_for_a_while():

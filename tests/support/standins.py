@@ -61,10 +61,13 @@ class Issuer:
         self.available = True
         self.keys = []
         self.stores = {}  # Those to which it leads a store that pulls, as the API does.
+        self.signposts = "up"  # Or "503", or "cut".
         issuer = self
 
         class Handler(BaseHTTPRequestHandler):
             def do_HEAD(self):
+                if issuer.signposts != "up":
+                    return issuer.signposts == "503" and self.send_error(503)
                 store, path, expires = signposts.follow(issuer.stores, self.path.rpartition("/")[2].partition("?")[0])
                 self.send_response(307)
                 self.send_header("Location", signed_url(store, self.command, path, expires))

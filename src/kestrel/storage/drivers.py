@@ -8,6 +8,7 @@ from kestrel.storage.busy import PATIENCE
 from kestrel.storage.driver import Driver
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.s3.driver import S3
+from kestrel.storage.s3.outbound import Outbound
 from kestrel.storage.tape import Tape
 from kestrel.storage.tokens import Signer
 from kestrel.storage.webdav.driver import WebDav
@@ -31,12 +32,15 @@ class _ByStore:
 class _Drivers(_ByStore):
     def __init__(self, webdav: WebDav, s3: S3) -> None:
         self.webdav, self.s3 = webdav, s3
+        self._outbound = Outbound(webdav, s3)
         self._by_kind: dict[StoreKind | None, Driver] = dict.fromkeys((None, *StoreKind), webdav)
         self._by_kind[StoreKind.S3] = s3
         super().__init__(lambda store: self._by_kind[store.kind])
 
     def copy(self, source: Store, source_path: str, destination: Store, *rest: Any, **named: Any) -> Awaitable[None]:
         """How bytes get in is the destination's affair."""
+        if source.kind is StoreKind.S3 and destination.kind is not StoreKind.S3:
+            return self._outbound.copy(source, source_path, destination, *rest, **named)
         return self._by_kind[destination.kind].copy(source, source_path, destination, *rest, **named)
 
     async def close(self) -> None:
