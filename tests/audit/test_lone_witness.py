@@ -66,6 +66,28 @@ async def test_one_copy_within_the_store_proves_it_and_goes_with_the_spare_one(r
     assert (audit.paths("A"), audit.paths("B")) == ([], [file.path(kept)])
 
 
+async def test_a_copy_that_outlasts_a_witnesss_validity_is_used_at_once(rig, doubts, monkeypatch):
+    """Behind a backlog, the next try would come too late for its reading as well."""
+    file, copy = await doubts.leave_spare("f", "A", keep="B", data=LARGE), rig.context.driver.copy
+
+    async def slowly(*arguments):
+        await copy(*arguments)
+        await rig.advance(timedelta(seconds=31))
+
+    monkeypatch.setattr(rig.context.driver, "copy", slowly)
+    await reap(rig, doubts, file)
+    assert set(rig.on_disk("f")) == {"B"} and copies_made(rig, "B") == 1
+
+
+async def test_scratch_copies_that_are_not_deleted_do_not_pile_up(rig, doubts):
+    file, prober = await rig.upload("f", "B", LARGE), verifier.Verifier(rig.context)
+    for _ in range(5):
+        await prober.probe(doubts.task("probe", "B", file), file.id)
+        before, file = file, await rig.file("f")
+        assert file.available[0].read_at > before.available[0].read_at
+    assert copies_made(rig, "B") == 2
+
+
 async def test_a_rotten_one_is_copied_once_and_then_left_to_the_verifier(rig, doubts, audit):
     await doubts.leave_spare("f", "A", keep="B", data=LARGE)
     rot(rig.on_disk("f")["B"])

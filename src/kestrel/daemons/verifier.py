@@ -40,6 +40,7 @@ from kestrel.verification.uploads import UploadChecker
 
 # Large files of one store that are being read for the scrubber or on a mass of reports. Other room stays free.
 UNHURRIED_READINGS = 8
+MOST_UNDELETED = 2  # Discarded copies of a file at one store. With so many, it is read without making another.
 FAILED_WRITES = 2  # Of a sole copy at a tape store, after which its wait is a problem.
 WRITTEN_OFF_REST = 86400.0  # Seconds, at most, between two looks at what is left of a written-off file.
 REWRITE_REST, LONGEST_REWRITE_REST = 1.0, 86400.0  # Seconds from one write of a file within a store until the next.
@@ -344,7 +345,8 @@ class Verifier:
                 if checked and checked.read and not fault_in(file, checked.facts):
                     return None
         by_copy = file.bytes > grid[READ_DIRECTLY] and grid.stores[replica.store].takes_scratch(file.seen_at)
-        if by_copy and (scratch := await self._scratches.proof_of(file, replica)):
+        undeleted = [one for one in file.replicas if one.store == replica.store and one.state in DISCARDED]
+        if by_copy and len(undeleted) < MOST_UNDELETED and (scratch := await self._scratches.proof_of(file, replica)):
             await self._scratches.release(file, scratch)
             return None
         return await self._looks.reading(file, replica)  # A bad copy may be the fault of the write.
