@@ -11,8 +11,8 @@ from uuid import UUID
 from msgspec import Struct, structs
 
 from kestrel.catalogue.copies import packing
-from kestrel.catalogue.db import paging
 from kestrel.catalogue.db.database import Database, side_by_side
+from kestrel.catalogue.db.interleaving import in_turn
 from kestrel.catalogue.db.read_ahead import read_ahead
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Retry, Tx
@@ -110,7 +110,7 @@ async def pages(db: Database, found: Found, *, with_replicas: bool) -> AsyncIter
         return _pages_beneath(there, found._replace(collections=own), with_replicas)
 
     if found.collections:
-        async for page in read_ahead(paging.in_turn(db, parts, listing)):
+        async for page in read_ahead(in_turn(db, listing, parts)):
             yield page
 
 

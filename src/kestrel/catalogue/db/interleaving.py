@@ -1,7 +1,10 @@
-"""Makes one listing of those of several cells. It holds a page of each at most."""
+"""Makes one listing of those of several cells. It holds a page of each at most.
+
+All are asked for their first at once, so a silent one fails it early.
+"""
 
 from collections import deque
-from collections.abc import AsyncGenerator, AsyncIterator, Callable, Collection, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Collection, Iterable, Sequence
 from heapq import heapify, heapreplace
 from typing import Any, TypeVar
 
@@ -19,6 +22,7 @@ async def interleaved(
     """Each cell's items keep their order, and of the next ones the least comes first. A page may be empty.
 
     By default it lists all cells, even one that joins meanwhile.
+    If each cell's keys rise, the items that have the same key come in the same page.
     """
     begun: dict[int, AsyncIterator[Sequence[T]]] = {}
     unsent: dict[int, deque[T]] = {}
@@ -37,6 +41,18 @@ async def interleaved(
             yield _taken(list(unsent.values()), key)
 
 
+async def in_turn(
+    db: Database, pages_of: Callable[[Database], AsyncIterator[T]], cells: Iterable[int]
+) -> AsyncIterator[T]:
+    """Cell after cell, which is the order of their ids."""
+    begun = [pages_of(db.cell(cell)) for cell in sorted(cells)]
+    for first, rest in zip(await side_by_side(anext(pages, None) for pages in begun), begun, strict=True):
+        if first is not None:
+            yield first
+            async for page in rest:
+                yield page
+
+
 def _taken(queues: list[deque[T]], key: Callable[[T], Any] | None) -> list[T]:
     """Until one runs out, since its next page may come before the others' rest."""
     taken: list[T] = []
@@ -52,4 +68,5 @@ def _taken(queues: list[deque[T]], key: Callable[[T], Any] | None) -> list[T]:
             if not queue:
                 break
             heapreplace(heads, (key(queue[0]), place))
+        taken += [queues[other].popleft() for head, other in sorted(heads)[1:] if head == heads[0][0]]
     return taken

@@ -11,8 +11,8 @@ from uuid import UUID
 import asyncpg
 
 from kestrel.catalogue.copies.lookups import PAGE
-from kestrel.catalogue.db import paging
 from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db.interleaving import in_turn, interleaved
 from kestrel.catalogue.db.read_ahead import read_ahead
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
@@ -107,7 +107,7 @@ async def members(db: Database, id_: int, kind: DidKind) -> AsyncIterator[list[R
             return keyed_pages(there, SQL.children, id_, there.grid.cell)
         return keyed_pages(there, SQL.files, id_)
 
-    async for rows in read_ahead(paging.in_turn(db, await parts.where(db, [id_]), listing)):
+    async for rows in read_ahead(in_turn(db, listing, await parts.where(db, [id_]))):
         yield [Relative(*row) for row in rows]
 
 
@@ -152,7 +152,7 @@ async def _presence_of_parts(tx: Tx, ids: list[int]) -> list[Presence]:
 
 async def presence_at(db: Database, store: int) -> AsyncIterator[list[Presence]]:
     name = db.grid.stores[store].name
-    async for rows in paging.in_order(db, None, lambda at: keyed_pages(at, SQL.presence_at, store), itemgetter("id")):
+    async for rows in interleaved(db, lambda at: keyed_pages(at, SQL.presence_at, store), itemgetter("id")):
         if db.grid.cells:  # A part that has nothing at the store counts too.
             yield [one for one in await presence(db, {row["id"] for row in rows}) if one.store == store]
         else:

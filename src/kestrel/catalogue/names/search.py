@@ -1,7 +1,7 @@
 """Finds DIDs by name and metadata. Users' text reaches the statement only as parameters."""
 
 import re
-from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Collection, Iterable, Mapping, Sequence
 from datetime import UTC, datetime
 from decimal import Decimal
 from email.utils import parsedate_to_datetime
@@ -13,8 +13,8 @@ from uuid import UUID
 import asyncpg
 from msgspec import Struct
 
-from kestrel.catalogue.db import paging
 from kestrel.catalogue.db.database import Database, side_by_side
+from kestrel.catalogue.db.interleaving import interleaved
 from kestrel.catalogue.db.read_ahead import read_ahead
 from kestrel.catalogue.db.statements import like_pattern
 from kestrel.catalogue.db.transaction import Tx
@@ -201,7 +201,7 @@ class _Statement:
         return f"{column} {'NOT ' * (one.relation == '<>')}LIKE {self._given(like_pattern(one.value))}"
 
 
-async def pages(db: Database, search: Search, cells: Iterable[int] | None = None) -> AsyncIterator[list[Hit]]:
+async def pages(db: Database, search: Search, cells: Collection[int] | None = None) -> AsyncIterator[list[Hit]]:
     """In order of name. Collections are described under pinned plans, since a free planner would read every counter.
 
     All cells are asked, unless `cells` has those of the search's `only_names`.
@@ -216,7 +216,7 @@ async def pages(db: Database, search: Search, cells: Iterable[int] | None = None
         ]
 
 
-async def names(db: Database, search: Search, cells: Iterable[int] | None = None) -> AsyncIterator[list[str]]:
+async def names(db: Database, search: Search, cells: Collection[int] | None = None) -> AsyncIterator[list[str]]:
     async for matches in read_ahead(_matches(db, search, cells)):
         yield [match["name"] for match in matches]
 
@@ -227,9 +227,9 @@ async def _described(db: Database, ids: Iterable[int]) -> dict[int, listings.Des
     return await listings.summed(db, (one for some in found for one in some.values()))
 
 
-async def _matches(db: Database, search: Search, cells: Iterable[int] | None) -> AsyncIterator[list[asyncpg.Record]]:
+async def _matches(db: Database, search: Search, cells: Collection[int] | None) -> AsyncIterator[list[asyncpg.Record]]:
     _Statement(search, db.grid)  # A faulty search is refused even if no cell is asked.
-    async for page in paging.in_order(db, cells, partial(_born_at, search=search), itemgetter("scope", "name")):
+    async for page in interleaved(db, partial(_born_at, search=search), itemgetter("scope", "name"), cells):
         doubtful = {row["id"]: met for row in page if (met := row.get("but_for_totals"))} if db.grid.cells else {}
         failed = await _failing(db, search, doubtful) if doubtful else ()
         yield [row for row in page if row["id"] not in failed] if failed else page
