@@ -12,7 +12,8 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from kestrel.catalogue.cells import comparison
+from kestrel.catalogue.admin import handover
+from kestrel.catalogue.cells import comparison, grid_changes
 from kestrel.catalogue.db.across import Crossing
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.transaction import Tx
@@ -225,3 +226,43 @@ async def test_a_cell_that_missed_an_erasure_takes_only_what_that_could(cells, b
     world = await backups.restore(world)
     assert await left() == before
     assert not any(await world.sql("SELECT id FROM collections")) and not await world.breaches()
+
+
+async def retire(world, leaver, heir):
+    who = await world.db.read(lambda tx: handover.parties(tx, leaver, heir))
+    await (change := partial(grid_changes.make, world.db))(partial(handover.shut_out, who=who))
+
+    def write(work, at=0, **how):
+        return world.db.cell(at).run(work, **how)
+
+    async for _ in handover.hand_over(world.db, who, write, change_grid=change):
+        pass
+
+
+@pytest.mark.parametrize("back", [0, 2])
+async def test_a_cell_that_missed_retirements_gives_the_last_heir_just_what_those_gave(cells, backups, back):
+    await change_grid(cells, "INSERT INTO accounts (name) VALUES ('bob'), ('eve')")
+    world = World(cells)
+    for name, home in ("own", back), ("spread", 1):
+        await world.create(name, cell=home)
+        await world.upload(f"in-{name}", "A", dataset=name, cell=back)
+        await world.add_rule(name, "A")
+    await world.evaluate()
+    await world.erase("own")
+    await backups.take(world, back)
+    await retire(world, "ada", "bob")
+    await retire(world, "bob", "eve")
+    await change_grid(cells, "UPDATE accounts SET status = 'active' WHERE name = 'ada'")
+    await change_grid(cells, "UPDATE scopes SET account = 1")
+    await cells[0].set_quota("*", None)
+    await world.create("later", cell=back)
+    await world.spread("later", 1)
+    await world.add_rule("later", "A")
+
+    owners = """SELECT name || ' ' || owner FROM names UNION ALL SELECT 'erasure' FROM erasures
+        UNION ALL SELECT uuid || ' ' || account FROM rules WHERE NOT ended ORDER BY 1"""
+    before, world = await world.sql(owners), await backups.restore(world)
+    assert {"in-own 3", "later 1"} <= set(before[back])
+    assert await world.sql(owners) == before
+    await world.evaluate()
+    assert not await world.breaches()

@@ -1584,6 +1584,12 @@ MUTATIONS = {
         "owner, owner",
         "cells/test_mending.py::test_a_cell_that_missed_an_erasure_takes_only_what_that_could",
     ),
+    "repeated-retirement-spares-newer-data": Mutation(
+        "catalogue/restoring/retirements.sql",
+        "collection = d.id",
+        "false",
+        "cells/test_mending.py::test_a_cell_that_missed_retirements_gives_the_last_heir_just_what_those_gave",
+    ),
     "trust-covers-later-erasure": Mutation(
         "catalogue/parts/mending.sql",
         "SET trusted = false",

@@ -104,6 +104,7 @@ async def hand_over(
         count = await erasures.call_off_for_leaver(tx, leaver, RULES_A_PAGE)
         return [Item("erasures", count)] if count else []
 
+    record = await step(change_grid, lambda tx: tx.value(SQL.begin, leaver, who.heir.id))
     for run in cells.values():
         for items in await step(run, lambda tx: tries.parts(tx, this_try, list[Item])):
             yield items
@@ -113,25 +114,27 @@ async def hand_over(
     yield await tell(change_grid, partial(_give_rights, who=who))
     for run in cells.values():
         while True:
-            yield (items := await tell(run, partial(_give_collections, who=who), long=True))
+            yield (items := await tell(run, partial(_give_next_collections, who=who), long=True))
             if not db.grid.cells or not items[0].count:
                 break
     for cell, run in cells.items():
         await step(run, lambda tx: tx.execute(SQL.doubt_keepers, leaver), long=True)
         after = 0
         while page := await db.cell(cell).read(partial(_rules_after, account=leaver, after=after)):
-            yield [item for id_, uuid in page for item in await _give_rule(partial(tell, run), id_, uuid, who)]
+            yield [item for id_, uuid in page for item in await give_rule(partial(tell, run), id_, uuid, who)]
             after = page[-1][0]
     await step(change_grid, partial(_remove_limits, leaver=who.leaver))
     for cell, run in cells.items():
         arriving = await step(run, lambda tx: tx.column(SQL.arriving, leaver), long=True)
-        async for ids in _files(db.cell(cell), leaver, arriving):
-            yield await tell(run, partial(_give_files, who=who, ids=ids))
+        async for ids in pages_of_files(db.cell(cell), leaver, arriving):
+            yield await tell(run, partial(give_files, who=who, ids=ids))
     for run in cells.values():
         await step(run, lambda tx: tx.execute(SQL.review_orders, leaver))  # Those that an administrator gave meanwhile.
+        await step(run, lambda tx: tx.execute(SQL.note_done, record))
+    await step(change_grid, lambda tx: tx.execute(SQL.finish, record))
 
 
-async def _files(db: Database, owner: int, arriving: list[int]) -> AsyncIterator[list[int]]:
+async def pages_of_files(db: Database, owner: int, arriving: list[int]) -> AsyncIterator[list[int]]:
     """The registered ones come last, since an upload may become one of those at any moment."""
     for start in range(0, len(arriving), files.MOST_HELD):
         yield arriving[start : start + files.MOST_HELD]
@@ -210,7 +213,7 @@ async def _rules_after(tx: Tx, account: int, after: int) -> list[tuple[int, str]
     return [(id_, uuid.hex) for id_, uuid in rows if parts.is_home(tx, id_)]
 
 
-async def _give_rule(
+async def give_rule(
     tell: Callable[[Work[list[Item]]], Awaitable[list[Item]]], id_: int, uuid: str, who: Parties
 ) -> list[Item]:
     """A rule that the heir cannot take stays in force under the leaver's name."""
@@ -235,14 +238,18 @@ async def _tell_cells(tx: Tx, heir: Account, kind: str, ids: list[int]) -> int |
     return int(max(await side_by_side(cell.value(SQL.note_gain, heir.id, kind) for cell in await tx.everywhere())))
 
 
-async def _give_collections(tx: Tx, who: Parties) -> list[Item]:
+async def _give_next_collections(tx: Tx, who: Parties) -> list[Item]:
     """With one cell, all of them. Otherwise a page of those whose home is this one."""
     ids = await tx.column(SQL.own_collections, who.leaver.id, COLLECTIONS_A_PAGE) if tx.grid.cells else None
+    return await give_collections(tx, who, ids)
+
+
+async def give_collections(tx: Tx, who: Parties, ids: list[int] | None) -> list[Item]:
     serial = await _tell_cells(tx, who.heir, "collections", ids or [])
     return [Item("collections", await tx.value(SQL.collections, who.leaver.id, who.heir.id, ids, serial))]
 
 
-async def _give_files(tx: Tx, who: Parties, ids: list[int]) -> list[Item]:
+async def give_files(tx: Tx, who: Parties, ids: list[int]) -> list[Item]:
     """Under the hold, so that held copies and lost files move to the heir's totals."""
     async with files.hold(tx, ids) as held:
         theirs = [file for file in held.values() if file.owner == who.leaver.id]

@@ -71,3 +71,12 @@ FROM this_cell here;
 
 -- name: review_orders
 SELECT review_orders($1);
+
+-- name: begin
+INSERT INTO handovers (id, leaver, heir) VALUES (next_serial(), $1, $2) RETURNING id;
+
+-- name: note_done
+UPDATE handovers SET done = true WHERE id = $1;
+
+-- name: finish
+UPDATE handovers SET finished = true WHERE id = $1;

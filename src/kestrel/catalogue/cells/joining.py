@@ -111,6 +111,7 @@ async def _fill(tx: Tx, first: Cell, new: Cell, export: Export) -> None:
     for rows in filter(None, export.tables.values()):
         await following.write(tx, rows)
     await tx.for_all(SQL.add_rights, export.rights)
+    await tx.execute("UPDATE handovers SET done = true")
 
 
 async def become(tx: Tx, cell: int) -> None:

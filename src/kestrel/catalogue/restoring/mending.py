@@ -26,6 +26,7 @@ from kestrel.catalogue.erasure import restore
 from kestrel.catalogue.grid import store_removal
 from kestrel.catalogue.parts.following import send
 from kestrel.catalogue.parts.mending import Mender
+from kestrel.catalogue.restoring import retirements
 from kestrel.model.cells import ID_BITS, Cell
 from kestrel.model.directory import Name, mark_of
 from kestrel.model.errors import Conflict
@@ -130,6 +131,7 @@ async def mend(db: Database) -> None:
             await side_by_side(_claim_again(db.cell(cell)) for cell in db.grid.cells if cell or apart)
         await path_cells.refill(db)
         await lending.anew(db)
+        await retirements.repeat(db)
         await db.run(_open)
 
 
