@@ -262,3 +262,31 @@ def test_a_silent_cell_is_named_and_stops_only_what_it_has_a_share_in(root, scop
     finally:
         sql(urls[0], f"ALTER DATABASE {database} ALLOW_CONNECTIONS true")
         wait_until(lambda: root("GET", scope.path("f2")).ok)
+
+
+def test_calls_that_are_refused_for_want_of_a_right_claim_nothing(root, urls):
+    root.ok("POST", "/accounts/stranger", {})
+    root.ok("POST", "/accounts/root/scopes/guarded")
+    root.ok("POST", "/dids/guarded/set", {"type": "DATASET"})
+    stranger, store = root.acting_as("stranger"), "A"
+    facts = {"bytes": 1, "adler32": "00000001"}
+    sample = {"input_scope": "guarded", "input_name": "set", "output_name": "d", "nbfiles": 1}
+
+    def claims():
+        return [sql(url, "SELECT count(*) FROM directory") for url in urls]
+
+    before = claims()
+    for scope, refusal in ("guarded", "AccessDenied"), ("nowhere", "ScopeNotFound"):
+        for path, body in {
+            f"/dids/{scope}/a": {"type": "DATASET"},
+            "/v1/uploads": {"store": store, "files": [{"did": f"{scope}:b"} | facts]},
+            "/replicas": {"rse": store, "files": [{"scope": scope, "name": "c", "state": "C"} | facts]},
+            "/dids/sample": sample | {"output_scope": scope},
+        }.items():
+            assert refusal in stranger("POST", path, body).text
+    rule = {"did": "guarded:set", "where": "NOWHERE", "id": uuid4().hex}
+    assert stranger.ok("POST", "/v1/rules", {"rules": [rule]})[0]["error"]
+    assert claims() == before
+    root.ok("POST", "/accounts/stranger/scopes/nowhere")
+    stranger.ok("POST", "/dids/nowhere/a", {"type": "DATASET"})
+    assert claims() != before

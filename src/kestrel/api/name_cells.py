@@ -5,6 +5,7 @@ from contextlib import suppress
 from functools import partial
 from typing import Any, Generic, TypeVar
 
+from kestrel.api import own_scopes
 from kestrel.api.call import Call
 from kestrel.api.merging import MOST_MERGED, Merged
 from kestrel.catalogue.db.database import Work
@@ -52,7 +53,14 @@ async def locate(call: Call, names: Iterable[N]) -> dict[N, int]:
 
 
 async def claim(call: Call, births: Sequence[Birth]) -> dict[Did, int]:
-    return await homes.claim(call.context.db, births, asking=partial(_ask, call))
+    """A name that the caller may not make is only located, and so may be left out."""
+    barred = await own_scopes.barred(call, (one.did.scope for one in births)) if call.grid.cells else set()
+    allowed = [one for one in births if one.did.scope not in barred] if barred else births
+    cells = await homes.claim(call.context.db, allowed, asking=partial(_ask, call))
+    if barred:
+        call.refused_early = True
+        cells.update(await locate(call, (one.did for one in births if one.did.scope in barred)))
+    return cells
 
 
 async def guess(call: Call, birth: Birth) -> int:

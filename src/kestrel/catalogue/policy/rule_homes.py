@@ -52,12 +52,12 @@ def with_marks(tx: Tx, requests: list[RuleRequest]) -> list[RuleRequest]:
     return [replace(r, uuid=marked(r.uuid, tx.grid.cell)) if isinstance(r.uuid, DrawnId) else r for r in requests]
 
 
-async def stated_elsewhere(tx: Tx, ids: Iterable[UUID], *, claiming: bool) -> dict[UUID, Stated]:
+async def stated_elsewhere(tx: Tx, ids: Iterable[UUID]) -> dict[UUID, Stated]:
     """Those of the clients' ids that are taken by rules on other cells' data."""
     found: dict[UUID, Stated] = {}
     if tx.grid.cells:
         chosen = [id_ for id_ in ids if not isinstance(id_, DrawnId)]
-        for judges in (await claims.ask(tx, chosen, claiming=claiming), _makers(tx.grid, chosen)):
+        for judges in (await claims.ask(tx, chosen, claiming=False), _makers(tx.grid, chosen)):
             for cell, some in _others(tx, judges).items():
                 found |= await _stated(await tx.at(cell), some)
     return {id_: stated for id_, stated in found.items() if home_of(stated.did or 0) != tx.grid.cell}

@@ -117,7 +117,7 @@ async def add(
     """
     requests = rule_homes.with_marks(tx, requests)
     targets = await dids.find_steady(tx, (request.did for request in requests))
-    taken = await rule_homes.stated_elsewhere(tx, (r.uuid for r in requests if r.did in targets), claiming=not dry_run)
+    taken = await rule_homes.stated_elsewhere(tx, (r.uuid for r in requests if r.did in targets))
     async with files.hold(tx, (entry.id for entry in targets.values() if entry.kind is DidKind.FILE)) as held:
         gone = {file.did for file in held.values() if file.state not in LIVE}
     keys = [
