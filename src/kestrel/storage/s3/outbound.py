@@ -78,4 +78,5 @@ class Outbound:
         node = await self._s3.describe(source, source_path)
         if not node or node.bytes is None:
             raise StorageError(f"{source.name} lacks {source_path}.", store=source.id, kind=Failure.MISSING)
-        await self._webdav.put(destination, path, node.bytes, chunks, not_after)
+        async with self._webdav.mounted(destination):
+            await self._webdav.put(destination, path, node.bytes, chunks, not_after)
