@@ -3,6 +3,7 @@
 import csv
 import json
 import zlib
+from datetime import timedelta
 from pathlib import Path
 
 import pytest
@@ -11,6 +12,7 @@ import requests
 from kestrel.model.errors import CannotAuthenticate
 from tests.launcher.test_after_restore import GRID, cluster, on_disk, resume, upload  # noqa: F401
 from tests.launcher.test_restoring_again import listed
+from tests.support.cluster import wait_until
 
 
 def restore(cluster, folder):  # noqa: F811
@@ -85,6 +87,32 @@ def test_an_upload_that_was_open_at_the_backup_and_confirmed_since_is_listed(clu
     assert restore(cluster, tmp_path / "backup").keys() == {("file", "demo:late")}
     cluster.cli("recover")
     assert next(cluster.client.replicas("demo:late")).states == {"A": "AVAILABLE"}
+
+
+def test_an_upload_that_nobody_was_ever_told_of_is_given_up_and_not_lost(cluster, tmp_path):  # noqa: F811
+    def end_window(*left):
+        cluster.advance(timedelta(hours=2))
+        unended = "SELECT name FROM dids WHERE state = 'provisional'"
+        wait_until(lambda: cluster.sql(unended) == [{"name": name} for name in left])
+
+    for name, window in ("given-up", "1h"), ("open", "3h"):
+        cluster.cli("settings", "set", f"upload.window={window}")
+        start_upload(cluster, name, b"never")
+    cluster.client.post("/dids/demo/run", {"type": "DATASET"})
+    cluster.client.attach("demo:run", ["demo:given-up", "demo:open"])
+    rule = cluster.json("rule", "add", "demo:run", "--where", "A")["id"]
+    ticket = start_upload(cluster, "confirmed", b"once")
+    cluster.cli("backup", tmp_path / "backup")
+    assert requests.put(ticket["url"], b"once", verify=cluster.ca_file).ok
+    wait_until(lambda: finish(cluster, ticket) == "available")
+    end_window("open")
+    for store in cluster.stores:
+        for path in cluster.store_root(store).rglob("confirmed.*"):
+            path.unlink(missing_ok=True)
+    restore(cluster, tmp_path / "backup")
+    end_window()
+    assert cluster.sql("SELECT name FROM names WHERE kind = 'file'") == [{"name": "confirmed"}]
+    cluster.cli("rule", "wait", rule)
 
 
 @pytest.mark.parametrize("change", ["oidc.issuer=", "oidc.audience=narrower"])

@@ -1590,6 +1590,12 @@ MUTATIONS = {
         "false",
         "cells/test_mending.py::test_a_cell_that_missed_retirements_gives_the_last_heir_just_what_those_gave",
     ),
+    "confirmed-upload-is-not-given-up": Mutation(
+        "catalogue/copies/open_uploads.py",
+        "{*ids} - others",
+        "{*ids}",
+        "launcher/test_restore_keeps.py::test_an_upload_that_nobody_was_ever_told_of_is_given_up_and_not_lost",
+    ),
     "trust-covers-later-erasure": Mutation(
         "catalogue/parts/mending.sql",
         "SET trusted = false",

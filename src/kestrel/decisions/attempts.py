@@ -145,6 +145,10 @@ def _is_a_loss(attempt: Attempt, fault: Faulty) -> bool:
     return attempt.evidence is Evidence.WORD and not (fault.other_bytes or fault.disowned or fault.word_stands)
 
 
+def is_unheard_of(attempt: Attempt) -> bool:
+    return attempt.stage is Stage.OPEN and attempt.evidence is Evidence.NONE and not attempt.restored
+
+
 def was_moved(attempt: Attempt) -> bool:
     return attempt.client is not None and attempt.seal is Seal.MOVE
 

@@ -8,6 +8,7 @@ from functools import partial
 
 import asyncpg
 
+from kestrel.catalogue.copies import open_uploads
 from kestrel.catalogue.db import timekeeping
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import ledger
@@ -98,6 +99,16 @@ class Past:
             await attempt(live, self._read_sites)
             await attempt(live, self._read_clock)
 
+    async def unconfirmed_uploads(self, live: Replaced | None, staged_url: str) -> set[int]:
+        """Of the backup's open ones, by file. Only a catalogue that has seen all that happened since can say."""
+        if not live or self._unseen or self._earlier:
+            return set()
+        async with replaced.opened(staged_url) as backup:
+            if await attempt(live, _line_and_schema) != await backup.read(_line_and_schema):
+                return set()
+            ids = await backup.read(lambda tx: tx.column(open_uploads.QUEUED))
+        return await attempt(live, partial(open_uploads.unconfirmed, ids=ids)) or set()
+
     async def _read_sites(self, tx: Tx) -> None:
         line = await line_of(tx)
         self._downtimes[line] = {**self._downtimes.get(line, {}), **await downtimes.read(tx)}
@@ -139,6 +150,10 @@ class Past:
         await markers.take_over(tx, self._markers.get(line, {}), renew=missing or not self._live_is_read)
         notes += await downtimes.take_over(tx, self._downtimes.get(line, {}))
         return list(dict.fromkeys(notes))
+
+
+async def _line_and_schema(tx: Tx) -> object:
+    return await line_of(tx), set(await tx.column("SELECT name FROM migrations"))
 
 
 async def _horizon(tx: Tx) -> WallTime:

@@ -184,7 +184,12 @@ async def _take_over(
     """What must be in force from the first moment. The cluster waits meanwhile, so none of it grows with the data."""
     await past.read_live(old)
     last_event = await attempt(old, feed.last_id)
-    in_grid = _in_later_cell if directory.cell else await _in_first_cell(old, plan, directory)
+    unconfirmed = await past.unconfirmed_uploads(old, staged_url)
+    in_grid = (
+        partial(_in_later_cell, unconfirmed=unconfirmed)
+        if directory.cell
+        else await _in_first_cell(old, plan, directory, unconfirmed)
+    )
 
     async def work(tx: Tx) -> list[str]:
         await feed.restart(tx, last_event)
@@ -202,12 +207,14 @@ async def _take_over(
         return await database.run(work, long=True)
 
 
-async def _in_later_cell(tx: Tx) -> list[str]:
-    await forget_doubtful(tx)
+async def _in_later_cell(tx: Tx, unconfirmed: set[int]) -> list[str]:
+    await forget_doubtful(tx, unconfirmed)
     return []
 
 
-async def _in_first_cell(old: Replaced | None, plan: Plan, directory: Directory) -> Work[list[str]]:
+async def _in_first_cell(
+    old: Replaced | None, plan: Plan, directory: Directory, unconfirmed: set[int]
+) -> Work[list[str]]:
     assert plan.founding
     if not (root_password := await _root_password(old, plan, directory)):
         write_private(directory.next_password, root_password := new_password())
@@ -223,7 +230,7 @@ async def _in_first_cell(old: Replaced | None, plan: Plan, directory: Directory)
         notes *= issuer != tx.grid[TOKEN_ISSUER]
         await settings.change(tx, {TOKEN_ISSUER.key: issuer})
         token_life = (stated or founding).get(DELETE_TOKEN_LIFE.key, DELETE_TOKEN_LIFE.default)
-        await pause_deletion(tx, DELETE_TOKEN_LIFE.parse(token_life))
+        await pause_deletion(tx, DELETE_TOKEN_LIFE.parse(token_life), unconfirmed)
         await access.set_password(tx, ROOT, password_hash)
         await reports.replace(tx, backups or [])
         if job := backing_up.job(plan, directory):  # Other machines' backups enter themselves, if they are running.

@@ -1,5 +1,6 @@
 """What must hold once the catalogue may be behind the stores, as after a restore or an import."""
 
+from collections.abc import Collection
 from datetime import timedelta
 
 from kestrel.catalogue.copies import open_uploads
@@ -23,18 +24,20 @@ async def finish_import(tx: Tx) -> None:
     await _pause_for(tx, tx.grid[DELETE_TOKEN_LIFE])
 
 
-async def pause_deletion(tx: Tx, old_token_life: timedelta = timedelta()) -> None:
+async def pause_deletion(
+    tx: Tx, old_token_life: timedelta = timedelta(), never_confirmed: Collection[int] = ()
+) -> None:
     """In cell 0, once it has gone back."""
-    await forget_doubtful(tx)
+    await forget_doubtful(tx, never_confirmed)
     await outwait_old_tokens(tx, old_token_life)
 
 
-async def forget_doubtful(tx: Tx) -> None:
+async def forget_doubtful(tx: Tx, never_confirmed: Collection[int] = ()) -> None:
     """A cell that has gone back does not know which undo windows have started anew, or which lifetimes were cancelled.
 
     So all windows start anew, and no lifetime comes back from behind another order.
     """
-    await open_uploads.note_restore(tx)
+    await open_uploads.note_restore(tx, never_confirmed)
     await tx.execute("UPDATE clock SET restarted = catalogue_now()")
     await tx.execute("UPDATE erasures SET displaced = NULL WHERE displaced IS NOT NULL")
     # These are not tried again for a while, and a failure from the backup's time would show as their reason meanwhile.
