@@ -133,9 +133,9 @@ async def test_an_heir_gets_all_that_any_cell_has(spread, monkeypatch):
     assert not any(await spread.sql("SELECT did FROM erasures"))
 
 
-@pytest.mark.parametrize("step", ["_give_collections", "_give_files"])
+@pytest.mark.parametrize("step", ["_give_next_collections", "give_files"])
 async def test_an_inheritance_is_later_than_what_any_cell_has_ordered_meanwhile(world, monkeypatch, step):
-    await (world.create("x", cell=1) if step == "_give_collections" else world.upload("x", "A", cell=1))
+    await (world.create("x", cell=1) if step == "_give_next_collections" else world.upload("x", "A", cell=1))
     await new_account(world.rig(0), "bob", {})
     give, ordered = getattr(handover, step), []
 
