@@ -23,7 +23,8 @@ matches then wait with that reason, and nothing is lost.
   subscriptions would have changed their meaning silently. It is refused instead.
 - **Telling a part from an addition by whether their stores overlap.** "Two on tape, one at Lyon and one at Tokyo" would then be
   four copies wherever those sites have no tape. Medium and place are compared separately.
-- **"Delete it after 30 days".** It was accepted at first. "It" may be the disk copy, and that misreading erases the data.
+- **One meaning for "delete it after 30 days".** At first it always erased, though "it" may be the disk copy. Then it was always refused, and people who
+  tried Kestrel kept writing it. Now the pronoun is matched by number with what the sentence has named. It erases only if no copy fits, ends the rule if only the copies do, and is refused if both do.
 - **A rule for each lifetime.** Two rules may share a replica, and clauses must not.
 - **The end inside the clause's JSON.** Duplicates are told by that text, and a repeated request by its terms, so a time there
   breaks both. The ends are a column beside the clauses. When one comes, the clause is dropped and the rule is placed again.

@@ -153,7 +153,7 @@ REFUSED = [
     "one in Asia on disk or on tape",
     "one in Europe at tier 1 or in Asia",
     "one on disk in Europe or on tape, not at CERN",
-    "one on disk, delete it after 30 days",
+    "one copy of this dataset on disk, delete it after 30 days",
     "two on tape and two on disk, one at CERN and one at FNAL",
     "one outside Europe or on tape",
     "one outside Europe or in Asia",

@@ -12,7 +12,7 @@ from kestrel.model.errors import InvalidObject
 from kestrel.model.expressions import StoreIndex
 from kestrel.model.rules import Clause, ClauseLifetimes
 from kestrel.model.sentences.clauses import ClauseReader, Wish
-from kestrel.model.sentences.lifetimes import DATA, FOREVER, Span, read_erasure, read_span
+from kestrel.model.sentences.lifetimes import DATA, FOREVER, ONE, SEVERAL, Span, read_erasure, read_span
 from kestrel.model.sentences.neighbours import resolved
 from kestrel.model.sentences.places import places_of
 from kestrel.model.sentences.words import Words, ambiguous
@@ -55,6 +55,8 @@ def parse_sentence(text: str, index: StoreIndex, now: datetime | None = None) ->
                 f"{before.said} ... {wish.said}",
                 'If the lifetime is for all, put it last, after a comma. If not, say "forever" for the other copies.',
             )
+    if overall and overall.pronoun:
+        overall = _of_a_pronoun(overall, wishes)
     wishes = resolved(wishes, index)
     if overall and all(wish.span for wish in wishes):
         raise InvalidObject('A clause may be given its end only once: by "for", "until", "forever" or "delete after".')
@@ -77,12 +79,11 @@ def _read(words: Words, index: StoreIndex, now: datetime) -> tuple[list[Wish], S
     while True:
         start = words.position
         keep = words.take("keep")
-        if keep:
-            words.take(*DATA)
+        pronoun = words.take(*ONE, *SEVERAL) if keep and not words.take(*DATA) else None
         if span := read_erasure(words) or read_span(words, now):
             if overall:
                 raise InvalidObject('A sentence may say "for" or "delete after" only once for all its clauses.')
-            overall, leading = span, not wishes
+            overall, leading = span._replace(pronoun=span.pronoun or pronoun), not wishes
             of_the_data = span.erases and any(data in words.since(start).lower() for data in DATA)
             if wishes and (words or not _reaches_all(wishes, joint, of_the_data)):
                 raise ambiguous(
@@ -93,7 +94,7 @@ def _read(words: Words, index: StoreIndex, now: datetime) -> tuple[list[Wish], S
         else:
             if keep:
                 words.position = start + 1
-            wishes.append(reader.read(f"{joint} keep" if keep and joint else joint, first=not wishes))
+            wishes += reader.read(f"{joint} keep" if keep and joint else joint, first=not wishes)
             if leading and (wishes[-1].span or (len(wishes) > 1 and wishes[-1].stands_alone)):
                 raise ambiguous(wishes[-1].said, "Put each lifetime after its own clause.")
         if not words:
@@ -109,6 +110,25 @@ def _read(words: Words, index: StoreIndex, now: datetime) -> tuple[list[Wish], S
             raise words.unexpected('a comma, or a place such as "on disk"', places.names)
         if joint == ":" and len(wishes) > 1:
             raise InvalidObject("A colon may follow only the first clause, to say where its copies go.")
+
+
+def _of_a_pronoun(span: Span, wishes: list[Wish]) -> Span:
+    """To "delete it" erases only where no copy can be meant. Where only the copies can, it ends them and nothing more."""
+    one = span.pronoun in ONE
+    clauses = [wish for wish in wishes if not wish.implied and (wish.copies == 1 and not wish.each) == one]
+    data = any(wish.data and wish.data.endswith(("files", *SEVERAL)) != one for wish in wishes)
+    said = sum(not wish.repeats for wish in wishes)
+    copies = bool(clauses) or (not one and said > 1)
+    if (
+        ((clauses or (one and not data)) and said > 1)
+        or (span.erases and data and copies)
+        or not (one or data or copies)
+    ):
+        raise ambiguous(
+            f"{'delete' if span.erases else 'keep'} {span.pronoun}",
+            'To end copies, say "for 30 days". To erase the data, say "delete the data after 30 days".',
+        )
+    return span._replace(erases=span.erases and not copies)
 
 
 def _reaches_all(wishes: list[Wish], joint: str, of_the_data: bool) -> bool:

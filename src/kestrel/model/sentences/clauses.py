@@ -1,12 +1,12 @@
 """Reads one clause, such as "two copies on tape at different sites", with no regard to its neighbours."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from datetime import datetime
-from itertools import pairwise
+from itertools import combinations, pairwise
 
 from kestrel.model.errors import InvalidObject
 from kestrel.model.rules import Clause
-from kestrel.model.sentences.lifetimes import DATA, FOREVER, Span, read_span
+from kestrel.model.sentences.lifetimes import DATA, FOREVER, ONE, SEVERAL, Span, read_span
 from kestrel.model.sentences.places import MEDIA, MEDIUM, STORE, Place, Places, medium
 from kestrel.model.sentences.words import Words, ambiguous
 
@@ -17,7 +17,8 @@ _EXCEPT = ("but not", "and not", "not", "except for", "except", "excluding", "ou
 _DIFFERENT = ("different", "separate", "distinct")
 _APART = tuple(f"{preposition} {word}" for preposition in _PREPOSITIONS for word in _DIFFERENT)
 _EACH_APART = tuple(f"each {preposition} a {word}" for preposition in _PREPOSITIONS for word in _DIFFERENT)
-_SEND = ("replicate to", "copy to", "archive to")
+_SEND = ("replicate", "copy", "archive")
+_EACH = tuple(form.format(word) for word in ("on", "in", "at") for form in ("each {}", "{} each of"))
 
 
 @dataclass
@@ -60,6 +61,10 @@ class Wish:
     unwanted: list[Condition] = field(default_factory=list)
     apart_by: str | None = None
     span: Span | None = None
+    data: str | None = None  # The words by which it names the data.
+    implied: bool = False  # It names no copy, as in "keep it on tape".
+    each: bool = False  # It is for one of the places in "one each at Lyon and Tokyo".
+    repeats: bool = False  # For a later one of those.
 
     @property
     def stands_alone(self) -> bool:
@@ -121,12 +126,11 @@ class ClauseReader:
     def __init__(self, words: Words, places: Places, now: datetime) -> None:
         self._words, self._places, self._now = words, places, now
 
-    def read(self, joint: str, *, first: bool) -> Wish:
+    def read(self, joint: str, *, first: bool) -> list[Wish]:
+        """Several, if it says "each"."""
         start = self._words.position
-        if verb := first and self._words.take(*_SEND):
-            self._included(wish := Wish(1, says_copies=True))
-        else:
-            wish = self._count(joint, first=first)
+        verb = self._words.take(*_SEND) if first else None
+        wish = (self._implied(verb) if first else None) or self._count(joint, first=first)
         closed = False  # After "not on tape", a further "in Asia" could be either inside the "not" or outside it.
         while True:
             # After a later clause, what follows a comma could be meant for them all.
@@ -135,6 +139,8 @@ class ClauseReader:
                 self._words.take(",")
             if self._apart(wish) or self._span(wish):
                 continue
+            if self._words.at(*_EACH) and not wish.implied:
+                return self._at_each(wish, start)
             if phrase := self._words.take(*_EXCEPT):
                 wish.unwanted.append(self._excluded(phrase))
                 closed = closed or not phrase.startswith("outside")
@@ -148,10 +154,55 @@ class ClauseReader:
             else:
                 break
         wish.said = self._words.since(start)
-        if verb == "archive to" and not wish.settles_medium:
+        if verb == "archive" and not wish.settles_medium:
             raise ambiguous(wish.said, 'Add "on tape" or "on disk".')
         self._check_alternatives(wish)
+        return [wish]
+
+    def _implied(self, verb: str | None) -> Wish | None:
+        """The one copy of "replicate it to Lyon" or "keep this dataset on tape"."""
+        words = self._words
+        data = words.take(*DATA, *ONE, *SEVERAL) if words.position else None
+        if not (verb or data):
+            return None
+        wish = Wish(1, says_copies=True, data=data, implied=True)
+        if verb and words.take("to"):
+            self._included(wish)
+        elif verb or not words.at(*_PREPOSITIONS):
+            raise words.unexpected('"to"' if verb else 'a place such as "on disk"')
         return wish
+
+    def _at_each(self, wish: Wish, start: int) -> list[Wish]:
+        """From "each" on. The places share a medium and a lifetime. Anything more might be for the last alone."""
+        words, matching = self._words, self._places.index.matching
+        words.take(*_EACH)
+        places = [self._places.read(words)]
+        if places[0].key == MEDIUM and not wish.wanted and words.take("in", "at"):
+            wish.wanted, places = [Condition(places)], [self._places.read(words)]
+        while not words.take("and", ", and"):
+            if not words.take(","):
+                raise words.unexpected('"and", as in "one copy each at Lyon and Tokyo"')
+            places.append(self._places.read(words, places[-1]))
+        repeated = words.take("on", "in", "at")
+        places.append(self._places.read(words, places[-1]))
+        plain = wish.wanted == wish.media and not (wish.unwanted or wish.apart_by or wish.anywhere or wish.another)
+        of_media = [place.key == MEDIUM for place in places]
+        if not (wish.wanted or repeated or any(of_media)) and (said := words.take(*(f"on {one}" for one in MEDIA))):
+            wish.wanted = [Condition([medium(said.split()[1])])]
+        self._span(wish)
+        wish.said, wish.each = words.since(start), True
+        if (
+            not plain
+            or any(one.follows_or for one in wish.wanted)
+            or (any(of_media) and (wish.wanted or not all(of_media)))
+            or (any(place.medium_apart for place in places) and not all(place.names_its_medium for place in places))
+            or any(matching(one.term) & matching(other.term) for one, other in combinations(places, 2))
+        ):
+            raise ambiguous(wish.said, "Give each place a clause of its own.")
+        first, *others = (replace(wish, wanted=[*wish.wanted, Condition([place])]) for place in places)
+        for one in first, *others:
+            self._check_alternatives(one)
+        return [first, *(replace(one, joint=", and", repeats=True) for one in others)]
 
     def _count(self, joint: str, *, first: bool) -> Wish:
         words = self._words
@@ -166,7 +217,7 @@ class ClauseReader:
             wish.wanted.append(Condition([medium(phrase.split()[0])]))
         wish.says_copies = bool(phrase or words.take(*_COPIES))
         if wish.says_copies:
-            words.take(*(f"of {data}" for data in DATA))
+            wish.data = words.take(*(f"of {data}" for data in (*DATA, *ONE)))
         return wish
 
     def _apart(self, wish: Wish) -> bool:

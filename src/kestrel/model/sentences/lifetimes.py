@@ -8,9 +8,16 @@ from kestrel.model.errors import InvalidObject
 from kestrel.model.sentences.words import Words
 from kestrel.model.units import lifetime_of, parse_duration, parse_moment
 
-DATA = (  # Not "it" or "them", which may be a copy, and only the data's end erases.
+DATA = (
     *(f"{article} {noun}" for article in ("this", "the") for noun in ("dataset", "container", "file", "data")),
     *("these files", "the files", "its files", "each file", "every file", "all files", "everything"),
+)
+ONE, SEVERAL = ("it",), ("them",)  # Either may stand for copies, and only the data's end erases.
+_KEPT = tuple(f"{lead} {verb}".strip() for lead in ("", "to be") for verb in ("kept", "retained"))
+_EXPIRING = tuple(
+    f"{verb} {when}"
+    for verb in ("expiring", "expires", "expire", "that expires", "that expire")
+    for when in ("in", "after")
 )
 _FOREVER = ("forever", "for ever", "permanently", "indefinitely")
 _DATE = re.compile(r"\d{4}-\d\d-\d\d")
@@ -20,12 +27,17 @@ class Span(NamedTuple):
     length: timedelta  # FOREVER if it has no end.
     erases: bool = False
     date: datetime | None = None  # If it was given as one.
+    pronoun: str | None = None  # By which it says what ends.
 
 
 FOREVER = timedelta.max
 
 
 def read_span(words: Words, now: datetime) -> Span | None:
+    if verb := words.take(*_EXPIRING):  # Its number may point to one clause, as a pronoun's does.
+        return Span(_duration(words), pronoun="it" if "expires" in verb else "them" if "that" in verb else None)
+    if words.take(*_KEPT) and not words.at(*_FOREVER, "for", "until"):
+        raise words.unexpected('"for", "until" or "forever"')
     if words.take(*_FOREVER):
         return Span(FOREVER)
     if words.take("for", "with a lifetime of", "lifetime of", "lifetime"):
@@ -39,10 +51,10 @@ def read_span(words: Words, now: datetime) -> Span | None:
 def read_erasure(words: Words) -> Span | None:
     if not words.take("delete", "then delete"):
         return None
-    words.take(*DATA)
+    pronoun = None if words.take(*DATA) else words.take(*ONE, *SEVERAL)
     if not words.take("after"):
         raise words.unexpected('"after"')
-    return Span(_duration(words), erases=True)
+    return Span(_duration(words), erases=True, pronoun=pronoun)
 
 
 def _duration(words: Words) -> timedelta:

@@ -88,7 +88,8 @@ def _parts_of(head: Wish, following: list[Wish], index: StoreIndex) -> list[Wish
     may_add = head.anywhere if not head.says_where else joint != "," or any(part.says_copies for part in parts)
     if joint != ":" and may_add:
         raise ambiguous(said, f"If the rest says where the first {head.copies} go, put a colon before it. {_ADD_UP}")
-    vague = head.at_least or head.joint in ("and", "plus")  # After "two on tape and two on disk", it may be for both.
+    # After "two on tape and two on disk", it may be for both.
+    vague = head.at_least or head.each or head.joint in ("and", "plus")
     if vague or not all(part.says_where for part in parts) or (head.apart_by and not _apart(head, parts, index)):
         raise InvalidObject(f'In "{said}", leave out the total and give each clause in full.')
     return parts

@@ -24,7 +24,7 @@ _KEYWORDS = (
     *_ONES.split(), *_TEENS.split(), *_TENS.split(),
     "a", "after", "and", "another", "anywhere", "at", "but", "copies", "copy", "delete", "different", "disk", "except",
     "for", "forever", "in", "keep", "not", "of", "on", "or", "outside", "plus", "replica", "replicas", "sites", "tape",
-    "until", "with",
+    "until", "with", "each", "kept",
 )  # fmt: skip
 
 
