@@ -103,6 +103,19 @@ def test_an_attribute_that_kestrel_computes_gets_another_name_unasked(rucio):
     assert as_before.returncode and "Did you mean rucio_type=DATADISK?" in as_before.stderr
 
 
+def test_an_expression_on_a_switch_picks_the_same_stores_in_both(rucio):
+    rucio.attributes_at = {"A": {"availability_delete": True}, "B": {"availability_delete": False}}
+    rucio.add_rule(copies=1, rse_expression="A|B\\availability_delete=False")
+    rucio.cluster.client.put("/rses/B", {"availability_delete": False})
+    try:
+        for options in ["--dry-run"], []:
+            assert rucio.run(*options) == {}
+            assert [one["both"] for one in rucio.report["expressions"]] == [["A"]]
+    finally:
+        rucio.cluster.client.put("/rses/B", {"availability_delete": True})
+    assert "availability_delete" not in rucio.cluster.client.store("B")["attributes"]
+
+
 def test_a_rule_that_an_earlier_version_took_word_for_word_is_reworded(rucio):
     rucio.attributes_at = {"A": {"type": "DATADISK"}, "B": {"type": "disk"}}
     rule = rucio.add_rule(copies=1, rse_expression="type=disk")

@@ -37,6 +37,9 @@ def test_its_folder_is_upgraded(released, tmp_path):
     released.upgrade()
     assert_whole(released, released.contents)
     assert_knows_its_catalogue(released)
+    assert not released.sql("SELECT FROM usage_counts WHERE from_empty")
+    released.wait_until(lambda: not released.sql("SELECT FROM usage_counts WHERE last_at IS NULL"))
+    assert all(released.json("usage", kind)["total"]["bytes"][-1] for kind in ("stores", "accounts", "scopes"))
     released.fault("SICK", "ok")
     assert_work_goes_on(released, released.contents, tmp_path)
 

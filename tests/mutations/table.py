@@ -1560,6 +1560,18 @@ MUTATIONS = {
         "ours != taken",
         "audit/test_import_whole.py::test_metadata_follows_rucio_unless_it_was_changed_here",
     ),
+    "switch-moves-data": Mutation(
+        "model/expressions.py",
+        "return self._possible(expression)",
+        "return self.at_present(expression)",
+        "rucio/test_switches.py::test_a_rule_chooses_by_the_switches_and_stays_when_they_change",
+    ),
+    "pronoun-erases": Mutation(
+        "model/sentences/__init__.py",
+        "span.erases and not copies",
+        "span.erases",
+        "unit/test_typed_sentences.py::test_a_plain_sentence_is_understood",
+    ),
     "figures-count-twice": Mutation(
         "catalogue/db/outbox.py",
         "r.batch < excluded.batch",

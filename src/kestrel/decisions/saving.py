@@ -115,7 +115,7 @@ def _can_save(file: File, replica: Replica, store: Store, grid: Grid) -> bool:
 
 def _fit(file: File, replica: Replica, grid: Grid) -> Iterator[Store]:
     """The stores that may take its guard copy: disks from which it will go again, and that evict nothing for it."""
-    for id_ in grid.index.matching(expression) if (expression := grid[GUARD_STORES]) else ():
+    for id_ in grid.index.at_present(expression) if (expression := grid[GUARD_STORES]) else ():
         store = grid.stores[id_]
         plain = store.takes_rules and store.can_read and store.can_delete and not (store.tape or store.cache)
         if plain and _can_save(file, replica, store, grid):

@@ -3,8 +3,9 @@
 import operator
 import re
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from functools import lru_cache
+from itertools import product
 
 from kestrel.model.errors import InvalidRSEExpression
 from kestrel.model.spelling import is_slip_for, suggestion
@@ -21,6 +22,8 @@ _OPERATORS = {"|": operator.or_, "&": operator.and_, "\\": operator.sub}
 _COMPARISONS = {"<": operator.lt, "<=": operator.le, ">": operator.gt, ">=": operator.ge}
 _CASELESS_KEYS = ("type", "rse_type")
 _TYPES = ("disk", "tape")
+_FLAGS = {"true": True, "1": True, "false": False, "0": False}
+SWITCHES = {"availability_read": "can_read", "availability_write": "can_write", "availability_delete": "can_delete"}
 
 StoreIds = frozenset[int]
 
@@ -56,12 +59,18 @@ class StoreIndex:
     def __init__(self, stores: Iterable[Store], removed: Iterable[Store] = ()) -> None:
         self._once_had = {pair for store in removed for pair in attributes_of(store).items()}
         self.values: dict[str, dict[str, set[int]]] = defaultdict(lambda: defaultdict(set))
-        ids = set()
+        ids, stores = set(), list(stores)
         for store in stores:
             ids.add(store.id)
             for key, value in attributes_of(store).items():
                 self.values[key][_folded(key, value)].add(store.id)
         self.everything = frozenset(ids)
+        self.switched_on = {
+            key: frozenset(store.id for store in stores if getattr(store, switch))
+            for key, switch in SWITCHES.items()
+            if key not in self.values  # An attribute of that name keeps its meaning.
+        }
+        self._possible = lru_cache(_REMEMBERED)(self._however_switched)
         self._found = lru_cache(_REMEMBERED)(lambda text, strict: _Evaluation(self, text, strict=strict).result())
 
     def checked(self, expression: str) -> StoreIds:
@@ -102,14 +111,42 @@ class StoreIndex:
         ]
 
     def matching(self, expression: str) -> StoreIds:
-        """For an expression that was accepted earlier, whose stores may since have changed or gone."""
+        """For an expression that was accepted earlier, whose stores may since have changed or gone.
+
+        It has every store that would match however it were switched. So no switch takes a store from a rule's data.
+        """
+        return self._possible(expression)
+
+    def at_present(self, expression: str) -> StoreIds:
+        """Like `matching`, with the switches as they are now."""
         return self._found(expression, False)
+
+    def switched_out(self, expression: str) -> StoreIds:
+        return self.matching(expression) - self.at_present(expression) if self.switches_in(expression) else StoreIds()
+
+    def switches_in(self, expression: str) -> list[str]:
+        if "availability_" not in expression:
+            return []
+        keys = {term[1] for token in _TOKEN.findall(expression) if (term := _TERM.fullmatch(token))}
+        return sorted(keys & self.switched_on.keys())
+
+    def refuse_switches(self, expression: str, of: str) -> None:
+        if keys := self.switches_in(expression):
+            raise InvalidRSEExpression(
+                f"The stores of {of} cannot depend on the switch {keys[0]}. Leave that term out."
+            )
+
+    def _however_switched(self, expression: str) -> StoreIds:
+        if not (keys := self.switches_in(expression)):
+            return self.at_present(expression)
+        ways = (dict(zip(keys, on, strict=True)) for on in product((self.everything, StoreIds()), repeat=len(keys)))
+        return StoreIds().union(*(_Evaluation(self, expression, strict=False, on=way).result() for way in ways))
 
     def excluded(self, expression: str) -> StoreIds:
         """The stores that an accepted expression takes out with \\, and does not match."""
         evaluation = _Evaluation(self, expression, strict=False)
-        found = evaluation.result()
-        return evaluation.taken_out - found
+        evaluation.result()
+        return evaluation.taken_out - self.matching(expression)
 
     def _hint(self, expression: str) -> str:
         for term in self.idle_terms(expression):
@@ -119,7 +156,8 @@ class StoreIndex:
 
 
 class _Evaluation:
-    def __init__(self, index: StoreIndex, text: str, *, strict: bool) -> None:
+    def __init__(self, index: StoreIndex, text: str, *, strict: bool, on: Mapping[str, StoreIds] | None = None) -> None:
+        self._switched_on = on or index.switched_on
         self._index, self._text, self._strict = index, text, strict
         self._tokens: list[str] = _TOKEN.findall(text)[::-1]
         self.taken_out = StoreIds()
@@ -157,8 +195,13 @@ class _Evaluation:
         return self._test(term[1], term[2] or "=", term[3] or "true")
 
     def _test(self, key: str, relation: str, wanted: str) -> StoreIds:
+        if (on := self._switched_on.get(key)) is not None:
+            if relation == "=" and wanted.lower() in _FLAGS:
+                return on if _FLAGS[wanted.lower()] else self._index.everything - on
+            if self._strict:
+                raise self._error(f"{key} is a switch, so it equals True or False")
         if self._strict and key not in self._index.values:
-            hint = suggestion(key, self._index.values)
+            hint = suggestion(key, [*self._index.values, *SWITCHES])
             raise InvalidRSEExpression(f"No store has the name or attribute {key!r}.{hint}")
         values = self._index.values.get(key, {})
         if self._strict and key in _CASELESS_KEYS and relation == "=" and wanted.lower() not in _TYPES:

@@ -108,7 +108,10 @@ class Grid:
 
     def sources_for(self, expression: str | None) -> frozenset[int]:
         """The stores from which a rule with this source expression may copy."""
-        return self.index.everything if expression is None else self.stores_for(Clause(1, expression))
+        if expression is None:
+            return self.index.everything
+        stores, out = self.stores_for(Clause(1, expression)), self.index.switched_out(expression)
+        return stores - out if out else stores
 
     def _add_heirs(
         self, clause: Clause, used: frozenset[int], anyway: bool, as_of: datetime | None, known: datetime | None

@@ -25,5 +25,6 @@ def parse_groups(text: str) -> tuple[GroupTerms, ...]:
             raise InvalidObject("No group may act as root.")
         for expression, size in one.quotas.items():
             StoreIndex(()).matching(expression)
+            StoreIndex(()).refuse_switches(expression, "a limit")
             parse_limit(size)
     return terms

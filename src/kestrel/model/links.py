@@ -92,7 +92,7 @@ class Network(dict[Ends, Link]):
         self, stores: Mapping[int, Store], index: StoreIndex, terms: Iterable[LinkTerms], broken: Iterable[Break]
     ) -> None:
         self._stores = stores
-        self._terms = [(index.matching(one.source), index.matching(one.destination), one) for one in terms]
+        self._terms = [(index.at_present(one.source), index.at_present(one.destination), one) for one in terms]
         self._farthest: dict[int, int] = {}
         self.broken = {(one.source, one.destination): one for one in broken}
         self.has_caps = any(one.rate for *_, one in self._terms)

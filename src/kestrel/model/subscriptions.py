@@ -102,7 +102,9 @@ def _at_every_store(clause: Clause, grid: Grid, worded_at: datetime | None) -> C
     """A store that was drained since it was worded still counts, as far as there are heirs to stand in."""
 
     def writable(ids: frozenset[int]) -> int:
-        return sum(grid.stores[id_].takes_rules for id_ in ids - grid.closed)
+        return sum(
+            grid.stores[id_].takes_rules for id_ in ids - grid.closed - grid.index.switched_out(clause.expression)
+        )
 
     bequests = [grid.heirs[id_].heirs_at for id_ in grid.named_by(clause.expression) & grid.heirs.keys()]
     drained = sum(not (at and worded_at) or at >= worded_at for at in bequests)

@@ -63,6 +63,7 @@ async def start(tx: Tx, name: str, destination: str | None, *, move_rules: bool,
     """Repeating it changes where the rest goes. With `move_rules`, the stores there become its heirs."""
     store = tx.grid.store_named(name)
     destination = destination or f"type={'tape' if store.tape else 'disk'}"
+    tx.grid.index.refuse_switches(destination, "a drain")
     tx.grid.index.spelled(destination)
     others = (tx.grid.stores[id_] for id_ in tx.grid.index.matching(destination) if id_ != store.id)
     if not any(other.takes_rules and not other.draining for other in others):

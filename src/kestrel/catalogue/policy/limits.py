@@ -68,6 +68,7 @@ async def set_limits(
     An `inherited` expression was sound when it was given, and may name a store that has since been removed.
     """
     for expression in () if inherited else {expression for _, expression in wanted}:
+        (index or tx.grid.index).refuse_switches(expression, "a limit")
         (index or tx.grid.index).checked(expression)
     known = await accounts.require(tx, {name for name, _ in wanted})
     names = {account.id: name for name, account in known.items()}

@@ -85,6 +85,8 @@ def check_terms(terms: Terms, grid: Grid, earlier: Terms | None = None) -> None:
     for expression in terms.expressions:
         if not earlier or expression not in earlier.expressions:
             grid.index.spelled(expression)
+    if len(terms.clauses) > 1:
+        grid.index.refuse_switches(terms.expression, "a rule with several clauses")
     if (key := terms.weight) is not None:
         for store in map(grid.stores.__getitem__, grid.index.matching(terms.expression)):
             if key in store.attributes and weight_of(store, key) is None:

@@ -63,6 +63,8 @@ class Expressions:
         ours = self.renaming.expression(theirs)
         if others := [name for name in self.compare(theirs, ours).only_kestrel if name in self._in_rucio]:
             raise InvalidRSEExpression(f"It was left out, since {ours} picks {_some(others)} here, and not in Rucio.")
+        if for_limit:
+            self._index.refuse_switches(ours, "a limit")
         (self._index.checked if for_limit else self._index.spelled)(ours)
         return ours
 

@@ -3,9 +3,9 @@
 from collections.abc import Iterator, Mapping
 from typing import Any, NamedTuple
 
+from kestrel.model.expressions import SWITCHES
 from kestrel.model.metadata import KEPT_BY_RUCIO
 
-SWITCHES = ("availability_read", "availability_write", "availability_delete")
 # Rucio's expressions see these columns of an RSE as attributes.
 PLACE = ("city", "region_code", "country_name", "continent", "time_zone", "ISP", "ASN", "longitude", "latitude")
 STORE_COLUMNS = (*PLACE, "qos_class")

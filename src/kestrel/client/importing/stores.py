@@ -9,11 +9,12 @@ from typing import Any
 from urllib.parse import urlsplit
 
 from kestrel.client.importing.expressions import Expressions, Renaming
-from kestrel.client.importing.fields import STORE_COLUMNS, SWITCHES
+from kestrel.client.importing.fields import STORE_COLUMNS
 from kestrel.client.importing.job import Job
 from kestrel.client.transport import route
 from kestrel.model import read_urls
 from kestrel.model.errors import UnsupportedOperation
+from kestrel.model.expressions import SWITCHES
 from kestrel.model.grid_file import as_text
 from kestrel.model.names import check_store_word
 from kestrel.model.stores import Store
@@ -49,7 +50,8 @@ class StoreImport:
         found = policies | self._rucio.get(route("rses", name, "attr") + "/") | columns
         for key in filter(_SECRET.search, found.keys() - {name}):
             self._ledger.leave("store: attribute that looks like a secret", f"{key} of {name}")
-        return {key: as_text(value) for key, value in found.items() if key != name and not _SECRET.search(key)}
+        known = (name, *SWITCHES)
+        return {key: as_text(value) for key, value in found.items() if key not in known and not _SECRET.search(key)}
 
     def run(self) -> Expressions:
         known = self._read_ours()
@@ -66,7 +68,13 @@ class StoreImport:
             name: Store(number, name, one["url"], one["type"] == "tape", dict(one["attributes"]))
             for number, (name, one) in enumerate(known.items())
         }
+        for rse in self._job.kestrel.get("/rses/"):
+            self._note_switches(rse["rse"], rse)
         return known
+
+    def _note_switches(self, name: str, rse: Mapping[str, Any]) -> None:
+        if name in self._stores:
+            self._stores[name] = replace(self._stores[name], **{own: rse[key] for key, own in SWITCHES.items()})
 
     def has_store(self, name: str) -> bool:
         return name in self._roots
@@ -123,6 +131,7 @@ class StoreImport:
                 follow(f"{scheme} address", _read_url(name, protocol), stated_urls.get(scheme, ""), take)
         if web and not url:
             job.put(path, {switch: rse[switch] for switch in SWITCHES})
+            self._note_switches(name, rse)
             job.post(path + route("protocols", web["scheme"]), {key: web[key] for key in _ADDRESS})
         else:
             self._compare_kept(name, rse)
