@@ -113,7 +113,7 @@ def _read(words: Words, index: StoreIndex, now: datetime) -> tuple[list[Wish], S
 
 
 def _of_a_pronoun(span: Span, wishes: list[Wish]) -> Span:
-    """To "delete it" erases only where no copy can be meant. Where only the copies can, it ends them and nothing more."""
+    """To "delete it" erases only where no copy can be meant. Where only the copies can, it just ends them."""
     one = span.pronoun in ONE
     clauses = [wish for wish in wishes if not wish.implied and (wish.copies == 1 and not wish.each) == one]
     data = any(wish.data and wish.data.endswith(("files", *SEVERAL)) != one for wish in wishes)
