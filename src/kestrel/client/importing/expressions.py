@@ -88,7 +88,7 @@ class Expressions:
 
     def _picked_here(self, expression: str) -> set[str]:
         try:
-            return {self._stores[id_].name for id_ in self._index.matching(expression)}
+            return {self._stores[id_].name for id_ in self._index.at_present(expression)}
         except KestrelError:
             return set()
 
