@@ -8,6 +8,8 @@ import time
 import zlib
 from collections import defaultdict
 
+from tests.faults.history import cell_in
+from tests.faults.lost_cell import Loss
 from tests.faults.schedule import ABSENCES, LONG_ABSENCE_SECONDS
 from tests.faults.session import PROBE, path_of
 from tests.faults.user import OWNER, SCOPE
@@ -16,11 +18,7 @@ STORIES_A_SECOND = 3
 NOTICED_SECONDS = 3  # Into an absence. What is done before may have been on its way.
 JUDGED_SECONDS = 18  # Less than a transaction may last, or its end would pass for a cure.
 STEPS = ("upload", "finish", "look up", "add rule", "copied", "remove rule")
-
-
-def cell_in(path):
-    """A path's suffix begins with its file's id."""
-    return int(path.rpartition(".")[2].partition("-")[0], 16) >> 48
+BY_NAME = ("upload", "look up", "add rule")  # These may need the directory.
 
 
 class Bystander:
@@ -76,18 +74,27 @@ def _cell_of(call):
 def refusals_name_a_cell_that_is_needed(h):
     for call in (call for call in h.calls[PROBE] if call.status and call.about["cell"] is not None):
         blamed = {int(cell) for cell in re.findall(r"\b[Cc]ell (\d+)", str(call.answer))} - {0, call.about["cell"]}
+        blamed -= h.directories if call.about["step"] in BY_NAME else set()
         yield "No call fails for a cell that has no share in it", blamed and f"{call}"
 
 
+def _absences(h):
+    """(cell, start, end) of the stretches to judge. Around them, no other cell's catalogue has a fault."""
+    for fault in (fault for fault in h.faults if fault.kind in ABSENCES and fault.seconds > LONG_ABSENCE_SECONDS - 2):
+        yield fault.cell, fault.began + NOTICED_SECONDS, fault.began + JUDGED_SECONDS
+    if loss := Loss.of(h):
+        marks = range(NOTICED_SECONDS, int(loss.restored - loss.began), JUDGED_SECONDS - NOTICED_SECONDS)
+        yield from ((loss.cell, loss.began + start, loss.began + end) for start, end in itertools.pairwise(marks))
+
+
 def other_cells_work_on(h):
-    """Judged in the long absences, around which no other cell's catalogue has a fault."""
     cells = {_cell_of(call) for call in h.calls[PROBE]} - {None}
-    for fault in (f for f in h.faults if f.kind in ABSENCES and f.cell and f.seconds > LONG_ABSENCE_SECONDS - 2):
+    for away, start, end in (each for each in _absences(h) if each[0] not in {0, *h.directories}):
         done = defaultdict(set)
         for call in (call for call in h.calls[PROBE] if call.done):
-            during = fault.began + NOTICED_SECONDS < call.sent and call.answered < fault.began + JUDGED_SECONDS
+            during = start < call.sent and call.answered < end
             if during and (call.about["step"] != "copied" or _all_ok(call.answer)):
                 done[_cell_of(call)].add(call.about["step"])
-        for cell, step in itertools.product(cells - {fault.cell}, STEPS):
-            stopped = step not in done[cell]
-            yield "The other cells work while one is away", stopped and f"No {step!r} in cell {cell} during {fault}"
+        for cell, step in itertools.product(cells - {away}, STEPS):
+            stopped = step not in done[cell] and f"No {step!r} in cell {cell} from {start} to {end}, with {away} away"
+            yield "The other cells work while one is away", stopped

@@ -19,8 +19,9 @@ from tests.faults import (
     side_checks,
     single_tries,
 )
-from tests.faults.history import file_of
-from tests.faults.record import NEVER
+from tests.faults.census import FILES_LOST
+from tests.faults.history import THE_END, Contradiction, file_of
+from tests.faults.record import NEVER, Call
 from tests.faults.terms import ERASURE_WINDOW, GRACE, TIGHT_QUOTA, UPLOAD_WINDOW
 
 LONGEST_STEP = 30  # Seconds from a decision to its commit: a transaction's 20, and a failover.
@@ -39,7 +40,7 @@ def judge(history, *, waits=True):
     for check in CHECKS + answer_checks.OF_WAITS * waits:
         for promise, complaint in check(history):
             verdict.cases[promise] += 1
-            if complaint and loss and loss.excuses(promise, complaint):
+            if complaint and loss and loss.excuses(complaint):
                 verdict.excused[promise] += 1
             elif complaint:
                 verdict.breaches[promise].append(complaint)
@@ -59,14 +60,18 @@ def listed_replicas_are_good(h):
         copy = h.copies.get((store, path))
         good = copy in file.copies and copy.there(call.sent - h.slack, call.answered + h.slack)
         right = (row["bytes"], int(row["adler32"], 16)) == file.facts
-        yield "P1 a listed replica has the file's bytes", not (good and right) and f"{call.id} lists {path}: {copy}"
+        facts = [("deleted", store, path)] * (right and copy in file.copies and copy.written < NEVER)
+        complaint = not (good and right) and Contradiction(f"{call.id} lists {path}: {copy}", call, *facts)
+        yield "P1 a listed replica has the file's bytes", complaint
     for call in (call for call in h.calls["look up"] if call.done):
         for row in call.answer:
             for store in (store for store, paths in row["rses"].items() if not paths):  # It is down, so it has no URL.
                 file = h.files[row["name"]]
                 absent = store not in _stores_with(file, call.sent - h.slack, call.answered + h.slack)
-                wrong = absent or (row["bytes"], int(row["adler32"], 16)) != file.facts
-                yield "P1 a listed replica has the file's bytes", wrong and f"{call.id}: {row['name']} at {store}"
+                wrong = (row["bytes"], int(row["adler32"], 16)) != file.facts
+                facts = file.deletions([store]) if absent and not wrong else []
+                complaint = (absent or wrong) and Contradiction(f"{call.id}: {file.name} at {store}", call, *facts)
+                yield "P1 a listed replica has the file's bytes", complaint
     for call in h.finished_uploads():
         stores = _stores_with(h.files[call.about["file"]], call.sent - h.slack, call.answered + h.slack)
         yield "P1 an available upload is at its store", call.about["store"] not in stores and f"{call}"
@@ -87,9 +92,11 @@ def rules_are_remembered(h):
         for rule in (h.rules[id_] for id_ in call.about["rules"] if call.done):
             shown = rule.id in call.answer
             if rule.lives(call.sent, call.answered):
-                yield "P2 an acknowledged rule is shown", not shown and f"{call.id} at {call.sent} misses {rule}"
+                complaint = not shown and Contradiction(f"{call.id} at {call.sent} misses {rule}", call, *rule.grounds)
+                yield "P2 an acknowledged rule is shown", complaint
             elif rule.gone <= call.sent:
-                yield "P2 a removed or refused rule is not", shown and f"{call.id} at {call.sent} shows {rule}"
+                complaint = shown and Contradiction(f"{call.id} shows {rule}", call, ("remove rule", rule.id))
+                yield "P2 a removed or refused rule is not", complaint
 
 
 def contents_are_remembered(h):
@@ -99,14 +106,16 @@ def contents_are_remembered(h):
         if call.status not in (200, 404):
             continue
         if created.get(did, NEVER) <= call.sent and did not in h.erasures:
-            yield "P2 an acknowledged dataset is shown", not call.done and f"{call}"
+            yield "P2 an acknowledged dataset is shown", not call.done and Contradiction(call, call, ("create", did))
         shown = {row["name"] for row in call.answer} if call.done else set()
         for name in h.files_under(did, call.sent, call.answered):
             if did != name or _protected(h, h.files[name], call.answered):
-                yield "P2 an acknowledged file is shown", name not in shown and f"{call.id} misses {name} in {did}"
+                text = name not in shown and f"{call.id} misses {name} in {did}"
+                yield "P2 an acknowledged file is shown", text and Contradiction(text, call, *h.grounds(did, name))
         for name, link in h.children[did].items():
             if link.gone <= call.sent:
-                yield "P2 a detached file is not", name in shown and f"{call.id} shows {name} in {did}"
+                text = name in shown and f"{call.id} shows {name} in {did}"
+                yield "P2 a detached file is not", text and Contradiction(text, call, ("detach", did, name))
 
 
 def ok_means_copied(h):
@@ -116,8 +125,9 @@ def ok_means_copied(h):
         wanted = {move.about["store"]} if move and move.answered <= call.sent else set(rule.stores)
         for name in h.files_under(rule.did, call.sent, call.answered):
             stores = _stores_with(h.files[name], call.sent - h.slack, call.answered + h.slack) & wanted
-            complaint = len(stores) < rule.copies and f"{call.id} at {call.answered}: {rule} has {name} at {stores}"
-            yield "P3 OK means that the copies exist", complaint
+            text = len(stores) < rule.copies and f"{call.id} at {call.answered}: {rule} has {name} at {stores}"
+            facts = text and [("move", rule.id), *h.grounds(rule.did, name), *h.files[name].deletions(wanted)]
+            yield "P3 OK means that the copies exist", text and Contradiction(text, call, *facts)
 
 
 def rules_come_true(h):
@@ -128,12 +138,16 @@ def rules_come_true(h):
             rule = h.rules[id_]
             if rule.lifetime:
                 continue
-            yield "P3 every rule ends OK", progress["state"] != "OK" and f"{rule}: {progress}"
+            text = progress["state"] != "OK" and f"{rule}: {progress}"
+            only_lost = text and FILES_LOST in (progress.get("error") or "") and not progress["replicating"]
+            facts = [("unfinished", name) for name in h.children[rule.did] if only_lost]
+            yield "P3 every rule ends OK", text and Contradiction(text, call, *facts)
             for file in (h.files[name] for name in h.files_under(rule.did, call.sent, call.answered)):
                 stores = {copy.store for copy in _sound_at_the_end(file)} & set(rule.stores)
                 damaged = any(copy.damaged < NEVER for copy in file.copies)
                 promise = "P6 a lost replica is copied again" if damaged else "P3 every rule ends with its bytes"
-                yield promise, len(stores) < rule.copies and f"{rule} has {file}"
+                text = len(stores) < rule.copies and f"{rule} has {file}"
+                yield promise, text and Contradiction(text, call, *h.grounds(rule.did, file.name))
     for call, _, file, store, path in h.listings():
         if call.about.get("final") and (copy := h.copies.get((store, path))) and copy.deleted == NEVER:
             yield "P1 what is listed in the end is on the disk", copy not in _sound_at_the_end(file) and f"{copy}"
@@ -180,7 +194,10 @@ def locked_replicas_stay(h):
             if copy.store not in left and len(left & set(rule.stores)) < rule.copies
             if was_locked(file, copy, rule, max(since, rule.accepted))
         ]
-        yield "P4 a locked replica stays", broken and f"{copy} was locked by {broken[0]}"
+        deletion = Call("", "delete", {}, copy.deleted, copy.deleted)
+        for rule in broken or [None]:
+            facts = rule and [*rule.grounds, *h.grounds(rule.did, file.name)]
+            yield "P4 a locked replica stays", rule and Contradiction(f"{copy} was locked by {rule}", deletion, *facts)
 
 
 def _protected(h, file, moment):
@@ -288,11 +305,13 @@ def quotas_hold(h):
         if rule.account.startswith("tight"):
             size = sum(h.files[name].facts[0] for name in h.files_under(rule.did, start, end))
             claims[rule.account].append((end, rule, size))
+    loss = lost_cell.Loss.of(h)
     for of_one_account in claims.values():
         sizes = Counter()
         for moment, rule, size in sorted(of_one_account, key=lambda claim: claim[0]):
             sizes[rule.id] = max(sizes[rule.id], size)
-            used = sum(each for id_, each in sizes.items() if h.rules[id_].lives(moment, moment + h.slack))
+            alive = [h.rules[id_] for id_ in sizes if h.rules[id_].lives(moment, moment + h.slack)]
+            used = sum(sizes[each.id] for each in alive if not (loss and loss.may_have_shrunk(each, moment)))
             yield "P7 accepted and OK rules fit the quota", used > TIGHT_QUOTA and f"{used} bytes with {rule}"
     for call in h.calls["quotas"]:
         for row in call.answer if call.done else []:
@@ -334,7 +353,8 @@ def what_should_go_goes(h):
             for file in (h.files[name] for name in h.children[did] if len(h.parents[name]) == 1):
                 if file.verified < call.sent and not any(rule.id in live for rule in h.rules_on[did]):
                     left = [c for c in _sound_at_the_end(file) if (c.store, c.path) in once_listed]
-                    yield "An erased file is gone", left and f"{left}"
+                    facts = ("erase", did), ("erase", file.name)
+                    yield "An erased file is gone", left and Contradiction(left, THE_END, *facts)
 
 
 def nothing_is_forgotten(h):
@@ -343,7 +363,8 @@ def nothing_is_forgotten(h):
     for call, _, file, store, path in h.listings():
         (finally_ if call.about.get("final") or file.name in h.postponed else before).add((store, path))
     for copy in (h.copies[key] for key in before - finally_ if key in h.copies and h.calls["check"]):
-        yield "An unlisted replica is gone from its store", copy.on_disk and copy.deleted == NEVER and f"{copy}"
+        dark, fact = copy.on_disk and copy.deleted == NEVER, ("written", copy.store, copy.path)
+        yield "An unlisted replica is gone from its store", dark and Contradiction(copy, THE_END, fact)
 
 
 def answers_are_orderly(h):

@@ -29,6 +29,7 @@ def write_cluster_file(folder, layout, settings, ports, *, timed):
     grid += [f'[accounts.{name}]\nquotas = {{ "*" = "{TIGHT_QUOTA}B" }}' for name in TIGHT]
     lines = ['grid = "grid.toml"', "[ports]", *(f"{name} = {port}" for name, port in ports.items())]
     if (cells := len(cells_of(layout))) > 1:
+        cells -= int(settings.get("cells.directories", 0))
         lines, settings = [f"cells = {cells}", *lines], {"cells.births": "random"} | settings
     lines += ["[settings]", *(f'{key} = "{value}"' for key, value in ({"backup.to": ""} | SETTINGS | settings).items())]
     for group, hosts in layout.items():
@@ -43,5 +44,5 @@ def write_cluster_file(folder, layout, settings, ports, *, timed):
 
 def read_layout(cluster_file):
     cluster = tomllib.loads(cluster_file.read_text())
-    groups = groups_of(cluster.get("cells", 1))
+    groups = groups_of(cluster.get("cells", 1) + int(cluster["settings"].get("cells", {}).get("directories", 0)))
     return {group: machine["hosts"] for group, machine in zip(groups, cluster["machines"], strict=True)}

@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from datetime import datetime
 
-from tests.faults.history import file_of
+from tests.faults.history import THE_END, Contradiction, file_of
 from tests.faults.record import NEVER
 from tests.faults.session import LATE
 from tests.faults.terms import ARCHIVE_DELAY, SUBSCRIBED
@@ -27,7 +27,8 @@ def uploads_stay_listed(h):
             doubted = damaged or h.spells(store, ("corrupt",), upload.sent, call.answered)
             hidden = h.maybe_in_downtime(store, call.sent, call.answered)
             if upload.answered <= call.sent and locked and not doubted and not hidden:
-                yield "P2 an acknowledged upload stays listed", store not in row["rses"] and f"{call.id}: {row}"
+                complaint = store not in row["rses"] and Contradiction(f"{call.id}: {row}", call, ("finish", file.name))
+                yield "P2 an acknowledged upload stays listed", complaint
 
 
 def listings_invent_nothing(h):
@@ -48,13 +49,14 @@ def metadata_is_remembered(h):
         acknowledged = [c.about["value"] for c in writes[call.about["did"]] if c.done and c.answered <= call.sent]
         if acknowledged and call.status in (200, 404):
             stale = not call.done or call.answer.get("step", -1) < max(acknowledged)
-            yield "P2 acknowledged metadata is shown", stale and f"{call}"
+            yield "P2 acknowledged metadata is shown", stale and Contradiction(call, call, ("label", call.about["did"]))
 
 
 def forbidden_writes_are_refused(h):
     for call in (call for call in h.calls["forbidden"] if call.status):
         accepted = call.done and not (call.answer and call.answer[0]["error"])
-        yield "P2 a closed dataset stays closed, and a name keeps its content", accepted and f"{call}"
+        complaint = accepted and Contradiction(call, call, tuple(call.about.get("by", ())))
+        yield "P2 a closed dataset stays closed, and a name keeps its content", complaint
 
 
 def _has_a_twin(h, call):
@@ -70,11 +72,17 @@ def sound_calls_are_accepted(h):
         limited = call.about["account"].startswith("tight") or "fitting" in call.about
         if not limited and call.about["did"] not in h.erasures:
             refused = h.rules[call.about["rule"]].accepted == NEVER and not _has_a_twin(h, call)
-            yield "P7 a rule that fits is accepted", refused and f"{call}"
+            facts = [("create", call.about["did"])] * ("DataIdentifierNotFound" in str(call.answer))
+            yield "P7 a rule that fits is accepted", refused and Contradiction(call, call, *facts)
     for op, calls in h.calls.items():
         for call in calls if op not in ("get", "put", "use token", "sign out") else []:
             if not (op == LATE and call.about["account"].startswith("token-")):  # Those are revoked on purpose.
-                yield "P2 a sign-in is remembered", call.status == 401 and f"{call}"
+                yield "P2 a sign-in is remembered", _signed_out(call)
+
+
+def _signed_out(call):
+    facts = ("sign in", call.about.get("account")), ("sign in", call.id)
+    return call.status == 401 and Contradiction(call, call, *facts)
 
 
 def quotas_are_exact(h):
@@ -86,7 +94,12 @@ def quotas_are_exact(h):
         accepted = sum(h.rules[call.about["rule"]].accepted < NEVER for call in calls)
         unknown = sum(not call.status for call in calls)
         right = accepted <= calls[0].about["fitting"] <= accepted + unknown
-        yield "P7 a limit holds to the byte", not right and f"{calls}"
+        did, last = calls[0].about["did"], max(calls, key=lambda call: call.answered if call.status else -NEVER)
+        if accepted > calls[0].about["fitting"]:
+            facts = [("add rule", c.about["rule"]) for c in calls] + [("attach", did, name) for name in h.children[did]]
+        else:
+            facts = [("create", did), ("add account", calls[0].about.get("payer"))]
+        yield "P7 a limit holds to the byte", not right and Contradiction(calls, last, *facts)
 
 
 def complete_stores_have_every_file(h):
@@ -95,7 +108,10 @@ def complete_stores_have_every_file(h):
         for store in (row["store"] for row in call.answer if row["complete"]):
             there = [c for name in names for c in h.files[name].copies if c.store == store]
             lacking = names - {file_of(c.path) for c in there if c.there(call.sent - h.slack, call.answered + h.slack)}
-            yield "P1 a store that is called complete has every file", lacking and f"{call} lacks {lacking}"
+            for name in lacking or [None]:
+                facts = name and [*h.grounds(call.about["did"], name), *h.files[name].deletions([store])]
+                complaint = name and Contradiction(f"{call} lacks {name}", call, *facts)
+                yield "P1 a store that is called complete has every file", complaint
 
 
 def tokens_last_until_revoked(h):
@@ -104,7 +120,7 @@ def tokens_last_until_revoked(h):
     for call in (call for call in h.calls["use token"] if call.status):
         out = sign_outs.get(call.about["account"])
         if not out or call.answered < out.sent:
-            yield "P2 a sign-in is remembered", call.status == 401 and f"{call}"
+            yield "P2 a sign-in is remembered", _signed_out(call)
         elif (out.done or out.status == 401) and out.answered + REVOCATION_SECONDS <= call.sent:
             yield "P2 a revoked token is refused", call.status != 401 and f"{out}, yet {call}"
 
@@ -143,7 +159,8 @@ def subscriptions_act_once(h):
     for call in h.final("rules"):
         if (did := call.about["did"]).startswith(SUBSCRIBED) and did in created:
             allowed = (0, 1) if did in h.postponed else (1,)
-            yield "A subscription gives its rule once", not (call.done and len(call.answer) in allowed) and f"{call}"
+            wrong, facts = not (call.done and len(call.answer) in allowed), [("create", did)] * (call.status == 404)
+            yield "A subscription gives its rule once", wrong and Contradiction(call, call, *facts)
 
 
 def feeds(h):
@@ -188,13 +205,19 @@ def replica_events_match_the_stores(h):
             own = [copy for copy in copies if copy not in h.files[place[0]].sent]
             sent = sorted(deletions[copy.store, copy.path] for copy in copies if copy not in own)
             failed = sum(sent[heard["uploaded"] :]) + only_on_bare[place]
-            right = (
-                sum(copy.written < read_until for copy in surely) <= arrivals + heard["recovered"]
-                and arrivals <= sum(copy.written < NEVER for copy in own)
-                and sum(copy.deleted < read_until for copy in surely) <= heard["deleted"]
-                and heard["deleted"] <= sum(deletions[copy.store, copy.path] for copy in own) + failed
-            )
-            yield "A replica's event comes exactly once", not right and f"{reader} heard {dict(heard)} of {copies}"
+            if (
+                arrivals > sum(copy.written < NEVER for copy in own)
+                or heard["deleted"] > sum(deletions[copy.store, copy.path] for copy in own) + failed
+            ):
+                facts = []
+            elif sum(copy.written < read_until for copy in surely) > arrivals + heard["recovered"]:
+                facts = [("written", copy.store, copy.path) for copy in surely]
+            elif sum(copy.deleted < read_until for copy in surely) > heard["deleted"]:
+                facts = [("event", "deleted", copy.store, copy.path) for copy in surely]
+            else:
+                facts = None
+            text = facts is not None and f"{reader} heard {dict(heard)} of {copies}"
+            yield "A replica's event comes exactly once", text and Contradiction(text, THE_END, *facts)
 
 
 def events_come_once(h):
@@ -203,13 +226,16 @@ def events_come_once(h):
     for reader, events, read_until in feeds(h):
         seen = Counter((e["kind"], e["rule"].replace("-", "")) for e in events if e["kind"].startswith("rule."))
         for rule in h.rules.values():
-            for kind, acknowledged, most in [
-                ("rule.added", rule.accepted, 0 if rule.gone == -NEVER else 1 + (rule.did in h.undone)),
-                ("rule.removed", rule.gone if rule.id in removed else NEVER, rule.id in removed),
+            for op, kind, acknowledged, most in [
+                ("add rule", "rule.added", rule.accepted, 0 if rule.gone == -NEVER else 1 + (rule.did in h.undone)),
+                ("remove rule", "rule.removed", rule.gone if rule.id in removed else NEVER, rule.id in removed),
             ]:
                 heard = seen[kind, rule.id]
                 wrong = not (acknowledged < read_until) <= heard <= most
-                yield "An event comes exactly once", wrong and f"{reader} heard {kind} {heard} times of {rule}"
+                restated = op == "add rule" and (most, heard) == (1, 2) and rule.until < NEVER
+                facts = [("erase", rule.did)] * restated + [("event", op, rule.id)] * (not heard)
+                text = wrong and f"{reader} heard {kind} {heard} times of {rule}"
+                yield "An event comes exactly once", text and Contradiction(text, THE_END, *facts)
 
 
 CHECKS = [

@@ -11,16 +11,38 @@ from functools import cached_property
 from msgspec import structs
 from msgspec.structs import replace
 
-from tests.faults.record import NEVER, BareEvent, Call, Damage, Fault, Kept, OnDisk, Rejoined, StoreEvent
+from tests.faults.record import NEVER, BareEvent, Call, Damage, Directories, Fault, Kept, OnDisk, Rejoined, StoreEvent
 from tests.faults.terms import ERASURE_WINDOW
 
 LONGEST_WAIT = 90  # The census outwaits a clock that was this many seconds ahead.
 TIMERS = 40  # Seconds after a call in which Kestrel may still begin a wait for it.
 SKEW_LINGERS = 2  # Seconds by which a clock may be put right later than planned.
+THE_END = Call("", "", {}, 1e18)  # Stands for the look at the disks, or at a whole feed.
 
 
 def file_of(path):
     return path.rpartition("/")[2].partition(".")[0]
+
+
+def cell_in(path):
+    """A path's suffix begins with its file's id."""
+    return int(path.rpartition(".")[2].partition("-")[0], 16) >> 48
+
+
+def cell_of_event(event):
+    return max(0, 1 + (event["id"] - 2**52 >> 47))
+
+
+class Contradiction(str):
+    """A complaint that a call's answer denies one of these facts. No other kind can be put down to a lost cell.
+
+    A fact is an operation and the names that it was done to.
+    """
+
+    def __new__(cls, text, call, *facts):
+        self = super().__new__(cls, text)
+        self.call, self.facts = call, facts
+        return self
 
 
 @dataclass
@@ -49,6 +71,9 @@ class File:
     copies: list[Copy] = field(default_factory=list)  # Kestrel's own. Only these may be listed, or count for a rule.
     sent: list[Copy] = field(default_factory=list)  # At paths that a client had a URL for.
 
+    def deletions(self, stores):
+        return [("deleted", copy.store, copy.path) for copy in self.copies if copy.store in stores]
+
 
 @dataclass
 class Rule:
@@ -61,6 +86,10 @@ class Rule:
     accepted: float = NEVER
     until: float = NEVER  # The earliest moment at which it may have ended.
     gone: float = NEVER  # From when it must not be shown.
+
+    @property
+    def grounds(self):
+        return [("add rule", self.id), ("extend", self.id)]
 
     def lives(self, start, end):
         return self.accepted <= start and end < self.until
@@ -83,6 +112,7 @@ class History:
         self.faults = [line for line in lines if isinstance(line, Fault)]
         self.rejoined = {line.fault_began: line.seconds for line in lines if isinstance(line, Rejoined)}
         self.skews = [fault for fault in self.faults if (fault.kind, fault.part) == ("skew", "catalogue machine")]
+        self.directories = {cell for line in lines if isinstance(line, Directories) for cell in line.cells}
         self.damage = [line for line in lines if isinstance(line, Damage)]
         self.kept = [line for line in lines if isinstance(line, Kept)]
         logged = sorted((line for line in lines if isinstance(line, StoreEvent)), key=lambda event: event.time)
@@ -164,6 +194,12 @@ class History:
             self.files_under(child, start, end) for child, link in links if link.since <= start <= end < link.until
         )
         return set().union(*below)
+
+    def grounds(self, did, name):
+        """The facts by which a file is beneath a DID."""
+        between = (parent for parent in self.parents[name] if did in self.parents[parent])
+        links = [(did, name), *(link for parent in between for link in [(did, parent), (parent, name)])]
+        return [("finish", name), *(("attach", *link) for link in links)]
 
     def above(self, did):
         """(collection, since, until) for each time in which the DID was surely beneath a collection."""

@@ -1,6 +1,6 @@
 """Checks of the two ways in which data leaves, erasures and drains. P4's checks see to it that neither loses a file."""
 
-from tests.faults.history import file_of
+from tests.faults.history import Contradiction, file_of
 from tests.faults.record import NEVER
 from tests.faults.terms import DRAINED
 
@@ -10,7 +10,8 @@ def an_undo_states_the_rules_again(h):
         for rule in (h.rules[id_] for id_ in call.about["rules"]):
             undo, lasting = h.undone.get(rule.did), rule.accepted < NEVER and not rule.lifetime
             if lasting and undo and undo.answered <= call.sent and h.surely_undone(rule.did):
-                yield "An undo states the rules again", rule.id not in call.answer and f"{call.id} misses {rule}"
+                text, facts = rule.id not in call.answer and f"{call.id} misses {rule}", rule.grounds
+                yield "An undo states the rules again", text and Contradiction(text, call, ("undo", rule.did), *facts)
 
 
 def a_pause_stops_erasures(h):

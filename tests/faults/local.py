@@ -21,7 +21,7 @@ from kestrel.launcher.ports import free_ports
 from tests.faults import bucket, clocks, network, power, restoring
 from tests.faults.deployment import store_names, write_cluster_file
 from tests.faults.layout import all_hosts, daemons_of, nodes_of, on_network
-from tests.faults.record import Recorder
+from tests.faults.record import Directories, Recorder
 from tests.faults.schedule import CELL_CUTS, CUTS, LOST_CELL_SECONDS, OVERLOAD, POWER, SICK_CUTS, SICK_DISKS, SPLITS
 from tests.faults.terms import BUCKET, DRAINED
 
@@ -88,8 +88,10 @@ def run_here(
 ):
     """Leaves the record in folder/record. Partitions and power losses need root, and clock skew a C compiler."""
     folder, isolated, skewed = Path(folder).resolve(), network.available(), shutil.which("cc")
-    layout = on_network("192.0.2" if isolated else "127.0.0", cells)
-    hosts, nodes = all_hosts(layout), [nodes_of(layout, cell) for cell in range(cells)]
+    directories = range(cells, cells + int((settings or {}).get("cells.directories", 0)))
+    Recorder(folder / "record", "layout").write(Directories(list(directories)))
+    layout = on_network("192.0.2" if isolated else "127.0.0", directories.stop)
+    hosts, nodes = all_hosts(layout), [nodes_of(layout, cell) for cell in range(directories.stop)]
     ports = dict(zip(("api", "postgres", "patroni", "etcd", "etcd_peer", "stores"), free_ports(6), strict=True))
     home = Directory(folder / "home")
     restores = wide and not timed and "restore" not in without and lost_cell is None

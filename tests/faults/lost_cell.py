@@ -1,34 +1,38 @@
-"""What a run may break if a cell was lost and restored, as docs/backup.md admits, and what it must show besides."""
+"""What a restore of a lost cell may take back, as docs/backup.md admits, and what such a run must show besides.
+
+A complaint is excused only if it is a `Contradiction`, of a fact that is in doubt, by an answer from while it was so.
+"""
 
 import re
 from datetime import datetime
 
-from tests.faults.bystanders import cell_in
-from tests.faults.census import FILES_LOST
-from tests.faults.history import file_of
+from tests.faults.history import Contradiction, cell_in, cell_of_event, file_of
 from tests.faults.record import NEVER
 from tests.faults.schedule import CELL_LOST
-from tests.faults.session import LATE, PATIENCE_SECONDS, QUESTIONS, TRY_SECONDS
+from tests.faults.session import LATE, ONCE
 
 MOST_LOST_SECONDS = 6  # Three cuts.
 DYING_SECONDS = 2  # From one machine's end to the last one's.
-NEVER_EXCUSED = ("P4 the last", "P4 every file", "P4 a write-off", "P5", "`kestrel check`", "No call", "A lost cell")
+_OF_RULES = ("add rule", "extend", "move", "remove rule")
 
 
 class Loss:
-    _revoked = frozenset()
-
     def __init__(self, h, fault, restore):
-        self._h, self.cell, self.end = h, fault.cell, fault.began + DYING_SECONDS
-        self.start = datetime.fromisoformat(re.search(r"Restored to (\S+)\.", restore.answer)[1]).timestamp()
-        self.restored = restore.answered
-        births = {file_of(call.about["path"]): cell_in(call.about["path"]) for call in h.calls["put"]}
-        self.elsewhere = {name for name, cell in births.items() if cell != self.cell}
-        self.doubtful = set(self._changed_meanwhile()) - self.elsewhere
-        if not self.cell:  # The restore ends all sign-ins. A try that was held back may have an old token.
-            used = {c.about.get("account", "") for cs in h.calls.values() for c in cs if c.sent < restore.answered}
-            self._revoked = {account for account in used if account.startswith("token-")}
-            self._revoked |= {late.id for late in h.calls[LATE] if late.sent < restore.answered + 2 * PATIENCE_SECONDS}
+        self._h, self.cell, self.began, self.end = h, fault.cell, fault.began, fault.began + DYING_SECONDS
+        said = " ".join(call.answer for call in [restore, *h.calls["repeated command"]])
+        moments = (datetime.fromisoformat(one).timestamp() for one in re.findall(r"(?:Restored|WAL) to (\S+Z)", said))
+        self.start = min(moments)  # A repeat after the swap finds the restored cell's own backup.
+        self.silent_until, self.restored = restore.sent, restore.answered
+        resumptions = (call for call in h.calls["command"] if call.done and "resume" in call.about["words"])
+        self.recovered = min((call.answered for call in resumptions), default=NEVER)
+        self._homes = {file_of(c.about["path"]): cell_in(c.about["path"]) for c in reversed(h.calls["put"])}
+        for event in (event for call in h.calls["events"] if call.done for event in call.answer["events"]):
+            if event["kind"] == "rule.added" and datetime.fromisoformat(event["at"]).timestamp() <= self.end:
+                self._homes.setdefault(event["did"].partition(":")[2], cell_of_event(event))
+        self._doubts = dict([*self._writes(), *self._files(), *self._erasures(), *self._access()])  # And until when.
+        for fact, call in self._signs():
+            if fact in self._doubts and self.silent_until < call.answered:
+                self._doubts[fact] = min(self._doubts[fact], call.answered)
 
     @classmethod
     def of(cls, h):
@@ -36,51 +40,127 @@ class Loss:
         restores = (call for call in h.calls["command"] if call.done and "--cell" in call.about["words"])
         return next((cls(h, *pair) for pair in zip(faults, restores, strict=False)), None)
 
-    def _changed_meanwhile(self):
-        """The files, collections and rules that were written to after the backup's end."""
-        for call in (call for op, calls in self._h.calls.items() if op not in QUESTIONS for call in calls):
-            about, last = call.about, call.answered if call.done else call.sent + TRY_SECONDS
-            if self.start <= last and (call.answered if call.done else call.sent) <= self.end:
-                yield from [about["file"]] if "file" in about else filter(None, map(about.get, ("did", "rule")))
-        for event in self._h.events:  # Its record in the catalogue comes a little later.
-            if self.start - TRY_SECONDS <= event.time <= self.end:
-                yield file_of(event.path)
+    def excuses(self, complaint):
+        return (
+            isinstance(complaint, Contradiction)
+            and self.silent_until < complaint.call.answered
+            and any(complaint.call.sent < self._doubts.get(fact, -NEVER) for fact in complaint.facts)
+        )
 
-    def excuses(self, promise, complaint):
-        h, named = self._h, set(re.findall(r"[\w-]+", complaint))
-        if promise.startswith(NEVER_EXCUSED):
-            return False
-        if promise == "P3 every rule ends OK":  # An upload that was open may have been confirmed since, so it is lost.
-            files = (name for id_ in named & h.rules.keys() for name in h.children[h.rules[id_].did])
-            return FILES_LOST in complaint and any(map(self._was_open, files))
-        if promise == "An erased file is gone":  # The restore calls erasures off.
-            dids = (did for name in named & h.files.keys() for did in h.parents[name])
-            return any(h.erasures[did].sent <= self.end for did in dids)
-        if "status=401" in complaint:
-            return bool(named & self._revoked)
-        return bool(named & self.doubtful)
+    def may_have_shrunk(self, rule, moment):
+        facts = [*rule.grounds, *(("attach", rule.did, name) for name in self._h.children[rule.did])]
+        return self.silent_until < moment and any(moment < self._doubts.get(fact, -NEVER) for fact in facts)
 
-    def _was_open(self, name):
-        begun = any(call.about["file"] == name and call.sent <= self.end for call in self._h.calls["upload"])
-        return begun and name not in self.elsewhere and self._h.files[name].verified == NEVER
+    def _is_own(self, name):
+        """A collection's home is known only from a rule's event. Without one, it may be this cell."""
+        return self._homes.get(name, self.cell) == self.cell
+
+    def _is_only_here(self, name):
+        """A cell that has a member has the collection too, and gives it back with its rules."""
+        members = (child for child, link in self._h.children[name].items() if link.since <= self.end)
+        return self._is_own(name) and all(map(self._is_only_here, members))
+
+    def _unsaved(self, *ops):
+        """The calls that the cell may have answered after its backup's end."""
+        calls = (call for op in ops for call in self._h.calls[op])
+        return (call for call in calls if call.sent <= self.end and self.start <= call.answered < self.silent_until)
+
+    def _writes(self):
+        h = self._h
+        for call in self._unsaved("create", "close", "undo", "prepare", *_OF_RULES):
+            name = call.about.get("rule") or call.about.get("did")
+            if self._is_only_here(h.rules[name].did if call.op in _OF_RULES else name):
+                yield (call.op, name), self.restored if call.op == "undo" else NEVER
+        for call in self._unsaved("label", "write off", "sole finish"):  # No other cell has a copy of these.
+            if self._is_own(name := call.about.get("file") or call.about["did"]):
+                yield (call.op, name), self.recovered if call.op == "sole finish" else NEVER
+        for call in self._unsaved("upload", "attach", "detach"):
+            for child in filter(self._is_only_here, call.about.get("children") or [call.about["file"]]):
+                yield ("detach" if call.op == "detach" else "attach", call.about["did"], child), NEVER
+        asked = {call.about["did"] for call in self._unsaved("its effect", ONCE)}
+        for call in h.calls[ONCE]:  # One that got no answer may have landed just before it was seen.
+            if call.about["did"] in asked and self.start <= call.answered and self._is_own(call.about["did"]):
+                yield (ONCE, call.about["did"]), NEVER
+        for call in h.calls["add rule"] + h.calls["remove rule"]:  # Only the home announces them.
+            if call.sent <= self.end and self.start <= call.answered and self._is_own(h.rules[call.about["rule"]].did):
+                yield ("event", call.op, call.about["rule"]), NEVER
+
+    def _files(self):
+        """The stores are ahead of the cell until the operator has had them audited, and has recovered the files."""
+        h = self._h
+        saved = {(store, path) for call, _, _, store, path in h.listings() if call.answered < self.start}
+        listed = {(store, path) for call, _, _, store, path in h.listings() if call.answered < self.silent_until}
+        begun = {call.about["file"] for call in h.calls["upload"] if call.sent <= self.start}
+        for file in (file for file in h.files.values() if self._is_own(file.name)):
+            if self.start <= file.verified < self.silent_until:
+                yield ("finish", file.name), self.recovered
+            elif file.verified == NEVER and file.name in begun:
+                yield ("unfinished", file.name), NEVER
+            for copy in file.copies + file.sent:
+                place = copy.store, copy.path
+                if self.start <= copy.written < self.silent_until or (place in listed and place not in saved):
+                    yield ("written", *place), NEVER
+                if self.start <= copy.deleted < self.silent_until:
+                    yield ("deleted", *place), self.recovered
+                    yield ("event", "deleted", *place), NEVER
+
+    def _erasures(self):
+        """Those of its own collections are called off. Cell 0 suspends all accounts, so then any may lapse."""
+        h = self._h
+        asked = {call.about["did"] for call in h.calls["erase"] if call.sent <= self.end}
+        asked |= {c.about["did"] for c in h.calls["add rule"] if c.about.get("erases") and c.sent <= self.end}
+        questions = (call for call in h.calls["files"] + h.calls["look up"] if call.answered < self.start)
+        gone = {call.about.get("did") or call.about["dids"][0] for call in questions if call.status == 404}
+        staying = {call.about["did"] for call in h.final("files") if call.done} - gone
+        staying |= {call.about["file"] for call in h.calls["after the loss"] if _lists_a_replica(call)} - gone
+        for did in asked:
+            if did in staying and (self._is_own(did) or not self.cell):
+                yield ("erase", did), NEVER
+            for name in filter(self._is_own, h.children[did].keys() & staying):  # It is put in a dataset of its own.
+                yield ("erase", name), NEVER
+
+    def _access(self):
+        """Cell 0 ends all sign-ins and suspends all accounts. A try that was held back may have an old token."""
+        calls = {} if self.cell else {call.id: call for calls in self._h.calls.values() for call in calls}
+        for call in calls.values():
+            if call.about.get("account", "").startswith("token-"):
+                if call.sent < self.silent_until:
+                    yield ("sign in", call.about["account"]), NEVER
+            elif call.op == LATE and calls[call.about["of"]].sent < self.recovered:
+                yield ("sign in", call.id), NEVER
+            elif call.op == "add account" and call.sent <= self.end:
+                yield (call.op, call.about.get("name")), NEVER
+
+    def _signs(self):
+        """What the restored cell has once shown or acknowledged is in doubt no more."""
+        for call in (call for call in self._h.calls["progress"] if call.done):
+            yield from ((("add rule", id_), call) for id_ in call.answer)
+        for call in (call for call in self._h.calls["files"] if call.done):
+            yield ("create", call.about["did"]), call
+            yield from ((("attach", call.about["did"], row["name"]), call) for row in call.answer)
+        yield from ((("finish", file.name), call) for call, _, file, _, _ in self._h.listings())
+        for call in (call for op in ("label", "remove rule") for call in self._h.calls[op] if call.done):
+            yield (call.op, call.about.get("rule") or call.about["did"]), call
+
+
+def _lists_a_replica(call):
+    return call.done and call.answer and call.answer[0]["rses"]
 
 
 def a_lost_cell_comes_back(h):
-    if any(fault.kind == CELL_LOST for fault in h.faults):
-        resumed = any(call.done and "resume" in call.about["words"] for call in h.calls["command"])
-        yield "A lost cell is restored", not resumed and "Deletion was not resumed."
     loss = Loss.of(h)
+    if any(fault.kind == CELL_LOST for fault in h.faults):
+        yield "A lost cell is restored", not (loss and loss.recovered < NEVER) and "Deletion was not resumed."
     for call in (call for call in h.calls["events"] if call.status == 410):
-        yield "A lost cell alone ends a cursor", not (loss and loss.end < call.answered) and f"{call}"
+        yield "A lost cell alone ends a cursor", not (loss and loss.silent_until < call.answered) and f"{call}"
     if not loss:
         return
-    lacks = loss.end - DYING_SECONDS - loss.start
+    lacks = loss.began - loss.start
     yield "A lost cell's backup lacks only seconds", lacks > MOST_LOST_SECONDS and f"It lacks {lacks:.1f} s."
+    for call in (call for calls in h.calls.values() for call in calls if "401" in call.failed_tries):
+        due = not loss.cell and loss.silent_until < min(call.answered, call.given_up) and call.sent < loss.recovered
+        yield "A lost cell 0 alone ends sign-ins", not due and f"{call}"
     for call in h.calls["after the loss"]:
-        if not any(did in h.erasures for did in h.parents[call.about["file"]]):
-            listed = call.done and call.answer and call.answer[0]["rses"]
-            yield "A lost cell's confirmed files come back, and the others' stay", not listed and f"{call}"
-    for call in h.final("files"):
-        shown = {row["name"] for row in call.answer} if call.done else set()
-        for name in h.files_under(call.about["did"], call.sent, call.answered) & loss.elsewhere:
-            yield "A lost cell takes no other's file from its collections", name not in shown and f"{name}: {call}"
+        if all(did not in h.erasures or h.surely_undone(did) for did in h.parents[call.about["file"]]):
+            missing = not _lists_a_replica(call)
+            yield "A lost cell's confirmed files come back, and the others' stay", missing and f"{call}"

@@ -7,7 +7,7 @@ import zlib
 from collections import defaultdict
 from contextlib import suppress
 
-from tests.faults.history import file_of
+from tests.faults.history import Contradiction, file_of
 from tests.faults.record import NEVER
 from tests.faults.side_stories import SideStories
 from tests.faults.user import SCOPE
@@ -82,7 +82,8 @@ def write_offs_destroy_nothing(h):
         elif _written_off(last):
             for call in (call for call in listings[name] if last.answered <= call.sent):
                 listed = f"{SCOPE}:{name}" in {row["did"] for row in call.answer or []}
-                yield "P2 an acknowledged write-off stays", listed and f"{last}, yet {call}"
+                complaint = listed and Contradiction(f"{last}, yet {call}", call, ("write off", name))
+                yield "P2 an acknowledged write-off stays", complaint
 
 
 def downtimes_are_kept(h):

@@ -49,6 +49,12 @@ class Rejoined(msgspec.Struct, tag="rejoined"):
     seconds: float
 
 
+class Directories(msgspec.Struct, tag="directories"):
+    """The cells that hold the directory of names in place of cell 0."""
+
+    cells: list[int]
+
+
 class Damage(msgspec.Struct, tag="damage"):
     """The test changed a store's disk behind its back: `lost`, `rotten`, `quietly rotten` or `dark`."""
 
@@ -92,7 +98,7 @@ class Kept(msgspec.Struct, tag="kept"):
     adler32: int
 
 
-Line = Call | Fault | Rejoined | Damage | StoreEvent | BareEvent | OnDisk | Kept
+Line = Call | Fault | Rejoined | Directories | Damage | StoreEvent | BareEvent | OnDisk | Kept
 
 
 class Recorder:

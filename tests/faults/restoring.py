@@ -86,13 +86,14 @@ class Operator:
         return self._note("lost changes", {}, sent, 200, changes).answer
 
     def _run(self, arguments, patience, cell=0):
-        """It is repeated until it succeeds. Only its last outcome is recorded."""
+        """It is repeated until it succeeds."""
         arguments, sent = [str(each) for each in arguments], time.time()
         command = [*self._prefixes[cell], sys.executable, "-m", "kestrel", *arguments]
         environment = os.environ | {"KESTREL_DIR": str(self._home.root)}
         while (ran := subprocess.run(command, env=environment, capture_output=True, text=True)).returncode:
             if time.time() > sent + patience:
                 break
+            self._note("repeated command", {"words": arguments}, sent, 400, ran.stdout + ran.stderr)
             time.sleep(3)
         outcome = 400 if ran.returncode else 200
         return self._note("command", {"words": arguments, "cell": cell}, sent, outcome, ran.stdout + ran.stderr)

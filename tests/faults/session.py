@@ -41,6 +41,31 @@ class AnswerDroppedError(OSError):
     pass
 
 
+class UnsentError(TimeoutError):
+    """The try ran out while it waited in this client for a connection."""
+
+
+class UnconnectedError(TimeoutError):
+    """It ran out while a connection was being made."""
+
+
+class SentLateError(TimeoutError):
+    """It ran out less than a second after it was sent."""
+
+
+def _stages():
+    """Notes how far each try has come, and when."""
+
+    async def note(stage, _, context, __):
+        if context.trace_request_ctx is not None:
+            context.trace_request_ctx[stage] = time.monotonic()
+
+    config = aiohttp.TraceConfig()
+    config.on_connection_create_start.append(partial(note, "connecting"))
+    config.on_request_headers_sent.append(partial(note, "sent"))
+    return config
+
+
 def path_of(url):
     parts = urlsplit(url)
     return path_of_part(parts.path.removeprefix("/data/"), dict(parse_qsl(parts.query)).get("uploadId"))
@@ -73,7 +98,8 @@ class Session:
     async def __aenter__(self):
         context = ssl.create_default_context(cafile=self._config["ca_cert"])
         connector = aiohttp.TCPConnector(ssl=context, limit=0, limit_per_host=CONNECTIONS)
-        self._http = aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout(TRY_SECONDS))
+        timeout = aiohttp.ClientTimeout(TRY_SECONDS)
+        self._http = aiohttp.ClientSession(connector=connector, timeout=timeout, trace_configs=[_stages()])
         return self
 
     async def __aexit__(self, *_):
@@ -102,6 +128,7 @@ class Session:
             if not (self._signs_in_again and "is suspended" in str(refusal)):
                 raise
             raise asyncio.CancelledError from None  # The restore has done that, and the story ends.
+        self._begin("got token", {"account": name})
         try:
             yield name
         finally:
@@ -164,8 +191,16 @@ class Session:
             await asyncio.sleep(min(0.05 * tries, 0.5))
 
     async def _send(self, method, url, headers, payload):
-        async with self._http.request(method, url, headers=headers, **payload) as response:
-            return response, await response.read()
+        reached, end = {}, time.monotonic() + TRY_SECONDS
+        try:
+            async with self._http.request(method, url, headers=headers, trace_request_ctx=reached, **payload) as reply:
+                return reply, await reply.read()
+        except TimeoutError:
+            if "sent" not in reached:
+                raise UnconnectedError if reached else UnsentError from None
+            if reached["sent"] > end - 1:
+                raise SentLateError from None
+            raise
 
     async def _meddle(self, call, send):
         """As a proxy that keeps its own connection open, so that the API never sees the client hang up."""

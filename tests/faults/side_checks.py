@@ -3,8 +3,8 @@
 from collections import defaultdict
 from datetime import datetime
 
-from tests.faults.bystanders import cell_in
 from tests.faults.further_checks import feeds
+from tests.faults.history import Contradiction, cell_in
 from tests.faults.record import NEVER
 from tests.faults.terms import UPLOAD_WINDOW
 
@@ -46,7 +46,8 @@ def lapsed_orders_give_the_rules_back(h):
     for call in (call for call in h.final("progress") if call.done):
         for rule in (h.rules[id_] for id_ in call.about["rules"]):
             if rule.did in lapsed and rule.accepted < NEVER:
-                yield "Lapsed orders give the rules back", rule.id not in call.answer and f"{call.id} misses {rule}"
+                text = rule.id not in call.answer and f"{call.id} misses {rule}"
+                yield "Lapsed orders give the rules back", text and Contradiction(text, call, *rule.grounds)
 
 
 def _lost_twice(h, finish, listing):
@@ -82,7 +83,8 @@ def losses_are_told(h):
         if (finish := back.get(name)) and finish.answered <= call.sent:
             spoilt = h.spells(finish.about["store"], ("corrupt",), finish.sent, call.answered)
             excused = spoilt and _lost_twice(h, finish, call)
-            yield "Lost files come back with their bytes", listed and not excused and f"{call}"
+            complaint = listed and not excused and Contradiction(call, call, ("sole finish", name))
+            yield "Lost files come back with their bytes", complaint
         elif listed:
             known.setdefault(name, call.answered)
     paths = {call.about.get("file"): call.about["path"] for call in h.calls["put"]}

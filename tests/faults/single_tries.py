@@ -4,6 +4,7 @@ import asyncio
 import uuid
 from collections import defaultdict
 
+from tests.faults.history import Contradiction
 from tests.faults.record import NEVER
 from tests.faults.session import ONCE
 from tests.faults.user import OWNER, SCOPE
@@ -42,7 +43,7 @@ async def try_once(session, write, name, store, pause):
         "dry run": [create, add],
     }.get(write, [create, add, ("DELETE", f"/rules/{id_}", {})])
     for step in before:
-        if not _accepted(await session.call("prepare", *step, account=OWNER)):
+        if not _accepted(await session.call("prepare", *step, account=OWNER, did=name)):
             return
     await asyncio.sleep(pause)
     await session.call(ONCE, *request, account=OWNER, write=write, did=name)
@@ -67,11 +68,14 @@ def single_tries_are_told_the_truth(h):
         write, asked = tried.about["write"], questions[tried.about["did"]]
         shown = [call for call in asked if (call.done or write == "create") and SIGNS[write][1](call)]
         if write in HARMLESS:
-            yield "A dry run changes nothing, and a locked rule stays", shown and f"{tried}, yet {shown[0]}"
+            facts = [("prepare", tried.about["did"])] * (write != "dry run" and not tried.done)
+            complaint = shown and Contradiction(f"{tried}, yet {shown[0]}", shown[0], *facts)
+            yield "A dry run changes nothing, and a locked rule stays", complaint
         elif UNCHANGED in str(tried.answer):
             yield f'"{UNCHANGED}" is true', shown and f"{tried}, yet {shown[0]}"
         elif write != "upload":  # Its file rightly leaves the dataset, since the bytes never come.
             since = tried.answered if _accepted(tried) else min((call.answered for call in shown), default=NEVER)
             kind = "an acknowledged write" if _accepted(tried) else "an unacknowledged write that was seen"
             for call in (call for call in asked if since <= call.sent):
-                yield f"P2 {kind} stays", call not in shown and f"{tried}, yet {call}"
+                text = call not in shown and f"{tried}, yet {call}"
+                yield f"P2 {kind} stays", text and Contradiction(text, call, (ONCE, tried.about["did"]))

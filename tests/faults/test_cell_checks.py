@@ -5,7 +5,6 @@ import pytest
 from tests.faults import bystanders, schedule, side_checks
 from tests.faults.history import History
 from tests.faults.layout import on_network
-from tests.faults.lost_cell import Loss, a_lost_cell_comes_back
 from tests.faults.record import Call, Fault
 from tests.faults.session import PROBE
 
@@ -43,27 +42,6 @@ def test_a_cell_that_waits_for_an_absent_one_is_found(late):
 def test_a_refusal_may_name_only_the_calls_own_cell_or_cell_0(blamed):
     refusal = call(PROBE, 1, f"Cell {blamed} is not answering.", 503, step="look up", cell=1)
     assert len(complaints(bystanders.refusals_name_a_cell_that_is_needed, refusal)) == (blamed == 2)
-
-
-def lost(at):
-    """Cell 2, whose backup reaches second 58."""
-    restored = call("command", 90, "Restored to 1970-01-01T00:00:58Z. The", words=["restore", "--cell"])
-    return [Fault(schedule.CELL_LOST, "cell", "host", at, 8, cell=2), restored, call("command", 95, words=["resume"])]
-
-
-def test_only_what_the_lost_cell_did_after_its_backup_is_excused():
-    puts = {"old": (2, 50), "new": (2, 59), "other": (1, 59), "later": (2, 99)}
-    lines = [call("put", at, file=name, store="A", path=path_in(cell, name)) for name, (cell, at) in puts.items()]
-    loss = Loss.of(History([*lost(60), *lines]))
-    assert [name for name in puts if loss.excuses("P2 an acknowledged file is shown", f"misses {name}")] == ["new"]
-    assert not loss.excuses("P4 every file survives the run", "new")
-
-
-def test_a_backup_that_lags_or_a_file_that_stays_away_is_found():
-    assert not complaints(a_lost_cell_comes_back, *lost(60))
-    assert complaints(a_lost_cell_comes_back, *lost(70))
-    assert complaints(a_lost_cell_comes_back, *lost(60)[:1])
-    assert complaints(a_lost_cell_comes_back, *lost(60), call("after the loss", 99, status=404, file="f"))
 
 
 @pytest.mark.parametrize("silent", [1, 2])

@@ -5,9 +5,8 @@ from itertools import product
 import pytest
 
 from tests.faults import network, power, report
-from tests.faults.bystanders import cell_in
 from tests.faults.checker import judge
-from tests.faults.history import History
+from tests.faults.history import History, cell_in
 from tests.faults.local import kept_if_it_fails, run_here
 from tests.faults.record import read_record
 from tests.faults.schedule import ABSENCES

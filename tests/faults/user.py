@@ -82,7 +82,7 @@ class User:
 
     async def add_account(self):
         name = f"a{uuid.uuid4().hex[:20]}"
-        await self._call("add account", "POST", f"/accounts/{name}", {"type": "USER"})
+        await self._call("add account", "POST", f"/accounts/{name}", {"type": "USER"}, name=name)
         return name
 
     async def make_administrator(self, account):
@@ -96,7 +96,7 @@ class User:
     async def compete_for_quota(self, did, stores, size, room):
         """A new account gets `room` bytes for these stores together, and asks for `size` at each, all at once."""
         if await self.set_limit(payer := await self.add_account(), stores, room):
-            about = {"copies": 1, "lifetime": None, "fitting": room // size}
+            about = {"copies": 1, "lifetime": None, "fitting": room // size, "payer": payer}
             rules = (self._state_rule(did, {"where": at, "account": payer}, stores=[at], **about) for at in stores)
             await asyncio.gather(*rules)
 
@@ -104,7 +104,8 @@ class User:
         """A new account's rule, for which it has just enough. Returns the rule's id if it was accepted."""
         if await self.set_limit(payer := await self.add_account(), [store], size):
             terms = {"where": store, "account": payer, "lifetime": "20s"}
-            return await self._state_rule(did, terms, stores=[store], copies=1, lifetime=20, fitting=1, uses_up=True)
+            about = {"copies": 1, "lifetime": 20, "fitting": 1, "uses_up": True, "payer": payer}
+            return await self._state_rule(did, terms, stores=[store], **about)
         return None
 
     async def _state_rule(self, did, terms, **about):
@@ -185,11 +186,12 @@ class User:
         await self._call("rules", "GET", f"/dids/{SCOPE}/{name}/rules", did=name, **about)
 
     async def attach_to_closed(self, parent, children):
-        await self._call("forbidden", "POST", f"/dids/{SCOPE}/{parent}/dids", _dids(children), account=OWNER)
+        path = f"/dids/{SCOPE}/{parent}/dids"
+        await self._call("forbidden", "POST", path, _dids(children), account=OWNER, by=["close", parent])
 
     async def upload_other_bytes(self, name, store):
         body = {"store": store, "files": [{"did": f"{SCOPE}:{name}", "bytes": 1, "adler32": "00010001"}]}
-        await self._call("forbidden", "POST", "/v1/uploads", body, account=OWNER)
+        await self._call("forbidden", "POST", "/v1/uploads", body, account=OWNER, by=["finish", name])
 
     async def read_feed(self, reader, cursor, **about):
         """Returns the next cursor, and whether there may be more. After a restore it begins anew, as another reader."""
