@@ -13,9 +13,9 @@ from urllib.parse import urlsplit
 import pytest
 
 from kestrel.catalogue.admin import handover
-from kestrel.catalogue.cells import comparison, grid_changes
+from kestrel.catalogue.cells import comparison, grid_changes, lending
 from kestrel.catalogue.db.across import Crossing
-from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db.database import Database, not_answering
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.lifecycle import collections, uploads
 from kestrel.catalogue.names import claims, homes
@@ -134,6 +134,19 @@ async def test_a_cell_serves_nobody_until_all_that_go_back_with_it_have(cells, b
         await mending.mend(db)
     with closing(Database(urls[1])) as db, pytest.raises(ServiceUnavailable, match="being restored"):
         await db.refresh_grid()
+
+
+async def test_a_mending_goes_on_after_a_cell_was_away(cells, backups, monkeypatch):
+    await backups.take(world := World(cells), 1)
+    anew = lending.anew
+
+    async def away_once(db):
+        monkeypatch.setattr(lending, "anew", anew)
+        raise not_answering(2)
+
+    monkeypatch.setattr(lending, "anew", away_once)
+    world = await backups.restore(world)
+    assert lending.anew is anew and not await world.rigs[1].db.read(mending.closure)
 
 
 async def test_a_claim_that_the_directory_has_lost_makes_no_second_name(cells, backups):

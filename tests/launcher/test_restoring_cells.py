@@ -8,6 +8,7 @@ from itertools import count
 
 import pytest
 
+from kestrel.catalogue.restoring import reprieves
 from kestrel.launcher import restore, restore_source
 from kestrel.launcher.plan import Plan
 from kestrel.model.errors import DataIdentifierNotFound
@@ -256,6 +257,26 @@ def test_a_lost_home_calls_off_an_erasure_that_it_got_from_a_part_and_gives_its_
     cluster.cli("rule", "wait", rule)
     assert not cluster.json("erase", "--list") and not [note for note in notes if "now keeps" in note]
     cluster.check()
+
+
+def test_an_erasure_that_is_asked_for_once_the_cell_is_open_again_stands(start_cluster, tmp_path, monkeypatch):
+    cluster, repeat = start_cluster(SETTINGS, grid=GRID, cells=2), reprieves.repeat
+    before, *after = (dataset_in(cluster, cell, f"set{number}.") for number, cell in enumerate([1, 1, 0]))
+    kept, *_ = [upload(cluster, tmp_path, one, f"{one[5:]}.file", [1]) for one in (before, *after)]
+    erase(cluster, before)
+    cluster.cli("backup", tmp_path / "backup")
+    lose(cluster, 1)
+
+    async def after_erasures(*arguments):
+        for dataset in after:
+            await asyncio.to_thread(erase, cluster, dataset)
+        return await repeat(*arguments)
+
+    monkeypatch.setattr(reprieves, "repeat", after_erasures)
+    asyncio.run(restore_source.restore(Plan.load(cluster.directory), cluster.directory, tmp_path / "backup", cells=[1]))
+    assert {row["did"] for row in cluster.json("erase", "--list")} == set(after)
+    finish_erasures(cluster)
+    assert registered(cluster) == set(kept)
 
 
 def test_one_cell_cannot_go_to_a_time_that_the_others_have_undone(start_cluster, tmp_path):

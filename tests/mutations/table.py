@@ -1085,6 +1085,18 @@ MUTATIONS = {
         "elif False:",
         "launcher/test_restoring_blind.py::test_what_no_catalogue_can_confirm_does_not_come_back",
     ),
+    "restore-later-orders": Mutation(
+        "catalogue/restoring/reprieves.py",
+        "return threat.displaces or not",
+        "return True or not",
+        "launcher/test_restoring_cells.py::test_an_erasure_that_is_asked_for_once_the_cell_is_open_again_stands",
+    ),
+    "restore-orders-from-parts": Mutation(
+        "catalogue/restoring/mending.sql",
+        "first_serial = revision << 32",
+        "first_serial = 1",
+        "launcher/test_restoring_cells.py::test_trust_in_a_backup_does_not_give_its_files_to_a_later_erasure",
+    ),
     "restore-unconfirmed-access": Mutation(
         "launcher/past.py",
         "if not self._trusted and (missing or not self._live_is_read):",

@@ -23,6 +23,7 @@ class Threat(NamedTuple):
     locked: bool = False  # Its rule does not expire meanwhile.
     final: bool = False
     serial: int | None = None
+    displaces: bool = False  # A lifetime, which comes back if this lapses.
 
     @property
     def order(self) -> Order:

@@ -8,10 +8,11 @@ from kestrel.catalogue.db.database import LONG_DEADLINE
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.model.timeline import WallTime
 
-ALL = "SELECT replaced, at, since, compared, covered, trusted FROM restores ORDER BY at, replaced"
+ALL = "SELECT replaced, at, since, compared, covered, trusted, first_serial FROM restores ORDER BY at, replaced"
 HANDED_ON = "SELECT replaced, at, compared FROM restores"  # An earlier release has these columns too.
-ADD = """INSERT INTO restores (replaced, at, since, compared, covered, trusted)
-    SELECT * FROM unnest($1::text[], $2::timestamptz[], $3::timestamptz[], $4::bool[], $5::bool[], $6::bool[])
+ADD = """INSERT INTO restores (replaced, at, since, compared, covered, trusted, first_serial)
+    SELECT *, next_serial()
+    FROM unnest($1::text[], $2::timestamptz[], $3::timestamptz[], $4::bool[], $5::bool[], $6::bool[])
     ON CONFLICT (replaced) DO UPDATE SET covered = excluded.covered"""
 BORN_HERE = "id BETWEEN (SELECT id::bigint << 48 FROM this_cell) AND (SELECT id + 1::bigint << 48 FROM this_cell)"
 NEWEST_NAME = f"SELECT coalesce((SELECT created_at FROM dids WHERE {BORN_HERE} ORDER BY id DESC LIMIT 1), 'epoch')"
@@ -26,6 +27,7 @@ class Restore(NamedTuple):
     compared: bool = False
     covered: bool = False
     trusted: bool = False
+    first_serial: int | None = None
 
 
 class Earlier(NamedTuple):
@@ -61,7 +63,7 @@ async def begin(tx: Tx, replaced: str, earlier: Iterable[Earlier], *, trusted: b
     # This one comes last, whatever another cluster's clock said. Reports and datasets are named by its second.
     moments = [one.at + timedelta(seconds=1) for one in (*earlier, *await handed_on(tx))]
     every = [*earlier, Earlier(replaced, max([await tx.wall(), *moments]), False)]
-    await tx.for_all(ADD, [Restore(name, at, since, False, covered, trusted) for name, at, covered in every])
+    await tx.for_all(ADD, [(name, at, since, False, covered, trusted) for name, at, covered in every])
 
 
 async def note_compared(tx: Tx, restores: Iterable[Restore]) -> None:

@@ -18,6 +18,7 @@ import asyncpg
 from kestrel.catalogue.cells import copying, following, grid_changes, lending
 from kestrel.catalogue.copies import path_cells
 from kestrel.catalogue.db import verdicts
+from kestrel.catalogue.db.connections import CONNECTION_ERRORS
 from kestrel.catalogue.db.database import Database, side_by_side
 from kestrel.catalogue.db.directory import A_STATEMENT
 from kestrel.catalogue.db.statements import statements_beside
@@ -29,12 +30,14 @@ from kestrel.catalogue.parts.mending import Mender
 from kestrel.catalogue.restoring import retirements
 from kestrel.model.cells import ID_BITS, Cell
 from kestrel.model.directory import Name, mark_of
-from kestrel.model.errors import Conflict
+from kestrel.model.errors import Conflict, ServiceUnavailable
 from kestrel.model.names import Did
 from kestrel.model.settings import RESTORED_AT
 from kestrel.model.timeline import WallTime
 
 SQL = statements_beside(__file__)
+
+TRIES = 3
 
 
 class Closure(NamedTuple):
@@ -115,7 +118,14 @@ async def awaited(db: Database) -> list[int]:
 
 
 async def mend(db: Database) -> None:
-    """`db` is cell 0, as `opened` gives it."""
+    """`db` is cell 0, as `opened` gives it. A failover in any cell ends a try, and must not leave these closed."""
+    for _ in range(TRIES - 1):
+        with suppress(ServiceUnavailable, *CONNECTION_ERRORS):
+            return await _mend(db)
+    await _mend(db)
+
+
+async def _mend(db: Database) -> None:
     async with _alone(db):
         if not (closed := await _closed(db)):
             return

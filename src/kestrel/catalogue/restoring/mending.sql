@@ -10,6 +10,9 @@ WHERE restored_with IS NULL;
 SELECT restored_with, restored_to FROM this_cell WHERE restored_with IS NOT NULL;
 
 -- name: open
+-- The mending has made a revision, and all the orders that it has brought here are of earlier ones.
+WITH noted AS (
+    UPDATE restores SET first_serial = revision << 32 FROM this_cell WHERE restored_with IS NOT NULL AND NOT compared)
 UPDATE this_cell SET restored_with = NULL, restored_to = NULL WHERE restored_with IS NOT NULL;
 
 -- name: note_places

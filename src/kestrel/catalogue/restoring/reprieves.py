@@ -49,7 +49,7 @@ async def _call_off_orders(db: Database, witnesses: Witnesses, note: Callable[[L
         answers = await witnesses.ask(partial(namesakes, names=older))
         for name, (subject, threats) in older.items():
             newer = [answer[name] for answer in answers if name in answer]
-            for threat in (threat for threat in threats if not threat.final):
+            for threat in (one for one in threats if not one.final and _is_older(one, witnesses.restore)):
                 call_off = partial(_call_off, did=parse_did(name), threat=threat)
                 if not all(still_stands(threat, subject, one) for one in newer):
                     notes += await db.run(call_off)
@@ -69,6 +69,11 @@ async def _call_off_orders(db: Database, witnesses: Witnesses, note: Callable[[L
             f"Rules that keep the longer life or the lock they were given since the backup: {len(prolonged):,}."
         )
     return notes
+
+
+def _is_older(threat: Threat, restore: Restore) -> bool:
+    """The catalogue works while it is compared, and an order that it has acknowledged meanwhile stands."""
+    return threat.displaces or not restore.first_serial or (threat.serial or 0) < restore.first_serial
 
 
 def _in_doubt(witnesses: Witnesses, name: str, answers: Iterable[Namesakes]) -> bool:
@@ -91,6 +96,7 @@ async def _keep_saved(db: Database, witnesses: Witnesses) -> Counter[Did]:
         saved = [
             file.id
             for file, threats in exposed
+            if any(_is_older(threat, witnesses.restore) for _, threat in threats)
             if _was_saved(file, answers, threats)
             or (_in_doubt(witnesses, file.name, answers) and is_exposed(file, threats))
         ]

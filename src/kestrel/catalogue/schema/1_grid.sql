@@ -86,7 +86,8 @@ CREATE TABLE restores (
     since    timestamptz NOT NULL,  -- The backup has all that is older.
     compared boolean NOT NULL DEFAULT false,  -- Until then, deletion cannot be resumed.
     covered  boolean NOT NULL DEFAULT false,  -- A later catalogue has taken over what it had spared.
-    trusted  boolean NOT NULL DEFAULT false  -- The operator said that nothing was undone after the backup.
+    trusted  boolean NOT NULL DEFAULT false,  -- The operator said that nothing was undone after the backup.
+    first_serial bigint  -- Orders from this one on were given to the restored catalogue, and are not in doubt.
 );
 
 -- The backups that were restored on the way to this catalogue, in order.

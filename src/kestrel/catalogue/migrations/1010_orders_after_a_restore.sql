@@ -1,0 +1,1 @@
+ALTER TABLE restores ADD COLUMN first_serial bigint;
