@@ -83,7 +83,8 @@ def _absences(h):
     for fault in (fault for fault in h.faults if fault.kind in ABSENCES and fault.seconds > LONG_ABSENCE_SECONDS - 2):
         yield fault.cell, fault.began + NOTICED_SECONDS, fault.began + JUDGED_SECONDS
     if loss := Loss.of(h):
-        marks = range(NOTICED_SECONDS, int(loss.restored - loss.began), JUDGED_SECONDS - NOTICED_SECONDS)
+        until = min(loss.restored, max((c.sent for c in h.calls[PROBE] if c.about["step"] == "upload"), default=0))
+        marks = range(NOTICED_SECONDS, int(until - loss.began), JUDGED_SECONDS - NOTICED_SECONDS)
         yield from ((loss.cell, loss.began + start, loss.began + end) for start, end in itertools.pairwise(marks))
 
 

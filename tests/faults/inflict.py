@@ -94,7 +94,7 @@ class Inflicter:
                 action, detail = prepared
                 began = time.monotonic()
                 seconds = max(zero + fault.at + fault.seconds - began, 0.5)
-                if fault.host != "cell" or self._node == NODE_NAMES[0]:
+                if fault.host != "cell" or self._node == NODE_NAMES[0] or fault.kind == CELL_LOST:
                     at = start + began - zero
                     self._recorder.write(Fault(fault.kind, fault.part, self._host, at, seconds, detail, self._cell))
                 with action:

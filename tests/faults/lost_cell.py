@@ -12,7 +12,7 @@ from tests.faults.schedule import CELL_LOST
 from tests.faults.session import LATE, ONCE
 
 MOST_LOST_SECONDS = 6  # Three cuts.
-DYING_SECONDS = 2  # From one machine's end to the last one's.
+DYING_SECONDS = 2  # From the note of a machine's end until its power is cut.
 _OF_RULES = ("add rule", "extend", "move", "remove rule")
 
 
@@ -36,7 +36,8 @@ class Loss:
 
     @classmethod
     def of(cls, h):
-        faults = (fault for fault in h.faults if fault.kind == CELL_LOST)
+        """The cell is lost with the second of its three machines."""
+        faults = sorted((fault for fault in h.faults if fault.kind == CELL_LOST), key=lambda fault: fault.began)[-2:]
         restores = (call for call in h.calls["command"] if call.done and "--cell" in call.about["words"])
         return next((cls(h, *pair) for pair in zip(faults, restores, strict=False)), None)
 

@@ -81,7 +81,7 @@ def write_off(at):
 
 def probes(*moments):
     answers = {"upload": [{"url": path_in(1)}], "copied": {"p": {"state": "OK"}}}
-    return [call(PROBE, at, answers.get(step), step=step, cell=1) for step in bystanders.STEPS for at in moments]
+    return [call(PROBE, at, answers.get(step), step=step, cell=1) for step in bystanders.STEPS for at in (*moments, 99)]
 
 
 FILE, RULE, LISTED = "P2 an acknowledged file", "P2 an acknowledged rule", "P1 a listed replica"
