@@ -181,3 +181,16 @@ def family(process: psutil.Process) -> list[psutil.Process]:
         if process.name() == "postgres" or "kestrel.launcher.ha.odometer" in process.cmdline():
             return [process, *process.children()]
     return [process]
+
+
+def glimpse_family(server: psutil.Process) -> list[psutil.Process]:
+    """Linux's own list, which may miss a child while another ends. `family` reads every process of the machine."""
+    try:
+        children = Path(f"/proc/{server.pid}/task/{server.pid}/children").read_text().split()
+    except OSError:
+        return family(server)
+    found = [server]
+    for pid in children:
+        with suppress(psutil.Error):
+            found.append(psutil.Process(int(pid)))
+    return found

@@ -71,11 +71,8 @@ async def _end_when_paused(data: Path) -> None:
 
 
 def _states(server: psutil.Process) -> dict[psutil.Process, str]:
-    """Linux lists a process's children. psutil would read every process of the machine."""
     states: dict[psutil.Process, str] = {}
-    with suppress(OSError):
-        for pid in (server.pid, *map(int, Path(f"/proc/{server.pid}/task/{server.pid}/children").read_text().split())):
-            with suppress(psutil.Error):
-                process = psutil.Process(pid)
-                states[process] = process.status()
+    for process in roster.glimpse_family(server):
+        with suppress(psutil.Error):
+            states[process] = process.status()
     return states

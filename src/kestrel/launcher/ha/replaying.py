@@ -8,13 +8,13 @@ import psutil
 
 from kestrel.decisions.backups import segment_name, segment_number
 from kestrel.launcher.data_folder import holds_segment
-from kestrel.launcher.roster import family, find_postmaster
+from kestrel.launcher.roster import find_postmaster, glimpse_family
 
 
 def unfed_segment(data: Path) -> str | None:
     """The segment that it replays or waits for, unless a primary is streaming to it."""
     titles = ""
-    for process in family(postmaster) if (postmaster := find_postmaster(data)) else []:
+    for process in glimpse_family(postmaster) if (postmaster := find_postmaster(data)) else []:
         with suppress(psutil.Error):
             titles += " ".join(process.cmdline()) + "\n"
     found = re.search(r"startup .*([0-9A-F]{24})", titles)
