@@ -5,12 +5,16 @@ from itertools import pairwise
 from statistics import mean
 
 from tests.faults.record import NEVER
-from tests.faults.schedule import BLACKOUT
+from tests.faults.schedule import BLACKOUT, KINDS
 from tests.faults.session import ONCE
 
 WRITES = ("upload", "add rule", "create")
 LATE_SECONDS = 2
 LATE_SHARE = 0.1
+
+
+def left_out(history):
+    return ", ".join(sorted(KINDS - {fault.kind for fault in history.faults}))
 
 
 def print_verdict(history, verdict):
@@ -21,6 +25,7 @@ def print_verdict(history, verdict):
     print(f"{sum(counts.total() for counts in parts.values())} faults")
     for kind, counts in sorted(parts.items()):
         print(f"{counts.total():>9} {kind}: {', '.join(f'{part} {count}' for part, count in sorted(counts.items()))}")
+    print(f"Left out: {left_out(history)}")
     done = Counter(event.op for event in history.events if event.outcome == "ok")
     calls = [call for calls in history.calls.values() for call in calls]
     print(f"{len(calls):,} calls, {sum(bool(call.failed_tries) for call in calls):,} of them repeated")

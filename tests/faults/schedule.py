@@ -96,6 +96,8 @@ LONG_ABSENCE_EVERY = 120
 CALM_BEFORE_SECONDS = 20
 CELL_LOST = "cell lost"  # Its three machines are destroyed at once, and come back empty.
 LOST_CELL_SECONDS = 100  # Before the end of a run. The operator then restarts machines, so there is no other fault.
+KINDS = {kind for menus in (MENUS, WIDE, OF_CELLS) for menu in menus.values() for kind, _ in menu}
+KINDS |= {LOST_SITE, CELL_LOST, *(kind for _, kind, _ in SICK)}
 
 
 @dataclass(frozen=True)

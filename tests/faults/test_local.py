@@ -4,7 +4,10 @@ import shutil
 
 import pytest
 
+from tests.faults.history import History
 from tests.faults.local import FaultsLeftOut, impossible, kept_if_it_fails
+from tests.faults.record import Fault
+from tests.faults.report import left_out
 from tests.faults.schedule import CUTS, POWER
 
 
@@ -14,6 +17,11 @@ def test_each_fault_that_is_left_out_is_named():
     assert {*CUTS, *POWER} <= set(kinds)
     assert all(any(kind in str(warning.message) for warning in said) for kind in kinds)
     assert "skew" not in kinds
+
+
+def test_a_verdict_names_the_kinds_that_its_run_did_not_meet():
+    named = left_out(History([Fault("partition", "service machine", "host", 0, 1)])).split(", ")
+    assert "partition" not in named and {"deaf", "bare", "hung disk", "cell lost"} <= set(named)
 
 
 @pytest.mark.filterwarnings("error")
