@@ -149,6 +149,19 @@ async def test_a_mending_goes_on_after_a_cell_was_away(cells, backups, monkeypat
     assert lending.anew is anew and not await world.rigs[1].db.read(mending.closure)
 
 
+async def test_a_closed_cell_follows_the_grid_while_it_is_mended(cells, backups, monkeypatch):
+    await backups.take(world := World(cells), 1)
+    anew = lending.anew
+
+    async def after_a_change(db):
+        await grid_changes.note(db, lambda tx: tx.execute("UPDATE accounts SET email = random()"))
+        await anew(db)
+
+    monkeypatch.setattr(lending, "anew", after_a_change)
+    monkeypatch.setattr(mending, "TRIES", 1)
+    assert not await comparison.differences((await backups.restore(world)).db)
+
+
 async def test_a_claim_that_the_directory_has_lost_makes_no_second_name(cells, backups):
     await backups.take(world := World(cells), 0)
     held = await homes.ask(world.db, {did("x"): 1})  # By a process that is then frozen.

@@ -99,6 +99,23 @@ async def test_a_charge_that_was_planned_before_another_cell_took_the_last_byte_
             await take(world, "quick", 600, 2)
 
 
+async def test_charges_ask_no_other_cell_while_all_is_lent_anew(world, monkeypatch):
+    await world.rigs[0].set_quota("*", 6000)
+    await lending.anew(world.db)
+    await world.claim("f", 1)
+    renew = lending._renew
+
+    async def after_a_charge(db, keys):
+        with patch.object(Database, "_join", Mock(side_effect=AssertionError("another cell was asked"))):
+            await world.rigs[1].db.run(starting("f", 1))
+        await renew(db, keys)
+
+    monkeypatch.setattr(lending, "_renew", after_a_charge)
+    await world.rigs[2].db.run(lambda tx: tx.execute("UPDATE allowances SET bytes = bytes + 1"))
+    await lending.anew(world.db)
+    assert not await lending.differences(world.db)
+
+
 async def test_usual_charges_ask_no_other_cell(world):
     await world.rigs[0].set_quota("*", 6000)
     await lending.Lender(world.db).renew_lapsed()

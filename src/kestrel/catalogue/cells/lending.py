@@ -30,11 +30,15 @@ class Lender:
 
 
 async def anew(db: Database) -> None:
-    """After a restore of any cells, once all have the same grid and before the restored ones take calls."""
+    """After a restore of any cells, once all have the same grid and before the restored ones take calls.
+
+    The others go on charging, so each allowance stays until a new one takes its place.
+    """
     await db.refresh_grid()
     if db.grid.cells:
-        await db.everywhere(lambda each: each.run(lambda tx: tx.execute(SQL.forget), long=True))
-        await _renew(first := db.cell(0), await first.read(_lapsed))
+        lent = await db.everywhere(lambda each: each.run(lambda tx: tx.rows(SQL.terms), long=True))
+        keys = {(row[0], row[1]) for rows in lent.values() for row in rows}
+        await _renew(first := db.cell(0), sorted(keys.union(await first.read(_lapsed))))
 
 
 async def _lapsed(tx: Tx) -> list[Key]:

@@ -6,7 +6,7 @@ Any step may be repeated. See journal/restoring-cells.md.
 import asyncio
 from collections import Counter
 from collections.abc import AsyncIterator, Collection, Iterable, Iterator
-from contextlib import asynccontextmanager, closing, contextmanager, suppress
+from contextlib import AsyncExitStack, asynccontextmanager, closing, contextmanager, suppress
 from datetime import datetime
 from functools import partial
 from itertools import chain
@@ -126,7 +126,7 @@ async def mend(db: Database) -> None:
 
 
 async def _mend(db: Database) -> None:
-    async with _alone(db):
+    async with _alone(db), AsyncExitStack() as stack:
         if not (closed := await _closed(db)):
             return
         if left := await awaited(db):
@@ -134,6 +134,7 @@ async def _mend(db: Database) -> None:
         await _settle_crossings(db, closed)
         closed = await _closed(db)
         await grid_changes.make(db, restore.outwait_old_tokens, long=True)
+        await stack.enter_async_context(_following(db.url, closed))
         await _pass_used_ids(db)
         await Mender(db, {cell: one.reached for cell, one in closed.items()}).mend_all()
         if any(not cell or db.grid.cells[cell].directory for cell in closed):
@@ -155,6 +156,26 @@ async def _alone(db: Database) -> AsyncIterator[None]:
         yield
     finally:
         connection.terminate()
+
+
+@asynccontextmanager
+async def _following(url: str, closed: Collection[int]) -> AsyncIterator[None]:
+    """The grid may change meanwhile. No crossing reaches a cell that lacks that, and their stewards are shut out."""
+
+    async def follow() -> None:
+        with opened(url) as db:
+            while True:
+                with suppress(ServiceUnavailable):
+                    await db.refresh_grid()
+                    await side_by_side(following.keep_up(db.cell(cell)) for cell in closed)
+                await asyncio.sleep(0.05)
+
+    task = asyncio.create_task(follow())
+    try:
+        yield
+    finally:
+        task.cancel()
+        await asyncio.wait([task])
 
 
 async def _closed(db: Database) -> dict[int, Closure]:
