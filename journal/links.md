@@ -62,3 +62,21 @@ A destination that fails from everywhere would draw the file to every store in t
 Cancelling only what a slow destination still awaits would not help: what it has staged fills the buffer for as long as all those copies take. So it gives back an eighth, which are recalled again. In the longer `--unnamed` run, giving back half cost 1.13 recalls a file and 1.02 mounts a dataset, and an eighth 1.05 and 1.24.
 That is done only while others wait and the drives bring nothing, and only if files lie in the buffer for longer than a recall takes to begin.
 That time is learnt by steps. Taken from one request, it included the wait for the buffer itself, and on three cells, each waiting for the last, others were held up for over two minutes.
+
+## Whole datasets
+Twenty equal rules of one account advanced side by side, so none was done half-way. A cache that needed a tenth of its room left all twenty of its datasets incomplete.
+
+| Order among equal rules | Verdict |
+|---|---|
+| Oldest first | Not built. A new small rule waits for the whole backlog |
+| Least left first | Not built. Large rules starve, and each cell sees other sizes, so the cells would favour different rules |
+| In the order in which equal shares would finish them | Not built. None starves, but it too goes by each cell's sizes |
+| Two turns for the oldest, one for the smallest | Chosen. On a simulated link at least 9 of 20 are done half-way |
+
+Rules far back in the line get no turns, and a mover read a rule's terms again only after a turn. It now also reads 500 waiting rules a second.
+
+Eviction keeps no record of its own. A dataset's last use is the newest among its cached replicas, which also covers a rule's end and use as a source.
+Only as much goes as is needed: a petabyte should not leave for one file. The file that led to a dataset goes last, so that the next eviction finds the rest.
+
+Listing a folder and then deleting it leaves a gap in which a copy can arrive, and a rename first would take that file along too. So only the store's own refusal is safe, and only XRootD
+is known to refuse: the conformance test forces that race on a real server. The folders are noted with the writes that record the deletion, and only for tape.

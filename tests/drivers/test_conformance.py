@@ -6,6 +6,7 @@ import os
 import secrets
 import time
 import zlib
+from contextlib import suppress
 from dataclasses import replace
 from urllib.parse import urlsplit
 
@@ -20,6 +21,7 @@ from kestrel.storage.driver import Entry, Facts
 from kestrel.storage.drivers import drivers
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.tokens import url_of
+from kestrel.storage.webdav.driver import WebDav
 from tests.support.seaweed import Seaweed
 from tests.support.standins import GO, Standins, speaking
 from tests.support.xrootd import running_xrootd
@@ -122,6 +124,22 @@ async def test_missing_files_are_none_again_and_again(driver, site, path):
         assert await driver.stat(site.store, path) is None
         assert await driver.read_facts(site.store, path) is None
         await driver.delete(site.store, path, soon())
+
+
+@only_webdav
+async def test_a_folder_goes_only_while_it_is_empty(driver, site, path, monkeypatch):
+    async def listed_too_early(*_):
+        return []
+
+    file = site.plant(f"{path}/late", DATA)
+    await driver.remove_if_empty(site.store, path, soon())
+    await driver.remove_if_empty(site.store, f"{path}/late", soon())
+    with monkeypatch.context() as patch, suppress(StorageError):
+        patch.setattr(WebDav, "list_folder", listed_too_early)
+        await driver.remove_if_empty(site.store, path, soon())
+    file.unlink()
+    await driver.remove_if_empty(site.store, path, soon())
+    assert file.parent.exists() == (site.store.kind not in ("standin", "xrootd", "xrootd-cluster"))
 
 
 async def test_a_delete_lands_only_while_its_token_lives(driver, site, path):

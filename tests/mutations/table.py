@@ -1626,6 +1626,12 @@ MUTATIONS = {
         "SET trusted = trusted",
         "launcher/test_restoring_cells.py::test_trust_in_a_backup_does_not_give_its_files_to_a_later_erasure",
     ),
+    "folder-deleted-at-any-store": Mutation(
+        "storage/webdav/driver.py",
+        "if not trust_in(store).spares_full_folders:",
+        "if False:",
+        "transfers/test_tape_folders.py::test_no_folder_is_deleted_where_that_could_take_a_file_along",
+    ),
     "undo-forgets-division": Mutation(
         "model/erasure.py",
         "(Reason.DRAIN, Reason.DIVIDED)",

@@ -1,5 +1,7 @@
 """A dataset's files share a folder at a tape store."""
 
+import time
+
 import pytest
 
 from kestrel.catalogue.copies import paths
@@ -93,3 +95,11 @@ async def test_a_file_that_is_written_again_stays_in_its_datasets_folder(start):
         await rig.until_state(rule)
         await rig.until_true(lambda: len(rig.files_at("T")) == 1)
     assert folders(rig, "T") == {"run": {"run-0"}}
+
+
+@pytest.mark.parametrize("system", ["dcache", "eos", "storm"])
+async def test_no_folder_is_deleted_where_that_could_take_a_file_along(start, system):
+    rig = await start(T=speaking(system))
+    (folder := rig.sites["T"].root / "t/run.1").mkdir(parents=True)
+    await rig.context.driver.remove_if_empty(rig.store("T"), "t/run.1", time.time() + 600)
+    assert folder.exists()

@@ -23,6 +23,8 @@ class Trust(NamedTuple):
     tape_means_tape: bool = True
     # A disk of it may be away while the marker shows. That is too rare to hold up repairs for, but not a drain's end.
     may_hide: bool = False
+    # It refuses to delete a folder that has anything in it. By WebDAV's standard, all that is beneath would go too.
+    spares_full_folders: bool = False
 
 
 _NONE = timedelta()
@@ -37,9 +39,9 @@ _LEAST = Trust(
 TRUST: dict[StoreKind | None, Trust] = {
     None: _LEAST,
     StoreKind.OTHER: _LEAST,
-    StoreKind.STANDIN: _FULL,
-    StoreKind.XROOTD: _FULL._replace(mounts_as_one=False, may_hide=True),
-    StoreKind.XROOTD_CLUSTER: _FULL._replace(knows_absence=False),
+    StoreKind.STANDIN: _FULL._replace(spares_full_folders=True),
+    StoreKind.XROOTD: _FULL._replace(mounts_as_one=False, may_hide=True, spares_full_folders=True),
+    StoreKind.XROOTD_CLUSTER: _FULL._replace(knows_absence=False, spares_full_folders=True),
     StoreKind.DCACHE: _FULL._replace(asks_its_disks=False, token_overrun=timedelta(minutes=10), tape_means_tape=False),
     StoreKind.S3: _FULL._replace(asks_its_disks=False),
     StoreKind.EOS: _FULL._replace(asks_its_disks=False, admits_refusals=False),

@@ -56,6 +56,7 @@ class Standing(NamedTuple):
     priority: int
     source_expression: str | None
     ended: bool
+    since: float = 0.0  # When it was stated, in seconds.
 
 
 class Lease(NamedTuple):

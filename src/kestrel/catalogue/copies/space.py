@@ -5,17 +5,19 @@ A failed upload at whose path nothing was seen does not, since it costs no quota
 With several cells, only `free_for` and `hold_room` are exact. The others know the other cells' bytes some seconds late.
 """
 
+from collections import defaultdict
 from collections.abc import Collection, Mapping
 from datetime import timedelta
 from functools import partial
 
-from kestrel.catalogue.copies import files
+from kestrel.catalogue.copies import cold, files
 from kestrel.catalogue.db import allowances
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Away, Gate, Tx
 from kestrel.catalogue.queues.aside import WHOLE, Share
 from kestrel.decisions.dooming import AS_SOURCE, RECALLING, SETTLING
 from kestrel.decisions.sparing import spare, waiting_rules
+from kestrel.model.cells import home_of
 from kestrel.model.events import Event
 from kestrel.model.files import EVICTED, File, Replica, ReplicaState
 from kestrel.model.funds import Claim, Fund
@@ -108,7 +110,7 @@ async def outlook(tx: Tx, store: int) -> tuple[int, int]:
 
 
 async def make_room(tx: Tx, store: int, sizes: Collection[int], *, refused: bool = False) -> set[int]:
-    """Gives up a cache's least recently used replicas, until files of these sizes fit or are about to.
+    """Gives up a cache's least recently used datasets, until files of these sizes fit or are about to.
 
     Returns the sizes for which room is on its way.
     What is being deleted counts as free, so slow deletes do not empty the cache.
@@ -188,35 +190,51 @@ def _freed(file: File, store: int, *, on_disk: bool) -> int:
 
 async def _evict(tx: Tx, store: int, short: int, closed: set[int]) -> bool:
     """Replicas that lack a witness now are passed over, and those that would then have to be recalled go last."""
-    oldest = await tx.column(SQL.least_used, store, EVICTED_AT_ONCE)
-    seen = await files.look(tx, oldest)
+    oldest, page, in_use = await cold.find(tx, store, EVICTED_AT_ONCE)
+    cells = _by_cell(tx, oldest)
+    found = await tx.in_each(lambda there: files.look(there, cells.get(there.grid.cell, ())))
+    seen = {id_: file for own in found.values() for id_, file in own.items()}
     unwanted, sources, passed_over = list[File](), list[File](), list[File]()
     for file in (seen[id_] for id_ in oldest if id_ in seen):
         others = set(file.holders) - {store}
         if others and others <= closed:
             passed_over.append(file)
         elif others and waiting_rules(file) and all(tx.grid.stores[id_].tape for id_ in others - closed):
-            in_use = any(replica.state is ReplicaState.COPYING for replica in file.replicas)
-            (passed_over if in_use else sources).append(file)
+            being_read = any(replica.state is ReplicaState.COPYING for replica in file.replicas)
+            (passed_over if being_read else sources).append(file)
         else:
             unwanted.append(file)
     # If they fill the page, they go to the back, so that the next call sees those behind them.
-    blocked = sum(file.bytes for file in unwanted) < short and len(oldest) == EVICTED_AT_ONCE
-    blocking = passed_over + sources if blocked else []
+    blocked = sum(file.bytes for file in unwanted) < short and bool(page)
+    blocking = [file for file in passed_over + sources if blocked and file.id in page]
     put_back = {f.id for f in blocking for r in f.available if r.store == store and _unused_for(PUT_BACK_AFTER, f, r)}
     chosen = []
-    for file in unwanted if put_back or (blocked and unwanted) else unwanted + sources:
+    for file in unwanted if put_back or in_use or (blocked and unwanted) else unwanted + sources:
         if short > 0:
             chosen.append(file.id)
             short -= file.bytes
-    async with files.hold(tx, put_back.union(chosen)) as held:
+    used = in_use | dict.fromkeys(put_back, timedelta())
+    for cell, ids in sorted(_by_cell(tx, [*used, *chosen]).items()):
+        await _give_up(await tx.at(cell), store, ids, used)
+    return bool(chosen or used)
+
+
+def _by_cell(tx: Tx, ids: Collection[int]) -> dict[int, list[int]]:
+    found = defaultdict(list)
+    for id_ in ids:
+        found[home_of(id_) if tx.grid.cells else tx.grid.cell].append(id_)
+    return found
+
+
+async def _give_up(tx: Tx, store: int, ids: Collection[int], but: Mapping[int, timedelta]) -> None:
+    """Those in `but` count as used so long ago instead."""
+    async with files.hold(tx, ids) as held:
         for file in held.values():
             for replica in file.at(store, ReplicaState.AVAILABLE):
-                if replica.cached and file.id in put_back:
-                    file.change(replica, cached_at=file.seen_at)
+                if replica.cached and file.id in but:
+                    file.change(replica, cached_at=file.seen_at - but[file.id])
                 elif replica.cached and file.change(replica, cached_at=EVICTED) in spare(file):
                     tx.events.append(Event("replica.evicted", file.id, store=store))
-    return bool(chosen or put_back)
 
 
 def _unreadable(tx: Tx) -> set[int]:

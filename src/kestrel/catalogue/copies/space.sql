@@ -54,9 +54,6 @@ SELECT coalesce(
      WHERE total >= $2::bigint LIMIT 1),
     (SELECT sum(bytes) FROM cached), 0)::bigint;
 
--- name: least_used
-SELECT file FROM replica_notes WHERE store = $1 AND cached_at > 'epoch' ORDER BY cached_at LIMIT $2;
-
 -- name: longest_unused
 SELECT catalogue_now() - min(cached_at) FROM replica_notes WHERE store = $1 AND cached_at > 'epoch';
 

@@ -8,7 +8,7 @@ from typing import NamedTuple
 from kestrel.catalogue.audit import losses, probes
 from kestrel.catalogue.copies import files, loose_paths, space
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.lifecycle import upload_steps
+from kestrel.catalogue.lifecycle import tape_folders, upload_steps
 from kestrel.catalogue.lifecycle.upload_steps import Step
 from kestrel.catalogue.policy import rules
 from kestrel.decisions import attempts, ending, saving, transitions
@@ -92,6 +92,8 @@ def _apply(tx: Tx, file: File, replica: Replica, observation: Observation) -> st
         loose_paths.watch_forgotten(
             tx, file, replica, tx.grid[PATIENCE] if verdict is Verdict.NOT_FOUND else timedelta()
         )
+        if replica.path:
+            tape_folders.note_deleted(tx, file, replica)
         # A client's path or a scratch copy must not read as the end of the replica beside it.
         beside = (observation.unlisted or replica.signed) and file.verified(replica.store)
         return None if beside or (replica.signed and replica.read_at and file.available) else "replica.deleted"

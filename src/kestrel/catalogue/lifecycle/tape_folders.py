@@ -1,15 +1,25 @@
 """The dataset in whose folder a file is written to tape. See journal/tape-folders.md."""
 
 from collections.abc import Collection
+from datetime import datetime
+from typing import NamedTuple
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.model.files import File
+from kestrel.decisions.store_kinds import trust_in
+from kestrel.model.files import File, Replica
 from kestrel.model.names import dataset_folder
 
 SQL = statements_beside(__file__)
 
 Folders = dict[tuple[int | None, int], str]  # By rule and file.
+
+
+class Thinned(NamedTuple):
+    store: int
+    path: str
+    since: datetime
+    seen_at: datetime
 
 
 async def for_copies(tx: Tx, copies: Collection[tuple[int | None, File]]) -> Folders:
@@ -24,3 +34,18 @@ async def for_copies(tx: Tx, copies: Collection[tuple[int | None, File]]) -> Fol
         for rule, file in copies
         if (candidates := [ranked[rule, dataset] for dataset in file.datasets if (rule, dataset) in ranked])
     }
+
+
+def note_deleted(tx: Tx, file: File, replica: Replica) -> None:
+    store = tx.grid.stores[replica.store]
+    if store.tape and trust_in(store).spares_full_folders and file.folder_of(replica):
+        tx.defer(SQL.note_thinned, [(store.id, file.path(replica).rpartition("/")[0])])
+
+
+async def take_thinned(tx: Tx, most: int) -> list[Thinned]:
+    return [Thinned(*row) for row in await tx.rows(SQL.take_thinned, most)]
+
+
+async def forget_thinned(tx: Tx, folders: Collection[Thinned]) -> None:
+    """But not those that have lost another file since they were taken."""
+    await tx.for_all(SQL.forget_thinned, [folder[:3] for folder in folders])

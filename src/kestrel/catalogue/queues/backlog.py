@@ -43,4 +43,5 @@ async def files_of(tx: Tx, tasks: Iterable[int]) -> dict[int, list[int]]:
 async def standings(tx: Tx, rules: Collection[int]) -> dict[int, Standing]:
     """Rules that have ended and released all their locks are left out."""
     rows: list[asyncpg.Record] = await tx.last_rows(SQL.standings, list(rules)) if rules else []
-    return {id_: Standing(*standing) for id_, *standing in rows}
+    # Rules that were stated together differ in age too.
+    return {id_: Standing(*standing)._replace(since=since + id_ % 1000 * 1e-6) for id_, *standing, since in rows}

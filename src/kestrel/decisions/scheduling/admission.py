@@ -42,6 +42,16 @@ class Admission:
             if flow.endangered and flow in self._backlog.endangered and lane.window.limit > 1:
                 self._needed.update(() if flow.route.obstacle or flow.resumes_at else (lane.inlet, lane.outlet))
 
+    def queue_anew(self, lanes: Iterable[Lane]) -> None:
+        for lane in lanes:
+            flows = []
+            while lane.queue:
+                flows.append(lane.queue.head())
+                lane.queue.pop()
+            for flow in flows:
+                if flow.alive:
+                    self.offer(flow, [lane])
+
     def reopen(self, barrier: Barrier, places: int = 1) -> None:
         if barrier.waiting:
             self._freed[barrier] = self._freed.get(barrier, 0) + places

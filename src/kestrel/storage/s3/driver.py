@@ -313,6 +313,9 @@ class S3:
         for name in await self._names_under(store, path):
             await self.delete(store, name, expires)
 
+    async def remove_if_empty(self, store: Store, path: str, expires: float) -> None:
+        """A bucket has no folders."""
+
     async def _names_under(self, store: Store, path: str) -> list[str]:
         require_file_path(store, path)
         return [f"{path}/{one.name}" async for page in listings.objects(self.calls, store, f"{path}/") for one in page]

@@ -251,6 +251,14 @@ class WebDav:
         for folder in reversed(folders[1:]):
             await self.delete(store, folder, expires)
 
+    async def remove_if_empty(self, store: Store, path: str, expires: float) -> None:
+        if not trust_in(store).spares_full_folders:
+            return
+        for _ in range(max(1, len(store.marked_at))):  # Each data server has a folder of its own.
+            if not await self.has_folder(store, path) or await self.list_folder(store, path) != []:
+                return
+            await self.delete(store, path, expires)
+
     async def _delete(self, store: Store, path: str, expires: float) -> bool:
         """Whether the store found the file."""
         url = url_of(store, path)
