@@ -71,6 +71,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 
 - [Scheduling transfers](scheduling.md)
 - [One crossing, one recall, and ways round](links.md)
+- [Rebalancing, weights and pauses](rebalancing.md)
 - [What a copy costs the mover](mover-cost.md)
 - [Movers, reapers and the evaluator under load](daemons-under-load.md)
 - [A store that is too busy for one mover](shared-stores.md)

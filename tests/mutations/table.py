@@ -1632,6 +1632,12 @@ MUTATIONS = {
         "if False:",
         "transfers/test_tape_folders.py::test_no_folder_is_deleted_where_that_could_take_a_file_along",
     ),
+    "rebalance-merges-copies": Mutation(
+        "decisions/rebalancing.py",
+        "one.id not in bundle.locked_at and ",
+        "",
+        "transfers/test_steering.py::test_rules_that_share_files_move_together_to_a_store_that_has_no_copy_yet",
+    ),
     "undo-forgets-division": Mutation(
         "model/erasure.py",
         "(Reason.DRAIN, Reason.DIVIDED)",

@@ -36,6 +36,17 @@ def named(name):
     return [{"scope": "mei", "name": name}]
 
 
+def test_the_stock_client_suspends_a_rule_and_lets_it_go_on(cluster, mei, raj, uploaded, dataset):
+    with cluster.held("mover"):
+        [rule] = raj.add_replication_rule(named(dataset), 1, "TOKYO_DISK")
+        with pytest.raises(RucioError, match="AccessDenied"):
+            mei.update_replication_rule(rule, {"state": "SUSPENDED"})
+        raj.cli("rule", "update", rule, "--suspend")
+    assert [(one["id"], one["state"]) for one in raj.list_replication_rules({"state": "U"})] == [(rule, "SUSPENDED")]
+    raj.cli("rule", "update", rule, "--stuck")
+    cluster.wait_until(lambda: raj.get_replication_rule(rule)["state"] == "OK")
+
+
 def test_a_rule_keeps_its_id_through_update_move_and_reduce(cluster, mei, raj, uploaded, dataset):
     [rule] = raj.add_replication_rule(named(dataset), 2, "continent=asia")
     raj.cli("rule", "update", rule, "--lifetime", 3600, "--priority", 5, "--comment", "mine", "--activity", "Analysis")
@@ -50,7 +61,7 @@ def test_a_rule_keeps_its_id_through_update_move_and_reduce(cluster, mei, raj, u
     raj.update_replication_rule(rule, {"locked": True, "lifetime": None})
     for refused, reason in [
         (lambda: raj.move_replication_rule(rule, "TOKYO_DISK", {}), "is locked"),
-        (lambda: raj.update_replication_rule(rule, {"state": "SUSPENDED"}), "'state'"),
+        (lambda: raj.update_replication_rule(rule, {"state": "OK"}), "'state'"),
         (lambda: raj.update_replication_rule(rule, {"account": "mei"}), "AccessDenied"),
         (lambda: raj.reduce_replication_rule(rule, 0), "locked"),
         (lambda: mei.update_replication_rule(rule, {"locked": False}), "AccessDenied"),

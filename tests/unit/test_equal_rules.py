@@ -69,3 +69,28 @@ def test_a_higher_priority_takes_a_rule_out_of_the_line(world):
     restate(world, last, priority=5)
     world.run_until(lambda: rules[-1] <= world.present)
     assert len(world.present) < 240
+
+
+@pytest.mark.parametrize(("account", "source"), [(1, 1), (2, 1), (1, 3), (2, 3)])
+def test_an_activitys_weight_holds_within_an_account_and_between_two(account, source):
+    world = World({1: {}, 2: {"max_inbound": 20}, 3: {}}, latency=0.5)
+    heavy, light = state(world, 2000), world.queue(world.files([10_000] * 2000), (source,), 2, account=account)
+    world.run_for(2)
+    restate(world, flow_of(world, 0), activity="Export", party="Export", share=4)
+    world.run_for(2)
+    before = set(world.present)
+    world.run_for(20)
+    assert 3.2 < len(heavy & world.present - before) / len(light & world.present - before) < 5
+
+
+def test_a_paused_rule_begins_nothing_but_its_repairs(world):
+    ordinary, repairs = state(world, 300), state(world, 100, urgency=0)
+    world.run_for(1)
+    flows = flow_of(world, 0), flow_of(world, 1)
+    for flow in flows:
+        restate(world, flow, paused=True)
+    begun = ordinary & (world.present | world.paths)
+    world.run_until(lambda: repairs <= world.present)
+    assert ordinary & world.present <= begun
+    restate(world, flows[0], paused=False)
+    world.run_until(lambda: ordinary <= world.present)

@@ -19,7 +19,7 @@ from kestrel.catalogue.policy.readings import Reading
 from kestrel.model.cells import home_of
 from kestrel.model.grid import Grid
 from kestrel.model.names import Did
-from kestrel.model.rules import NOTIFICATIONS, Progress, Rule
+from kestrel.model.rules import NOTIFICATIONS, Progress, Reason, Rule, RuleState
 from kestrel.net.clock import clock
 
 
@@ -50,9 +50,11 @@ class RuleInfo(msgspec.Struct, kw_only=True):
     created_at: str | None
     updated_at: str | None
     stuck_at: str | None
-    wish: str  # Ours, as are the next two: every clause, in words.
+    wish: str  # Ours, as are the next four: every clause, in words.
     erases: bool
     heirs: list[str]  # The stores that it has been given in the place of drained ones.
+    paused: bool
+    rebalancing: list[str]  # The stores that a rebalance is moving it off.
     ignore_account_limit: bool = False
     ignore_availability: bool = False
     notification: str = "NO"
@@ -120,6 +122,7 @@ async def listed(
 def _info(rule: Rule, now: Progress, grid: Grid, account: str, did: Did, did_type: str) -> RuleInfo:
     terms = rule.terms
     heirs = {store for move in rule.moves for stores in move.to.values() for store in stores}
+    left = (move.source or 0 for move in rule.moves if move.reason is Reason.REBALANCE)
     return RuleInfo(
         id=rule.uuid.hex,
         account=account,
@@ -128,7 +131,7 @@ def _info(rule: Rule, now: Progress, grid: Grid, account: str, did: Did, did_typ
         did_type=did_type,
         rse_expression=terms.expression,
         copies=terms.copies,
-        state=now.state,
+        state="SUSPENDED" if rule.paused and now.state is not RuleState.OK else now.state,
         error=now.error,
         locks_ok_cnt=now.ok,
         locks_replicating_cnt=now.replicating,
@@ -151,5 +154,7 @@ def _info(rule: Rule, now: Progress, grid: Grid, account: str, did: Did, did_typ
         wish=rule.wish(grid.timeline),
         erases=rule.erases,
         heirs=sorted(grid.stores[id_].name for id_ in heirs.intersection(rule.stores or heirs) - grid.closed),
+        paused=rule.paused,
+        rebalancing=sorted(grid.stores[id_].name for id_ in left if id_ in grid.stores),
         stuck_at=rucio_date(rule.stuck_since),
     )

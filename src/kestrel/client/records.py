@@ -73,6 +73,8 @@ class Rule(Struct):
     erases: bool  # Its expiry erases the DID.
     heirs: list[str] = []  # The stores that it has been given in the place of drained ones.
     meta: Any = None
+    paused: bool = False
+    rebalancing: list[str] = []  # The stores that a rebalance is moving it off.
 
     @classmethod
     def from_rucio(cls, rule: Mapping[str, Any]) -> Self:
@@ -95,6 +97,8 @@ class Rule(Struct):
             where=rule["rse_expression"],
             meta=json.loads(rule.get("meta") or "null"),
             heirs=rule.get("heirs", []),
+            paused=rule.get("paused", False),
+            rebalancing=rule.get("rebalancing", []),
             ok=rule["locks_ok_cnt"],
             replicating=rule["locks_replicating_cnt"],
             stuck=rule["locks_stuck_cnt"],

@@ -10,6 +10,7 @@ from kestrel.decisions.closures import closures
 from kestrel.model.counts import LockStatus
 from kestrel.model.grid import Grid
 from kestrel.model.rules import Progress, Rule, RuleState
+from kestrel.model.settings import PAUSED_ACTIVITIES
 
 OWNER, OPERATOR, NOBODY = "the rule's owner", "Kestrel's operators", "nobody needs to"
 UPLOADER = "nobody needs to, unless an upload failed: then repeat it"
@@ -57,6 +58,12 @@ class Explanation(Struct):
     groups: list[Group]
 
 
+def pause_of(grid: Grid, activity: str, *, paused: bool) -> str | None:
+    if paused:
+        return "The rule is paused. To let it go on: kestrel rule resume"
+    return f"An operator has paused the activity {activity!r}." if activity in grid[PAUSED_ACTIVITIES] else None
+
+
 def explain(
     grid: Grid,
     now: datetime,
@@ -67,7 +74,11 @@ def explain(
     seconds_at_stores: Sequence[float | None],
 ) -> Explanation:
     merged: dict[tuple[object, ...], Group] = {}
+    pause = pause_of(grid, rule.terms.activity, paused=rule.paused)
     for group in (_group(grid, now, each) for each in queued if each.store in grid.stores):
+        if pause:
+            group.cause, group.error, group.next_attempt, group.at_fault = "paused", pause, None, None
+            group.who_can_act = OWNER if rule.paused else OPERATOR
         if (first := merged.setdefault((group.cause, group.store, group.at_fault, group.stuck), group)) is not group:
             first.files += group.files
             first.bytes += group.bytes
@@ -75,7 +86,7 @@ def explain(
             first.since = min(filter(None, (first.since, group.since)))
     groups = [*merged.values(), *_unqueued(rule, locks, queued)] if progress.state is not RuleState.OK else []
     groups.sort(key=lambda group: (not group.stuck, -group.files))
-    known = [seconds for seconds in seconds_at_stores if seconds is not None]
+    known = [seconds for seconds in seconds_at_stores if seconds is not None and not pause]
     foreseeable = progress.state is RuleState.REPLICATING and known and len(known) == len(seconds_at_stores)
     left = 0.0 if progress.state is RuleState.OK else max(known) if foreseeable else None
     unfinished = progress.replicating + progress.stuck

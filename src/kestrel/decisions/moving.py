@@ -125,6 +125,11 @@ def shedding(moves: Moves, shares: Mapping[int, float]) -> Moves:
     return tuple(anew(move) if move.reason is Reason.FULL else move for move in moves)
 
 
+def rebalanced(moves: Moves, store: int, now: datetime) -> Moves:
+    others = (move for move in moves if (move.reason, move.source) != (Reason.REBALANCE, store))
+    return (*others, Move(Reason.REBALANCE, store, since=now))
+
+
 def without(moves: Moves, reason: Reason) -> Moves:
     return tuple(move for move in moves if move.reason is not reason)
 
@@ -136,7 +141,7 @@ def due(moves: Moves) -> Moves:
 
 
 def ended(moves: Moves, reasons: Collection[Reason], now: datetime | None = None) -> Moves:
-    """Nothing of an undo matters afterwards."""
+    """Nothing of an undo or a rebalance matters afterwards."""
 
     def done(move: Move) -> Move:
         dated = move.reason is Reason.DRAIN and move.state is not MoveState.DONE
@@ -145,5 +150,5 @@ def ended(moves: Moves, reasons: Collection[Reason], now: datetime | None = None
     return tuple(
         done(move) if move.reason in reasons else move
         for move in moves
-        if not (move.reason is Reason.UNDO and move.reason in reasons)
+        if not (move.reason in (Reason.UNDO, Reason.REBALANCE) and move.reason in reasons)
     )

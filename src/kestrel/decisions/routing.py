@@ -20,6 +20,7 @@ class Obstacle(Enum):
     DETOUR = auto()  # The links from all its sources fail or are off, and its files go round. They get only trials.
     OFF = auto()  # They are off, and there is no way round.
     UNKNOWN = auto()  # No sources are on record.
+    PAUSED = auto()  # Its rule or activity is.
     ENDED = auto()
 
 

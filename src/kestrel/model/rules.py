@@ -148,6 +148,7 @@ class Reason(StrEnum):
     DRAIN = "drain"  # Its store is being drained.
     FULL = "full"  # Its store is full or keeps failing. That one gets new copies only if nothing else fits.
     DIVIDED = "divided"  # What it chose this store for fits none whole. Each such file may go to another.
+    REBALANCE = "rebalance"  # An operator wants room at its store.
     UNDO = "undo"  # An erasure had ended the rule, and it goes back to where it was.
     REVIEW = "review"  # It is too wide to be placed again at once. The evaluator judges each dataset as it meets it.
 
@@ -236,6 +237,7 @@ class Rule:
     worded_at: datetime | None = None  # When its owner chose its expressions.
     by_upload: bool = False
     completed: bool = False  # It has been announced as complete.
+    paused: bool = False
 
     @property
     def avoid(self) -> tuple[int, ...]:

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
+from kestrel.model.activities import parse_names, parse_weights
 from kestrel.model.errors import InvalidObject
 from kestrel.model.expressions import StoreIndex
 from kestrel.model.groups import parse_groups
@@ -120,6 +121,12 @@ RECALL_AFTER = _define(
 )
 LINKS = _define(
     "transfer.links", "[]", parse_links, "Links' costs, caps and switches, as `kestrel link set` writes them."
+)
+ACTIVITY_WEIGHTS = _define(
+    "transfer.activities", "{}", parse_weights, 'Activities\' weights, as JSON such as `{"Export": 4}`. Others have 1.'
+)
+PAUSED_ACTIVITIES = _define(
+    "transfer.paused_activities", "[]", parse_names, "Those that `kestrel activity pause` has paused, as JSON."
 )
 RELOCATE_AFTER = _define(
     "transfer.relocate_after",

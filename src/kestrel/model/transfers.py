@@ -51,12 +51,14 @@ class Standing(NamedTuple):
     """What the scheduler needs to know of a rule."""
 
     account: int
-    share: float
+    share: float  # Its account's, times its activity's weight.
     activity: str
     priority: int
     source_expression: str | None
     ended: bool
     since: float = 0.0  # When it was stated, in seconds.
+    paused: bool = False
+    party: str = ""  # Its activity, if that has a weight. It then shares as an account of its own would.
 
 
 class Lease(NamedTuple):

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Mapping
 from datetime import timedelta
+from typing import TypeVar
 
 import msgspec
 
@@ -13,15 +14,20 @@ from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.links import LinkTerms
 from kestrel.model.settings import (
+    ACTIVITY_WEIGHTS,
     DELETE_TOKEN_LIFE,
     DELETION_PAUSED,
     LINKS,
     OIDC_TRUST,
+    PAUSED_ACTIVITIES,
     RESTORED_AT,
     RESUME_AFTER,
+    Setting,
     check_setting,
 )
 from kestrel.model.units import format_duration
+
+T = TypeVar("T")
 
 NOTE_TOKEN_LIFE = """
     WITH over AS (DELETE FROM former_token_lives WHERE until < catalogue_now())
@@ -62,11 +68,26 @@ async def change(tx: Tx, values: Mapping[str, str]) -> None:
 async def change_link(tx: Tx, ends: tuple[str, str], anew: Callable[[LinkTerms | None], LinkTerms | None]) -> None:
     """The new terms come last, and so override the others."""
     await stores.hold(tx)
-    text = await tx.value("SELECT value FROM settings WHERE key = $1", LINKS.key)
-    stated = {(one.source, one.destination): one for one in LINKS.parse(text or LINKS.default)}
+    stated = {(one.source, one.destination): one for one in await _stored(tx, LINKS)}
     if (terms := anew(stated.pop(ends, None))) and terms != LinkTerms(*ends):
         stated[ends] = terms
     await change(tx, {LINKS.key: msgspec.json.encode(list(stated.values())).decode()})
+
+
+async def change_activity(tx: Tx, name: str, weight: float | None, paused: bool | None) -> None:
+    await stores.hold(tx)
+    values: dict[str, object] = {}
+    if weight is not None:
+        weights = await _stored(tx, ACTIVITY_WEIGHTS) | {name: weight}
+        values[ACTIVITY_WEIGHTS.key] = {one: its for one, its in weights.items() if its != 1}
+    if paused is not None:
+        others = await _stored(tx, PAUSED_ACTIVITIES) - {name}
+        values[PAUSED_ACTIVITIES.key] = sorted(others | {name} if paused else others)
+    await change(tx, {key: msgspec.json.encode(value).decode() for key, value in values.items()})
+
+
+async def _stored(tx: Tx, setting: Setting[T]) -> T:
+    return setting.parse(await tx.value("SELECT value FROM settings WHERE key = $1", setting.key) or setting.default)
 
 
 async def _is_uncompared(tx: Tx) -> bool:

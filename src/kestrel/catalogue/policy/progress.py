@@ -15,6 +15,7 @@ from kestrel.catalogue.policy.drift import Drift
 from kestrel.catalogue.queues.aside import WHOLE, Share
 from kestrel.decisions import moving
 from kestrel.decisions.closures import Closures, closures
+from kestrel.decisions.explaining import pause_of
 from kestrel.model.counts import LockStatus
 from kestrel.model.events import Event
 from kestrel.model.grid import Grid
@@ -106,6 +107,8 @@ def _progress(row: asyncpg.Record, grid: Grid, closed: Closures) -> Progress:
             error = f"{tape.name} {NOT_ARCHIVED}"
     elif row["unfollowed"]:
         error = f"It could not be placed again after a change to a store, and is being tried again. {row['unfollowed']}"
+    if replicating and not (lost or unplaced) and (pause := pause_of(grid, row["activity"], paused=row["paused"])):
+        error = pause
     stuck = lost + unplaced + failing
     pending = (
         row["pending"]

@@ -9,7 +9,7 @@ unsettled AS MATERIALIZED (
     SELECT did FROM containers c WHERE (SELECT count(*) FROM few) > $5 AND EXISTS (
         SELECT FROM beneath(c.did) b, LATERAL (SELECT FROM pending WHERE did = b.did AND rule IS NULL LIMIT 1) p OFFSET 0)),
 closed AS MATERIALIZED (SELECT did FROM containers WHERE $7 AND all_closed(did))
-SELECT r.id, r.uuid, r.did, r.ended, r.announced, r.shortfall, r.grouping, r.moves, r.updated_at, r.completed,
+SELECT r.id, r.uuid, r.did, r.ended, r.announced, r.shortfall, r.grouping, r.moves, r.updated_at, r.completed, r.paused, r.activity,
     failures.files AS failing, failures.error AS failure,
     ARRAY(SELECT (part, sum(files)::bigint, sum(bytes)::bigint) FROM counters
           WHERE kind = 'rule' AND subject = r.id GROUP BY part) AS locks,

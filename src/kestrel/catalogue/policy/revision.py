@@ -55,6 +55,7 @@ from kestrel.model.rules import (
     divided,
     granted,
 )
+from kestrel.model.tasks import Job
 from kestrel.net.clock import clock
 
 SQL = statements_beside(__file__)
@@ -103,6 +104,14 @@ async def revise(
     await moves.forget_clashes(tx, [rule.id])
     new = changed(new, moves=moving.reworded(new.moves, rule.terms, new.terms, tx.grid))
     return await _place_again(tx, rule, new, Task.REVISE, inherited=inherited)
+
+
+async def set_paused(tx: Tx, rule: Rule, paused: bool) -> None:
+    """For a taken rule. Its locks stay, and copies that have begun are finished."""
+    if paused != rule.paused:
+        await tx.execute(SQL.set_paused, rule.id, paused)
+        tx.events.append(Event("rule.changed", rule.did, rule.uuid, detail="paused" if paused else "resumed"))
+        tx.wakes.add(Job.COPY)
 
 
 def _check_unlocked(rule: Rule, new: Rule) -> None:

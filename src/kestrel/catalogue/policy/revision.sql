@@ -22,6 +22,9 @@ UPDATE rules SET clause_ends = CASE WHEN earliest($2) IS NOT NULL THEN $2::times
 -- name: set_stores
 UPDATE rules SET stores = $2, moves = $3::text::jsonb, shortfall = $4, updated_at = catalogue_now() WHERE id = $1;
 
+-- name: set_paused
+UPDATE rules SET paused = $2, updated_at = catalogue_now() WHERE id = $1;
+
 -- name: shortfall
 SELECT shortfall FROM rules WHERE id = $1;
 

@@ -7,7 +7,7 @@ from kestrel.model.rules import OPTIONS, Clause, Grouping, Moves, Rule, Terms
 
 _SAME = (
     *("id", "uuid", "did", "account", "expires_at", "created_at", "updated_at", "subscription", "shortfall"),
-    *("stuck_since", "erases", "by_upload", "completed"),
+    *("stuck_since", "erases", "by_upload", "completed", "paused"),
 )
 
 

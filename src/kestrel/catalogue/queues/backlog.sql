@@ -15,8 +15,8 @@ SELECT id, files FROM tasks WHERE id = ANY($1::bigint[]);
 
 -- name: standings
 SELECT id, account, (SELECT share FROM accounts WHERE id = r.account), activity, priority, source_expression, ended,
-    date_part('epoch', created_at)
+    date_part('epoch', created_at), paused
 FROM rules r WHERE id = ANY($1::bigint[])
 UNION ALL  -- See `guard_rule`.
-SELECT -id, id, share, 'Guard copies', 3, NULL, false, 0 FROM accounts
+SELECT -id, id, share, 'Guard copies', 3, NULL, false, 0, false FROM accounts
 WHERE id = ANY(ARRAY(SELECT -rule FROM unnest($1) rule WHERE rule < 0));

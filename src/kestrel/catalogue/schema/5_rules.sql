@@ -40,7 +40,8 @@ CREATE TABLE rules (
     worded_at         timestamptz,  -- When its owner chose its expressions, if not at `created_at`.
     notify            text NOT NULL DEFAULT 'N',
     meta              text,  -- JSON.
-    completed         boolean NOT NULL DEFAULT false  -- The feed has had its `rule.complete`. Only its home knows.
+    completed         boolean NOT NULL DEFAULT false,  -- The feed has had its `rule.complete`. Only its home knows.
+    paused            boolean NOT NULL DEFAULT false  -- None of its copies begin, but for repairs.
 ) WITH (fillfactor = 80);
 CREATE UNIQUE INDEX rules_did ON rules (did, account, md5(clauses::text)) WHERE NOT ended;
 CREATE INDEX rules_account ON rules (account, id);
@@ -77,6 +78,15 @@ CREATE TABLE placements (
     PRIMARY KEY (rule, dataset)
 );
 CREATE INDEX placements_at ON placements USING gin (stores) WITH (gin_pending_list_limit = 256);
+
+-- The collections that each store's last rebalance moves, and their rules. Only its progress is read from this.
+CREATE TABLE rebalanced (
+    store integer NOT NULL,
+    did   bigint NOT NULL,
+    rule  bigint NOT NULL,
+    since timestamptz NOT NULL DEFAULT catalogue_now(),
+    PRIMARY KEY (store, did, rule)
+);
 
 -- Quota promised to a rule whose locks are not all made.
 CREATE TABLE reservations (

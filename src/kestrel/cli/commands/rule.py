@@ -32,7 +32,7 @@ def rule() -> None:
 @click.argument("did", type=DID, metavar="[DID]", required=False)
 @click.option("--account", help="Whose rules. Without a DID, the default is your own.")
 @click.option("--all", "everyone", is_flag=True, help="Everyone's rules.")
-@click.option("--state", type=click.Choice(["ok", "replicating", "stuck"], case_sensitive=False))
+@click.option("--state", type=click.Choice(["ok", "replicating", "stuck", "suspended"], case_sensitive=False))
 @click.option("--limit", type=click.IntRange(min=1), help="Stop after this many.")
 def list_rules(did: Did | None, account: str | None, everyone: bool, state: str | None, limit: int | None) -> None:
     """List your rules, or those on a DID."""
@@ -75,6 +75,8 @@ def _describe(one: Rule) -> None:
             "Clauses": None if one.wish == f"{one.copies} of {one.where}" else one.wish,
             "Heirs": f"{', '.join(one.heirs)}, for drained stores" if one.heirs else None,
             "State": one.state,
+            "Paused": one.paused or None,
+            "Rebalancing": f"off {', '.join(one.rebalancing)}" if one.rebalancing else None,
             "Why": one.error,
             "File copies": f"{one.ok:,} verified, {one.replicating:,} on their way, {one.stuck:,} stuck",
             "Size": output.size(one.bytes),

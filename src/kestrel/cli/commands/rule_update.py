@@ -4,7 +4,7 @@ from typing import Any
 import click
 import msgspec
 
-from kestrel.cli import connect
+from kestrel.cli import connect, output
 from kestrel.cli.arguments import sentence_argument
 from kestrel.cli.commands.rule import SHORT_ID, rule, timeout_option
 from kestrel.cli.commands.rule_add import check_options, report, term_options
@@ -47,6 +47,26 @@ def move(
     change = {"where": expression or where, "dry_run": dry_run}
     check_options(None, wait, timeout, change)
     _change(rule_id, change, wait, timeout)
+
+
+@rule.command()
+@click.argument("rule_id", metavar="ID")
+def pause(rule_id: str) -> None:
+    """Begin no more of a rule's copies, but for repairs. It keeps what it has, and its lifetime runs on."""
+    _set_paused(rule_id, True)
+
+
+@rule.command()
+@click.argument("rule_id", metavar="ID")
+def resume(rule_id: str) -> None:
+    """Let a paused rule go on."""
+    _set_paused(rule_id, False)
+
+
+def _set_paused(rule_id: str, paused: bool) -> None:
+    rule_id = connect().rule_id(rule_id)
+    connect().put(route("v1", "rules", rule_id), {"paused": paused})
+    output.show({"id": rule_id, "paused": paused}, f"Rule {rule_id[:SHORT_ID]} {'is paused' if paused else 'goes on'}.")
 
 
 def _change(rule_id: str, change: dict[str, Any], wait: bool, timeout: timedelta | None) -> None:

@@ -45,8 +45,12 @@ class RuleFilter(Input):
                 found = [rule for rule in found if getattr(rule, field) == wanted]
         for field in ("state", "did_type"):
             if (wanted := getattr(self, field)) is not None:
-                found = [rule for rule in found if wanted.upper() in (getattr(rule, field), getattr(rule, field)[0])]
+                found = [rule for rule in found if wanted.upper() in _spellings(getattr(rule, field))]
         return found
+
+
+def _spellings(word: str) -> tuple[str, str]:
+    return word, "U" if word == "SUSPENDED" else word[0]
 
 
 class LockKind(Input):
@@ -103,7 +107,7 @@ async def show_rule(call: Call, rule_id: UUID) -> RuleInfo:
 async def list_rules(call: Call, query: RuleFilter) -> AsyncIterator[list[RuleInfo]]:
     state, account = (query.state or "").upper(), query.account
     if state and state not in _STATES:
-        raise InvalidObject(f"A rule is OK, REPLICATING or STUCK, not {query.state!r}.")
+        raise InvalidObject(f"A rule is OK, REPLICATING, STUCK or SUSPENDED, not {query.state!r}.")
     if query.did_type is not None and query.did_type.upper() not in _TYPES:
         raise InvalidObject(f"A rule is on a FILE, DATASET or CONTAINER, not {query.did_type[:100]!r}.")
     if query.name and not query.scope:

@@ -1,0 +1,62 @@
+"""Activities' weights and pauses, and the shares that they have had."""
+
+from collections import Counter
+from datetime import timedelta
+
+import msgspec
+
+from kestrel.api.call import Call
+from kestrel.api.table import Input, Who, route
+from kestrel.catalogue.grid import settings
+from kestrel.catalogue.queues import traffic
+from kestrel.catalogue.views import activities
+from kestrel.model.activities import Name, Weight
+from kestrel.model.errors import InvalidObject
+from kestrel.model.settings import ACTIVITY_WEIGHTS, PAUSED_ACTIVITIES
+from kestrel.model.units import parse_duration
+
+
+class ActivityChange(Input):
+    name: Name
+    weight: Weight | None = None
+    paused: bool | None = None
+
+
+class Span(Input):
+    to: str = "*"  # The destinations.
+    last: str = "10min"
+
+
+class ActivityShare(msgspec.Struct):
+    name: str
+    weight: float
+    paused: bool
+    files: int
+    bytes: int
+    share: float  # Of the bytes that were copied, from 0 to 1.
+
+
+@route("GET", "/v1/activities", Who.USER)
+async def list_activities(call: Call, query: Span) -> list[ActivityShare]:
+    """Those that have a weight, are paused or have had copies lately, the busiest first."""
+    grid, files, sizes = await call.current_grid(), Counter[str](), Counter[str]()
+    stores, last = grid.index.spelled(query.to), parse_duration(query.last)
+    if not timedelta() < last <= traffic.KEPT:
+        raise InvalidObject(f"Shares are known for up to the last hour, not for {query.last[:100]!r}.")
+    for rows in await call.everywhere(lambda tx: activities.copied(tx, stores, last)):
+        for name, count, size in rows:
+            files[name] += count
+            sizes[name] += size
+    weights, paused, total = grid[ACTIVITY_WEIGHTS], grid[PAUSED_ACTIVITIES], sizes.total() or 1
+    return [
+        ActivityShare(name, weights.get(name, 1), name in paused, files[name], sizes[name], sizes[name] / total)
+        for name in sorted({*weights, *paused, *+files}, key=lambda name: (-sizes[name], name))
+    ]
+
+
+@route("PUT", "/v1/activities", Who.ADMIN)
+async def set_activity(call: Call, body: ActivityChange) -> None:
+    """What is not given stays as it is."""
+    if body.weight is None and body.paused is None:
+        raise InvalidObject("Give a weight, or say whether the activity is paused.")
+    await call.change_grid(lambda tx: settings.change_activity(tx, body.name, body.weight, body.paused))

@@ -1,0 +1,1 @@
+"""Moves whole datasets off a store: `survey` reads, `choosing` plans, `starting` writes, and `reports` follows."""
