@@ -98,10 +98,10 @@ def test_rules_that_share_files_move_together_to_a_store_that_has_no_copy_yet(si
 def test_a_rebalance_that_cannot_be_met_says_why_and_changes_nothing(site):
     for name in "free", "locked", "pinned", "taped", "crowded", "poor", "scattered":
         site.put(name, "HOME", 2, 1000)
-        options = {"poor": {"account": "ada"}, "scattered": {"grouping": "NONE"}}.get(name, {})
+        options = {"account": "ada"} if name == "poor" else {}
         rule = site.keep(name, "STAY1", {"taped": "TAPE", "crowded": "TINY"}.get(name, "STAY2"), **options)
         site.client.put(f"/v1/rules/{rule}", {"locked": name == "locked"})
-    site.meet(site.ask("pinned", "STAY1"))
+    site.meet(site.ask("pinned", "STAY1"), site.ask("scattered", "STAY1", grouping="NONE"))
     before = site.choices()
     refusal = site.cli("store", "rebalance", "STAY1", "--bytes", "2001B", check=False)
     assert refusal.returncode == 1 and "For 2 of its datasets, the rules allow no other" in refusal.stderr

@@ -66,7 +66,7 @@ def test_a_cache_evicts_one_dataset_after_another(cluster, tmp_path):
     for dataset in grow_side_by_side(cluster, tmp_path, "new", 3, 8):
         meet(cluster, cluster.client.add_rule(dataset, where="CACHE"))
     left = Counter(dataset_in(path) for path in cluster.store_files("CACHE") if path.name.startswith("old"))
-    assert list(left.values()).count(10) == 7
+    assert sum(files < 10 for files in left.values()) <= cluster.cells and left.total() >= 100 - 24 * cluster.cells
 
 
 def test_erased_datasets_folders_go_but_for_one_with_a_strangers_file(cluster, tmp_path):

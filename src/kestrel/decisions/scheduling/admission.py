@@ -12,12 +12,13 @@ from kestrel.decisions import pacing
 from kestrel.decisions.fairness import cost_of
 from kestrel.decisions.scheduling import sources
 from kestrel.decisions.scheduling.commits import FLOOD_LASTS, Commits
-from kestrel.decisions.scheduling.flows import Backlog, Flow
+from kestrel.decisions.scheduling.flows import Backlog, Flow, Share
 from kestrel.decisions.scheduling.lanes import Barrier, Copy, Lane, Port
 from kestrel.decisions.scheduling.links import REPAIR_WEIGHT, Links
 from kestrel.model.tasks import Urgency
 
 TURNED_AWAY_FOR = 5.0  # Seconds in which repairs that found no room hold no others back.
+PRESSES_FOR = 0.6  # Seconds. A share that lacks slots is turned away again at every tick.
 WOKEN = 2  # Lanes of each share for each free place, as the first may have nothing to start.
 WOKEN_BY_TICK = 1000  # Of each share at each barrier, in turn. A flood from many sources has tens of thousands.
 
@@ -86,7 +87,7 @@ class Admission:
                 lane.window.pressed = True
                 return False
             elif port := self._links.closed_port(lane, now):
-                self._hold_up(lane, flow, port)
+                self._hold_up(lane, flow, port, now)
                 return False
             elif now < lane.window.resumes_at or (lane.booked and self._crowds_repairs(lane, flow)):
                 self._resting[lane] = None
@@ -121,17 +122,25 @@ class Admission:
         """An account with many small rules has many lanes, and must leave room for others as one large rule does."""
         assert flow.standing
         if full := self._commits.full(share := flow.share, now):
-            self._hold_up(lane, flow, full)
+            self._hold_up(lane, flow, full, now)
             return False
+        for port in lane.inlet, lane.outlet:
+            if port.heaviest and _gives_way(port, share, flow.standing.share, now):
+                self._hold_up(lane, flow, port, now)
+                return False
         for port in () if lane.urgency == Urgency.BULK else (lane.inlet, lane.outlet):
             held = port.booked.shares.get(share, 0) - port.idle.shares.get(share, 0)
             if not pacing.fits(held / max(1, flow.standing.share * lane.weight), port.booked.total, port.cap):
-                self._hold_up(lane, flow, port)
+                self._hold_up(lane, flow, port, now)
                 return False
         return True
 
-    def _hold_up(self, lane: Lane, flow: Flow, barrier: Barrier) -> None:
-        barrier.hold_up(lane, flow.share)
+    def _hold_up(self, lane: Lane, flow: Flow, barrier: Barrier, now: float) -> None:
+        barrier.hold_up(lane, share := flow.share)
+        if isinstance(barrier, Port) and flow.standing:
+            known = barrier.heaviest
+            if not known or flow.standing.share >= known[0] or now - known[1] > PRESSES_FOR:
+                barrier.heaviest = flow.standing.share, now, share
         self._barred[barrier] = None
         self.short_of_slots |= barrier is lane.outlet
 
@@ -174,6 +183,15 @@ class Admission:
         for flow in [flow for flow in self._resting_flows if flow.resumes_at <= now]:
             del self._resting_flows[flow]
             self._backlog.feed(flow)
+
+
+def _gives_way(port: Port, share: Share, weight: float, now: float) -> bool:
+    """A heavier share leaves some slots to newcomers too. A lighter one that has its part must not take those."""
+    assert port.heaviest
+    (heavier, when, other), held = port.heaviest, port.booked.shares
+    if weight >= heavier or now - when > PRESSES_FOR:
+        return False
+    return share in held and held[share] / weight >= held.get(other, 0) / heavier
 
 
 def _weight(flow: Flow) -> float:

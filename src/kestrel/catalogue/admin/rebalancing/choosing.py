@@ -34,7 +34,7 @@ async def choose(db: Database, store: Store, wanted: int, among: str) -> list[Mo
         reasons = f" One rebalance moves up to {MOST_MOVED:,} datasets, so ask for less, and again when that is done."
     raise UnsupportedOperation(
         f"{exact_size(wanted)} would have to leave {store.name}, and only {exact_size(wanted - chooser.lacking)} can."
-        f"{reasons or ' No other dataset there has a rule that allows another store.'} Nothing was changed.",
+        f"{reasons or ' Nothing else there is a dataset that may move as a whole.'} Nothing was changed.",
         wanted=wanted,
         movable=wanted - chooser.lacking,
     )
