@@ -22,5 +22,8 @@ The whole plan is made before anything is written, so a refusal changes nothing.
 A level above the accounts would let a user who invents ten activities take ten shares. A level beneath them would not lift an export above other accounts' work.
 So only an activity that an operator has weighted leaves its account's share, and with no weights nothing changes. The achieved shares are read from the links' totals.
 
+Between two links to one store, weights of 4 and 1 first got 347 and 313 simulated copies. Each link left the same part of the slots to newcomers, and the lighter share took those.
+Accounts' shares went through the same code. A share now gives way while a heavier one is being turned away at that store.
+
 ## Pauses
 A pause is an obstacle in the mover, which reads rules' terms every second anyway, so a copy pays nothing for it. Repairs go on: a forgotten pause must not cost a file.

@@ -191,7 +191,7 @@ def _gives_way(port: Port, share: Share, weight: float, now: float) -> bool:
     (heavier, when, other), held = port.heaviest, port.booked.shares
     if weight >= heavier or now - when > PRESSES_FOR:
         return False
-    return share in held and held[share] / weight >= held.get(other, 0) / heavier
+    return share in held and (held[share] + 0.5) / weight > held.get(other, 0) / heavier
 
 
 def _weight(flow: Flow) -> float:

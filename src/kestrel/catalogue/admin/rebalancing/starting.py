@@ -69,7 +69,8 @@ async def _move(tx: Tx, source: int, own: Sequence[tuple[Choice, int]]) -> None:
     await _reserve(tx, rule, {choice.did: store for choice, store in own}, earlier)
     record = moves.as_text(moving.rebalanced(rule.moves, source, await tx.now()))
     await tx.execute(revision.SQL.set_stores, rule.id, rule.stores and new[rule.did], record, rule.shortfall)
-    await pending.add_walks(tx, [pending.Walk(did, rule.id) for did in new])
+    for home, dids in (await parts.by_home(tx, new, int)).items():  # Their parts follow.
+        await pending.add_walks(home, [pending.Walk(did, rule.id) for did in dids])
     await planning.keep_grid(tx)
     tx.stirred.add(rule.id)
     detail = (
