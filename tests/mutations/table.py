@@ -1638,6 +1638,12 @@ MUTATIONS = {
         "",
         "transfers/test_steering.py::test_rules_that_share_files_move_together_to_a_store_that_has_no_copy_yet",
     ),
+    "stop-is-unlocked-early": Mutation(
+        "decisions/consequences.py",
+        "return bool(there and wanted.difference(file.holders))",
+        "return False",
+        "transfers/test_links.py::test_a_stops_copy_is_locked_until_its_rule_needs_it_no_more",
+    ),
     "undo-forgets-division": Mutation(
         "model/erasure.py",
         "(Reason.DRAIN, Reason.DIVIDED)",

@@ -11,19 +11,21 @@ import pytest
 from kestrel.standin.library import work_done
 from tests.support.cluster import Cluster, wait_until
 
-TRIOS = ["FOUR", "COST", "NEAR", "CAP", "CUT", "OFF", "LAG"]
+TRIOS = ["FOUR", "COST", "NEAR", "CAP", "CUT", "OFF", "LAG", "LOCK"]
 TAPES = {
     "ONCE": 'drives = 1, drive_rate = "200kB", buffer = "100kB"',
     "LEFT": 'drives = 1, mount_delay = "0.1s"',
     "RIGHT": 'drives = 1, mount_delay = "0.1s"',
     "JAMMED": 'mount_delay = "1h"',
     "SOUND": "",
+    "TWIN1": "",
+    "TWIN2": "",
     "SMALL": 'drives = 1, buffer = "1MB"',
 }
 GRID = (
     "".join(f"[stores.{name}{n}]\n" for name in TRIOS for n in (1, 2, 3))
     + "".join(f'[stores.{name}]\ntype = "tape"\nstandin = {{ {table} }}\n' for name, table in TAPES.items())
-    + "".join(f"[stores.{name}]\n" for name in ("FOUR4", "FOUR5", "FOUR6", "OFF4", "A", "B"))
+    + "".join(f"[stores.{name}]\n" for name in ("FOUR4", "FOUR5", "FOUR6", "OFF4", "A", "B", "ABROAD", "BESIDE"))
     + '[stores.SLOW]\nstandin = { rate = "5kB" }\n'
     + "".join(f'[accounts.{name}]\nscopes = ["{name}"]\nquotas = {{ "*" = "1TB" }}\n' for name in ("root", "ada"))
 )
@@ -144,6 +146,40 @@ def test_files_go_round_links_that_are_off_by_as_many_stops_as_it_takes(site):
     site.meet(rule)
     assert site.sources("OFF2", "OFF3", "OFF4") == {"OFF1": 5, "OFF2": 5, "OFF3": 5}
     wait_until(lambda: not site.store_files("OFF2") + site.store_files("OFF3"), 120)
+
+
+@pytest.mark.parametrize("end", ["met", "removed"])
+def test_a_stops_copy_is_locked_until_its_rule_needs_it_no_more(site, end):
+    site.put(end, "LOCK1", 3)
+    stops, used = "SELECT FROM locks WHERE account = 0", "SELECT bytes FROM counters WHERE kind = 'usage'"
+    before = sum(row["bytes"] for row in site.sql(used))
+    with site.held("mover"):
+        site.client.put("/v1/links", {"source": "LOCK2", "destination": "LOCK3", "cost": 0})
+        site.client.put("/v1/links", {"source": "LOCK1", "destination": "LOCK3", "off": True})
+        rule = site.ask(end, "LOCK3")
+        site.cli("store", "set", "LOCK3", "--capacity", "1B")
+    wait_until(lambda: len(site.store_files("LOCK2")) == 3)
+    site.client.put("/v1/links", {"source": "LOCK1", "destination": "LOCK3", "off": False})
+    site.check()
+    assert len(site.sql(stops)) == len(site.store_files("LOCK2")) == 3 and site.client.progress(rule).ok == 0
+    assert sum(row["bytes"] for row in site.sql(used)) == before + 30_000
+    if end == "removed":
+        site.client.remove_rule(rule)
+    site.cli("store", "set", "LOCK3", "--capacity", "1GB")
+    wait_until(lambda: not site.store_files("LOCK2"), 120)
+    assert not site.sql(stops) and len(list(site.store_root("LOCK1").rglob(f"{end}.*"))) == 3
+
+
+def test_two_distant_tape_stores_share_one_crossing_through_a_disk_beside_them(site):
+    site.put("twins", "ABROAD", 12)
+    with site.held("mover"):
+        for source, cost in ("*", 10), ("BESIDE", 1):
+            site.client.put("/v1/links", {"source": source, "destination": "TWIN1|TWIN2|BESIDE", "cost": cost})
+        rules = site.ask("twins", "TWIN1"), site.ask("twins", "TWIN2", account="ada")
+        wait_until(lambda: not any(site.client.progress(rule).pending for rule in rules))
+    site.meet(*rules)
+    assert site.sources("TWIN1", "TWIN2", "BESIDE") == {"ABROAD": 12, "BESIDE": 24}
+    wait_until(lambda: not site.store_files("BESIDE"), 120)
 
 
 @pytest.mark.parametrize(

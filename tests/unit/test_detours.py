@@ -4,8 +4,8 @@ from dataclasses import replace
 
 from kestrel.decisions import detours
 from kestrel.decisions.routing import Obstacle, route
-from kestrel.decisions.sparing import is_needed_source
-from kestrel.model.files import DidState, File, Lock, Replica, ReplicaState
+from kestrel.decisions.sparing import is_needed_source, spare
+from kestrel.model.files import NOBODY, DidState, File, Lock, Replica, ReplicaState
 from kestrel.model.grid import Grid
 from kestrel.model.links import Break
 from kestrel.model.stores import Store
@@ -61,3 +61,9 @@ def test_a_cheap_source_that_would_take_hours_is_left_for_a_dear_one():
     world.run_until(lambda: world.started and world.started[0][1].outpaced, 10)
     world.started[0][1].task.ticket.blamed = 1  # As the copier does.
     assert world.run_until(lambda: wanted <= world.present) < 20
+
+
+def test_a_copy_at_a_stop_does_not_make_the_original_spare():
+    replicas = tuple(Replica(store, store, ReplicaState.AVAILABLE) for store in (1, 2))
+    locks = frozenset([Lock(7, 3, 1), Lock(7, 2, NOBODY, leaving=True)])
+    assert spare(File(1, "s", "f", 1, 1, 1, DidState.REGISTERED, MOMENT, replicas, locks)) == []

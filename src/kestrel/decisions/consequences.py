@@ -13,7 +13,7 @@ from kestrel.decisions.payers import spare_among, unlocked
 from kestrel.decisions.sparing import spare, transience
 from kestrel.model.attempts import guard_rule
 from kestrel.model.counts import Charge, Counter, CounterKey, LockStatus, Occupancy
-from kestrel.model.files import DISCARDED, EVICTED, DidState, File, Replica, ReplicaState
+from kestrel.model.files import DISCARDED, EVICTED, NOBODY, DidState, File, Lock, Replica, ReplicaState
 from kestrel.model.grid import Grid
 from kestrel.model.stores import Seal
 from kestrel.model.tasks import Job
@@ -61,7 +61,7 @@ def tallies(file: File) -> list[CounterKey]:
     for lock in file.locks:
         if lock.store < 0:
             keys.append((Counter.RULE, lock.rule, LockStatus.UNPLACED))
-        else:
+        elif lock.account != NOBODY:
             keys.append((Counter.RULE, lock.rule, LockStatus.OK if lock.store in supplied else unmet))
             keys += (Counter.USAGE, lock.account, lock.store), (Counter.CHARGED, lock.account, Charge.LOCKED)
     if lost and not file.forsaken:
@@ -137,6 +137,13 @@ def guards(file: File, store: int) -> bool:
     return bool(file.at(store, ReplicaState.AVAILABLE) or file.at(store, ReplicaState.BAD))
 
 
+def _is_on_its_way(file: File, stop: Lock) -> bool:
+    """Whether the stop has or is getting a copy, and some store of its rule still lacks one."""
+    wanted = {lock.store for lock in file.locks if lock.rule == stop.rule and lock.store > 0 and not lock.leaving}
+    there = file.verified(stop.store) or file.at(stop.store, ReplicaState.COPYING)
+    return bool(there and wanted.difference(file.holders))
+
+
 def tidy(before: File, file: File, grid: Grid, purging: Collection[int] = ()) -> None:
     """Completes a change: drops the locks that have been replaced, and marks what has gained or lost its locks.
 
@@ -145,7 +152,12 @@ def tidy(before: File, file: File, grid: Grid, purging: Collection[int] = ()) ->
     if leaving := [lock for lock in file.locks if lock.leaving]:
         present = {replica.store for replica in file.available}
         waiting = {lock.rule for lock in file.locks if not lock.leaving and lock.store not in present}
-        file.locks -= {lock for lock in leaving if lock.rule not in waiting or not guards(file, lock.store)}
+        file.locks -= {
+            lock
+            for lock in leaving
+            if lock.rule not in waiting
+            or not (_is_on_its_way(file, lock) if lock.at_stop else guards(file, lock.store))
+        }
     for replica in file.replicas:
         marked = replica.keep_until or replica.cached_at
         if not (marked or grid.stores[replica.store].cache) or replica.state is not ReplicaState.AVAILABLE:
@@ -153,7 +165,7 @@ def tidy(before: File, file: File, grid: Grid, purging: Collection[int] = ()) ->
         if any(lock.store == replica.store for lock in file.locks):
             file.change(replica, keep_until=None, cached_at=None)
         elif grid.stores[replica.store].cache and any(
-            lock.store == replica.store and lock.rule not in purging for lock in before.locks
+            lock.store == replica.store and lock.rule not in purging and not lock.at_stop for lock in before.locks
         ):
             file.change(replica, cached_at=file.seen_at)
         elif grid.stores[replica.store].cache and not replica.cached_at:

@@ -1,9 +1,11 @@
 """The way round links that fail or are switched off. It is worked out afresh from where the file is, hop by hop."""
 
-from collections.abc import Collection, Container
+import math
+from collections.abc import Collection, Container, Mapping
 from datetime import datetime
 
 from kestrel.model.grid import Grid
+from kestrel.model.links import NEAR
 from kestrel.model.stores import Store
 
 MOST_STOPS = 3
@@ -51,6 +53,45 @@ def next_stop(
             *_, cost, _, stop = min(ways)
             return None if _is_hopeless(grid, store, set(sources).difference(origins), cost) else stop
     return None
+
+
+def shared_stops(
+    grid: Grid, now: datetime, wanting: Mapping[int, str | None], holders: Collection[int], full: Container[int]
+) -> dict[int, int]:
+    """By tape store: a disk through which it and others get a file more cheaply, since tape passes nothing on.
+
+    `wanting` has each store that waits for the file, with its rule's source expression.
+    """
+    network, disks = grid.network, set(holders) - grid.tapes
+
+    def cost(starts: Collection[int], store: int, expression: str | None) -> float:
+        sources = (id_ for id_ in _sources(grid, now, starts, expression) if not network.is_cut(id_, store))
+        return min((network[id_, store].cost for id_ in sources), default=math.inf)
+
+    taking = {id_ for id_ in wanting if grid.stores[id_].writable(now) and not grid.stores[id_].sick}
+    direct = {tape: cost(disks, tape, wanting[tape]) for tape in taking & grid.tapes}
+    alone = {
+        tape
+        for tape, own in direct.items()
+        if NEAR < own < math.inf and own <= cost(taking - grid.tapes, tape, wanting[tape])
+    }
+
+    def way(stop: int) -> tuple[float, int, int, set[int]]:
+        inward = {tape: cost(disks, stop, wanting[tape]) for tape in alone}
+        gains = {tape: direct[tape] - cost([stop], tape, wanting[tape]) for tape in alone if inward[tape] < math.inf}
+        served = {tape for tape, gain in gains.items() if gain > 0}
+        saving = sum(gains[tape] for tape in served) - max(inward[tape] for tape in served) if len(served) > 1 else 0
+        return saving, hash((stop, min(served, default=0))), stop, served
+
+    others = grid.stores.keys() - {*holders, *wanting} if len(alone) > 1 else ()
+    stops, found = [id_ for id_ in others if id_ not in full and _passes_on(grid.stores[id_], now)], dict[int, int]()
+    while stops and len(alone) > 1:
+        saving, _, stop, served = max(map(way, stops))
+        if saving <= 0:
+            break
+        found |= dict.fromkeys(served, stop)
+        alone -= served
+    return found
 
 
 def _is_hopeless(grid: Grid, store: int, sources: Collection[int], cost: int) -> bool:

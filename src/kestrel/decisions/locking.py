@@ -138,17 +138,20 @@ class Relocking:
         self._for_one: dict[int, dict[int, list[Lock]]] = defaultdict(dict)  # Those of the others, by file and rule.
         self._unalike: dict[int, list[Lock]] = {}  # Those others. A file keeps their old locks until its turn.
 
+    def _own(self, rule: Rule) -> list[Lock]:
+        return [lock for lock in self._old.get(rule.id, ()) if not lock.at_stop]
+
     def paid_at(self, rule: Rule) -> set[int]:
         """The stores at which the rule's account already pays for the files."""
         return {lock.store for lock in self._old.get(rule.id, ()) if lock.account == rule.account and lock.store > 0}
 
     def locked_at(self, rule: Rule) -> set[int]:
         """Under any account."""
-        return {lock.store for lock in self._old.get(rule.id, ()) if lock.store > 0}
+        return {lock.store for lock in self._own(rule) if lock.store > 0}
 
     def weigh(self, rule: Rule, files: list[File]) -> None:
         """Held bytes count against new locks, unless a drain or a handover forces those on the rule."""
-        if any(lock.store in self._draining or lock.account != rule.account for lock in self._old.get(rule.id, ())):
+        if any(lock.store in self._draining or lock.account != rule.account for lock in self._own(rule)):
             self._purse.budgets[rule.account].unburden()
         else:
             self._purse.weigh(rule.account, files)

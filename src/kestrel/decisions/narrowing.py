@@ -16,6 +16,8 @@ def narrowed(before: File, file: File) -> tuple[File, File]:
     if len(file.locks) <= FEW or file.locks != before.locks:
         return before, file
     by_store, locks = _sorted_out(file.locks)
+    if any(lock.at_stop for lock in locks if lock.leaving):
+        return before, file
     if stores := _stores_that_matter(before, file, by_store):
         before, file = (_only_at(one, stores) for one in (before, file))
         locks = frozenset([lock for lock in locks if lock.store in stores])
@@ -57,5 +59,5 @@ def _sorted_out(locks: frozenset[Lock]) -> tuple[dict[int, list[Lock]], frozense
         if not lock.leaving:
             by_rule[lock.rule].append(lock)
     stuck = [by_rule[lock.rule] for lock in locks if lock.store < 0]
-    samples = {(lock.store, lock.leaving): lock for lock in locks if lock.store > 0}
+    samples = {(lock.store, lock.leaving, lock.at_stop): lock for lock in locks if lock.store > 0}
     return by_store, frozenset([*samples.values(), *max(stuck, key=len, default=[])])

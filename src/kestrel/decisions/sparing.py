@@ -6,7 +6,7 @@ from datetime import datetime, timedelta
 
 from kestrel.decisions.store_kinds import may_be_off_tape
 from kestrel.model.erasure import Undoable
-from kestrel.model.files import DISCARDED, DidState, File, Replica, ReplicaState
+from kestrel.model.files import DISCARDED, NOBODY, DidState, File, Replica, ReplicaState
 from kestrel.model.grid import Grid
 from kestrel.model.rules import Clause
 from kestrel.model.settings import ERASURE_WINDOW, WITNESS_FRESHNESS
@@ -36,11 +36,14 @@ def spare(file: File) -> list[Replica]:
     if len(available) == 1:
         return discarded
     locked = {lock.store for lock in file.locks if lock.store > 0}
-    none_met = locked and locked.isdisjoint([replica.store for replica in available])
+    if not (unlocked := [replica for replica in available if replica.store not in locked and not replica.cached]):
+        return discarded
+    chosen = {lock.store for lock in file.locks if lock.store > 0 and lock.account != NOBODY}
+    none_met = chosen and chosen.isdisjoint([replica.store for replica in available])
     if none_met or len(available) <= _owed_to_stuck_rules(file):
         return discarded
     kept = None if locked else irreplaceable(file)
-    return discarded + [r for r in available if r.store not in locked and not r.cached and r is not kept]
+    return discarded + [replica for replica in unlocked if replica is not kept]
 
 
 def transience(replica: Replica) -> int:

@@ -34,6 +34,7 @@ class ReplicaState(StrEnum):
 
 DISCARDED = frozenset({ReplicaState.BAD, ReplicaState.LEFTOVER, ReplicaState.DELETING})
 LIVE = frozenset({DidState.PROVISIONAL, DidState.REGISTERED})
+NOBODY = 0  # As a lock's account.
 EVICTED = datetime(1970, 1, 1, tzinfo=UTC)  # A `cached_at`: the cache has given it up. In SQL it is 'epoch'.
 
 
@@ -75,6 +76,11 @@ class Lock(Struct, frozen=True, array_like=True, gc=False):
     store: int  # Negative for a copy that could not be placed.
     account: int
     leaving: bool = False
+
+    @property
+    def at_stop(self) -> bool:
+        """It keeps a copy on the way to the rule's own stores. It is `leaving`, and counts in no progress or quota."""
+        return self.account == NOBODY
 
 
 class File(Struct, array_like=True, gc=False):

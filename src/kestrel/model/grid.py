@@ -52,6 +52,7 @@ class Grid:
         self.keys = keys  # Oldest first.
         self.stores = {store.id: store for store in stores}
         self.down = [store.id for store in self.stores.values() if store.down]
+        self.tapes = frozenset(store.id for store in self.stores.values() if store.tape)
         self.former = {store.id: store for store in former}  # Removed. Rules may still name them.
         self.index = StoreIndex(self.stores.values(), self.former.values())
         ever = self.former | self.stores

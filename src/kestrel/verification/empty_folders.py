@@ -18,7 +18,7 @@ AT_ONCE = 50
 async def remove_empty_folders(context: Context) -> bool:
     """Returns whether more may be due."""
     db = context.db
-    if db.grid[DELETION_PAUSED] or not any(store.tape for store in db.grid.stores.values()):
+    if db.grid[DELETION_PAUSED] or not db.grid.tapes:
         return False
     due = await db.peek(partial(tape_folders.take_thinned, most=AT_ONCE))
     settled = await asyncio.gather(*(_settle(context, folder) for folder in due))

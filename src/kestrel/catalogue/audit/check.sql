@@ -46,6 +46,7 @@ locked AS (
     SELECT rule, account, l.store, count(*) AS files, sum(f.bytes) AS bytes,
         CASE WHEN l.store < 0 THEN 3 WHEN p.file IS NOT NULL THEN 0 WHEN lost THEN 2 ELSE 1 END AS status
     FROM locks l JOIN summary f USING (file) LEFT JOIN present p ON (p.file, p.store) = (l.file, l.store)
+    WHERE account <> 0  -- `Lock.at_stop`.
     GROUP BY rule, account, l.store, status),
 held AS MATERIALIZED (
     SELECT DISTINCT ON (file) file, store FROM placed p

@@ -20,7 +20,7 @@ from kestrel.decisions.link_caps import Credit
 from kestrel.decisions.store_kinds import trust_in
 from kestrel.model.attempts import guard_rule
 from kestrel.model.events import Event
-from kestrel.model.files import File, Lock, Replica, ReplicaState
+from kestrel.model.files import NOBODY, File, Lock, Replica, ReplicaState
 from kestrel.model.grid import Grid
 from kestrel.model.settings import PATIENCE
 from kestrel.model.tasks import STUCK_AFTER, Job, Later, Queue, Urgency
@@ -38,7 +38,8 @@ class Request(NamedTuple):
     file: int
     source: int
     back_at: datetime | None = None  # When that source was last seen to end an outage.
-    hold_back: Callable[[File], Later | None] | None = None  # Why it should wait for a better source, if it should.
+    # Why it should wait for a better source, if it should. It is told the stops to which the file is being sent.
+    hold_back: Callable[[File, Collection[Lock]], Later | None] | None = None
 
 
 class Transfer(NamedTuple):
@@ -99,7 +100,8 @@ async def advance(
                 answers.append(_end(tx, held.get(step.file), step))
             elif ours.get(step.ticket.store) == step.ticket.portion:
                 answers.append(_begin(tx, held.get(step.file), step, room, requeued, folders, ways, credit))
-                if step.ticket.attempts and step.file in held:  # With many failing sources it gets no review.
+                # Neither a task with many failing sources gets a review, nor one that waits for a stop near its tape.
+                if (step.ticket.attempts or step.ticket.store in tx.grid.tapes) and step.file in held:
                     _divert(held[step.file], step.ticket, ways, diverted)
             else:
                 answers.append(Later("Another mover has taken the store over.", delay=0))
@@ -124,8 +126,7 @@ def _needs(held: files.Held, steps: list[Request | Result], stores: Collection[i
 
 
 async def _tape_folders(tx: Tx, held: files.Held, steps: list[Request | Result]) -> Folders:
-    tapes = {store.id for store in tx.grid.stores.values() if store.tape}
-    requests = [step for step in steps if isinstance(step, Request) and step.ticket.store in tapes]
+    requests = [step for step in steps if isinstance(step, Request) and step.ticket.store in tx.grid.tapes]
     return await tape_folders.for_copies(tx, [(s.ticket.rule, held[s.file]) for s in requests if s.file in held])
 
 
@@ -193,7 +194,8 @@ def _begin(
         return later
     if link.off:
         return Later("Its link has been switched off.", delay=1)
-    if request.hold_back and (later := request.hold_back(file)):
+    stops = ways.stops(file)
+    if request.hold_back and (later := request.hold_back(file, stops)):
         return later
     if ticket.store in room and not space.fits(file, store, room[ticket.store]):
         return space.UNCOUNTED if room[ticket.store] == space.UNKNOWN and not store.cache else NoRoom(file.bytes)
@@ -204,8 +206,17 @@ def _begin(
     for source in file.at(request.source, ReplicaState.AVAILABLE):
         if space.stale_use(file, source):
             file.change(source, cached_at=file.seen_at)
+    if stops:
+        file.locks |= {
+            Lock(stop.rule, stop.store, NOBODY, leaving=True) for stop in _unlocked(file, stops, ticket.store)
+        }
     folder = folders.get((ticket.rule, file.id)) if store.tape else None
     return Transfer(file, transitions.begin(file, ticket.store, ReplicaState.COPYING, folder=folder), orphaned=False)
+
+
+def _unlocked(file: File, stops: Collection[Lock], store: int) -> list[Lock]:
+    locking = {lock.rule for lock in file.locks if lock.store == store}
+    return [stop for stop in stops if stop.store == store and stop.rule not in locking]
 
 
 def resting(grid: Grid, file: File, ticket: Ticket, back_at: datetime | None) -> Later | None:

@@ -76,7 +76,8 @@ class Apartness:
         """Of files that have the same locks, and had the same before an erasure."""
         locks: dict[int, list[Lock]] = defaultdict(list)
         for lock in alike[0].locks:
-            locks[lock.rule].append(lock)
+            if not lock.at_stop:
+                locks[lock.rule].append(lock)
         former = self._former.of_all(alike[0])
         live = (locks.keys() & self.rules.keys()).union(self._ids[uuid] for uuid in former.keys() & self._ids.keys())
         seats = [self._seat(self.rules[id_], locks[id_], former.get(self.rules[id_].uuid, Ids())) for id_ in live]

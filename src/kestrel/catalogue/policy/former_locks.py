@@ -92,7 +92,7 @@ class FormerLocks:
         """Where each rule that an erasure has ended had the file, be its locks released yet or not."""
         lingering: dict[UUID, set[int]] = defaultdict(set)
         for lock in file.locks:
-            if (uuid := self._was.get(lock.rule)) and lock.store > 0:
+            if (uuid := self._was.get(lock.rule)) and lock.store > 0 and not lock.at_stop:
                 lingering[uuid].add(lock.store)
         return self._records.get(file.id, {}) | {uuid: frozenset(stores) for uuid, stores in lingering.items()}
 
@@ -101,7 +101,9 @@ class FormerLocks:
         return frozenset(record.items()) if record else None
 
     def note_release(self, alike: list[File], rule: int) -> None:
-        if rule in self._was and (own := [lock.store for lock in alike[0].locks if lock.rule == rule]):
+        if rule in self._was and (
+            own := [lock.store for lock in alike[0].locks if lock.rule == rule and not lock.at_stop]
+        ):
             stores = array_text([store for store in own if store > 0])
             for file in alike:
                 self._released[file.id][self._was[rule]] = frozenset(store for store in own if store > 0)
@@ -110,7 +112,7 @@ class FormerLocks:
 
     def _lingering(self, file: File, rule: Rule) -> set[Lock]:
         locks = file.locks if rule.uuid in self._uuids else ()
-        return {lock for lock in locks if self._was.get(lock.rule) == rule.uuid}
+        return {lock for lock in locks if self._was.get(lock.rule) == rule.uuid and not lock.at_stop}
 
     def stores(self, file: File, rule: Rule) -> frozenset[int]:
         """Where a rule that has come back had the file."""

@@ -27,7 +27,7 @@ SELECT id, scope, name, upper(kind::text) FROM dids WHERE id = ANY($1::bigint[])
 SELECT l.rule, l.file, l.store, coalesce(l.store = ANY(good.stores), false),
     CASE WHEN good.stores IS NULL THEN (SELECT state::text = 'registered' FROM dids WHERE id = l.file) ELSE false END
 FROM locks l, LATERAL (SELECT array_agg(store) AS stores FROM replicas WHERE file = l.file AND state = 'available') good
-WHERE l.file = ANY($1::bigint[]) AND l.rule + 0 = ANY($2::bigint[]);
+WHERE l.file = ANY($1::bigint[]) AND l.rule + 0 = ANY($2::bigint[]) AND l.account <> 0;
 
 -- name: failing
 SELECT t.* FROM unnest($1::bigint[]) r (id), LATERAL (

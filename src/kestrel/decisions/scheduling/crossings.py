@@ -9,7 +9,7 @@ from kestrel.decisions import spreading
 from kestrel.decisions.fairness import cost_of
 from kestrel.decisions.scheduling.lanes import Copy, Lane
 from kestrel.decisions.scheduling.links import Links
-from kestrel.model.files import File
+from kestrel.model.files import File, Lock
 from kestrel.model.grid import Grid
 from kestrel.model.links import NEAR
 from kestrel.model.tasks import Later
@@ -36,14 +36,15 @@ class Crossings:
         self._links = links
         self._waits: dict[tuple[int, int], _Wait] = {}  # By store and file.
 
-    def hold_back(self, grid: Grid, copy: Copy, file: File, now: float) -> Later | None:
+    def hold_back(self, grid: Grid, copy: Copy, file: File, now: float, stops: Collection[Lock]) -> Later | None:
         """For a file that is held, so that of two copies one sees the other."""
         lane, flow = copy.lane, copy.task.flow
         link, key = grid.network[lane.source, lane.store], (lane.store, file.id)
         if (len(file.replicas) == 1 and link.cost <= NEAR) or not flow.standing or (flow.key.rule or 0) < 0:
             return None
         wait = self._waits.pop(key, None) or _Wait(now)
-        if (peer := self._awaited(grid, copy, file, flow.standing.source_expression, wait, now)) is None:
+        peer = self._awaited(grid, copy, file, flow.standing.source_expression, wait, now)
+        if peer is None and (peer := self._awaited_stop(grid, copy, file, stops, wait, now) if stops else None) is None:
             return None
         if len(self._waits) >= MOST_WAITING:
             self._waits = dict(islice(self._waits.items(), MOST_WAITING // 2, None))
@@ -76,6 +77,20 @@ class Crossings:
             if price(peer) == ours and self.is_thin(lane, peer, file.bytes) and not self._would_do(newer, peer, lane):
                 onward = self._links.lane(peer, copy.task.flow, now)
                 return None if self._has_waited_enough(lane, onward, file, wait, now) else peer
+        return None
+
+    def _awaited_stop(
+        self, grid: Grid, copy: Copy, file: File, stops: Collection[Lock], wait: _Wait, now: float
+    ) -> int | None:
+        """For as long as files keep coming from there. A link that fails must still get its trials."""
+        lane, flow = copy.lane, copy.task.flow
+        if grid.network.is_cut(lane.source, lane.store) or now - wait.since > _patience(file):
+            return None
+        ours = grid.network[lane.source, lane.store].cost
+        for stop in (one.store for one in stops if one.rule == flow.key.rule and lane.store in grid.tapes):
+            quiet = now - max(wait.since, self._links.lane(stop, flow, now).last[0])
+            if grid.network[stop, lane.store].cost < ours and quiet < spreading.PATIENCE:
+                return stop
         return None
 
     def is_thin(self, lane: Lane, other: int, size: int) -> bool:
