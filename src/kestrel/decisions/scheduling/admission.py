@@ -125,7 +125,7 @@ class Admission:
             self._hold_up(lane, flow, full, now)
             return False
         for port in lane.inlet, lane.outlet:
-            if port.heaviest and _gives_way(port, share, flow.standing.share, now):
+            if port.heaviest and _gives_way(port, lane, share, flow.standing.share * lane.weight, now):
                 self._hold_up(lane, flow, port, now)
                 return False
         for port in () if lane.urgency == Urgency.BULK else (lane.inlet, lane.outlet):
@@ -139,8 +139,8 @@ class Admission:
         barrier.hold_up(lane, share := flow.share)
         if isinstance(barrier, Port) and flow.standing:
             known = barrier.heaviest
-            if not known or flow.standing.share >= known[0] or now - known[1] > PRESSES_FOR:
-                barrier.heaviest = flow.standing.share, now, share
+            if not known or flow.standing.share >= known[1] or now - known[3] > PRESSES_FOR:
+                barrier.heaviest = share, flow.standing.share, lane, now
         self._barred[barrier] = None
         self.short_of_slots |= barrier is lane.outlet
 
@@ -185,11 +185,11 @@ class Admission:
             self._backlog.feed(flow)
 
 
-def _gives_way(port: Port, share: Share, weight: float, now: float) -> bool:
+def _gives_way(port: Port, lane: Lane, share: Share, weight: float, now: float) -> bool:
     """A heavier share leaves some slots to newcomers too. A lighter one that has its part must not take those."""
     assert port.heaviest
-    (heavier, when, other), held = port.heaviest, port.booked.shares
-    if weight >= heavier or now - when > PRESSES_FOR:
+    (other, heavier, where, when), held = port.heaviest, port.booked.shares
+    if weight >= heavier or where is lane or now - when > PRESSES_FOR:  # On one lane its queue decides.
         return False
     return share in held and (held[share] + 0.5) / weight > held.get(other, 0) / heavier
 

@@ -77,7 +77,7 @@ class Port(Barrier):
     borrowed: int = 0
     shared: int = 0  # With several cells, this is all that is allowed.
     quickest: "Lane | None" = None  # At a destination.
-    heaviest: tuple[float, float, Share] | None = None  # Of the shares that it has turned away: its weight, and when.
+    heaviest: tuple[Share, float, "Lane", float] | None = None  # That it has turned away: its weight, where and when.
     uneven: bool = False  # Some link to it has been much slower than that.
     ramp: Ramp = field(default_factory=Ramp)
     throughput: Throughput = field(default_factory=Throughput)

@@ -98,7 +98,7 @@ def _obstacle(copy: Copy) -> Lane | Port | None:
         held = running.bulk - idle.bulk if copy.bulk else own / max(1, copy.weight)
         if not pacing.fits(held, running.total, port.cap):
             return port
-        if not pacing.fits(lane.running / lane.weight, running.total, port.cap):
+        if not pacing.fits(lane.running / max(lane.weight, copy.weight), running.total, port.cap):
             return lane
     return None
 
