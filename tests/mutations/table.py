@@ -222,7 +222,7 @@ MUTATIONS = {
     "kept-by-other-account": skipping(ENDING, "order.account not in parent.owners", KEEPS),
     "last-copy-outside-caches": Mutation(
         "decisions/sparing.py",
-        " and r is not kept]",
+        " if r is not kept]",
         "]",
         "transfers/test_last_copy_and_caches.py::test_the_cache_gives_its_copy_up_and_the_other_stays",
     ),

@@ -36,14 +36,14 @@ def spare(file: File) -> list[Replica]:
     if len(available) == 1:
         return discarded
     locked = {lock.store for lock in file.locks if lock.store > 0}
-    if not (unlocked := [replica for replica in available if replica.store not in locked and not replica.cached]):
+    if not (unlocked := [r for r in available if r.store not in locked and not r.cached]):
         return discarded
     chosen = {lock.store for lock in file.locks if lock.store > 0 and lock.account != NOBODY}
     none_met = chosen and chosen.isdisjoint([replica.store for replica in available])
     if none_met or len(available) <= _owed_to_stuck_rules(file):
         return discarded
     kept = None if locked else irreplaceable(file)
-    return discarded + [replica for replica in unlocked if replica is not kept]
+    return discarded + [r for r in unlocked if r is not kept]
 
 
 def transience(replica: Replica) -> int:
