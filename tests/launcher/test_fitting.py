@@ -42,7 +42,7 @@ def test_the_manuals_table_is_what_a_machine_gets(machine):
     for cores, *counts, memory in rows:
         machine(int(cores.split()[-1]))
         plan, (amount, unit) = planned(), memory.split()
-        assert [str(plan.processes_in(0)[role]) for role in fitting.CORES_A_PROCESS] == counts
+        assert [str(plan.processes_in(0).get(role, 0)) for role in fitting.CORES_A_PROCESS] == counts
         assert plan.sizing.memory == int(amount) << {"MiB": 20, "GiB": 30}[unit]
         assert plan.sizing.kept_wal_size == Sizing().kept_wal_size
 
@@ -74,7 +74,7 @@ def test_what_is_given_wins(machine, monkeypatch):
     monkeypatch.setenv(fitting.CEILING, "2")
     assert set(planned().processes_in(0).values()) == {1}
     plan = planned(settings={"machine.cores": "16", "processes.reaper": "0", "catalogue.memory": "2GiB"})
-    assert (plan.processes_in(0)["api"], plan.processes_in(0)["reaper"]) == (6, 0)
+    assert (plan.processes_in(0)["api"], plan.processes_in(0)["reaper"]) == (5, 0)
     assert (plan.sizing.memory, plan.sizing.wal_megabytes) == (2 * GIB, 2048)
     monkeypatch.setenv(fitting.CEILING, "0")
     with pytest.raises(LaunchError, match="KESTREL_CORES is '0'"):
@@ -85,7 +85,7 @@ def test_cells_share_the_daemons_and_servers_the_memory(machine):
     machine(32)
     plan = planned(cells=3, ha=True)
     assert [plan.processes_in(cell)["mover"] for cell in range(3)] == [2, 2, 2]
-    assert plan.processes_in(0)["api"] == 12
+    assert plan.processes_in(0)["api"] == 9
     assert plan.sizing.memory == 12 * GIB // 9
 
 
@@ -104,7 +104,7 @@ def test_a_deployed_catalogue_has_connections_for_machines_of_any_size(machine, 
     plans = [Plan.load(each) for each in deploy(tmp_path / "cluster.toml", Directory(tmp_path / "site"))]
     connections = plans[0].sizing.connections
     machine(cores)
-    assert [plan.processes_in(0)["api"] for plan in plans[3:]] == [min(cores, 32), 50]
+    assert [plan.processes_in(0)["api"] for plan in plans[3:]] == [2 if cores == 2 else 24, 38]
     assert plans[1].sizing.connections == connections
     assert connections > CONNECTIONS_PER_PROCESS * sum(sum(plan.processes_in(0).values()) for plan in plans)
 

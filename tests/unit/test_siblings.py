@@ -26,7 +26,7 @@ async def until(condition):
 class Pair:
     def __init__(self):
         name = uuid.uuid4().hex
-        self.front, self.back = Siblings(name, None), Siblings(name, self._work)
+        self.front, self.back = Siblings(name, None, None), Siblings(name, self._work, self._begin)
         self.begun, self.answers, self.age = asyncio.Queue(), asyncio.Queue(), 0
 
     @property
@@ -36,6 +36,10 @@ class Pair:
     async def _work(self, request, read_at):
         self.begun.put_nowait(request)
         return await self.answers.get()
+
+    def _begin(self, question):
+        self.begun.put_nowait(question)
+        return None if question == "unknown" else (asyncio.ensure_future(self.answers.get()), asyncio.Future.result)
 
     async def relay(self, request):
         return await self.helper.ask(request, await request.read(100), time.monotonic() - self.age)
@@ -114,3 +118,42 @@ def test_another_users_process_is_no_sibling(monkeypatch):
         assert channel.is_of_our_user(one)
         monkeypatch.setattr(os, "geteuid", lambda own=os.geteuid(): own + 1)  # noqa: B008
         assert not channel.is_of_our_user(one)
+
+
+async def test_each_errand_gets_its_own_answer_and_one_that_is_declined_gets_none(pair):
+    asked = [pair.helper.errands.ask(question) for question in ("first", "unknown", "given up", "last")]
+    asked.pop(2).cancel()
+    for answer in (1, 2, bytes(3_000_000)):
+        pair.answers.put_nowait(answer)
+    assert await asyncio.gather(*asked) == [1, None, bytes(3_000_000)]
+
+
+@pytest.mark.parametrize("fate", ["dies", "is silent", "has other code", "cannot pack its answer"])
+async def test_an_errand_comes_back_undone_if_the_sibling(pair, monkeypatch, fate):
+    asyncio.get_running_loop().set_exception_handler(lambda *_: None)
+    asked = pair.helper.errands.ask("question")
+    await pair.begun.get()
+    if fate == "dies":
+        pair.back._askers[0].channel.close()
+    elif fate == "is silent":
+        monkeypatch.setattr(pair.back._askers[0], "send", lambda message: None)
+    elif fate == "has other code":
+        pair.helper.errands.hear(b"cno_such_module\nName\n.")
+    else:
+        pair.answers.put_nowait(lambda: None)
+    assert await asyncio.wait_for(asked, 60) is None
+
+
+async def test_registrars_get_the_requests_and_fronts_the_errands(pair, monkeypatch):
+    monkeypatch.setattr(siblings, "SHUNNED_AFTER", 10**9)
+    other_front, pair.front._woken_at = pair.helper, -1e10
+    registrar = Siblings("", None, None, registrar=True)
+    registrar._name = pair.front._name
+    running = asyncio.create_task(registrar.run())
+    await until(lambda: pair.front.has_registrars and len(registrar._fronts) == len(pair.front._fronts) == 2)
+    assert all(pair.front.at(place).registrar for place in (0, 0.5, 0.99))
+    assert {pair.front.front(cell) for cell in range(6)} == {None, other_front}
+    running.cancel()
+    await until(lambda: not pair.front.has_registrars)
+    assert {pair.front.at(place) for place in (0, 0.99)} == {None, other_front}
+    await registrar.close(0)

@@ -26,6 +26,7 @@ from kestrel.model.errors import Conflict, InvalidObject, ServiceUnavailable
 from kestrel.model.grid import Grid
 from kestrel.model.stores import Store
 from kestrel.net.server import Request
+from kestrel.net.siblings import Siblings
 from kestrel.runner.batcher import Batcher, batched_reads
 from kestrel.runner.context import Context
 from kestrel.runner.pace import PROMPT
@@ -41,6 +42,13 @@ def _current_grids(context: Context) -> Batcher[None, Grid]:
         return [tx.grid] * len(calls)
 
     return batched_reads(context.db, grid_for_each, PROMPT, queue=False)
+
+
+def shared_in(shared: dict[Any, Any], context: Context, make: Callable[[Context], T], at: int) -> T:
+    made: T | None = shared.get(key := (make, at) if at else make)
+    if made is None:
+        made = shared[key] = make(context.at(at))
+    return made
 
 
 class Call:
@@ -108,10 +116,12 @@ class Call:
 
     def shared(self, make: Callable[[Context], T], at: int = 0) -> T:
         """The process's one `make(context)` for that cell, such as a batcher."""
-        made: T | None = self._shared.get(key := (make, at) if at else make)
-        if made is None:
-            made = self._shared[key] = make(self.context.at(at))
-        return made
+        return shared_in(self._shared, self.context, make, at)
+
+    @property
+    def siblings(self) -> Siblings:
+        siblings: Siblings = self._shared[Siblings]
+        return siblings
 
     def reaches(self, cell: int) -> bool:
         """Whether `reach` would return it at once."""

@@ -5,7 +5,7 @@ from contextlib import suppress
 from functools import partial
 from typing import Any, Generic, TypeVar
 
-from kestrel.api import own_scopes
+from kestrel.api import own_scopes, pooling
 from kestrel.api.call import Call
 from kestrel.api.merging import MOST_MERGED, Merged
 from kestrel.catalogue.db.database import Work
@@ -30,7 +30,7 @@ Wishes = Mapping[N, int | None]
 
 def _asker(patience: Patience, context: Context) -> Batcher[Wishes[Any], dict[Any, int]]:
     async def ask(calls: list[Wishes[N]]) -> list[dict[N, int]]:
-        found = await homes.ask(context.db, {did: wish for one in reversed(calls) for did, wish in one.items()})
+        found = await homes.ask(context.own.db, {did: wish for one in reversed(calls) for did, wish in one.items()})
         assert isinstance(found, Answer)
         return [found.only(one) for one in calls]
 
@@ -38,13 +38,19 @@ def _asker(patience: Patience, context: Context) -> Batcher[Wishes[Any], dict[An
 
 
 # Two, since a claim may wait for another. A write follows it, so its caller is in less of a hurry.
-_READER, _CLAIMER = partial(_asker, PROMPT), partial(_asker, Patience(0.05, 0))
+_READ, _CLAIMER = pooling.pooled("directory", partial(_asker, PROMPT)), partial(_asker, Patience(0.05, 0))
 
 
 async def _ask(call: Call, wishes: Wishes[N]) -> dict[N, int]:
     if not (call.grid.cells and 0 < len(wishes) <= MOST_MERGED):
         return await homes.ask(call.context.db, wishes)
-    return await call.shared(_READER if None in wishes.values() else _CLAIMER)(wishes)
+    if any(wish is not None for wish in wishes.values()):
+        return await call.shared(_CLAIMER)(wishes)
+    db = call.context.db
+    db.directory.note(found := await _READ(call, db.directory.keeper_of(next(iter(wishes))), wishes))
+    if not all(cell in db.grid.cells for cell in found.values()):
+        await db.know_of(found.values())
+    return found
 
 
 async def locate(call: Call, names: Iterable[N]) -> dict[N, int]:

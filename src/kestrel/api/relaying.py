@@ -1,6 +1,6 @@
-"""Hands small uploads to those of the machine's API processes that serve their cell, so that batches stay full.
+"""Hands small writes to the machine's registrars, by their cell. So batches stay full, and no look-up waits behind one.
 
-Any process can do any call, so a wrong guess of the cell only costs time. See journal/cells-under-load.md.
+Any process can do any call, so a wrong guess of the cell only costs time. See journal/full-batches.md.
 """
 
 from contextlib import suppress
@@ -10,18 +10,32 @@ from typing import Any
 from kestrel.api.call import Call
 from kestrel.catalogue.names import homes
 from kestrel.model.errors import KestrelError, ServiceUnavailable
-from kestrel.net.siblings import Helper, Relayed, Siblings
+from kestrel.net.siblings import Helper, Relayed
+
+_SCATTER = 0.6180339887  # Its multiples lie evenly between 0 and 1.
 
 
-async def helper_for(call: Call, body: Any, siblings: Siblings) -> Helper | None:
+def may_relay(call: Call) -> bool:
+    """With no registrars, the API's own processes divide the cells between them."""
+    siblings = call.siblings
+    wanted = siblings.has_registrars or (bool(call.grid.cells) and not siblings.alone)
+    return wanted and not isinstance(call.request, Relayed)
+
+
+async def helper_for(call: Call, arguments: dict[str, Any]) -> Helper | None:
     """The cells that take births have equal stretches of the line of processes."""
-    if call.route.cell and not (siblings.alone or isinstance(call.request, Relayed)):
-        try:
-            if len(cells := await homes.in_use(call.context.db)) > 1:
-                with suppress(ValueError):
-                    return siblings.at((cells.index(await call.route.cell(call, body)) + random()) / len(cells))
-        except ServiceUnavailable:
-            raise
-        except KestrelError:  # The handler says what is wrong with the call.
-            pass
+    assert call.route.cell
+    if not call.grid.cells:
+        return call.siblings.at(random())
+    try:
+        if len(cells := sorted(await homes.in_use(call.context.db))) > 1 or call.siblings.has_registrars:
+            with suppress(ValueError):
+                cell = await call.route.cell(call, **arguments)
+                return call.siblings.at(
+                    (cells.index(cell) + random()) / len(cells) if cell in cells else cell * _SCATTER
+                )
+    except ServiceUnavailable:
+        raise
+    except KestrelError:  # The handler says what is wrong with the call.
+        pass
     return None

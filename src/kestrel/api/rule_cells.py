@@ -24,6 +24,7 @@ from kestrel.model.directory import mark_of
 from kestrel.model.errors import RuleNotFound, ServiceUnavailable
 from kestrel.model.names import Did
 from kestrel.model.rules import Progress, Rule
+from kestrel.runner.pace import Patience
 
 T = TypeVar("T")
 Ask = Callable[[list[UUID], int], Awaitable[Mapping[UUID, T]]]  # What a cell has, as their home, of these rules.
@@ -117,8 +118,13 @@ async def _in_part(tx: Tx, calls: list[list[Rule]]) -> list[dict[UUID, Progress 
     return [{rule.uuid: next(states) for rule in some} for some in calls]
 
 
-_AT_HOME: Merged[list[UUID], dict[UUID, Reading]] = Merged(_at_home, writes=False, weigh=len)
-_IN_PART: Merged[list[Rule], dict[UUID, Progress | None]] = Merged(_in_part, writes=False, weigh=len)
+_POLLING = Patience(0.15, 0)  # Each reading takes several statements, and most come from programs that poll.
+_AT_HOME: Merged[list[UUID], dict[UUID, Reading]] = Merged(
+    _at_home, writes=False, weigh=len, reading=_POLLING, pooled_as="rules"
+)
+_IN_PART: Merged[list[Rule], dict[UUID, Progress | None]] = Merged(
+    _in_part, writes=False, weigh=len, reading=_POLLING, pooled_as="parts"
+)
 
 
 async def read(call: Call, ids: list[UUID]) -> dict[UUID, Reading]:

@@ -15,7 +15,7 @@ from kestrel.api import routes
 
 Handler = TypeVar("Handler", bound=Callable[..., Any])
 Adds = Callable[[Any], int]  # From a body, the files' worth of work that it gives to the daemons.
-CellOf = Callable[[Any, Any], Awaitable[int]]  # From a call and its body.
+CellOf = Callable[..., Awaitable[int]]  # From the arguments of a handler.
 FILES_A_RULE = 10  # A rule's size is not known yet. A large one is bulk work, which gives way by itself.
 
 

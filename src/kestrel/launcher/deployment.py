@@ -19,6 +19,7 @@ from kestrel.launcher.options import sort_settings
 from kestrel.launcher.plan import Plan
 from kestrel.model.errors import InvalidObject
 from kestrel.model.grid_file import GridFile, flattened, parse_grid_file
+from kestrel.model.node import API_ROLES
 from kestrel.model.settings import TOKEN_ISSUER
 from kestrel.model.spelling import suggestion
 
@@ -119,7 +120,8 @@ def _count_processes(cluster: ClusterFile, plans: dict[str, Plan]) -> None:
         sum((Counter(plan.processes_in(cell, at_most=True)) for plan in plans.values()), Counter[str]())
         for cell in cluster.cell_numbers
     ]
-    apis, daemons = by_cell[0]["api"], max(counts.total() - counts["api"] for counts in by_cell)
+    apis = sum(by_cell[0].pop(role, 0) for role in API_ROLES)
+    daemons = max(counts.total() for counts in by_cell)
     for plan in (plans[host] for host in cluster.hosts("catalogue")):
         plan.processes_elsewhere = apis + daemons - sum(plan.processes_in(0, at_most=True).values())
         plan.daemons_per_cell = daemons

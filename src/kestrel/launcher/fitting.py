@@ -9,6 +9,7 @@ from pathlib import Path
 import psutil
 
 from kestrel.launcher.errors import LaunchError
+from kestrel.model.node import REGISTRAR
 
 CEILING = "KESTREL_CORES"
 CGROUPS, OWN_CGROUPS = Path("/sys/fs/cgroup"), Path("/proc/self/cgroup")
@@ -17,13 +18,16 @@ LEAST_MEMORY = 512 << 20
 SMALL = 8  # Cores. Each further one brings the catalogue `LEAST_MEMORY`.
 TENTHS = {"api": 4, "daemons": 3, "catalogue": 3}  # Of a cluster's CPU, under the daily mix.
 # On a machine that runs all three parts. An API process must stay a third idle, or look-ups queue in it.
-CORES_A_PROCESS = {"api": 2.5, "mover": 6, "reaper": 8, "evaluator": 14, "verifier": 32}
+CORES_A_PROCESS = {"api": 2.5, REGISTRAR: 5, "mover": 6, "reaper": 8, "evaluator": 14, "verifier": 32}
 
 
 def processes(role: str, cores: int, parts: Collection[str] = tuple(TENTHS), cells: int = 1) -> int:
     """For each of the `cells` that share a machine which runs those `parts`."""
     whole = cores * 10 / sum(TENTHS[part] for part in parts)
-    return max(1, math.ceil(whole // CORES_A_PROCESS.get(role, math.inf) / cells))
+    count = max(1, math.ceil(whole // CORES_A_PROCESS.get(role, math.inf) / cells))
+    if role == "api":  # Registrars take over half of their work.
+        return count - processes(REGISTRAR, cores, parts) // 2
+    return 0 if role == REGISTRAR and whole <= SMALL else count
 
 
 def catalogue_memory(cores: int, servers: int) -> int:

@@ -8,7 +8,7 @@ from typing import Any
 
 from kestrel.decisions.roles import WISHES
 from kestrel.model.errors import InvalidObject
-from kestrel.model.node import ALL_ROLES, STEWARD
+from kestrel.model.node import LAUNCHED_ROLES, STEWARD
 from kestrel.model.settings import SETTINGS, check_setting
 from kestrel.model.spelling import suggestion
 from kestrel.model.units import check_point, parse_flag, parse_size, read_duration
@@ -94,7 +94,7 @@ def _kept_wal(text: str) -> int:
 
 KEYS: dict[str, tuple[Callable[[str], Any], str]] = {
     "machine.cores": _or_auto(_count(1, 512)),
-    **{f"processes.{role}": _or_auto(_count(1 if role in ("api", STEWARD) else 0, 256)) for role in ALL_ROLES},
+    **{f"processes.{role}": _or_auto(_count(1 if role in ("api", STEWARD) else 0, 256)) for role in LAUNCHED_ROLES},
     "catalogue.memory": _or_auto(_memory),
     "catalogue.spare_connections": (_count(10, 5000), "100"),
     "catalogue.failover_after": (_silence, "3s"),

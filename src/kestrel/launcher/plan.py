@@ -13,7 +13,7 @@ from kestrel.launcher.options import Options
 from kestrel.launcher.postgres import CONNECTIONS_PER_PROCESS, CONNECTIONS_PER_VISITOR, Sizing
 from kestrel.launcher.standins import Standin
 from kestrel.model.grid_file import StoreEntry
-from kestrel.model.node import STEWARD
+from kestrel.model.node import API_ROLES, REGISTRAR, STEWARD
 from kestrel.model.stores import StoreKind
 
 
@@ -72,11 +72,12 @@ class Plan(msgspec.Struct, kw_only=True):
         `at_most` is for whoever cannot see the machine: it then has all the cores that it may use.
         """
         daemons = [role for role in self.roles if role != "api"]
-        roles = ["api"] if "api" in self.roles and not cell else []
+        roles = list(API_ROLES) if "api" in self.roles and not cell else []
         if daemons and (self.daemon_cells is None or cell in self.daemon_cells):
             roles += [*daemons, STEWARD] if self.cells else daemons
         cores = self.options["machine.cores"] or (self.most_cores if at_most else self._usable_cores())
-        return {role: self._processes(role, cores) for role in roles}
+        counts = {role: self._processes(role, cores) for role in roles}
+        return {role: count for role, count in counts.items() if count or role != REGISTRAR}
 
     def _usable_cores(self) -> int:
         return min(fitting.cores_here(), self.most_cores) if self.deployed else fitting.cores_here()
@@ -86,7 +87,7 @@ class Plan(msgspec.Struct, kw_only=True):
             return int(given)
         parts = {"api" if each == "api" else "daemons" for each in self.roles}
         cells = set(self.cell_numbers if self.daemon_cells is None else self.daemon_cells) - set(self.directories)
-        sharing = 1 if role == "api" else max(1, len(cells))
+        sharing = 1 if role in API_ROLES else max(1, len(cells))
         return fitting.processes(role, cores, {*parts, "catalogue"} if self._servers else parts, sharing)
 
     @property

@@ -7,9 +7,10 @@ from kestrel.launcher import standins
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.plan import Plan
 from kestrel.launcher.supervisor import Program, kestrel_run
+from kestrel.model.node import API_ROLES
 from kestrel.standin.spec import StandinSpec
 
-URGENT_ROLES = ("api", "evaluator", "mover")  # Somebody is waiting for these.
+URGENT_ROLES = (*API_ROLES, "evaluator", "mover")  # Somebody is waiting for these.
 
 
 def services(plan: Plan, directory: Directory) -> list[Program]:

@@ -14,7 +14,7 @@ from kestrel.launcher.directory import Directory
 from kestrel.launcher.plan import Plan
 from kestrel.launcher.postgres import connected
 from kestrel.launcher.roster import Roster
-from kestrel.model.node import ALL_ROLES
+from kestrel.model.node import LAUNCHED_ROLES
 
 
 async def wait_until_serving(plan: Plan, directory: Directory, names: Collection[str]) -> None:
@@ -22,14 +22,14 @@ async def wait_until_serving(plan: Plan, directory: Directory, names: Collection
     stores = standins.by_process(plan.standins, plan.options)
     while True:
         entries = [entry for entry in Roster.load(directory).entries.values() if entry.name in waiting]
-        cells = {entry.cell for entry in entries if entry.role in ALL_ROLES}
+        cells = {entry.cell for entry in entries if entry.role in LAUNCHED_ROLES}
         working = set[int]().union(*await asyncio.gather(*(_working(plan, directory.at(cell)) for cell in cells)))
         for entry in entries:
             ports = {plan.api_port} if entry.role == "api" else {store.port for store in stores.get(entry.name, [])}
             process = entry.find()
             if (
                 process
-                and (entry.role not in ALL_ROLES or process.pid in working)
+                and (entry.role not in LAUNCHED_ROLES or process.pid in working)
                 and _listens(process, plan.bind, ports)
             ):
                 waiting.remove(entry.name)

@@ -1,6 +1,7 @@
 """What the directory knows a name by, and the rule ids that need no directory."""
 
 import re
+from functools import lru_cache
 from hashlib import blake2b
 from uuid import UUID, uuid4
 
@@ -13,6 +14,7 @@ _VERSION, _CELL = 0xF << 76, 0xFFFF
 _MARKED = 8 << 76  # The version of UUID whose layout is its maker's affair.
 
 
+@lru_cache(maxsize=4096)  # A call needs it several times.
 def key_of(name: Name) -> int:
     """Stored, so it can never change. Names that differ only in their last four digits get neighbouring keys."""
     text = str(name)

@@ -8,6 +8,9 @@ from kestrel.model.errors import InvalidObject
 ROLES = ("api", "evaluator", "mover", "verifier", "expirer", "reaper", "auditor")
 STEWARD = "steward"  # Only a catalogue of several cells has this role.
 ALL_ROLES = (*ROLES, STEWARD)
+REGISTRAR = "registrar"  # An API process that listens on no port. To the catalogue it is one like any other.
+API_ROLES = ("api", REGISTRAR)
+LAUNCHED_ROLES = (*ALL_ROLES, REGISTRAR)
 BACKUP_CLIENT = "kestrel-backup"  # How the connections that copy WAL and bases begin their names. They are no standbys.
 
 

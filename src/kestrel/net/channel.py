@@ -10,6 +10,7 @@ from collections.abc import Callable
 _LENGTH = struct.Struct("!I")
 _CREDENTIALS = struct.Struct("iII")
 _READS_A_TURN = 20
+_TRUNCATED = int(socket.MSG_CTRUNC)  # The flag itself is slow to compare.
 
 
 def is_of_our_user(connection: socket.socket) -> bool:
@@ -23,7 +24,7 @@ class Channel:
         self._loop = asyncio.get_running_loop()
         self._incoming, self._outgoing = bytearray(), bytearray()
         self.sockets: deque[socket.socket] = deque()  # Each is here by the time that its message is.
-        self.open = True
+        self.open, self._behind = True, False
         connection.setblocking(False)
         self._loop.add_reader(connection.fileno(), self._read)
 
@@ -63,8 +64,9 @@ class Channel:
             self._outgoing.clear()
         if self._outgoing:
             self._loop.add_writer(self._connection.fileno(), self._write)
-        else:
+        elif self._behind:
             self._loop.remove_writer(self._connection.fileno())
+        self._behind = bool(self._outgoing)
 
     def _read(self) -> None:
         for _ in range(_READS_A_TURN):
@@ -75,10 +77,12 @@ class Channel:
             except OSError:
                 return self.close()
             self.sockets.extend(socket.socket(fileno=descriptor) for descriptor in descriptors)
-            if not data or flags & socket.MSG_CTRUNC:
+            if not data or flags & _TRUNCATED:
                 return self.close()
             self._incoming += data
             self._deliver(self._incoming)
+            if not (descriptors and self.open):  # A read ends at each message that brings a socket.
+                return None
 
     def _deliver(self, data: bytearray) -> None:
         while len(data) >= _LENGTH.size and len(data) >= (end := _LENGTH.size + _LENGTH.unpack_from(data)[0]):

@@ -1,5 +1,7 @@
 """The processes that serve one address on one machine. Each can have another answer a request for it.
 
+A *front* listens at that address. A *registrar* does not, and has only the requests that fronts hand to it.
+
 The client's socket goes with the request. So whoever does the work asks the kernel whether the client is still there,
 even if the process that read the request is frozen. Only that process reads from the socket or writes to it.
 """
@@ -20,13 +22,14 @@ from typing import cast
 from msgspec import Struct, msgpack
 
 from kestrel.net.channel import Channel, is_of_our_user
+from kestrel.net.errands import Answering, Asking, Begin
 from kestrel.net.listener import is_established
 from kestrel.net.server import IDLE_LIFE, Request, Response
 from kestrel.net.wire import HttpError, Unreachable, Wire
 
 log = logging.getLogger(__name__)
 
-MOST = 128
+MOST, GAP = 512, 32
 BEAT = 0.25  # Silence is counted in beats, so that a pause of our own is not taken for a sibling's.
 SHUNNED_AFTER, GIVEN_UP_AFTER, SEARCH_EVERY = 4, 20, 8
 AWAKE_FOR = 2.0  # Seconds. What a process reads sooner after a pause may be stale, which only it can tell.
@@ -41,6 +44,11 @@ class _Message(Struct, tag=True, array_like=True):
 
 class _Beat(_Message):
     willing: bool = True
+    registrar: bool = False
+
+
+class _Errands(_Message):
+    data: bytes = b""
 
 
 class _Ask(_Message, kw_only=True):
@@ -66,28 +74,39 @@ class _Answer(_Message):
     headers: dict[str, str] = {}
 
 
-_FROM_ASKER = msgpack.Decoder(_Ask | _Gone)
-_FROM_HELPER = msgpack.Decoder(_Beat | _Working | _Answer)
+_FROM_ASKER = msgpack.Decoder(_Ask | _Gone | _Errands)
+_FROM_HELPER = msgpack.Decoder(_Beat | _Working | _Answer | _Errands)
 
 
 class Siblings:
-    def __init__(self, name: str, handler: Handler) -> None:
+    def __init__(self, name: str, handler: Handler, begin: Begin, *, registrar: bool = False) -> None:
+        self._begin, self.registrar = begin, registrar
+        self.has_registrars = False
         self._name, self._handler = blake2b(name.encode(), digest_size=12).hexdigest(), handler
         self._own: int | None = None  # Each has a number, and listens under it.
         self._helpers: dict[int, Helper] = {}
         self._askers: list[_Asker] = []
         self._line: list[Helper | None] = [None]
+        self._fronts: list[Helper | None] = [None]
         self._beaten_at = self._woken_at = -math.inf
 
     def at(self, place: float) -> "Helper | None":
-        """The one that stands so far along their line, from 0 to 1. None if this process should do the work."""
+        """The one that stands so far, from 0 to 1, along the line of registrars, or else of fronts.
+
+        None if this process should do the work.
+        """
         if not self._woken_at + AWAKE_FOR < time.monotonic() < self._beaten_at + AWAKE_FOR:
             return None
         return self._line[int(place * len(self._line)) % len(self._line)]
 
+    def front(self, number: int) -> "Helper | None":
+        """The same one in all of them. None if it is this process."""
+        helper = self._fronts[number % len(self._fronts)]
+        return helper if helper and helper.channel.open else None
+
     @property
     def alone(self) -> bool:
-        return len(self._line) == 1
+        return self._line == [None]
 
     async def run(self) -> None:
         with socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK) as listener:
@@ -123,12 +142,13 @@ class Siblings:
         with suppress(OSError):
             while True:
                 if is_of_our_user(connection := listener.accept()[0]):
-                    self._askers.append(_Asker(connection, self._handler))
+                    self._askers.append(_Asker(connection, self._handler, self._begin))
                 else:
                     connection.close()
 
     def _search(self) -> None:
-        for number in set(range(MOST)) - self._helpers.keys() - {self._own}:
+        highest = max([self._own or 0, *self._helpers]) + len(self._askers)  # Each takes the lowest free number.
+        for number in set(range(min(highest + GAP, MOST))) - self._helpers.keys() - {self._own}:
             with suppress(OSError), socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK) as trial:
                 if not trial.connect_ex(self._address(number)) and is_of_our_user(trial):
                     self._helpers[number] = Helper(trial.dup())
@@ -139,14 +159,19 @@ class Siblings:
         self._beaten_at = now
         self._askers = [asker for asker in self._askers if asker.channel.open or asker.tasks]
         for asker in self._askers:
-            asker.send(_Beat())
+            asker.send(_Beat(registrar=self.registrar))
         for helper in self._helpers.values():
             helper.silent_for += 1
+            if helper.silent_for > SHUNNED_AFTER:
+                helper.errands.give_up()
             if helper.silent_for > GIVEN_UP_AFTER:
                 helper.give_up()
         self._helpers = {number: helper for number, helper in self._helpers.items() if helper.channel.open}
         fit = {n: one for n, one in self._helpers.items() if one.willing and one.silent_for <= SHUNNED_AFTER}
-        self._line = [fit.get(number) for number in sorted({*fit, self._own or 0})]
+        is_registrar = sorted(({n: one.registrar for n, one in fit.items()} | {self._own or 0: self.registrar}).items())
+        registrars = [fit.get(number) for number, registrar in is_registrar if registrar]
+        self._fronts = [fit.get(number) for number, registrar in is_registrar if not registrar] or [None]
+        self._line, self.has_registrars = registrars or self._fronts, bool(registrars)
 
 
 @dataclass(slots=True)
@@ -160,7 +185,8 @@ class Helper:
 
     def __init__(self, connection: socket.socket) -> None:
         self.channel = Channel(connection, self._hear, self.give_up)
-        self.silent_for, self.willing = 0, False
+        self.silent_for, self.willing, self.registrar = 0, False, False
+        self.errands = Asking(lambda data: self.channel.send(msgpack.encode(_Errands(data=data))))
         self._numbers = count(1)
         self._asked: dict[int, _Asked] = {}
 
@@ -185,6 +211,7 @@ class Helper:
 
     def give_up(self) -> None:
         """Its clients' connections are cut, as if it had died with them. So it commits nothing more if it wakes."""
+        self.errands.give_up()
         for asked in self._asked.values():
             if not asked.answer:
                 asked.answer = _Answer()
@@ -211,7 +238,9 @@ class Helper:
     def _hear(self, data: bytes) -> None:
         self.silent_for = 0
         if isinstance(message := _FROM_HELPER.decode(data), _Beat):
-            self.willing = message.willing
+            self.willing, self.registrar = message.willing, message.registrar
+        elif isinstance(message, _Errands):
+            self.errands.hear(message.data)
         elif asked := self._asked.get(message.number):
             if isinstance(message, _Working):
                 asked.request.reassure()
@@ -227,7 +256,8 @@ def _descriptor_of(request: Request) -> int:
 class _Asker:
     """A sibling, as seen by one that helps it."""
 
-    def __init__(self, connection: socket.socket, handler: Handler) -> None:
+    def __init__(self, connection: socket.socket, handler: Handler, begin: Begin) -> None:
+        self._errands = Answering(lambda data: self.send(_Errands(data=data)), begin)
         self.channel, self._handler = Channel(connection, self._hear, self._end), handler
         self.tasks: set[asyncio.Task[None]] = set()
         self._requests: dict[int, Relayed] = {}
@@ -240,6 +270,8 @@ class _Asker:
             self._requests[message.number] = request = Relayed(message, self.channel.sockets.popleft(), self.send)
             self.tasks.add(task := asyncio.create_task(self._answer(message, request), context=contextvars.Context()))
             task.add_done_callback(self.tasks.discard)
+        elif isinstance(message, _Errands):
+            self._errands.hear(message.data)
         elif message.number in self._requests:
             self._requests[message.number].let_go()
 

@@ -57,9 +57,22 @@ class Directory:
         """Where to look first. Nothing is made, or said to be missing, on a hint."""
         return {name: self._hints[name] for name in names if name in self._hints}
 
+    def hint(self, name: Name) -> int | None:
+        return self._hints.get(name)
+
     def forget(self, names: Iterable[Name]) -> None:
         for name in names:
             self._hints.pop(name, None)
+
+    def note(self, homes: Mapping[N, int]) -> None:
+        self._hints.update(homes.items())
+        while len(self._hints) > MOST_HINTS:
+            self._hints.popitem(last=False)
+
+    def keeper_of(self, name: Name) -> int:
+        """The directory cell that has its entry, as far as is known without asking."""
+        cells = self._cells or [id_ for id_, cell in self._grid().cells.items() if cell.directory]
+        return cells[(key_of(name) >> 32) % len(cells)] if cells and str(name).isprintable() else 0
 
     async def ask(self, wishes: Mapping[N, int | None]) -> dict[N, int]:
         """The cell of each name that has one, after claiming it for the cell that is wished, if any. Raises Away."""
@@ -76,9 +89,7 @@ class Directory:
                     raise answer
                 found.update(answer)
         self.forget(wishes)
-        self._hints.update(found.items())
-        while len(self._hints) > MOST_HINTS:
-            self._hints.popitem(last=False)
+        self.note(found)
         return found
 
     async def _ask_one(self, cell: int, share: list[tuple[N, int, int | None]]) -> dict[N, int]:

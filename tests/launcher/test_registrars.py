@@ -1,0 +1,66 @@
+"""A machine's API processes share their work: small writes go to registrars, and each cell's reads to one front."""
+
+from concurrent.futures import ThreadPoolExecutor
+from itertools import count
+
+import psutil
+import psycopg
+import pytest
+
+from tests.support.api import Http
+from tests.support.cluster import Cluster, wait_until
+
+WAITING = """SELECT client_port FROM pg_stat_activity JOIN pg_locks USING (pid)
+    WHERE application_name LIKE 'api@%%' AND NOT granted AND relation = %s::regclass"""
+NUMBERS = count()
+
+
+@pytest.fixture(scope="module", params=[1, 2], ids=["one cell", "two cells"])
+def cluster(request, tmp_path_factory):
+    settings = {"processes.api": 2, "processes.registrar": 1, "cells.births": "together"}
+    folder = tmp_path_factory.mktemp("registrars")
+    with Cluster(folder, settings, grid="[stores.A]\n[stores.B]", cells=request.param) as cluster:
+        cluster.cli("scope", "add", "demo")
+        cluster.cli("quota", "set", "root", "*", "1TB")
+        yield cluster
+
+
+def who_does(cluster, table, *call):
+    """The name of the process that waits for the table on behalf of the call, which has a connection of its own."""
+    http, cell = Http(cluster.url, cluster.ca_file, cluster.client.token()), cluster.cells - 1
+    with ThreadPoolExecutor(1) as thread, psycopg.connect(cluster.url_of(cell)) as holder:
+        holder.execute(f"LOCK TABLE {table}")
+        answer = thread.submit(http.ok, *call)
+        port = wait_until(lambda: cluster.sql(WAITING, [table], cell=cell))[0]["client_port"]
+    answer.result()
+    for row in cluster.processes("api") + cluster.processes("registrar"):
+        if any(one.laddr.port == port for one in psutil.Process(row["pid"]).net_connections()):
+            return row["name"]
+
+
+def upload(cluster, folder):
+    (path := folder / f"file{next(NUMBERS)}").write_text("Some bytes.")
+    cluster.client.upload(path, to="A", dataset=f"demo:of-{path.name}")
+    return path.name
+
+
+def test_a_small_write_is_done_by_the_registrar(cluster):
+    def creator():
+        return who_does(cluster, "dids", "POST", f"/dids/demo/set{next(NUMBERS)}", {"type": "DATASET"})
+
+    wait_until(lambda: creator() == "registrar-1")
+
+
+def test_look_ups_are_read_by_each_front_in_one_cell_and_by_one_front_in_several(cluster, tmp_path):
+    call = "POST", "/replicas/list", {"dids": [{"scope": "demo", "name": upload(cluster, tmp_path)}]}
+    right = [{"api-1", "api-2"}] if cluster.cells == 1 else [{"api-1"}, {"api-2"}]
+    wait_until(lambda: {who_does(cluster, "outages", *call) for _ in range(10)} in right, 200)
+
+
+@pytest.mark.parametrize("fate", ["paused", "held"])
+def test_all_goes_on_without_the_registrar(cluster, tmp_path, fate):
+    with getattr(cluster, fate)("registrar"):
+        name = upload(cluster, tmp_path)
+        cluster.client.wait(cluster.client.add_rule(f"demo:of-{name}", where="B").id, timeout=120)
+    [file] = cluster.client.replicas(f"demo:{name}")
+    assert file.states == {"A": "AVAILABLE", "B": "AVAILABLE"}
