@@ -1550,6 +1550,12 @@ MUTATIONS = {
         "not isinstance(located, Answer)",
         OF_NAMES + "a_process_that_has_not_heard_of_the_cells_finds_them_within_the_call",
     ),
+    "pooled-read-of-newer-grid": Mutation(
+        "api/pooling.py",
+        " and answer[0] <= call.context.db.cell(cell).grid.version",
+        "",
+        "unit/test_pooling.py::test_an_answer_that_may_name_a_store_which_we_do_not_know_is_read_again",
+    ),
     "relayed-hang-up-unseen": skipping(
         "net/siblings.py",
         "not is_established(self._client)",

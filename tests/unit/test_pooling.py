@@ -13,7 +13,9 @@ READ = pooling.pooled("for tests", None)
 
 
 def context_with(version):
-    db = SimpleNamespace(grid=SimpleNamespace(version=version, cells={0: None, 1: None}), cell=lambda _: db)
+    db = SimpleNamespace(
+        grid=SimpleNamespace(version=version, same_since=None, cells={0: None, 1: None}), cell=lambda _: db
+    )
     return SimpleNamespace(db=db, ending=False)
 
 

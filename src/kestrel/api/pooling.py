@@ -24,7 +24,7 @@ _READS: dict[str, Make[Any, Any]] = {}
 
 
 def pooled(name: str, make: Make[Item, Result]) -> Callable[[Call, int, Item], Awaitable[Result]]:
-    """Like `call.shared(make, cell)(item)`, for a read. The result is of no newer grid than the caller's own has."""
+    """Like `call.shared(make, cell)(item)`, for a read. The caller's grid has all that the result's had."""
     assert name not in _READS
     _READS[name] = make
 
@@ -59,4 +59,4 @@ def _answer(context: Context, db: Database, done: asyncio.Future[Any]) -> object
     if error := done.exception():
         outage = type(error) is ServiceUnavailable and not isinstance(error.__cause__, Away)
         return error if outage and not context.ending else None
-    return db.grid.version, done.result()
+    return db.grid.same_since or db.grid.version, done.result()
