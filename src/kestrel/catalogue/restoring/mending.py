@@ -134,7 +134,7 @@ async def _mend(db: Database) -> None:
         await _settle_crossings(db, closed)
         closed = await _closed(db)
         await grid_changes.make(db, restore.outwait_old_tokens, long=True)
-        await stack.enter_async_context(_following(db.url, closed))
+        await stack.enter_async_context(_following(db.url))
         await _pass_used_ids(db)
         await Mender(db, {cell: one.reached for cell, one in closed.items()}).mend_all()
         if any(not cell or db.grid.cells[cell].directory for cell in closed):
@@ -159,15 +159,15 @@ async def _alone(db: Database) -> AsyncIterator[None]:
 
 
 @asynccontextmanager
-async def _following(url: str, closed: Collection[int]) -> AsyncIterator[None]:
-    """The grid may change meanwhile. No crossing reaches a cell that lacks that, and their stewards are shut out."""
+async def _following(url: str) -> AsyncIterator[None]:
+    """The grid may change meanwhile. No crossing reaches a cell that lacks that, and a closed one has no steward."""
 
     async def follow() -> None:
         with opened(url) as db:
             while True:
                 with suppress(ServiceUnavailable):
                     await db.refresh_grid()
-                    await side_by_side(following.keep_up(db.cell(cell)) for cell in closed)
+                    await db.everywhere(following.keep_up)
                 await asyncio.sleep(0.05)
 
     task = asyncio.create_task(follow())
@@ -176,6 +176,8 @@ async def _following(url: str, closed: Collection[int]) -> AsyncIterator[None]:
     finally:
         task.cancel()
         await asyncio.wait([task])
+        if not task.cancelled():
+            task.result()
 
 
 async def _closed(db: Database) -> dict[int, Closure]:
