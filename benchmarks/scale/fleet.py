@@ -24,7 +24,7 @@ from msgspec.structs import replace
 from benchmarks import background
 from benchmarks.mix import clusters, machine, programs, records, staging, trace
 from benchmarks.mix.__main__ import EXISTING, FOLDER, judge_run
-from benchmarks.mix.scenario import SCOPE, Archive, Shape
+from benchmarks.mix.scenario import PARTS, SCOPE, Archive, Shape
 from benchmarks.scale import digest, exchange, outage
 from benchmarks.scale.storm import Storm
 from kestrel.cli.arguments import PAIR
@@ -111,6 +111,7 @@ def main():
 @_hosts("loads", "Machines that send the load.")
 @_hosts("stores", "Machines for stand-ins, which are dealt to them in turn, the busiest first.")
 @click.option("--shape", "sizes", type=PAIR, multiple=True, help="KEY=NUMBER, as in the mix's options: k=40.")
+@click.option("--without", type=click.Choice(PARTS), multiple=True, help="Leave a part of the mix out.")
 @click.option("--set", "settings", type=PAIR, multiple=True, help="KEY=VALUE, for every machine.")
 @click.option("--set-on", "own", type=(str, PAIR), multiple=True, metavar="HOST,... KEY=VALUE", help="For those.")
 @click.option("--load-processes", default=4, help="On each machine of --loads.")
@@ -121,9 +122,9 @@ def main():
 @click.option("--storm", type=int, help="The second of the run at which it begins.")
 @click.option("--failover", type=int, help="The second of the run at which the primary's machine is killed.")
 @click.option("--failing-cell", default=0, help="The cell whose primary that is.")
-def describe(site, sizes, settings, own, store_processes, in_flight, **given):
+def describe(site, sizes, without, settings, own, store_processes, in_flight, **given):
     """Write SITE, a folder with all that the machines need. Write it again for another run on the same catalogue."""
-    fleet = Fleet(msgspec.convert(dict(sizes), Shape, strict=False), **given)
+    fleet = Fleet(msgspec.convert(dict(sizes, without=without), Shape, strict=False), **given)
     if fleet.failover and [len(nodes) for nodes in fleet.catalogues[fleet.failing_cell :][:1]] != [3]:
         raise click.UsageError("--failover needs a --failing-cell that has three machines.")
     site.mkdir(parents=True, exist_ok=True)
