@@ -11,6 +11,7 @@ import pytest
 from kestrel.catalogue.cells import census
 from kestrel.catalogue.lifecycle import spread_uploads, uploads
 from kestrel.catalogue.names import homes, loads
+from kestrel.catalogue.parts import following, spreading
 from kestrel.catalogue.queues import workers
 from kestrel.catalogue.views import machines
 from kestrel.decisions import births
@@ -99,3 +100,23 @@ async def test_uploads_that_miss_one_part_share_a_crossing(world, report, monkey
     wanted = [uploads.Upload(did(name), 1, 1, "A", world.author, did("d")) for name in "efghi"]
     opened = await asyncio.gather(*(spread_uploads.start(world.db, [one]) for one in wanted))
     assert {home_of(one.file.id) for [one] in opened} == {2} and len(changes) == 1
+
+
+async def test_processes_that_miss_one_part_take_its_gate_once_and_touch_no_other_part(world, report, monkeypatch):
+    id_, listed, follow, followed = world.ids["d"], spreading._list, following._follow_own, []
+    home, old, new = world.db.cell(1), 0, 2
+    await home.run(partial(spreading.spread, ids=[id_], cell=old))
+    arrived = []
+
+    async def once_all_wait(tx, ids, cell):
+        arrived.extend(ids)
+        waiting = """SELECT count(*) FROM pg_locks JOIN pg_database d ON d.oid = database
+            WHERE NOT granted AND datname = current_database()"""
+        while ids and len(arrived) + await tx.value(waiting) < 3:
+            await asyncio.sleep(0.01)
+        return await listed(tx, ids, cell)
+
+    monkeypatch.setattr(spreading, "_list", once_all_wait)
+    monkeypatch.setattr(following, "_follow_own", lambda *pair: followed.append(pair[1].grid.cell) or follow(*pair))
+    await asyncio.gather(*(home.run(partial(spread_uploads._spread_once, id_=id_, cell=new)) for _ in range(3)))
+    assert followed == [new]

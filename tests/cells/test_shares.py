@@ -51,7 +51,8 @@ async def test_movers_of_three_cells_keep_to_fewer_slots_than_that(world, monkey
     assert len(seen) >= 24 and max(seen) <= slots
 
 
-async def test_reapers_of_three_cells_share_one_limit(world, monkeypatch):
+@pytest.mark.parametrize(("max_inbound", "limit"), [(200, 2), (600, 6)])
+async def test_reapers_of_three_cells_share_one_limit(world, monkeypatch, max_inbound, limit):
     monkeypatch.setattr(reaper, "IN_FLIGHT", 2)
     await datasets(world)
     for cell in range(3):
@@ -61,13 +62,16 @@ async def test_reapers_of_three_cells_share_one_limit(world, monkeypatch):
         for rig in world.rigs:
             for n in range(8):
                 await rig.until_on_disk(f"f{rig.db.grid.cell}{n}", {"A", "B"})
-    await change_store(world.rigs[0], "B", fresh_sums=True)
+    await change_store(world.rigs[0], "B", fresh_sums=True, max_inbound=max_inbound)
+    turn, wholes = holding.Turns.turn, set()
+    monkeypatch.setattr(holding.Turns, "turn", lambda *given: wholes.add(given[-1]) or turn(*given))
+    await change_store(world.rigs[0], "A", max_inbound=max_inbound)
     seen = watch(monkeypatch, reaper.Reaper, "_carry_out")
     async with running(world, mover, reaper):
         for rig in world.rigs:
             for n in range(8):
                 await rig.until_on_disk(f"f{rig.db.grid.cell}{n}", {"B"})
-    assert len(seen) >= 24 and max(seen) <= 2
+    assert len(seen) >= 24 and max(seen) <= limit and wholes == {limit}
 
 
 @pytest.fixture

@@ -8,6 +8,7 @@ from functools import partial
 from weakref import WeakValueDictionary
 
 from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.catalogue.lifecycle import spread_collections, uploads
 from kestrel.catalogue.lifecycle.uploads import Opening, Upload
 from kestrel.catalogue.names import dids, homes
@@ -69,13 +70,20 @@ async def _give_part(db: Database, id_: int, cell: int) -> None:
     async with shared.turn:
         if not shared.done:
             try:
-                await spread_collections.change(db, id_, partial(spreading.spread, ids=[id_], cell=cell))
+                await spread_collections.change(db, id_, partial(_spread_once, id_=id_, cell=cell))
             except KestrelError as failure:
                 shared.failure = failure
             shared.done = True
             del _under_way[db, id_, cell]
     if shared.failure:
         raise shared.failure
+
+
+async def _spread_once(tx: Tx, id_: int, cell: int) -> None:
+    """Other processes wait for the first and find the part made. Else each would hold up the dataset in its turn."""
+    if not await tx.try_lock(Gate.SPREADING, key := hash((id_, cell)) & 0x7FFFFFFF):
+        await tx.lock(Gate.SPREADING, [key], shared=True)
+    await spreading.spread(tx, [id_], cell)
 
 
 def birth(upload: Upload) -> Birth:

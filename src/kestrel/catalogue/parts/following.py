@@ -27,15 +27,15 @@ async def send(tx: Tx) -> None:
     await follow(tx, set[int]().union(*changed.values()))
 
 
-async def follow(tx: Tx, ids: Collection[int]) -> None:
-    """For collections of any homes. It also makes their new parts, and mends those that are behind."""
+async def follow(tx: Tx, ids: Collection[int], only: int | None = None) -> None:
+    """For collections of any homes. It also makes new parts, and mends those that are behind. `only` is one cell."""
     assert tx.crossing
     tx.crossing.subjects.update(ids)
     homes, pairs = await parts.by_home(tx, ids, int), []
     for home, own in homes.items():
         await home.lock(Gate.FOLLOWING, own)  # Or a part would get a reading that lacks another's change.
         by_cell = defaultdict(list)
-        for id_, cell in await home.rows(parts.LISTED, own):
+        for id_, cell in (row for row in await home.rows(parts.LISTED, own) if only in (None, row[1])):
             by_cell[cell].append(id_)
         pairs += [(home, await tx.at(cell), by_cell[cell]) for cell in sorted(by_cell)]
     written = {part for _, part, _ in pairs}

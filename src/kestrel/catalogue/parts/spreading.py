@@ -38,7 +38,7 @@ async def spread(tx: Tx, ids: Collection[int], cell: int) -> None:
             added.update(parents)
             above.update(*parents.values())
         level = above
-    await following.follow(tx, added)
+    await following.follow(tx, added, only=cell)  # The guard sees to whatever has changed for the others.
 
 
 async def _uncommitted(target: Tx, ids: set[int]) -> set[int]:
