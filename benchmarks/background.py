@@ -13,7 +13,7 @@ import os
 import time
 import uuid
 from collections import defaultdict
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import asynccontextmanager, closing
 from datetime import UTC, datetime, timedelta
 from functools import partial
@@ -132,7 +132,8 @@ def load(database_url, scope, datasets, *, container=None, jobs=None, home=None,
     with ProcessPoolExecutor(jobs, multiprocessing.get_context("spawn")) as pool:
         list(pool.map(partial(_write, database_url, parent), _chunks((each, None) for each in spread)))
         list(pool.map(partial(_write, database_url, parent), chunks))
-        list(pool.map(vacuum, *zip(*product([*COLUMNS, "counters", "store_files"], filled), strict=True)))
+    with ThreadPoolExecutor(max(jobs, 2 * len(filled))) as threads:
+        list(threads.map(vacuum, *zip(*product([*COLUMNS, "counters", "store_files"], filled), strict=True)))
     return loaded
 
 

@@ -30,8 +30,10 @@ def count(url):
 
 
 def between(before, after):
+    """What has been restarted meanwhile counts as nothing."""
     return {
-        cell: {key: totals[key] - before[cell][0][key] for key in totals.keys() & before[cell][0].keys()} | levels
+        cell: {key: max(0, totals[key] - before[cell][0][key]) for key in totals.keys() & before[cell][0].keys()}
+        | levels
         for cell, (totals, levels) in after.items()
     }
 
