@@ -36,6 +36,8 @@ def write_cluster_file(folder, layout, settings, ports, *, timed):
         part, _, cell = group.partition(" ")
         lines += ["[[machines]]", f"hosts = {json.dumps(hosts)}", f"runs = {json.dumps(RUNS.get(part, [part]))}"]
         lines += [f"cells = [{cell}]"] * bool(cell)
+        if part == "services" and len(cells_of(layout)) > 1 and "processes.api" not in settings:
+            lines += ["settings = { processes.api = 2, processes.registrar = 1 }"]
     folder.mkdir(parents=True, exist_ok=True)
     (folder / "grid.toml").write_text("\n".join(grid))
     (folder / "cluster.toml").write_text("\n".join(lines))

@@ -41,6 +41,7 @@ from tests.support.nodes import Nodes
 
 REJOIN_SECONDS = 180
 _OF_A_NODE = ["catalogue", "patroni", "etcd", "watchdog"]
+_OF_THE_API = ["api", "registrar"]
 
 
 @contextmanager
@@ -167,8 +168,8 @@ class Inflicter:
         if fault.kind in (*STORE_MODES, BARE):
             store = pick(self._machine.stores)
             return self._machine.faulty(store, "down" if fault.kind == "refuse" else fault.kind), store
-        whole = {"catalogue machine": _OF_A_NODE, "service machine": ["api", *DAEMONS, "steward"]}
-        roles = whole.get(fault.part) or ["catalogue" if fault.part == "postgres" else fault.part]
+        whole = {"catalogue machine": _OF_A_NODE, "service machine": [*_OF_THE_API, *DAEMONS, "steward"]}
+        roles = whole.get(fault.part) or {"postgres": ["catalogue"], "api": _OF_THE_API}.get(fault.part, [fault.part])
         if not (rows := [row for row in rows if row["role"] in roles]):
             return None
         rows = rows if fault.part in whole else [pick(rows)]

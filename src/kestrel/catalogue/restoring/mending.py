@@ -164,7 +164,7 @@ async def _following(url: str) -> AsyncIterator[None]:
 
     async def follow() -> None:
         with opened(url) as db:
-            while True:
+            while not task.cancelling():
                 with suppress(ServiceUnavailable):
                     await db.refresh_grid()
                     await db.everywhere(following.keep_up)
