@@ -10,6 +10,7 @@ from typing import TypeVar
 
 from kestrel.catalogue.cells import following
 from kestrel.catalogue.db import database
+from kestrel.catalogue.db.connections import BORROWER
 from kestrel.catalogue.db.database import Database, Work
 from kestrel.catalogue.db.transaction import Retry, Tx
 from kestrel.model.errors import ServiceUnavailable
@@ -71,8 +72,9 @@ async def _reaches(first: Database, cell: int, wanted: int) -> bool:
                 with suppress(ServiceUnavailable):
                     await following.catch_up(first.cell(cell), first, wanted)
                     return True
-                if not first.cell(cell).silent:
+                if BORROWER.get() or not first.cell(cell).silent:  # A call has waited for as long as its client likes.
                     break
+                await asyncio.sleep(0.1)
     return False
 
 
