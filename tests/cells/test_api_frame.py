@@ -144,6 +144,13 @@ def test_a_silent_cell_is_named_and_stops_no_call_that_shares_a_batch_with_one_t
     assert (noted(urls, "local"), noted(urls, "crossing")) == ([0, 20, 0], [0, 0, 0])
 
 
+def test_a_change_to_the_grid_names_a_silent_cell_and_the_process_goes_on(root, urls):
+    with closed(root, urls, 2):
+        assert "has not reached cell 2" in root("POST", "/accounts/di", {}).text
+        assert root.ok("POST", "/each", [[1, "meanwhile"]]) == [1]
+    assert root("POST", "/accounts/ed", {}).ok
+
+
 def test_a_client_that_would_give_up_waits_for_the_cell(root, urls):
     with ThreadPoolExecutor(1) as thread:
         with closed(root, urls, 2):
