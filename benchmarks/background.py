@@ -16,7 +16,7 @@ from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import asynccontextmanager, closing
 from datetime import UTC, datetime, timedelta
-from functools import partial
+from functools import cache, partial
 from itertools import cycle, product, zip_longest
 from pathlib import Path
 from typing import NamedTuple
@@ -365,7 +365,17 @@ def _write(database_url, parent, chunk):
             rows.add_files(loaded, born, piece)
         else:
             rows.add_dataset(loaded, born, parent)
-    asyncio.run(_with_catalogue(database_url, rows.write, _cell_of(*chunk[0])))
+    runner, db = _writer(database_url)
+    runner.run(rows.write(db, _cell_of(*chunk[0])))
+
+
+@cache
+def _writer(database_url):
+    """One for each process of the pool. Dozens of cells would keep cell 0 busy with new connections alone."""
+    runner, db = asyncio.Runner(), Database(database_url)
+    db.send = following.send
+    runner.run(db.refresh_grid())
+    return runner, db
 
 
 def vacuum(table, database_url):

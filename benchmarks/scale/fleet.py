@@ -299,7 +299,7 @@ def _lead(fleet, cluster):
         waits = threads.map(partial(digest.waits, cluster, start + window.start, start + window.stop), sampled)
     _await_all(fleet.loads, shared, "machine", 120)
     exchange.publish(shared / "quiet", b"quiet")
-    _await_all(fleet.hosts, shared, "machine", 120)
+    _await_all(fleet.hosts, shared, "machine", 900)  # The stores read back all that they were sent.
     hosts = dict.fromkeys([*fleet.loads, *fleet.hosts])  # The judge goes by the first one's clock.
     machines = {host: records.read(records.Machine, shared / f"{host}.machine") for host in hosts}
     try:
