@@ -99,17 +99,18 @@ async def hold(pool, number):
             await stack.enter_async_context(pool.borrow(60))
 
 
-async def test_idle_connections_end_and_the_last_one_last(cells, visitor, monkeypatch):
-    monkeypatch.setattr(connections, "OTHERS_LINGER", 0)
+async def test_idle_connections_end_and_the_first_one_last(cells, visitor, monkeypatch):
+    monkeypatch.setattr(connections, "FURTHER_LINGERS", 0)
+    monkeypatch.setattr(connections, "BUSY", 0)
     monkeypatch.setattr(connections, "CROWDED", 1)
     await hold(visitor.db.cell(1).pool, 3)
     await connected(cells[1], 1)
-    monkeypatch.setattr(connections, "LAST_LINGERS", 0)
+    monkeypatch.setattr(connections, "LINGERS", 0)
     await connected(cells[1], 0)
 
 
 async def test_a_crowded_cell_keeps_no_idle_visitor_and_a_full_one_only_admits_its_own(cells, visitor, monkeypatch):
-    monkeypatch.setattr(connections, "LAST_LINGERS", 3600)
+    monkeypatch.setattr(connections, "LINGERS", 3600)
     monkeypatch.setattr(connections, "CROWDED", 0)
     await hold(pool := visitor.db.cell(1).pool, 2)
     await connected(cells[1], 0)

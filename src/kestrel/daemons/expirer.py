@@ -93,7 +93,7 @@ async def main(context: Context) -> None:
 
     def repeated(step: Step) -> Coroutine[Any, Any, None]:
         wake = context.wakeups.listen(rules.EXPIRY_QUEUE) if step is EXPIRING else None
-        return poll(partial(steps.attempt, context.db, step), every=0.5, woken_by=wake)
+        return poll(partial(steps.attempt, context.db, step), every=0.5, woken_by=wake, slackens=not wake)
 
     await together(
         *map(repeated, STEPS),

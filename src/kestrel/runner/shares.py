@@ -7,7 +7,6 @@ import time
 from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
-from functools import partial
 
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.queues import shares
@@ -51,7 +50,7 @@ class Shares:
             need, (has, since) = present.get(key, Need(whole, 0, 0)), self._since.get(key, (False, now))
             waited = round(since - now - 0.01 if has else now - since, 2)
             needs[key] = need._replace(held=max(need.held, self._granted.get(key, 0)), waited=waited)
-        self._granted = await self._db.cell(0).run(partial(shares.renew, holder=self._holder, needs=needs))
+        self._granted = await shares.exchange(self._db.cell(0), self._holder, needs)
         self._asked_at, self.listed = now, bool(needs)
 
 

@@ -14,7 +14,7 @@ import asyncpg
 from kestrel.catalogue.db import verdicts
 from kestrel.catalogue.db.directory import Directory
 from kestrel.catalogue.db.fences import require_replicated
-from kestrel.catalogue.db.transaction import Retry, Tx
+from kestrel.catalogue.db.transaction import Retry, Tx, side_by_side
 from kestrel.catalogue.db.verdicts import Branch, Verdict
 
 # No server sees a deadlock between cells, so no wait is long. And one cell is idle while the work is in another.
@@ -32,6 +32,7 @@ class Crossing:
         self.others: dict[int, Tx] = {}
         self.subjects: set[int] = set()  # Its collections and calls: see `Database.finish_crossings`.
         self.counted: set[int] = set()  # The accounts whose use it reads in all cells: see `Uncounted`.
+        self.sending = False  # See `Tx.expect_parts`.
         self._has_grown = False
         self._id = uuid4()
         self._prepared: set[int] = set()
@@ -61,8 +62,7 @@ class Crossing:
 
     async def prepare(self) -> None:
         """From here on the leader's commit decides."""
-        for tx in self.others.values():
-            await tx.flush()
+        await side_by_side(tx.flush() for tx in self.others.values())
         if any(subject > 0 for subject in self.subjects):
             await self._level_serials()
         await self.leader.execute(verdicts.WRITE, self._id, list(self.others), list(self.subjects))
@@ -71,7 +71,8 @@ class Crossing:
 
     async def _level_serials(self) -> None:
         """An order that it has copied to a cell must be older than whatever that cell numbers from now on."""
-        serials = {tx: await tx.value("SELECT next_serial()") for tx in self.members}
+        drawn = await side_by_side(tx.value("SELECT next_serial()") for tx in self.members)
+        serials = dict(zip(self.members, drawn, strict=True))
         highest = max(serials.values())
         if any(serial >> 32 != highest >> 32 for serial in serials.values()):
             raise Retry("the grid has changed meanwhile")

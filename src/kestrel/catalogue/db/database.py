@@ -48,7 +48,10 @@ CUT_OFF_AFTER = 3.0  # The same, while the cell's steward says that it commits.
 READ_PATIENCE = 3.0  # How long a read waits for a cell that is known to be silent.
 # These share a message with BEGIN or COMMIT. Such a message is not prepared, so each would else be planned every time.
 PREPARED = """PREPARE fence AS {fence}; PREPARE grid_is (bigint) AS SELECT FROM grid_version WHERE version = $1;
-    PREPARE confirm (text) AS SELECT confirm_charges(convert_from(decode($1, 'hex'), 'UTF8')::jsonb)"""
+    PREPARE confirm (text) AS SELECT confirm_charges(convert_from(decode($1, 'hex'), 'UTF8')::jsonb);
+    PREPARE confirm_in_cell (text, text, text) AS SELECT confirm_allowances(
+        convert_from(decode($1, 'hex'), 'UTF8')::jsonb, convert_from(decode($2, 'hex'), 'UTF8')::jsonb,
+        convert_from(decode($3, 'hex'), 'UTF8')::jsonb)"""
 # For work that reads whole tables or filters in ways that only the planner can judge.
 UNPINNED = """SET transaction_timeout = 0; BEGIN {}; SET LOCAL idle_in_transaction_session_timeout = '60s';
     SET LOCAL tcp_user_timeout = '60s'; SET LOCAL plan_cache_mode = force_custom_plan; SET LOCAL enable_seqscan = on;
@@ -342,7 +345,7 @@ class Database:
                         crossing.counted, began = needs.counted, time.monotonic()
                     try:
                         outcome = await work(tx)
-                        if crossing and (needs.sending or crossing.others):
+                        if crossing and (needs.sending or crossing.sending or crossing.others):
                             await self.send(tx)
                         if crossing and (needs.borrowing or time.monotonic() - began > CHEAP_TO_REPEAT):
                             await allowances.cover(tx)

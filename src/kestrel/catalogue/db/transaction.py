@@ -91,6 +91,7 @@ class Across(Protocol):
     subjects: set[int]
     directory: "Directory"
     counted: set[int]
+    sending: bool
 
     @property
     def members(self) -> list["Tx"]: ...
@@ -128,12 +129,22 @@ class Tx:
             raise RuntimeError(f"This work is in cell {self.grid.cell}, and cannot reach cell {cell}.")
         return await self.crossing.at(cell)
 
+    def expect_parts(self) -> None:
+        """A hint that this work may change what parts have to follow. Without it, such work runs twice."""
+        if self.crossing:
+            self.crossing.sending = True
+
     async def everywhere(self) -> list["Tx"]:
         """This transaction in each cell, in their order."""
         return await self.at_each(self.grid.cells) or [self]
 
     async def at_each(self, cells: Iterable[int]) -> list["Tx"]:
         return await side_by_side(map(self.at, cells)) if self.grid.cells else []
+
+    async def glance(self, cell: int, work: Callable[["Tx"], Awaitable[T]]) -> T:
+        """A read of another cell, which does not join this transaction."""
+        assert self._glance
+        return await self._glance(cell, work)
 
     async def elsewhere(
         self, work: Callable[["Tx"], Awaitable[T]], *, leaving_out_silent: bool = False
@@ -143,11 +154,10 @@ class Tx:
         answers: dict[int, T] = {}
 
         async def ask(cell: int) -> None:
-            assert self._glance
             if cell in members:
                 await members[cell].flush()
             try:
-                answers[cell] = await (work(members[cell]) if cell in members else self._glance(cell, work))
+                answers[cell] = await (work(members[cell]) if cell in members else self.glance(cell, work))
             except Away:
                 if not leaving_out_silent:
                     raise
@@ -266,8 +276,7 @@ class Tx:
         """SQL that is sent with the commit, and so can have no parameters. As hexadecimal, users' text stays text."""
         if self.grid.cells and (grown := self.spending.grown()):
             facts = (msgspec.json.encode(one).hex() for one in (grown, self.spending.claimed(), self.spending.limits))
-            decoded = (f"convert_from(decode('{one}', 'hex'), 'UTF8')::jsonb" for one in facts)
-            return f"SELECT confirm_allowances({', '.join(decoded)})"
+            return "EXECUTE confirm_in_cell('{}', '{}', '{}')".format(*facts)
         if not self.charges:
             return ""
         spelt = msgspec.json.encode([one | {"added": self.added[one["account"]]} for one in self.charges]).hex()

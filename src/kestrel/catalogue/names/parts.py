@@ -95,6 +95,13 @@ async def of(tx: Tx, id_: int) -> list[Tx]:
     return list(await of_each(tx, [id_]))
 
 
+async def elsewhere(tx: Tx, ids: Collection[int]) -> dict[int, list[int]]:
+    """At their home: those that each other cell has a part of. Until the commit, the home sends them nothing more."""
+    others = await listed(tx, ids)
+    await tx.lock(Gate.FOLLOWING, others, shared=True)
+    return {cell: own for cell, own in _by_cell(others, others).items() if cell != tx.grid.cell}
+
+
 async def at_rest(tx: Tx, ids: Collection[int]) -> dict[Tx, list[int]]:
     """Like `of_each`, and until the commit each part has all that its home has committed, and gets no more."""
     found = await of_each(tx, ids)

@@ -7,7 +7,7 @@ from collections import defaultdict
 from collections.abc import Collection
 
 from kestrel.catalogue.db.statements import statements_beside
-from kestrel.catalogue.db.transaction import Gate, Tx
+from kestrel.catalogue.db.transaction import Gate, Tx, side_by_side
 from kestrel.catalogue.erasure import erasing
 from kestrel.catalogue.names import parts
 from kestrel.catalogue.parts import rows
@@ -23,8 +23,8 @@ DECISIVE = "account", "clauses", "grouping", "weight", "stores"  # For a rule's 
 async def send(tx: Tx) -> None:
     """Has the parts follow whatever this transaction has changed, in any cell. It is `Database.send`."""
     assert tx.crossing
-    changed = {home: ids for home in tx.crossing.members if (ids := await home.column(SQL.take_unsent))}
-    await follow(tx, set[int]().union(*changed.values()))
+    changed = await side_by_side(home.column(SQL.take_unsent) for home in tx.crossing.members)
+    await follow(tx, set[int]().union(*changed))
 
 
 async def follow(tx: Tx, ids: Collection[int], only: int | None = None) -> None:
@@ -37,16 +37,15 @@ async def follow(tx: Tx, ids: Collection[int], only: int | None = None) -> None:
         by_cell = defaultdict(list)
         for id_, cell in (row for row in await home.rows(parts.LISTED, own) if only in (None, row[1])):
             by_cell[cell].append(id_)
-        pairs += [(home, await tx.at(cell), by_cell[cell]) for cell in sorted(by_cell)]
-    written = {part for _, part, _ in pairs}
-    for part in written:
-        await part.execute(SQL.set_following, "on")
+        known = rows.Readings()
+        pairs += [(home, part, by_cell[part.grid.cell], known) for part in await tx.at_each(sorted(by_cell))]
+    written = {part for _, part, _, _ in pairs}
+    await side_by_side(part.execute(SQL.set_following, "on") for part in written)
     for pair in pairs:
         await _follow_own(*pair)
     for pair in pairs:  # These rows name containers and their rules, which may only just have come from other homes.
         await _follow_upward(*pair)
-    for part in written:
-        await part.execute(SQL.set_following, "off")
+    await side_by_side(part.execute(SQL.set_following, "off") for part in written)
     for home, own in homes.items():
         await home.execute(SQL.forget_erased, own)
 
@@ -64,10 +63,10 @@ async def take_upward(source: Tx, home: Tx, ids: list[int]) -> None:
     await home.execute(SQL.set_following, "off")
 
 
-async def _follow_own(home: Tx, part: Tx, ids: list[int]) -> None:
+async def _follow_own(home: Tx, part: Tx, ids: list[int], known: rows.Readings | None = None) -> None:
     await part.lock(Gate.FOLLOWING, ids)
     tables = rows.DIDS, rows.COLLECTIONS, rows.ERASURES, rows.RULES, rows.CLASHES
-    names, status, erasures, stated, clashes = await rows.differences(home, part, tables, ids)
+    names, status, erasures, stated, clashes = await rows.differences(home, part, tables, ids, known)
     # Nothing joins or leaves a part that is closed, or whose window has opened, by rows that it has yet to commit.
     shut = {row["id"] for row in (*names.differing(["state"]), *status.differing())}
     shut.update(row["did"] for row in erasures.differing(["stage"]) if row["stage"] == "window")
@@ -106,8 +105,8 @@ async def _put_rules(home: Tx, part: Tx, stated: Difference) -> None:
     await pending.add_walks(part, (Walk(row["did"], id_) for id_, row in walked.items()))
 
 
-async def _follow_upward(home: Tx, part: Tx, ids: list[int]) -> None:
-    [links] = await rows.differences(home, part, [rows.LINKS], ids)
+async def _follow_upward(home: Tx, part: Tx, ids: list[int], known: rows.Readings | None = None) -> None:
+    links, placements = await rows.differences(home, part, [rows.LINKS, rows.PLACEMENTS], ids, known)
     if new := links.new:
         # A container that is erased here may still have links where that has yet to commit.
         await part.lock(Gate.COLLECTION, (row["parent"] for row in new), shared=True)
@@ -120,7 +119,8 @@ async def _follow_upward(home: Tx, part: Tx, ids: list[int]) -> None:
         await rows.drop(part, rows.LINKS, gone)
         await pending.add_walks(part, (Walk(child, releasing=True) for child in {row["child"] for row in gone}))
         windows.note_release(part, {row["child"] for row in gone})
-    [placements] = await rows.differences(home, part, [rows.PLACEMENTS], ids)
+    if links.new or links.gone:  # Other rules are above it now.
+        [placements] = await rows.differences(home, part, [rows.PLACEMENTS], ids)
     await rows.drop(part, rows.PLACEMENTS, (row for row in placements.gone if parts.is_home(home, row["dataset"])))
     await rows.put(part, rows.PLACEMENTS, placed := placements.differing(["stores"]))
     await pending.add_walks(part, (Walk(row["dataset"], row["rule"]) for row in placed))

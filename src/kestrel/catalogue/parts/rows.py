@@ -6,6 +6,7 @@ from functools import cache
 from typing import Any, NamedTuple
 
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.net.clock import steady
 
 Row = dict[str, Any]  # As JSON.
 Rows = dict[tuple[int, ...], Row]  # By key.
@@ -97,9 +98,19 @@ class Difference(NamedTuple):
         return [row for key, row in self.home.items() if not (key in self.part and same(row, self.part[key]))]
 
 
-async def differences(home: Tx, part: Tx, tables: Sequence[Table], ids: Collection[int]) -> list[Difference]:
-    [(ours, *wanted)] = await home.rows(_reading(tuple(tables)), list(ids))
-    [(theirs, *had)] = await part.rows(_reading(tuple(tables)), list(ids))
+Readings = dict[object, tuple[float, Any]]  # Of one home, while nothing changes there. Each says when it was made.
+
+
+async def differences(
+    home: Tx, part: Tx, tables: Sequence[Table], ids: Collection[int], known: Readings | None = None
+) -> list[Difference]:
+    known, statement = {} if known is None else known, _reading(tuple(tables))
+    if (key := (statement, *ids)) not in known:
+        found = await home.row(statement, list(ids))
+        known[key] = steady(), found
+    read_at, (ours, *wanted) = known[key]
+    ours += timedelta(seconds=steady() - read_at)
+    [(theirs, *had)] = await part.rows(statement, list(ids))
     return [
         Difference(table, _by_key(table, one, theirs - ours), _by_key(table, other, timedelta()))
         for table, one, other in zip(tables, wanted, had, strict=True)

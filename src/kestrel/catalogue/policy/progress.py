@@ -3,11 +3,13 @@
 import json
 from collections import defaultdict
 from collections.abc import Collection, Mapping
+from functools import partial
+from itertools import chain
 
 import asyncpg
 
 from kestrel.catalogue.db.statements import statements_beside
-from kestrel.catalogue.db.transaction import Gate, Retry, Tx
+from kestrel.catalogue.db.transaction import Gate, Retry, Tx, side_by_side
 from kestrel.catalogue.names import parts
 from kestrel.catalogue.policy import drift, moves, piecemeal, rule_rows
 from kestrel.catalogue.policy.buffers import NOT_ARCHIVED
@@ -53,19 +55,32 @@ async def here(tx: Tx, rules: Collection[int], *, deep: bool = True) -> dict[int
     return {row["id"]: progress for row, progress in await _read(tx, rules, deep=deep) if not row["ended"]}
 
 
-async def _whole(tx: Tx, rules: Collection[int]) -> list[tuple[asyncpg.Record, Progress]]:
-    """Each rule's row here. For those that were born here, the progress is that of all their parts."""
+async def _whole(tx: Tx, rules: Collection[int], *, news: bool = False) -> list[tuple[asyncpg.Record, Progress]]:
+    """Each rule's row here. For those that were born here, the progress is that of all their parts.
+
+    Mere `news` needs no crossing, since a part that changes after it was read stirs the rule again. A move's end does.
+    """
     if not tx.grid.cells:
         return await _read(tx, rules)
-    on = dict(map(tuple, await tx.rows(SQL.dids, [id_ for id_ in rules if parts.is_home(tx, id_)])))
+    born = await tx.rows(SQL.dids, [id_ for id_ in rules if parts.is_home(tx, id_)])
     others: dict[int, list[Progress]] = defaultdict(list)
-    for part, dids in (await parts.at_rest(tx, set(on.values()))).items():
-        if part is not tx:
-            has = set(dids)
-            ids = [id_ for id_, did in on.items() if did in has]
-            found = await here(part, ids)
-            for id_ in ids:
-                others[id_].append(found.get(id_, NOT_THERE))
+
+    async def look(part: Tx, dids: set[int]) -> dict[int, Progress]:
+        await part.lock(Gate.FOLLOWING, () if part.crossing else dids, shared=True)
+        found = await here(part, ids := [id_ for id_, did, _ in born if did in dids])
+        return {id_: found.get(id_, NOT_THERE) for id_ in ids}
+
+    on = {did for _, did, _ in born}
+    cells = await parts.elsewhere(tx, on) if news else {}
+    if cells:  # Again, now that no move can begin.
+        born = await tx.rows(SQL.dids, [id_ for id_, _, _ in born])
+    if news and not any(moved for _, _, moved in born):
+        seen = await side_by_side(tx.glance(cell, partial(look, dids=set(own))) for cell, own in cells.items())
+    else:
+        each = await parts.at_rest(tx, on)
+        seen = await side_by_side(look(part, set(own)) for part, own in each.items() if part is not tx)
+    for id_, progress in chain.from_iterable(one.items() for one in seen):
+        others[id_].append(progress)
     return [(row, summed(progress, *others[row["id"]])) for row, progress in await _read(tx, rules)]
 
 
@@ -148,7 +163,7 @@ async def announce(tx: Tx, limit: int, share: Share = WHOLE) -> bool:
 
 async def _announce(tx: Tx, ids: list[int]) -> None:
     changed, finished, walked, arrived = [], [], [], {}
-    for row, progress in await _whole(tx, ids):
+    for row, progress in await _whole(tx, ids, news=True):
         if row["ended"]:
             if not row["walking"] and not any(files for _, files, _ in row["locks"]):
                 finished.append(row["id"])

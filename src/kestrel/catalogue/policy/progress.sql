@@ -38,7 +38,7 @@ FROM rules r,
 WHERE r.id = ANY($1::bigint[]);
 
 -- name: dids
-SELECT id, did FROM rules WHERE id = ANY($1::bigint[]) AND ended IS NOT TRUE;
+SELECT id, did, moves IS NOT NULL FROM rules WHERE id = ANY($1::bigint[]) AND ended IS NOT TRUE;
 
 -- name: oldest_stirred
 SELECT id, CASE WHEN collection IS NULL THEN rules ELSE ARRAY(

@@ -134,6 +134,10 @@ async def add(
     spread: set[int] = set()
     if briefly and tx.grid.cells:  # Or all the batch would cross, and wait for any cell that one of them needs.
         spread = await parts.spread_among(tx, [one.id for one in targets.values() if one.kind is not DidKind.FILE])
+        if all(key[1] in spread for key in keys):
+            return [Lengthy("It has parts in other cells.") for _ in requests]
+    else:
+        tx.expect_parts()
     containers = [one.id for one in targets.values() if one.kind is DidKind.CONTAINER and one.id not in spread]
     widths = await planning.widths(tx, containers, most := planning.MANY_UNITS if briefly else planning.MOST_UNITS)
     too_wide = {id_ for id_, width in widths.items() if width > most} | spread
@@ -439,6 +443,7 @@ async def end(tx: Tx, ids: Collection[int], event: str | None, actor: str | None
     """From the commit on, the rules are not shown and make no new locks. The evaluator releases their old ones."""
     if not ids:
         return
+    tx.expect_parts()
     ended = await tx.rows(SQL.end, list(ids))
     await quotas.cancel_reservations(tx, ids)
     await pending.add_walks(tx, (pending.Walk(row["did"], row["id"], releasing=True) for row in ended))

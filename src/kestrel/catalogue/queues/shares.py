@@ -2,15 +2,27 @@
 
 from collections import defaultdict
 from collections.abc import Mapping
+from contextlib import suppress
 from datetime import timedelta
+from functools import partial
 
+from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.decisions.dividing import Need, divide
+from kestrel.model.errors import ServiceUnavailable
 
 SQL = statements_beside(__file__)
 
 LIFE = timedelta(seconds=15)
+
+
+async def exchange(first: Database, holder: int, needs: Mapping[str, Need]) -> dict[str, int]:
+    """Like `renew`. With many holders, most need only one statement."""
+    with suppress(ServiceUnavailable):
+        if needs and (row := await first.peek(lambda tx: tx.row(SQL.refresh, holder, needs, Gate.LOANS))):
+            return _of(needs, row[0])
+    return await first.run(partial(renew, holder=holder, needs=needs))
 
 
 async def renew(tx: Tx, holder: int, needs: Mapping[str, Need]) -> dict[str, int]:
@@ -20,7 +32,10 @@ async def renew(tx: Tx, holder: int, needs: Mapping[str, Need]) -> dict[str, int
         return {}
     if dividing := await tx.value(SQL.post, holder, needs) and await tx.try_lock(Gate.LOANS, 1):
         await _divide_all(tx)
-    granted = await tx.value(SQL.fetch, holder, dividing)
+    return _of(needs, await tx.value(SQL.fetch, holder, dividing))
+
+
+def _of(needs: Mapping[str, Need], granted: Mapping[str, int]) -> dict[str, int]:
     return {key: granted[key] for key in needs if key in granted}
 
 
