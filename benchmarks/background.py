@@ -29,10 +29,11 @@ from kestrel.catalogue.cells import grid_changes
 from kestrel.catalogue.copies import packing
 from kestrel.catalogue.db import transaction
 from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db.directory import in_statements
 from kestrel.catalogue.lifecycle import collections, spread_collections
 from kestrel.catalogue.lifecycle.collections import NewCollection
 from kestrel.catalogue.names import claims, homes
-from kestrel.catalogue.names.dids import Author
+from kestrel.catalogue.names.dids import Author, find_part
 from kestrel.catalogue.parts import following, spreading
 from kestrel.decisions import births
 from kestrel.launcher.directory import Directory
@@ -109,19 +110,23 @@ class Loaded(NamedTuple):
         return {home_of(piece.first_id) for piece in self.pieces if self.dataset.attached} - {home_of(self.id)}
 
 
-def load(database_url, scope, datasets, *, container=None, jobs=None, home=None, skip=()):
+def load(database_url, scope, datasets, *, container=None, jobs=None, home=None, again=False):
     """Returns a Loaded for each Dataset. The stores and owners must exist; the cluster may be running.
 
     `container` names a new container of them all. It starts processes, so a script needs a `__main__` guard.
     With several cells, the datasets are dealt out over those that take births, and large ones get parts.
-    It then leaves out those whose names are in `skip`. With `home`, they are all dealt to that cell.
+    With `home`, they are all dealt to that cell. With `again`, those that are there already are left out.
     """
     datasets = list(datasets)
     if any(len(each.stores) != 1 and not (each.ruled and each.stores) for each in datasets):
         raise ValueError("A dataset needs a store, and a rule if it has several: spare replicas would be deleted.")
     urls = asyncio.run(_with_catalogue(database_url, _prepare, scope))
-    dealt = zip(datasets, cycle(urls if home is None else [home]), strict=False)
-    loaded = _number(urls, scope, [(one, at) for one, at in dealt if one.name not in skip])
+    dids = [Did(scope, one.name) for one in datasets]
+    wishes = dict(zip(dids, cycle(urls if home is None else [home]), strict=False))
+    won = asyncio.run(_with_catalogue(database_url, _claim_datasets, wishes, again))
+    if strays := [did for did, cell in won.items() if cell not in urls]:
+        raise ValueError(f"The name {strays[0]} belongs to a cell that takes no births. Choose another prefix.")
+    loaded = _number(urls, scope, [(one, won[did]) for one, did in zip(datasets, dids, strict=True) if did in won])
     if not loaded:
         return []
     parent = container and asyncio.run(_with_catalogue(database_url, _add_container, Did(scope, container), loaded))
@@ -155,6 +160,15 @@ async def _prepare(db, scope):
     if not await db.read(lambda tx: tx.value("SELECT true FROM scopes WHERE name = $1", scope)):
         await grid_changes.make(db, lambda tx: tx.execute(statement, scope))
     return {cell: db.cell(cell).url for cell in births.open_cells(db.grid.cells.values())}
+
+
+async def _claim_datasets(db, wishes, again):
+    """Their homes. Among a million numbered names two are likely to share a key, and so a cell."""
+    won = await homes.ask(db, wishes)
+    for some in in_statements(won) if again else ():
+        for did in await homes.read_at(db, {did: won[did] for did in some}, find_part):
+            del won[did]
+    return won
 
 
 def _deal(dataset, home, cells):
@@ -239,7 +253,7 @@ class _Rows:
         self.text = defaultdict(list)
         self.counts = defaultdict(lambda: [0, 0])
         self.bits = defaultdict(int)  # By store and block.
-        self.names, self.rule_ids = [], []
+        self.datasets, self.files, self.rule_ids = [], [], []
         self.parts = defaultdict(list)  # By cell, the datasets that are to have one there.
 
     def add(self, table, *fields):
@@ -248,7 +262,7 @@ class _Rows:
     def add_dataset(self, loaded, born, parent):
         dataset, id_, owner = loaded.dataset, loaded.id, loaded.owner
         self.add("dids", id_, born, r"\N", r"\N", owner, "dataset", "registered", loaded.scope, dataset.name)
-        self.names.append(Did(loaded.scope, dataset.name))
+        self.datasets.append(Did(loaded.scope, dataset.name))
         self.add("collections", id_, dataset.open)
         for cell in loaded.other_cells:
             self.parts[cell].append(id_)
@@ -267,7 +281,7 @@ class _Rows:
         dataset, owner, numbers = loaded.dataset, loaded.owner, piece.numbers
         ids = list(map(str, range(piece.first_id, piece.first_id + len(numbers))))
         names = list(map(dataset.file, numbers))
-        self.names += [Did(loaded.scope, name) for name in names]
+        self.files += [Did(loaded.scope, name) for name in names]
         facts = list(map(synthetic.facts, names))
         rest = f"{owner}\tfile\tregistered\t{loaded.scope}"
         self.text["dids"] += [
@@ -303,11 +317,12 @@ class _Rows:
         self.text[table] += [id_ + ending for id_ in ids for ending in endings]
 
     async def write(self, db, cell):
-        if db.grid.cells:
-            await _claim(db, self.names, cell)
+        if db.grid.cells and self.files:
+            await _claim(db, self.files, cell)
+        made = {"dids": self.datasets + self.files, "stated_rules": self.rule_ids}
         async with _connected(db, cell) as connection, connection.transaction():
             for table, lines in self.text.items():
-                if db.grid.cells and (won := {"dids": self.names, "stated_rules": self.rule_ids}.get(table)):
+                if db.grid.cells and (won := made.get(table)):
                     await claims.permit(transaction.Tx(connection, db.grid, db.name), won)
                 await _copy(connection, table, lines, COLUMNS[table].split())
             if counts := [(*key, *total) for key, total in self.counts.items()]:

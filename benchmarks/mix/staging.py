@@ -50,7 +50,7 @@ def add_accounts(cluster, shape):
 def fill(cluster, shape, cell, jobs=None):
     """Loads one cell's share of the files that no run changes. `prepare` then finds them there."""
     datasets = share_of(cluster, archive(shape, _stores(cluster, shape)), cell)
-    return background.load(cluster.database_url, SCOPE, datasets, jobs=jobs, home=cell, skip=_present(cluster, cell))
+    return background.load(cluster.database_url, SCOPE, datasets, jobs=jobs, home=cell, again=True)
 
 
 def share_of(cluster, whole, cell):
@@ -70,17 +70,12 @@ def prepare(cluster, shape):
     return Run(scenario, list(cluster.profile.urls), Path(cluster.ca_file).read_text(), tokens)
 
 
-def _present(cluster, cell=None):
-    rows = cluster.sql("SELECT name FROM collections JOIN dids USING (id) WHERE scope = %s", [SCOPE], cell=cell)
-    return {row["name"] for row in rows}
-
-
 def _load_background(cluster, scenario):
     ends = [scenario.archive.naming % number for number in (0, len(scenario.archive))]
     if sum(row["count"] for row in cluster.sql(ARCHIVED, [SCOPE, *ends])) == len(scenario.archive):
         new = background.load(cluster.database_url, SCOPE, scenario.fresh)
     else:
-        new = background.load(cluster.database_url, SCOPE, scenario.background, skip=_present(cluster))
+        new = background.load(cluster.database_url, SCOPE, scenario.background, again=True)
     with ThreadPoolExecutor(len(cluster.cell_numbers)) as threads:
         list(threads.map(partial(background.vacuum, "directory"), map(cluster.url_of, cluster.cell_numbers)))
     loaded = {each.dataset.name: each for each in new}

@@ -7,6 +7,7 @@ import pytest
 from benchmarks import background
 from benchmarks.background import Dataset
 from kestrel.catalogue.cells.sides import DECLARED
+from kestrel.model.cells import home_of
 from kestrel.model.directory import holder_of, key_of
 from kestrel.model.names import Did
 from kestrel.standin import synthetic
@@ -84,3 +85,13 @@ def _sizes(cluster):
     tables = sorted({*DECLARED["own"], *DECLARED["shared"]} - PASSING - SUMMED)
     statement = " UNION ALL ".join(f"SELECT '{table}' AS name, count(*) FROM {table}" for table in tables)
     return sum((Counter({row["name"]: row["count"]}) for row in cluster.sql(statement)), Counter())
+
+
+def test_a_dataset_whose_key_another_cell_has_is_born_there_and_only_once(start_cluster):
+    cluster = start_cluster(CLUSTER["settings"], cells=3)
+    cluster.sql("INSERT INTO directory VALUES (%s, 2)", [key_of(Did("old", "twin"))], cell=0)
+    datasets = [Dataset(name, 3, ("LYON_DISK",)) for name in ("plain", "twin")]
+    loaded = background.load(cluster.database_url, "old", datasets, home=1, again=True)
+    assert [home_of(each.id) for each in loaded] == [1, 2]
+    assert not background.load(cluster.database_url, "old", datasets, home=1, again=True)
+    assert len([*cluster.client.replicas("old:twin")]) == 3
