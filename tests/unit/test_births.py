@@ -2,7 +2,18 @@
 
 from uuid import uuid4
 
-from kestrel.decisions.births import LARGE_CELL, LARGE_PART, Birth, Load, Part, choose, needed, open_cells, scatter
+from kestrel.decisions.births import (
+    LARGE_CELL,
+    LARGE_PART,
+    Birth,
+    Load,
+    Outlook,
+    Part,
+    choose,
+    needed,
+    open_cells,
+    scatter,
+)
 from kestrel.model.cells import Cell
 from kestrel.model.directory import draw_id, key_of, mark_of, marked
 from kestrel.model.names import Did
@@ -14,7 +25,7 @@ FILES, SET, BOX = [Did("t", f"f{n}") for n in range(60)], Did("t", "set"), Did("
 
 
 def chosen(births, homes=None, load=BUSY):
-    return set(choose(births, homes or {}, CELLS, load).values())
+    return set(choose(births, homes or {}, Outlook(CELLS, load)).values())
 
 
 def test_cell_0_and_the_directory_take_births_only_while_no_other_cell_does():
@@ -79,7 +90,7 @@ def test_a_dataset_in_a_cell_without_births_gains_one_part_however_many_calls_fi
 
 
 def test_a_name_keeps_the_cell_that_it_has():
-    assert choose([Birth(SET), Birth(FILES[0], SET)], {SET: 0}, CELLS, {}) == {SET: 0, FILES[0]: 2}
+    assert choose([Birth(SET), Birth(FILES[0], SET)], {SET: 0}, Outlook(CELLS, {})) == {SET: 0, FILES[0]: 2}
 
 
 def test_random_births_use_every_cell_that_is_open():

@@ -28,7 +28,7 @@ async def helper_for(call: Call, arguments: dict[str, Any]) -> Helper | None:
     if not call.grid.cells:
         return call.siblings.at(random())
     try:
-        if len(cells := sorted(await homes.in_use(call.context.db))) > 1 or call.siblings.has_registrars:
+        if len(cells := await homes.in_use(call.context.db)) > 1 or call.siblings.has_registrars:
             with suppress(ValueError):
                 cell = await call.route.cell(call, **arguments)
                 return call.siblings.at(

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Collection, Hashable, Mapping, Sequence
+from functools import lru_cache, partial
 from hashlib import blake2b
 from random import Random
 from typing import NamedTuple
@@ -63,12 +64,18 @@ def needed(open_: Sequence[int], loads: Mapping[int, Load]) -> list[int]:
     return heard[: math.ceil(max(rates) / BUSY_CELL) or 1]
 
 
-def choose(
-    births: Sequence[Birth], homes: Mapping[Did, int], cells: Collection[Cell], loads: Mapping[int, Load]
-) -> dict[Did, int]:
+class Outlook:
+    """What follows from one reading of the cells' loads."""
+
+    def __init__(self, cells: Collection[Cell], loads: Mapping[int, Load]) -> None:
+        self.few = few = needed(open_ := with_room(cells, loads), loads)
+        self.in_use = sorted(few)
+        self.beside = lru_cache(10_000)(partial(_beside, open_=open_, few=few, loads=loads))
+
+
+def choose(births: Sequence[Birth], homes: Mapping[Did, int], outlook: Outlook) -> dict[Did, int]:
     """`homes` has the cells of the names that have one. Those keep it."""
-    open_ = with_room(cells, loads)
-    few, first = needed(open_, loads), {birth.did: birth for birth in reversed(births)}
+    first = {birth.did: birth for birth in reversed(births)}
     beside: dict[tuple[Did, Hashable], int] = {}
     leaders: dict[Hashable, Did] = {}
     chosen: dict[Did, int] = {}
@@ -79,7 +86,7 @@ def choose(
             line[did] = None
             did = first[did].beside or leaders.setdefault(first[did].call, did)
         if line and did not in chosen and (did, birth.call) not in beside:
-            some = _beside(did, homes[did], open_, few, loads) if did in homes else [_drawn_by(did, few)]
+            some = outlook.beside(did, homes[did]) if did in homes else [_drawn_by(did, outlook.few)]
             beside[did, birth.call] = _drawn_by(birth.did, some)
         if line:
             chosen |= dict.fromkeys(line, chosen[did] if did in chosen else beside[did, birth.call])

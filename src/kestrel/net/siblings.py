@@ -192,7 +192,7 @@ class Helper:
 
     def ask(self, request: Request, body: bytes, read_at: float) -> Awaitable[Response] | None:
         """None if it has not been asked after all. The answer must not be one that streams."""
-        if request.hung_up or time.monotonic() - read_at > AWAKE_FOR:
+        if not request.awaited or request.wire.transport.is_closing() or time.monotonic() - read_at > AWAKE_FOR:
             return None
         number, line = next(self._numbers), (request.method, request.raw_path, request.query)
         ask = _Ask(

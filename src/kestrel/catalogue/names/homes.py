@@ -51,11 +51,9 @@ async def guess(db: Database, birth: Birth, asking: Ask[Did]) -> int:
 
 async def in_use(db: Database) -> list[int]:
     """The cells in which new names are being born."""
-    cells = db.grid.cells.values()
     if db.grid[BIRTHS] == "random":
-        return births.willing(cells)
-    known = await loads.of_cells(db)
-    return births.needed(births.with_room(cells, known), known)
+        return births.willing(db.grid.cells.values())
+    return (await loads.outlook(db)).in_use
 
 
 async def _wishes(db: Database, wanted: Sequence[Birth], older: set[Did], asking: Ask[Did]) -> dict[Did, int]:
@@ -64,7 +62,7 @@ async def _wishes(db: Database, wanted: Sequence[Birth], older: set[Did], asking
     homes = db.directory.hints(older)
     if unknown := older - homes.keys():
         homes |= await asking(dict.fromkeys(unknown))
-    return births.choose(wanted, homes, db.grid.cells.values(), await loads.of_cells(db))
+    return births.choose(wanted, homes, await loads.outlook(db))
 
 
 async def ask(db: Database, wishes: Mapping[N, int | None]) -> dict[N, int]:

@@ -13,7 +13,7 @@ from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.directory import DEADLINE
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.decisions.births import BUSY_PART, LARGE_PART, Load, Part
+from kestrel.decisions.births import BUSY_PART, LARGE_PART, Load, Outlook, Part
 
 SQL = statements_beside(__file__)
 
@@ -25,6 +25,7 @@ MOST_COUNTED = 10_000  # Ids in a round.
 MOST_PARTS = 50  # Of the busy ones, and again of the large ones.
 _LOAD = msgspec.json.Decoder(Load)
 _known: WeakKeyDictionary[Database, tuple[float, dict[int, Load]]] = WeakKeyDictionary()
+_outlooks: WeakKeyDictionary[Database, tuple[object, Outlook]] = WeakKeyDictionary()  # Each with its grid's cells.
 
 
 async def of_cells(db: Database) -> dict[int, Load]:
@@ -36,7 +37,15 @@ async def of_cells(db: Database) -> dict[int, Load]:
             async with asyncio.timeout(DEADLINE), db.reach(0) as connection:
                 for cell, text, silent, room, asked in await connection.fetch(SQL.listed, SILENCE):
                     loads[cell] = msgspec.structs.replace(_LOAD.decode(text), silent=silent, room=room, asked=asked)
+                _outlooks.pop(db, None)
     return loads
+
+
+async def outlook(db: Database) -> Outlook:
+    loads, cells = await of_cells(db), db.grid.cells
+    if not (known := _outlooks.get(db)) or known[0] is not cells:
+        known = _outlooks[db] = cells, Outlook(cells.values(), loads)
+    return known[1]
 
 
 class Meter:
