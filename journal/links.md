@@ -43,19 +43,32 @@ An independent tester, a model, drew up `continents --lopsided`. With seed 1 it 
 | Crossings | Cause | Outcome |
 |---|---|---|
 | About 260 | A tape store gave a nearby disk only 5 s to begin, and then fetched what lay further back in that disk's queue | It now waits while files keep coming from that disk. Waiting out the whole patience was rejected: a full disk would keep data off tape for hours |
-| 108 | Two tape stores alone wanted a file in their continent | Left. It needs a stop that is made to save cost |
-| About 35 | Mostly a far store that asked first, so that the file crossed back | Left |
+| 108 | Two tape stores alone wanted a file in their continent | They now share a stop, which is made to save cost |
+| About 35 | Mostly a far store that asked first, so that the file crossed back | It now waits a second before it recalls |
 
 Only 286 copies left tape for 686 readings. A tape destination now waits a second before it recalls, so that a disk's rule from the same burst is seen.
-Both changes together gave 1.25 and 1.00, in single runs on a very busy machine. The other seeds gave 1.08 and 1.23 for bytes.
+With that and the first row's change, recalls were 1.00. Bytes, in single runs on a very busy machine:
+
+| Version | Seed 1 | Seed 2 | Seed 3, on three cells |
+|---|---|---|---|
+| Those two changes | 1.25 | 1.08 | 1.23 |
+| A stop for tape stores | 1.22, then 1.25 | 1.07 | |
+| And a second's wait for copies to and from distant tapes | 1.02 | 1.01 | 1.10 |
+
+The stop alone gained next to nothing: the first tape's copies had begun in the 80 ms before the second rule was stated.
+The median rule took 12 to 14 s in the last row's first two runs, and 5 to 7 s in the row before. The load was higher too, so how much the waits cost is not known.
+
+The cold start stays at 1.26. Eight of those points are files that crossed back to their tape's continent. Twenty crossed to a store whose neighbour had them first, nearly always one that it had already copied from.
+The likely cause is that an idle thin link is as quick for one small file as a near one, and gets a burst before it proves slow. A simulation with no tape and no noise gave 1.07 to 1.13.
 
 ## Caps
 A pull cannot be throttled from outside, and a limit on copies in flight is no rate. So starts are paced, by one row for each cap that is changed in the transaction
 which commits the paths. With several cells, each mover has a row of its own, and a share of the rate as it has of slots. Links with no cap pay nothing for it. The terms are one setting, and so reach cells and backups as all settings do.
 
 ## Going round
-A lock at the stop would count in the rule's progress and its account's quota, and every planner would have to know of it. The reaper already refuses, under the file's hold,
-to delete what an unfinished copy needs as its source. That check now knows of links, so the stop needs no record, and the next one is worked out from where the file is.
+At first a stop had no lock, since that would count in the rule's progress and quota. The reaper only refused to delete what an unfinished copy needed as its source.
+That held only while the link was on record as cut, and each refusal lengthened the reaper's back-off, so the copy could go early or linger.
+It now gets a leaving lock as its copy begins, on no account, which no counter, planner or undo takes for the rule's own. The next stop is still worked out from where the file is.
 A destination that fails from everywhere would draw the file to every store in turn, so the search ends after four stops.
 
 ## Tape

@@ -24,6 +24,7 @@ from kestrel.decisions.scheduling.scheduler import TICK, Scheduler
 from kestrel.decisions.scheduling.stalls import Stall, Stalls
 from kestrel.decisions.store_habits import habits_of
 from kestrel.model.files import File, ReplicaState
+from kestrel.model.links import NEAR
 from kestrel.model.settings import RECALLS_AT_ONCE, RELOCATE_AFTER
 from kestrel.model.tasks import Later
 from kestrel.model.transfers import Ticket
@@ -336,13 +337,16 @@ class _Request:
         return now - next(iter(self._staged_at.values()), now)
 
     async def claim(self, wanted: list[tuple[Ticket, File]]) -> dict[int, Later]:
-        """Returns the files that are left to the recall for another store. One that is nearer gets a head start."""
+        """Returns the files that are left to the recall for another store. One that is nearer gets a head start.
+
+        A store that would pass the files on dearly, or not at all, first waits a moment for other rules.
+        """
         grid, store, now = self._context.db.grid, self.link[1], time.monotonic()
         allowed = self.flow.standing.source_expression if self.flow.standing else None
         alone, shared, left, cost = {}, {}, set(), grid.network[self.link].cost
         servers: set[int] = set()
         for ticket, file in {file.id: (ticket, file) for ticket, file in wanted}.values():
-            if grid.stores[store].tape and now - ticket.known_since < spreading.GATHERING:  # It can serve no other.
+            if (cost > NEAR or store in grid.tapes) and now - ticket.known_since < spreading.GATHERING:
                 left.add(file.id)
             elif not (peers := spreading.wanting(grid, file, store, allowed)):
                 alone[file.id] = file

@@ -42,6 +42,10 @@ class Crossings:
         link, key = grid.network[lane.source, lane.store], (lane.store, file.id)
         if (len(file.replicas) == 1 and link.cost <= NEAR) or not flow.standing or (flow.key.rule or 0) < 0:
             return None
+        if link.cost > NEAR and lane.store in grid.tapes and file.holders and not copy.task.recalled_at:
+            gathering = copy.task.ticket.known_since + spreading.GATHERING - now
+            if gathering > 0:
+                return Later("Other stores nearby may be about to want it.", delay=gathering)
         wait = self._waits.pop(key, None) or _Wait(now)
         peer = self._awaited(grid, copy, file, flow.standing.source_expression, wait, now)
         if peer is None and (peer := self._awaited_stop(grid, copy, file, stops, wait, now) if stops else None) is None:
