@@ -6,7 +6,7 @@ from kestrel.model.errors import KestrelError
 from tests.support.cluster import wait_until
 from tests.transfers.test_links import Site
 
-TRIOS = "FILL", "BOX", "SHARED", "STAY", "PAUSE", "ACT"
+TRIOS = "FILL", "BOX", "SHARED", "STAY", "PAUSE", "ACT", "AGAIN"
 GRID = (
     "".join(f'[stores.{name}{n}]\ncapacity = "100kB"\n' for name in TRIOS for n in (1, 2, 3))
     + '[stores.HOME]\n[stores.TAPE]\ntype = "tape"\n[stores.TINY]\ncapacity = "1kB"\n'
@@ -79,6 +79,19 @@ def test_a_containers_datasets_move_one_by_one_within_the_quota(site):
     site.rebalanced("BOX1")
     site.meet(rule)
     assert [(len(here), len(set(here))) for here in map(site.datasets_at, ("BOX1", "BOX2"))] == [(8, 2)] * 2
+
+
+def test_repeating_a_rebalance_that_is_half_done_adds_nothing(site):
+    rules = {}
+    for name in "again0", "again1", "again2":
+        site.put(name, "HOME", 1)
+        rules[f"root:{name}"] = site.keep(name, "AGAIN1", "AGAIN2")
+    with site.held("mover"):
+        first, _ = site.rebalance("AGAIN1", bytes=20_000)["moves"]
+        site.client.put(f"/v1/rules/{rules[first['dids'][0]]}", {"paused": True})
+    wait_until(lambda: site.client.get("/v1/stores/AGAIN1/rebalance")["bytes_left"] == 10_000, 120, every=0.3)
+    assert "is paused" in site.client.get("/v1/stores/AGAIN1/rebalance")["why"]
+    assert site.rebalance("AGAIN1", bytes=20_000)["moves"] == []
 
 
 def test_rules_that_share_files_move_together_to_a_store_that_has_no_copy_yet(site):

@@ -89,7 +89,7 @@ def _describe_plan(plan: dict[str, Any]) -> None:
         amount = f"{output.size(plan['bytes'])} in {output.plural(plan['files'], 'file')}"
         output.say(f"{'Would move' if plan['dry_run'] else 'Moving'} {amount} off {name}.")
     if plan["bytes_under_way"]:
-        output.say(f"{output.size(plan['bytes_under_way'])} are leaving it already, and were counted.")
+        output.say(f"{output.size(plan['bytes_under_way'])} of an unfinished rebalance were counted towards it.")
     if plan["bytes_short"]:
         output.warn(f"That is {output.size(plan['bytes_short'])} too little, since rules changed meanwhile. Repeat it.")
 

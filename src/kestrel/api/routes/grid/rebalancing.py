@@ -36,7 +36,7 @@ class RebalancePlan(msgspec.Struct):
     dry_run: bool
     files: int
     bytes: int
-    bytes_under_way: int  # Of an earlier rebalance. They count towards this one.
+    bytes_under_way: int  # Of an unfinished rebalance. They count towards this one.
     bytes_short: int  # Their rules changed meanwhile, so they were left.
     moves: list[Rehoming]
 
@@ -48,7 +48,9 @@ async def rebalance(call: Call, name: str, body: Rebalancing) -> RebalancePlan:
     _check(call, store, body)
     wanted = body.bytes or await Survey(db, store).staying() - round((body.to_fill or 0) * (store.limit or 0))
     earlier, chosen = await reports.of(db, store), list[choosing.Moving]()
-    if (wanted := wanted - earlier.bytes_left) > 0:
+    # A repeat must add nothing. What has gone already shows in the store's fill, but not in an amount.
+    counted = earlier.bytes - earlier.bytes_kept if body.bytes and not earlier.done else earlier.bytes_left
+    if (wanted := wanted - counted) > 0:
         chosen = await choosing.choose(db, store, wanted, body.to)
     names = await _names(call, {choice.did for bundle, _ in chosen for choice in bundle.choices})
     stores = call.grid.stores
@@ -66,7 +68,7 @@ async def rebalance(call: Call, name: str, body: Rebalancing) -> RebalancePlan:
         for bundle, to in chosen
     ]
     files, size = sum(one.files for one in moves), sum(one.bytes for one in moves)
-    return RebalancePlan(name, body.dry_run, files, size, earlier.bytes_left, max(0, wanted - size), moves)
+    return RebalancePlan(name, body.dry_run, files, size, counted, max(0, wanted - size), moves)
 
 
 def _check(call: Call, store: Store, body: Rebalancing) -> None:
