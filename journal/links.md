@@ -93,3 +93,5 @@ Only as much goes as is needed: a petabyte should not leave for one file. The fi
 
 Listing a folder and then deleting it leaves a gap in which a copy can arrive, and a rename first would take that file along too. So only the store's own refusal is safe, and only XRootD
 is known to refuse: the conformance test forces that race on a real server. The folders are noted with the writes that record the deletion, and only for tape.
+
+The scheduler alone, on 3,000 small simulated rules in three alternating pairs, took 36, 38 and 56 µs a copy before these changes, and 33, 55 and 38 with them. That is within the noise.
