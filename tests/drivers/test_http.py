@@ -208,6 +208,27 @@ async def handshakes_in_a_second(each_takes, *, answering):
     return opened
 
 
+def connections_for_a_queue(gathering, answers_a_tick, ticks):
+    """Those that a process which never rests opens beside the two that it has."""
+    pool = _Pool(lambda: gathering)
+    pool.size, pool._set_timer = 2, lambda: None
+    waiting = [_Request(b"", False, False, 10, asyncio.get_running_loop().create_future()) for _ in range(200)]
+    for request in waiting:
+        pool.submit(request)
+    for _ in range(ticks):
+        pool._answers += answers_a_tick
+        pool._tick(0, 0)
+    return sum(request.news.done() for request in waiting)
+
+
+async def test_under_pressure_a_queue_opens_connections_only_if_those_that_it_has_are_slow():
+    assert connections_for_a_queue(0, answers_a_tick=2, ticks=0)
+    assert not connections_for_a_queue(0.04, answers_a_tick=2, ticks=50)
+    assert connections_for_a_queue(0.04, answers_a_tick=1, ticks=50)
+    assert connections_for_a_queue(0.04, answers_a_tick=0, ticks=50) == 200
+    assert connections_for_a_queue(0.04, answers_a_tick=2, ticks=100)
+
+
 async def test_a_server_that_answers_gets_few_more_connections_once_its_handshakes_are_slow():
     assert 1 <= await handshakes_in_a_second(0.3, answering=True) <= 5
     assert await handshakes_in_a_second(0.002, answering=True) == 200
