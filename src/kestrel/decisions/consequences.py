@@ -4,8 +4,10 @@ The catalogue compares these before and after each change. So no code adjusts a 
 none can forget to.
 """
 
-from collections.abc import Collection, Hashable
+from collections.abc import Collection, Hashable, Iterable
 from datetime import datetime
+from itertools import count
+from operator import attrgetter
 
 from msgspec import Struct
 
@@ -18,6 +20,7 @@ from kestrel.model.grid import Grid
 from kestrel.model.stores import Seal
 from kestrel.model.tasks import Job
 
+_INCARNATION = attrgetter("incarnation")
 _OCCUPANCY = {state: Occupancy.LEAVING if state in DISCARDED else Occupancy.ARRIVING for state in ReplicaState} | {
     ReplicaState.AVAILABLE: Occupancy.AVAILABLE
 }
@@ -34,18 +37,21 @@ class Need(Struct, frozen=True, gc=False):
 
 def pattern(before: File, file: File) -> Hashable:
     """All that `tallies` and `needs` depend on. Files that change together mostly share it, and are judged once."""
-    old, new = map(_traits, before.replicas), None
+    old, new = _traits(before.replicas), None
     if file.replicas is not before.replicas:
-        place = {r.incarnation: n for n, r in enumerate(before.replicas)}
-        new = tuple([(_traits(r), place.get(r.incarnation)) for r in file.replicas])
+        place = dict(zip(map(_INCARNATION, before.replicas), count(), strict=False))
+        new = (*_traits(file.replicas), *map(place.get, map(_INCARNATION, file.replicas)))
     payers = file.owner, before.keeper, file.keeper, before.written_off, file.written_off
     return payers, before.state, file.state, before.locks, file.locks, before.datasets, file.datasets, new, *old
 
 
-def _traits(replica: Replica) -> Hashable:
-    unwritten, attempt = not (replica.read_at or replica.verified_at), replica.attempt
-    stage = attempt and (attempt.stage, attempt.seal, attempt.guards)
-    return replica.store, replica.state, replica.keep_until, transience(replica), unwritten, stage
+def _traits(replicas: Iterable[Replica]) -> list[Hashable]:
+    traits: list[Hashable] = []
+    for one in replicas:
+        unwritten, attempt = not (one.read_at or one.verified_at), one.attempt
+        stage = attempt and (attempt.stage, attempt.seal, attempt.guards)
+        traits.append((one.store, one.state, one.keep_until, one.cached_at and transience(one), unwritten, stage))
+    return traits
 
 
 def tallies(file: File) -> list[CounterKey]:

@@ -78,8 +78,9 @@ def awaits_replacement(file: File, replica: Replica) -> bool:
 
 def _owed_to_stuck_rules(file: File) -> int:
     """A rule that could not place all its copies spares as many as it asks for, wherever they are."""
-    short = stuck_rules(file)
-    asked = Counter(lock.rule for lock in file.locks if lock.rule in short and not lock.leaving) if short else {}
+    if not (short := stuck_rules(file)):
+        return 0
+    asked = Counter(lock.rule for lock in file.locks if lock.rule in short and not lock.leaving)
     return max(asked.values(), default=0)
 
 

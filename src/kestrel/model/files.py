@@ -176,8 +176,8 @@ class File(Struct, array_like=True, gc=False):
         if replica.attempt and "state" in fields:  # A record is of one state, and ends with it.
             fields.setdefault("attempt", None)
         changed = structs.replace(replica, **fields)
-        self.replicas = tuple(changed if r.incarnation == replica.incarnation else r for r in self.replicas)
+        self.replicas = tuple([changed if r.incarnation == replica.incarnation else r for r in self.replicas])
         return changed
 
     def forget(self, replica: Replica) -> None:
-        self.replicas = tuple(r for r in self.replicas if r.incarnation != replica.incarnation)
+        self.replicas = tuple([r for r in self.replicas if r.incarnation != replica.incarnation])

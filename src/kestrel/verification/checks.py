@@ -37,7 +37,7 @@ async def size_of(context: Context, file: File, replica: Replica) -> int | None:
 
 
 def fault_in(file: File, facts: Facts | None) -> str | None:
-    return difference(Facts(file.bytes, file.adler32), facts)
+    return None if facts == (file.bytes, file.adler32) else difference(Facts(file.bytes, file.adler32), facts)
 
 
 def worth_reading(file: File, facts: Facts | None) -> bool:

@@ -13,7 +13,7 @@ import asyncpg
 import msgspec
 
 from kestrel.catalogue.db import event_batches
-from kestrel.catalogue.db.statements import array_text, as_one, statements_beside
+from kestrel.catalogue.db.statements import array_text, as_one, spelt_out, statements_beside
 from kestrel.model.counts import PAID_FOR, Counter, CounterKey, Occupancy
 from kestrel.model.directory import Name
 from kestrel.model.events import Event
@@ -221,7 +221,7 @@ class Tx:
     async def for_all(self, statement: str, rows: Iterable[tuple[object, ...]]) -> list[asyncpg.Record]:
         """Runs the statement once, with each column of the rows as an array. Does nothing if there are no rows."""
         columns = list(zip(*rows, strict=True))
-        return await self.rows(statement, *columns) if columns else []
+        return await self.rows(*spelt_out(statement, columns)) if columns else []
 
     def defer(self, statement: str, rows: Iterable[tuple[object, ...]]) -> None:
         """Like `for_all`, for a write with no result. It is sent before the next statement, or the commit.
@@ -234,7 +234,7 @@ class Tx:
     async def _write_deferred(self) -> None:
         deferred, self._deferred = self._deferred, {}
         columns = [column for rows in deferred.values() for column in zip(*rows, strict=True)]
-        await self.connection.fetch(as_one(tuple(deferred)), *columns)
+        await self.connection.fetch(*spelt_out(as_one(tuple(deferred)), columns))
 
     async def lock(self, gate: Gate, ids: Iterable[int], *, shared: bool = False) -> None:
         """Locks until the transaction ends. Ids that agree in their low 31 bits merely take turns."""

@@ -471,7 +471,7 @@ class WebDav:
 
 
 def require_file_path(store: Store, path: str) -> None:
-    if any(part in ("", ".", "..") for part in path.split("/")):
+    if not {"", ".", ".."}.isdisjoint(path.split("/")):
         raise StorageError(f"{path!r} names no file under the root of {store.name}.", store=None, kind=Failure.OTHER)
 
 
