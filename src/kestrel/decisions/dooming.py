@@ -67,6 +67,10 @@ def doom(
     return outcomes
 
 
+def changed() -> Later:
+    return Later("It changed while its witness was checked.", delay=0.2)
+
+
 def kept_for_undo(until: datetime, now: datetime) -> Kept:
     return Kept(FOR_UNDO, delay=min((until - now).total_seconds(), LONGEST_RETRY))
 

@@ -3,9 +3,12 @@
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import orders
+from kestrel.catalogue.lifecycle import replicas
+from kestrel.catalogue.lifecycle.replicas import Scratch
 from kestrel.catalogue.policy import former_locks, pending
-from kestrel.decisions.dooming import Intent, Wants, Warrant, doom
+from kestrel.decisions.dooming import Intent, Unvouched, Wants, Warrant, changed, doom
 from kestrel.decisions.sparing import stuck_rules, waiting_rules
+from kestrel.model.files import Replica
 from kestrel.model.rules import Clause
 from kestrel.model.settings import DELETION_PAUSED
 from kestrel.model.tasks import Later
@@ -16,28 +19,44 @@ RULES = (
 
 
 async def commit(tx: Tx, intents: list[Intent]) -> list[Warrant | Later | None]:
+    async with files.hold(tx, (intent.file.id for intent in intents)) as held:
+        return await _doom(tx, held, intents)
+
+
+async def begin_readings(tx: Tx, wanted: list[tuple[Intent, Scratch]]) -> list[Replica | Later | None]:
+    """Records the copy that is to read a witness, or says what else would put the deletion off. No intent has one yet.
+
+    None means that the store has no room for the copy.
+    """
+    async with files.hold(tx, (scratch.file for _, scratch in wanted)) as held:
+        outcomes = await _doom(tx, held, [intent for intent, _ in wanted])
+        ripe = [one for (_, one), outcome in zip(wanted, outcomes, strict=True) if isinstance(outcome, Unvouched)]
+        begun = iter(await replicas.add_scratch(tx, held, ripe))
+    return [
+        next(begun) if isinstance(one, Unvouched) else one if isinstance(one, Later) else changed() for one in outcomes
+    ]
+
+
+async def _doom(tx: Tx, held: files.Held, intents: list[Intent]) -> list[Warrant | Later | None]:
     if tx.grid[DELETION_PAUSED]:
         return [Later("Deletion is paused.", delay=5)] * len(intents)
-    async with files.hold(tx, (intent.file.id for intent in intents)) as held:
-        awaited = await pending.could_lock(tx, {file.id: file.datasets for file in held.values()})
-        waiting = {file.id: waiting_rules(file) for file in held.values()}
-        stuck = {file.id: stuck_rules(file) for file in held.values()}
-        rules = await tx.for_all(RULES, [(rule,) for rule in set().union(*waiting.values(), *stuck.values())])
-        sources = {id_: source for id_, source, _, _ in rules}
-        clauses = {id_: [Clause(**clause) for clause in stored] for id_, _, stored, _ in rules}
-        unmet = {id_: waiting[id_] | stuck[id_] for id_ in waiting}
-        leaving = await former_locks.still_needed(tx, unmet) if any(back for *_, back in rules) else {}
-        kept = await orders.kept_for_undo(
-            tx, ((held[i.file.id], i.replica.store) for i in intents if i.file.id in held)
+    awaited = await pending.could_lock(tx, {file.id: file.datasets for file in held.values()})
+    waiting = {file.id: waiting_rules(file) for file in held.values()}
+    stuck = {file.id: stuck_rules(file) for file in held.values()}
+    rules = await tx.for_all(RULES, [(rule,) for rule in set().union(*waiting.values(), *stuck.values())])
+    sources = {id_: source for id_, source, _, _ in rules}
+    clauses = {id_: [Clause(**clause) for clause in stored] for id_, _, stored, _ in rules}
+    unmet = {id_: waiting[id_] | stuck[id_] for id_ in waiting}
+    leaving = await former_locks.still_needed(tx, unmet) if any(back for *_, back in rules) else {}
+    kept = await orders.kept_for_undo(tx, ((held[i.file.id], i.replica.store) for i in intents if i.file.id in held))
+    wants = {
+        id_: Wants(
+            id_ in awaited,
+            frozenset(map(sources.get, waiting[id_])),
+            tuple(clauses.get(rule, ()) for rule in stuck[id_]),
+            kept.get(id_, {}),
+            leaving.get(id_, frozenset()),
         )
-        wants = {
-            id_: Wants(
-                id_ in awaited,
-                frozenset(map(sources.get, waiting[id_])),
-                tuple(clauses.get(rule, ()) for rule in stuck[id_]),
-                kept.get(id_, {}),
-                leaving.get(id_, frozenset()),
-            )
-            for id_ in waiting
-        }
-        return doom(tx.grid, held, intents, wants)
+        for id_ in waiting
+    }
+    return doom(tx.grid, held, intents, wants)

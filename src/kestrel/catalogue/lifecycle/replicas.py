@@ -162,20 +162,25 @@ async def begin_scratch(tx: Tx, wanted: list[Scratch]) -> list[Replica | None]:
 
     None means that the file is gone, or its store has no room for the copy.
     """
-    begun: list[Replica | None] = []
     async with files.hold(tx, (one.file for one in wanted)) as held:
-        most = sum(held[one.file].bytes for one in wanted if one.file in held)
-        room = await space.hold_room(tx, dict.fromkeys({one.store for one in wanted} & tx.grid.stores.keys(), most))
-        for id_, store, keep_for, rescue, folder in wanted:
-            file = held.get(id_)
-            fits = file and (rescue or file.bytes <= room.get(store, file.bytes))
-            if file and fits:
-                until = file.seen_at + keep_for
-                begun.append(transitions.begin(file, store, ReplicaState.LEFTOVER, keep_until=until, folder=folder))
-                if store in room:
-                    room[store] -= file.bytes
-            else:
-                begun.append(None)
+        return await add_scratch(tx, held, wanted)
+
+
+async def add_scratch(tx: Tx, held: files.Held, wanted: list[Scratch]) -> list[Replica | None]:
+    """The same, for files that are held."""
+    begun: list[Replica | None] = []
+    most = sum(held[one.file].bytes for one in wanted if one.file in held)
+    room = await space.hold_room(tx, dict.fromkeys({one.store for one in wanted} & tx.grid.stores.keys(), most))
+    for id_, store, keep_for, rescue, folder in wanted:
+        file = held.get(id_)
+        fits = file and (rescue or file.bytes <= room.get(store, file.bytes))
+        if file and fits:
+            until = file.seen_at + keep_for
+            begun.append(transitions.begin(file, store, ReplicaState.LEFTOVER, keep_until=until, folder=folder))
+            if store in room:
+                room[store] -= file.bytes
+        else:
+            begun.append(None)
     return begun
 
 
