@@ -41,6 +41,7 @@ def _size(name, least, meaning, most=None):
 @_size("lifetime", 6, "Seconds that a rule lives. The warm-up is half as long again.")
 @_size("seed", 0, "Of the traffic. Names are new in every run.")
 @click.option("--large", is_flag=True, help="K for large files: every file is over verify.read_directly.")
+@click.option("--settling", is_flag=True, help="Stores settle for ten minutes, so a second site must save each upload.")
 @click.option("--borrowing", is_flag=True, help="A third of the rules are on datasets with other cells' files.")
 @click.option("--without", type=click.Choice(PARTS), multiple=True, help="Leave a part out, to see what it costs.")
 @click.option("--set", "settings", type=PAIR, multiple=True, help="KEY=VALUE, for `kestrel up`.")
@@ -61,9 +62,10 @@ def main(
     context.obj = shape, existing, timeline
     if context.invoked_subcommand:
         return
-    if existing and (settings or shape.large or ha or cells > 1 or folder or stores_folder or search):
+    if existing and (settings or shape.large or shape.settling or ha or cells > 1 or folder or stores_folder or search):
         raise click.UsageError(
-            "--set, --large, --ha, --cells, --folder, --stores-folder and --search need new clusters: leave out --dir."
+            "--set, --large, --settling, --ha, --cells, --folder, --stores-folder and --search need new clusters: "
+            "leave out --dir."
         )
 
     def holds(k):

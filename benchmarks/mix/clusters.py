@@ -43,7 +43,8 @@ def layout(shape):
     counts = [math.ceil(standins * weight / sum(weights)) for weight in weights]
     for rank in (0, 1, 3):
         counts[rank] += shape.k > K_A_STANDIN  # For the big rule's copies.
-    grid = "".join(store_table(rank, IN_FLIGHT, f"processes = {count}") for rank, count in enumerate(counts, 1))
+    tables = (store_table(rank, IN_FLIGHT, f"processes = {count}") for rank, count in enumerate(counts, 1))
+    grid = "".join(table + 'settling = "10min"\n' * shape.settling for table in tables)
     memory = min(max(2000 * (shape.files + shape.big), 2**30), psutil.virtual_memory().total // 4)
     settings = {f"processes.{role}": fitting.processes(role, _cores(shape)) for role in fitting.CORES_A_PROCESS} | {
         "catalogue.memory": f"{memory >> 20}MiB",

@@ -13,6 +13,7 @@ from benchmarks.mix.records import NEVER
 from benchmarks.mix.scenario import COPIES, OLDEST, RULE_LIMIT, SMALL
 
 UPLOAD_LIMIT, LOOKUP_LIMIT, LAG_LIMIT = 2, 0.05, 0.05
+SAVING_LIMIT = 5  # For an upload that only a copy at a second site can save.
 MOST_FAILED = 0.001
 LEAST_DONE = 0.9  # Of the work due in the measured time. In five minutes, the last 30 s may be unfinished.
 BESIDES_KESTREL = {"store": "stand-ins", "load": "load", OTHERS: OTHERS}
@@ -45,7 +46,8 @@ def conditions(ledger):
         if sharing or not shape.departures():
             yield _prompt("  with the big rule's account and store", sharing, RULE_LIMIT)
     if "uploads" not in shape.without:
-        yield _prompt("uploads available within 2 s", _uploads(ledger, window), UPLOAD_LIMIT)
+        limit = SAVING_LIMIT if shape.settling else UPLOAD_LIMIT
+        yield _prompt(f"uploads available within {limit} s", _uploads(ledger, window), limit)
     if "lookups" not in shape.without:
         yield _prompt("look-ups within 50 ms", _lookups(ledger, window), LOOKUP_LIMIT)
     failed = sum(seen.failures.values())
@@ -53,8 +55,9 @@ def conditions(ledger):
     yield Condition("under 0.1% of calls fail", failed < MOST_FAILED * seen.calls, figure, figure)
     if not {"uploads", "rules"} <= set(shape.without):
         for noun, works in (("copies", ledger.copies), ("deletions", ledger.deletions)):
-            yield _keeping_up(noun, works, window)
-            yield _none_old(noun, works, window)
+            if noun == "copies" or not shape.settling:
+                yield _keeping_up(noun, works, window)
+                yield _none_old(noun, works, window)
     if "losses" not in shape.without:
         yield _none_old("repairs", ledger.repairs, window)
     if "big" not in shape.without:

@@ -43,6 +43,7 @@ class Shape(Struct, frozen=True):
     dataset_size: int = 1000
     seed: int = 1
     large: bool = False  # Kestrel treats every file as it does one of real size.
+    settling: bool = False  # Stores settle for ten minutes, as real ones do. So no spare copy can go during a run.
     borrowing: bool = False  # A third of the datasets that get rules have their files from other cells.
     without: tuple[str, ...] = ()
 
@@ -71,6 +72,7 @@ class Shape(Struct, frozen=True):
             for field, noun in least.items()
             if getattr(self, field) < getattr(full, field)
         ]
+        found += ["stores that settle, so no deletions"] * self.settling
         return found + [f"without {part}" for part in self.without]
 
 
