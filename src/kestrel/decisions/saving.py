@@ -89,6 +89,14 @@ def lacks_guard(file: File, replica: Replica, grid: Grid) -> bool:
     return len(guards) < MOST_GUARDS and any(_untried(file, replica, grid))
 
 
+def left_alone_for(file: File, store: int, grid: Grid) -> timedelta:
+    """For how long an upload that has just been verified there needs nobody to look at it. Most are saved by then."""
+    replica = next((one for one in file.settling if one.store == store), None)
+    if not replica or file.available or lacks_guard(file, replica, grid):
+        return timedelta()
+    return min(TO_BEGIN, grid.stores[store].settling)
+
+
 def choose_guard(file: File, replica: Replica, grid: Grid, free: Mapping[int, int]) -> Store | None:
     """The nearest that has room. `free` has the stores with a capacity."""
     home = grid.stores[replica.store].attributes.get("continent")

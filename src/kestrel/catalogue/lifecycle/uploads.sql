@@ -13,8 +13,8 @@ RETURNING id, scope, name, bytes, adler32, owner, (SELECT catalogue_clock()) AS 
 -- name: md5s
 SELECT id, md5 FROM dids WHERE id = ANY($1::bigint[]);
 
--- name: still_open
-SELECT file FROM replicas WHERE file = ANY($1::bigint[]) AND state = 'uploading';
+-- name: with_replica
+SELECT file FROM replicas WHERE file = ANY($1::bigint[]) AND state = $2;
 
 -- name: shut
 SELECT EXISTS (SELECT FROM collections WHERE id = ANY($1::bigint[]) AND (monotonic OR NOT open));
