@@ -6,6 +6,7 @@ from itertools import cycle
 
 import pytest
 
+from kestrel.catalogue.queues import scratch_loans
 from kestrel.daemons import evaluator, mover, reaper, verifier
 from kestrel.decisions import dooming
 from kestrel.decisions.scheduling.links import Links
@@ -180,6 +181,22 @@ async def test_the_copies_that_read_replicas_keep_to_the_slots_that_the_movers_l
     monkeypatch.setattr(WebDav, "copy", counted)
     assert all(await asyncio.gather(*(next(scratches).proof_of(file, *file.available) for file in files)))
     assert 1 < max(most) <= 40 - rig.store("A").inbound_slots
+
+
+async def test_one_renewal_divides_the_slots_of_each_store_by_itself(start):
+    rig = await start()
+    a, b = rig.store("A").id, rig.store("B").id
+    slots = rig.store("A").scratch_slots
+
+    async def renew(*arguments):
+        return await rig.db.run(lambda tx: scratch_loans.renew(tx, *arguments))
+
+    assert await renew(1, {a: 0}) == {a: slots}
+    assert await renew(2, {a: 0, b: 0}) == {a: 0, b: slots}
+    assert await renew(1, {a: slots, b: 0}) == {a: slots // 2, b: 0}
+    assert await renew(2, {a: 0}, [b]) == {a: 0}  # The first may not have heard yet.
+    assert await renew(1, {a: slots // 2, b: 0}) == {a: slots // 2, b: slots}
+    assert await renew(2, {a: 0}) == {a: slots // 2}
 
 
 @pytest.mark.parametrize(("fields", "slots"), [({}, (36, 196)), ({"fresh_sums": True}, (40, 200))])
