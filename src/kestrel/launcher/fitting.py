@@ -18,7 +18,7 @@ LEAST_MEMORY = 512 << 20
 SMALL = 8  # Cores. Each further one brings the catalogue `LEAST_MEMORY`.
 TENTHS = {"api": 4, "daemons": 3, "catalogue": 3}  # Of a cluster's CPU, under the daily mix.
 # On a machine that runs all three parts. An API process must stay a third idle, or look-ups queue in it.
-CORES_A_PROCESS = {"api": 2.5, REGISTRAR: 5, "mover": 6, "reaper": 8, "evaluator": 14, "verifier": 32}
+CORES_A_PROCESS = {"api": 2.5, REGISTRAR: 5, "mover": 6, "reaper": 6, "evaluator": 14, "verifier": 32}
 
 
 def processes(role: str, cores: int, parts: Collection[str] = tuple(TENTHS), cells: int = 1) -> int:
