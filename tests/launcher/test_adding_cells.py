@@ -11,7 +11,7 @@ import pytest
 from kestrel.launcher.ha.consensus import Consensus, Unanswered
 from kestrel.launcher.ha.node import NODE_NAMES
 from kestrel.launcher.plan import Plan
-from kestrel.launcher.roster import Roster, wait_until_gone
+from kestrel.launcher.roster import Roster, kill, wait_until_gone
 from tests.support.cluster import Cluster
 from tests.support.released import RELEASE_0_3, ReleasedCluster
 from tests.support.traffic import GRID, Traffic
@@ -74,6 +74,19 @@ def test_the_first_cell_gets_its_steward_with_the_second_cell(start_cluster):
     cluster = start_cluster(grid=GRID, cells=1)
     cluster.cli("cell", "add", "--wait", timeout=280)
     cluster.wait_until(lambda: cluster.sql("SELECT FROM workers WHERE role = 'steward'", cell=0), every=0.5)
+
+
+def test_a_program_that_a_killed_supervisor_had_not_yet_listed_is_ended_too(start_cluster):
+    cluster = start_cluster(grid=GRID, cells=1)
+    kill_supervisor(cluster)
+    roster = Roster.load(cluster.directory)
+    program = roster.entries.pop("auditor-1").find()
+    roster.save(cluster.directory)
+    try:
+        cluster.cli("down")
+        assert wait_until_gone([program], 0)
+    finally:
+        kill(program)
 
 
 def kill_supervisor(cluster):

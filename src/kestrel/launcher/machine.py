@@ -135,7 +135,9 @@ def stop(directory: Directory, plan: Plan) -> bool:
 
 def clear_leftovers(directory: Directory, plan: Plan) -> bool:
     """Ends what outlived its supervisor. All of it is built to survive being killed."""
-    found: list[psutil.Process | None] = [entry.find() for entry in Roster.load(directory).entries.values()]
+    listed = Roster.load(directory)
+    found: list[psutil.Process | None] = [entry.find() for entry in listed.entries.values()]
+    found += roster.unrecorded(directory, listed.supervisor) if listed.supervisor else []
     folders = [data for group in plan.groups(directory) for data in group.data_folders.values()]
     found += map(roster.find_postmaster, folders)
     leftovers = [member for process in found if process for member in roster.family(process)]

@@ -14,6 +14,8 @@ import psutil
 from kestrel.client.private_files import NO_ROOM, write_private
 from kestrel.launcher.directory import Directory
 
+STARTED_BY = "KESTREL_STARTED_BY"  # In each program's environment.
+
 
 class Running(msgspec.Struct, frozen=True):
     """Process ids are reused, so a process is known by its id, its boot, and its start in seconds since then."""
@@ -128,6 +130,17 @@ def orphans(data: Path) -> list[psutil.Process]:
                 continue
             is_backend = "".join(process.cmdline()).startswith("postgres:")  # A postmaster keeps its command line.
             if is_backend and not ((parent := process.parent()) and parent.name() == "postgres"):
+                found.append(process)
+    return found
+
+
+def unrecorded(directory: Directory, supervisor: Running) -> list[psutil.Process]:
+    """All that it started. One that is killed may not have listed the last of them."""
+    found = []
+    for pid in psutil.pids():
+        with suppress(OSError, psutil.Error):
+            here = pid != os.getpid() and os.path.samefile(f"/proc/{pid}/cwd", directory.root)
+            if here and (process := psutil.Process(pid)).environ().get(STARTED_BY) == str(supervisor.pid):
                 found.append(process)
     return found
 

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from kestrel.launcher.directory import Directory
-from kestrel.launcher.roster import Entry, Roster, Running, kill
+from kestrel.launcher.roster import STARTED_BY, Entry, Roster, Running, kill
 
 log = logging.getLogger(__name__)
 
@@ -191,7 +191,7 @@ class Supervisor:
                 stdout=output,
                 stderr=output,
                 cwd=self._directory.root,
-                env={**os.environ, **program.environment},
+                env={**os.environ, **program.environment, STARTED_BY: str(os.getpid())},
                 start_new_session=True,  # Ctrl-C then reaches the supervisor alone, which stops things in order.
             )
         if program.background:
