@@ -132,9 +132,9 @@ async def test_usual_charges_ask_no_other_cell(world):
 
 
 async def test_a_silent_cell_keeps_only_its_own_allowance_and_causes_no_refusal(world, postgres_server, monkeypatch):
-    monkeypatch.setattr(database, "CELL_PATIENCE", 0.2)
     await world.rigs[0].set_quota("*", 600)
     await lending.anew(world.db)
+    monkeypatch.setattr(database, "CELL_PATIENCE", 0.2)
     async with away(postgres_server, world.rigs[2]):
         await take(world, "a", 500, 1)
         for size in 1, 1000:

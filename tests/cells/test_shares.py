@@ -95,6 +95,16 @@ async def test_a_share_goes_to_another_only_once_it_is_given_up(rig, monkeypatch
     assert await renew(rig, 2, 10, 0) == 3
 
 
+async def test_a_grant_that_is_fetched_between_dividings_counts_as_in_use(rig, monkeypatch):
+    assert await renew(rig, 1, 10, 0) == 10
+    await rig.db.peek(lambda tx: tx.execute("UPDATE shares SET told = '{}', divided_at = divided_at + '1h'"))
+    with monkeypatch.context() as patch:
+        patch.delattr(shares, "renew")
+        assert await shares.exchange(rig.db, 1, {"x": Need(10, 9, 0)}) == {"x": 10}
+    row = await rig.db.peek(lambda tx: tx.row("SELECT told, needs FROM shares"))
+    assert tuple(row) == ({"x": 10}, {"x": [10, 9, 0, 0]})
+
+
 async def test_a_silent_holders_share_lapses_for_itself_and_then_for_the_others(rig, monkeypatch):
     assert shares.LIFE.total_seconds() > holding.TRUSTED_FOR
     monkeypatch.setattr(holding, "TRUSTED_FOR", 3600)

@@ -578,6 +578,18 @@ MUTATIONS = {
         "pass",
         f"{OF_DIRECTORY}two_cells_state_rules_under_one_id_at_once",
     ),
+    "bulletin-without-commit": Mutation(
+        "catalogue/cells/bulletins.py",
+        "if not await db.commits_promptly():",
+        "if False:",
+        "cells/test_visits.py::test_a_cell_that_cannot_commit_has_no_bulletin",
+    ),
+    "visitors-take-all-connections": Mutation(
+        CONNECTIONS,
+        "if taken <= FULL:",
+        "if True:",
+        "cells/test_visits.py::test_a_crowded_cell_keeps_no_idle_visitor_and_a_full_one_only_admits_its_own",
+    ),
     # Crossing cells.
     "verdict-before-prepare": Mutation(
         ACROSS,
