@@ -117,6 +117,7 @@ def within_the_limits():
 class Caller:
     def __init__(self, http):
         self._address, self._headers = urlsplit(http.url).netloc, {"X-Rucio-Auth-Token": http.token}
+        self._headers["Prefer"] = "wait"  # It repeats nothing.
         self._tls = ssl.create_default_context(cafile=http.ca_file)
 
     def connect(self):

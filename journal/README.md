@@ -94,6 +94,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [The API's HTTP server: ours, or granian](api-server.md)
 - [Clients that give up](impatient-clients.md)
 - [Overload: levelling off instead of collapsing](overload.md)
+- [Lines: letting in only what can be done](lines.md)
 
 ## Clients
 

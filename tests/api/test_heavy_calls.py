@@ -18,7 +18,7 @@ from benchmarks import background
 from benchmarks.heavy_calls import BIG, GRID, Caller, Heavy, names, past_the_limits, within_the_limits
 from kestrel.api import table
 from kestrel.api.admission import MANY_VALUES
-from kestrel.api.crowds import CROWD
+from kestrel.api.lines import NARROWEST
 from kestrel.api.loans import CONNECTIONS, SLOW_CONNECTIONS
 from kestrel.api.merging import MOST_MERGED, SHARED_FOR
 from kestrel.api.routes.policy.rule_lists import FEW_RULES
@@ -27,6 +27,7 @@ from tests.support.cluster import Cluster, wait_until
 from tests.support.database import fresh_database
 
 LOOK_UP = {"dids": names(1)}
+PATIENT = {"Prefer": "wait"}  # A starved catalogue may commit nothing for a second, and other calls are then refused.
 SLOW = Heavy("GET", "/rules")
 
 
@@ -37,11 +38,11 @@ def filled(root, catalogue_url):
 
 
 @contextmanager
-def sent(http, heavy):
+def sent(http, heavy, **headers):
     """Yields the connection, on which nothing has been read."""
     with Caller(http).connect() as connection:
         body = heavy.body and json.dumps(heavy.body)
-        connection.request(heavy.method, heavy.path, body, {"X-Rucio-Auth-Token": http.token})
+        connection.request(heavy.method, heavy.path, body, {"X-Rucio-Auth-Token": http.token} | headers)
         yield connection
 
 
@@ -96,10 +97,10 @@ def test_slow_calls_of_many_accounts_give_way_to_anothers_call_and_are_all_answe
     light, greedy = root.acting_as("light"), [root.acting_as(f"greedy{n}") for n in range(12)]
     with ExitStack() as calls:
         with locked(catalogue_url, "subscriptions"):
-            slow = [calls.enter_context(sent(http, Heavy("GET", "/subscriptions"))) for http in greedy * 3]
+            slow = [calls.enter_context(sent(http, Heavy("GET", "/subscriptions"), **PATIENT)) for http in greedy * 3]
             wait_until(lambda: waiting(catalogue_url) >= SLOW_CONNECTIONS)
             for _ in range(5):
-                assert light.ok("GET", "/scopes", timeout=10)
+                assert light.ok("GET", "/scopes", headers=PATIENT, timeout=10)
         assert {connection.getresponse().status for connection in slow} == {200}
 
 
@@ -253,13 +254,13 @@ def test_calls_behind_a_crowd_of_their_own_kind_are_refused_rather_than_left_wai
     heavy, light = root.acting_as("heavy"), root.acting_as("light")
     with ThreadPoolExecutor() as threads, ExitStack() as calls:
         with locked(catalogue_url, "subscriptions, scopes"):
-            crowd = [calls.enter_context(sent(heavy, crowding)) for _ in range(CROWD + 5)]
+            crowd = [calls.enter_context(sent(heavy, crowding)) for _ in range(NARROWEST + 5)]
             wait_until(lambda: select([one.sock for one in crowd], [], [], 0)[0], 10)
             patient = threads.submit(heavy, *crowding[:3], headers={"Prefer": "wait"})
             other = threads.submit(light, *crowding[:3])
             time.sleep(0.5)
             refusal = heavy(*crowding[:3], timeout=10)
-            assert refusal.status_code == 503 and refusal.headers["Retry-After"]
-        assert Counter(one.getresponse().status for one in crowd) == {200: CROWD, 503: 5}
+            assert refusal.status_code == 503 and refusal.headers["Retry-After"] and "is busy" in refusal.text
+        assert Counter(one.getresponse().status for one in crowd) == {200: NARROWEST, 503: 5}
         assert patient.result().ok and other.result().ok
     assert heavy(*crowding[:3]).ok

@@ -12,5 +12,5 @@ def test_a_client_that_keeps_hanging_up_is_refused_and_others_of_its_account_are
         hasty = root.acting_as("root")
         with locked(url, "rules"), pytest.raises(requests.Timeout):
             hasty("GET", "/rules/", timeout=1)
-        wait_until(lambda: hasty("GET", "/rules/").status_code == 429)
+        wait_until(lambda: hasty("GET", "/rules/").status_code == 503)
         assert root("GET", "/rules/").ok

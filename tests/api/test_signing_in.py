@@ -44,10 +44,11 @@ def test_wrong_passwords_are_slowed_down_for_that_name_only(root, person):
     assert works(root.log_in(person, "secret"))
 
 
-def statuses_at_once(root, username, passwords, **options):
+def statuses_at_once(root, username, passwords, headers=None):
+    headers = {"Prefer": "wait"} | (headers or {})  # Or a second without a commit would turn them all away.
     with ThreadPoolExecutor(100) as pool:
         replies = pool.map(
-            lambda password: root("POST", "/v1/login", {"username": username, "password": password}, **options),
+            lambda password: root("POST", "/v1/login", {"username": username, "password": password}, headers=headers),
             passwords,
         )
         return Counter(reply.status_code for reply in replies)

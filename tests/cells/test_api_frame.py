@@ -10,6 +10,7 @@ from uuid import uuid4
 import psycopg
 import pytest
 
+from kestrel.api.lines import NARROWEST
 from tests.support.api import cell_urls, running_api
 from tests.support.cluster import Cluster, wait_until
 from tests.support.database import fresh_database
@@ -158,3 +159,18 @@ def test_a_client_that_would_give_up_waits_for_the_cell(root, urls):
             time.sleep(0.5)
             assert not waiting.done()
         assert waiting.result() == [2]
+
+
+def test_a_swamped_cell_is_called_busy_and_the_same_call_is_served_in_the_others(root, urls):
+    def note(cell):
+        return root("POST", "/together", [[cell, "crowd"], [cell, "crowd"]])
+
+    with ThreadPoolExecutor(NARROWEST + 5) as threads:
+        with psycopg.connect(urls[1]) as holder:
+            holder.execute("LOCK TABLE notes")
+            calls = [threads.submit(note, 1) for _ in range(NARROWEST + 5)]
+            wait_until(lambda: sum(call.done() for call in calls) >= 5)
+            assert note(0).ok and note(2).ok
+        refusals = [call.result().text for call in calls if not call.result().ok]
+    assert len(refusals) == 5 and all("The cluster is busy in cell 1. Nothing was changed" in one for one in refusals)
+    assert len(sql(urls[1], "SELECT name FROM notes WHERE name = 'crowd'")) == 2 * NARROWEST

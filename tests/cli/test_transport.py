@@ -231,3 +231,11 @@ def test_a_listing_does_not_wait_for_its_head_as_long_as_for_its_body(server, mo
         with Client(Profile(urls, token="t")) as client:
             assert list(client.stream("GET", "/listing")) == ["t"]
     assert time.monotonic() - began < 20
+
+
+@pytest.mark.parametrize(("asked", "seconds"), [("1", 0), ("6", 5), ("86400", 10), ("Fri, 1 Jan 2100", 0)])
+def test_a_swamped_server_is_left_alone_for_as_long_as_it_asks(server, monkeypatch, asked, seconds):
+    server.script = [f"HTTP/1.1 503 X\r\nRetry-After: {asked}\r\nConnection: close\r\n\r\n".encode()]
+    monkeypatch.setattr("time.sleep", (pauses := []).append)
+    assert Client.at(server.url, token="t").post("/x") == "t"
+    assert int(max(pauses)) == seconds

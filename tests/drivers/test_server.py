@@ -306,7 +306,6 @@ async def test_a_loop_whose_turns_are_long_makes_up_the_greetings_that_it_owes()
     await server.close()
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="KH5-new-connections-wait-behind-flood")
 async def test_a_connection_is_greeted_though_newer_ones_keep_coming():
     server, (port,) = Server(handle, patience=60), free_ports(1)
     await server.listen("127.0.0.1", port, None, shared=False)
@@ -320,6 +319,26 @@ async def test_a_connection_is_greeted_though_newer_ones_keep_coming():
         greeted = {connection.transport.get_extra_info("peername") for connection in server.connections}
         await server.close()
     assert first in greeted
+
+
+async def test_a_flood_of_connections_from_one_address_neither_delays_nor_pushes_out_anothers(monkeypatch):
+    server, (port,) = Server(handle, patience=60), free_ports(1)
+    await server.listen("127.0.0.1", port, None, shared=False)
+    monkeypatch.setattr("kestrel.net.listener.BACKLOG", 150)
+    greeted = []
+
+    async def note(connection):
+        with connection:
+            greeted.append(connection.getpeername()[0])
+
+    monkeypatch.setattr(server.listener, "_greet", note)
+    with ExitStack() as clients:
+        for source in ["127.0.0.1"] * 50 + ["127.0.0.2"] + ["127.0.0.1"] * 300:
+            clients.enter_context(socket.create_connection(("127.0.0.1", port), source_address=(source, 0)))
+        while len(greeted) < 150:
+            await asyncio.sleep(0.01)
+        await server.close()
+    assert greeted[1] == "127.0.0.2"
 
 
 async def test_an_answer_is_dated(server):

@@ -44,7 +44,7 @@ def test_the_busiest_account_is_slowed_and_all_that_was_accepted_gets_done(start
     while (reply := ask(busy)).ok:
         accepted.append(reply.json()[0]["id"])
     assert (reply.status_code, reply.headers["Retry-After"]) == (503, "1")
-    assert "busy must add it more slowly" in reply.text
+    assert "busy must add work more slowly" in reply.text
     assert arrears()
     accepted.append(ask(modest).json()[0]["id"])
     assert busy.ok("POST", "/replicas/list", {"dids": [{"scope": "demo", "name": sets[0].file(0)}]})

@@ -1,12 +1,11 @@
 from types import SimpleNamespace
 
-from kestrel.api.impatience import Impatience
-from kestrel.model.errors import TooManyRequests
+from kestrel.api.impatience import STALE_CALLS, Impatience
 
 
-def request(token="shared", remote="127.0.0.1", agent="script"):
+def request(token="shared", remote="127.0.0.1", agent="script", number=1):
     return SimpleNamespace(
-        remote=remote, headers={b"x-rucio-auth-token": token.encode()}, header={"user-agent": agent}.get
+        number=number, remote=remote, headers={b"x-rucio-auth-token": token.encode()}, header={"user-agent": agent}.get
     )
 
 
@@ -21,18 +20,14 @@ async def refusals(hang_ups):
             impatience.note_hang_up(HASTY)
         await impatience.end_second()
         for other in OTHERS:
-            impatience.admit(other)
-        try:
-            impatience.admit(HASTY)
-        except TooManyRequests:
-            marks += "R"
-        else:
-            marks += "."
+            assert not impatience.turns_away(other)
+        marks += "R" if impatience.turns_away(HASTY) else "."
+        assert not impatience.turns_away(request(number=STALE_CALLS + 1))
     return marks
 
 
 async def test_a_client_that_keeps_hanging_up_is_refused_for_a_spell():
-    assert await refusals([50, 50, 50, 50, 0, 0, 50, 50, 50]) == "..RRR...R"
+    assert await refusals([50, 50, 50, 0, 50, 0, 0, 0, 0, 0, 50, 50, 50]) == "..RRRRRRR...R"
 
 
 async def test_a_burst_or_a_trickle_of_hang_ups_is_not_held_against_it():

@@ -10,6 +10,8 @@ from uuid import UUID
 
 from kestrel.api import dates
 from kestrel.api.authentication import Authenticator, SignIn
+from kestrel.api.intake import Intake
+from kestrel.api.lines import Place
 from kestrel.api.silences import Silences
 from kestrel.api.table import Route, Who
 from kestrel.api.turns import Turn, Turns
@@ -58,7 +60,8 @@ class Call:
     party: Hashable = ""  # Its account, or its address on a public route.
     room = unread = 0
     turn: tuple[Turns, Turn] | None = None
-    crowded = False  # It came behind many of its kind, and has had no connection yet.
+    place: Place | None = None
+    lined_up: tuple[int, ...] = ()  # For these cells.
     overran = False
     slow = False  # It has had to give up a connection for others.
     tried_to_write: frozenset[int] = frozenset()  # In these cells.
@@ -73,6 +76,12 @@ class Call:
 
     def act_as(self, sign_in: SignIn) -> None:
         self.signed_in, self.caller, self.party = sign_in, sign_in.caller, sign_in.caller.id
+
+    def stand_aside(self, *, timed: bool = True) -> None:
+        """Gives up its place in line for good. Call it before waiting for a store, whose slowness is no overload."""
+        if place := self.place:
+            self.place = None
+            place.line.leave(place, time.monotonic(), timed=timed)
 
     def require_caller(self) -> None:
         if not self.request.awaited:
@@ -125,7 +134,8 @@ class Call:
 
     def reaches(self, cell: int) -> bool:
         """Whether `reach` would return it at once."""
-        return not cell or ((there := self.context.others.get(cell)) is not None and not there.db.silent)
+        there = self.context.others.get(cell)
+        return not cell or (there is not None and not there.db.silent and self.shared(Intake).enter(self, cell))
 
     async def reach(self, cell: int) -> int:
         """The cell, once it answers. For an id that names no cell it is 0, where that id is missed like any other."""
@@ -133,6 +143,8 @@ class Call:
             return 0
         if (db := self.context.at(cell).db).silent:
             await self.shared(Silences).outwait(self.request, db)
+        if not (intake := self.shared(Intake)).enter(self, cell):
+            await intake.wait(self, cell)
         return cell
 
     async def read(self, work: Work[T], *, at: int = 0) -> T:

@@ -14,7 +14,6 @@ from contextvars import ContextVar
 from dataclasses import dataclass
 
 from kestrel.api.call import Call
-from kestrel.api.crowds import take_turn
 from kestrel.api.outages import BEAT, Outages
 from kestrel.api.turns import Turn, Turns
 from kestrel.catalogue.db.connections import Loan, for_everyone
@@ -62,7 +61,6 @@ class Loans:
                 _ENCLOSING.set(loan)
                 await self._await_turn(terms, endless=deadline == math.inf)
             call.require_caller()
-            call.crowded = False
             self._running[loan] = terms
             try:
                 yield loan
@@ -80,15 +78,15 @@ class Loans:
             self._known_slow[turn] += 1
             ending.callback(self._forget_slow, turn)
         if not (endless or turn in self._known_slow):
-            waited = await take_turn(call, self._turns, turn)
+            waited = await self._turns.take(turn)
             if turn in self._known_slow:  # That has come out meanwhile.
                 self._turns.give_back(turn)
             else:
                 terms.insecure = turn
         if not terms.insecure:
-            waited |= await take_turn(call, self._slow_turns, turn)
+            waited |= await self._slow_turns.take(turn)
             ending.callback(self._slow_turns.give_back, turn)
-            waited |= await take_turn(call, self._turns, turn)
+            waited |= await self._turns.take(turn)
         ending.callback(self._turns.give_back, turn)
         if waited:  # Its own slow calls can keep it waiting for as long as the client likes.
             with for_everyone():

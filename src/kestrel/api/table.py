@@ -53,6 +53,7 @@ class Route:
     unbounded: bool
     whole: bool  # One transaction does it and it answers with no body, so a repeat need not do it again.
     cell: CellOf | None = None
+    finishes: bool = False
 
     @property
     def writes(self) -> bool:
@@ -80,6 +81,7 @@ def route(
     in_steps: bool = False,
     raw: bool = False,
     cell: CellOf | None = None,
+    finishes: bool = False,
 ) -> Callable[[Handler], Handler]:
     """Serves `async def handler(call, PATH_PARAMETERS..., query: Q, body: B) -> R`, all read from its annotations.
 
@@ -93,7 +95,8 @@ def route(
     A route is `unbounded` if a small call can ask for more than the catalogue can do in time. Only those, and calls
     with large bodies, are ever told to ask for less.
 
-    A frequent write that streams no answer may guess its `cell`, for `relaying`.
+    A frequent write that streams no answer may guess its `cell`, for `relaying`. One that `finishes` work that
+    was let in earlier is never held back by the `intake`.
     """
     if method == "POST" and who is Who.OWNER and not adds:
         raise ValueError(f"POST {path} must say what work it adds, even if that is `nothing`.")
@@ -122,6 +125,7 @@ def route(
             unbounded,
             method != "GET" and hints["return"] is type(None) and not in_steps,
             cell,
+            finishes,
         )
         return handler
 

@@ -29,9 +29,10 @@ class Turns:
             self._count(turn, turn.weight)
         return granted
 
-    async def take(self, turn: Turn) -> None:
+    async def take(self, turn: Turn) -> bool:
+        """Returns whether it had to wait."""
         if self.take_if_free(turn):
-            return
+            return False
         granted = asyncio.get_running_loop().create_future()
         self._waiting.setdefault(turn[:2], deque()).append((turn, granted))
         self._grant()  # Those ahead of it may have given up.
@@ -41,6 +42,7 @@ class Turns:
             if not granted.cancelled():
                 self.give_back(turn)
             raise
+        return True
 
     def give_back(self, turn: Turn) -> None:
         self._count(turn, -turn.weight)

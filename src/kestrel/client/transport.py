@@ -24,6 +24,7 @@ from kestrel.model.errors import CannotAuthenticate, InvalidObject, KestrelError
 ANSWER_TIMEOUT = 10.0  # Of silence. Doubles with each miss, since a proxy hides the signs of life of a slow call.
 PATIENCE = 60.0  # Long enough for the catalogue to fail over.
 ABSENCE = 4.0  # Long enough for a killed API to be restarted, if no URL even accepts a connection.
+LONGEST_AWAY = 10  # Seconds, whatever a proxy asks for.
 TRY_AGAIN = (429, 502, 503, 504)
 DOUBT = "An earlier try may have taken effect"
 _DECODER = msgspec.json.Decoder()
@@ -198,6 +199,7 @@ class Transport:
         urls, url = list(self._servers), self.url
         started, allowed, tries = time.monotonic(), min(ABSENCE, self.patience), 0
         while True:
+            away = 0
             headers["X-Kestrel-Try"] = f"{call.id}/{next(call.numbers)}"
             try:
                 response = self._servers[url].send(method, path, body, headers, timeout)
@@ -215,6 +217,7 @@ class Transport:
                     response.doubt = call.doubt
                     return response
                 failure, allowed = amended(_refusal(response), call.doubt), self.patience
+                away = _absence_asked_for(response)
                 if response.status != 429 and not NOTHING_DONE.search(failure.message):
                     call.doubt = DOUBT
             tries += 1
@@ -222,12 +225,18 @@ class Transport:
             if tries % len(urls) == 0:
                 if time.monotonic() - started >= allowed or isinstance(failure, InvalidObject):
                     raise failure
-                time.sleep(random.uniform(0.5, 1) * min(0.05 * 2 ** (tries // len(urls)), 1))
+                time.sleep(away + random.uniform(0.5, 1) * min(0.05 * 2 ** (tries // len(urls)), 1))
 
     def _prefer(self, url: str) -> None:
         if url != self.url:
             self._session.url = url
             save_session(self._session_file, self._session)
+
+
+def _absence_asked_for(response: Reply) -> int:
+    """Every refusal asks for a second, which the usual pauses come to. A swamped server asks for more."""
+    asked = response.headers.get("Retry-After", "")
+    return min(max(int(asked[:9]) - 1, 0), LONGEST_AWAY) if asked.isdecimal() else 0
 
 
 def _unreachable(url: str, error: Exception) -> KestrelError:

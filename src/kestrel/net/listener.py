@@ -1,25 +1,33 @@
-"""Accepts connections, and greets them in the time that established ones leave, the newest first.
+"""Accepts connections, and greets them in the time that established ones leave.
 
 A TLS handshake costs as much as dozens of requests. Taken in order, a backlog of them holds only clients that have
 given up or are about to, and whose next tries keep it full: the server would be busy for ever and answer nobody.
+Taken newest first, one could wait for as long as others keep coming. So addresses take turns, and most of an address's
+turns go to its newest connection, and the rest to its oldest.
 """
 
 import asyncio
 import errno
 import fcntl
+import math
 import socket
 import ssl
 import sys
 import termios
 import time
+from bisect import bisect
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
+from operator import itemgetter
 
 BACKLOG = 4096
 _IDLE_TURN = 0.0001  # Seconds. A turn of the loop that is this short had next to nothing to do.
 _LONGEST_GAP = 0.02  # Between handshakes on average, however busy the loop is.
 _MOST_OWED = 50  # Handshakes that one turn makes up for.
+_HANG_UPS, _SPARING_FOR = 5, 3.0  # After so many within a second, handshakes get no idle time for so many seconds.
+_PROVEN_AFTER = 0.2  # Seconds. A newer one may be for a try that has all but run out, so it is the second choice.
+_OLDEST_EVERY = 3  # Turns of one address.
 _EXHAUSTED = (errno.EMFILE, errno.ENFILE, errno.ENOBUFS, errno.ENOMEM)
 _REST = 0.1
 _ESTABLISHED = b"\x01"  # The first byte of TCP_INFO is the connection's state.
@@ -34,16 +42,51 @@ def unconfirmed(connection: socket.socket) -> int:
     return int.from_bytes(fcntl.ioctl(connection.fileno(), termios.TIOCOUTQ, bytes(4)), sys.byteorder)
 
 
+_Arrival = tuple[float, socket.socket]
+
+
+class _Backlog:
+    def __init__(self) -> None:
+        self._by_address: dict[str, tuple[deque[_Arrival], int]] = {}  # With the turns that each has had.
+        self.size = 0
+
+    def add(self, connection: socket.socket, address: str) -> None:
+        self._by_address.setdefault(address, (deque(), 0))[0].append((time.monotonic(), connection))
+        self.size += 1
+
+    def take(self) -> socket.socket:
+        waiting, turns = self._by_address.pop(address := next(iter(self._by_address)))
+        proven = bisect(waiting, time.monotonic() - _PROVEN_AFTER, key=itemgetter(0))
+        connection = waiting[chosen := proven - 1 if (turns + 1) % _OLDEST_EVERY else 0][1]
+        del waiting[chosen]
+        if waiting:
+            self._by_address[address] = waiting, turns + 1
+        self.size -= 1
+        return connection
+
+    def trim(self) -> None:
+        """Closes the oldest of the addresses that have the most."""
+        while self.size > BACKLOG:
+            address = max(self._by_address, key=lambda each: len(self._by_address[each][0]))
+            waiting = self._by_address[address][0]
+            for _ in range(min(self.size - BACKLOG, 1 + len(waiting) // 8)):
+                waiting.popleft()[1].close()
+                self.size -= 1
+            if not waiting:
+                del self._by_address[address]
+
+
 class Listener:
     def __init__(
         self, protocol: Callable[[], asyncio.Protocol], host: str, port: int, tls: ssl.SSLContext | None, shared: bool
     ) -> None:
         self._protocol, self._tls = protocol, tls
         self._loop = asyncio.get_running_loop()
-        self._waiting: deque[socket.socket] = deque()
+        self._waiting = _Backlog()
         self._greetings: set[asyncio.Task[None]] = set()
         self._next_turn: asyncio.Handle | None = None
-        self._turned_at = self._greeted_at = 0.0
+        self._turned_at = self._greeted_at = self._sparing_until = 0.0
+        self._hang_ups = deque([-math.inf] * _HANG_UPS, maxlen=_HANG_UPS)
         found = socket.getaddrinfo(host or None, port, type=socket.SOCK_STREAM, flags=socket.AI_PASSIVE)
         self._sockets = [
             socket.create_server(address, family=family, backlog=BACKLOG, reuse_port=shared)
@@ -56,10 +99,22 @@ class Listener:
     def close(self) -> None:
         for listening in self._sockets:
             self._loop.remove_reader(listening)
-        while self._waiting or self._sockets:
-            (self._waiting or self._sockets).pop().close()
+        while self._sockets:
+            self._sockets.pop().close()
+        while self._waiting.size:
+            self._waiting.take().close()
         for greeting in self._greetings:
             greeting.cancel()
+
+    def note_hang_up(self) -> None:
+        """A client has gone without its answer.
+
+        The loop is also idle while calls wait for the catalogue. A handshake in each such gap makes a call ten times as
+        slow, so clients that are short of time would break their connections as fast as these were made.
+        """
+        self._hang_ups.append(now := time.monotonic())
+        if now - self._hang_ups[0] < 1:
+            self._sparing_until = now + _SPARING_FOR
 
     def _watch(self, listening: socket.socket) -> None:
         if listening in self._sockets:  # Unless it was closed during a rest.
@@ -68,28 +123,30 @@ class Listener:
     def _accept(self, listening: socket.socket) -> None:
         try:
             for _ in range(BACKLOG):
-                self._waiting.append(listening.accept()[0])
+                connection, address = listening.accept()
+                self._waiting.add(connection, address[0])
         except OSError as error:
             if error.errno in _EXHAUSTED:  # The socket stays readable, so the loop would spin.
                 self._loop.remove_reader(listening)
                 self._loop.call_later(_REST, self._watch, listening)
-        while len(self._waiting) > BACKLOG:
-            self._waiting.popleft().close()
+        self._waiting.trim()
         if not self._next_turn:
             self._take_turn()
 
     def _take_turn(self) -> None:
         now = time.monotonic()
         owed = min(int((now - self._greeted_at) / _LONGEST_GAP), _MOST_OWED)
-        for _ in range(owed or now - self._turned_at < _IDLE_TURN):
+        sparing = now < self._sparing_until
+        for _ in range(owed or (now - self._turned_at < _IDLE_TURN and not sparing)):
             self._greeted_at = now
-            self._greet_newest()
+            self._greet_next()
         self._turned_at = now
-        self._next_turn = self._loop.call_soon(self._take_turn) if self._waiting else None
+        rest = _LONGEST_GAP + 0.001 if sparing else 0  # A timer may be a millisecond early.
+        self._next_turn = self._loop.call_later(rest, self._take_turn) if self._waiting.size else None
 
-    def _greet_newest(self) -> None:
-        while self._waiting:
-            connection = self._waiting.pop()
+    def _greet_next(self) -> None:
+        while self._waiting.size:
+            connection = self._waiting.take()
             if is_established(connection) or not self._tls:  # Without TLS, one may send a request and close its half.
                 self._greetings.add(greeting := asyncio.create_task(self._greet(connection)))
                 greeting.add_done_callback(self._greetings.discard)

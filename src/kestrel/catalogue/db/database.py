@@ -141,21 +141,24 @@ class Database:
             answers |= zip(wanted, await side_by_side(ask(self.cell(cell)) for cell in wanted), strict=True)
         return answers
 
-    async def watch(self) -> None:
+    async def watch(self, note: Callable[[bool], None] | None = None) -> None:
         """Finds out whether the cell is `silent`. It waits in steps, so that a pause of our own does not count.
 
         Any other work that commits meanwhile shows that the cell is only slow, as with a new connection under load.
+        The steps are short, so that a loop that is behind gives the fence many turns.
+        `note` takes the verdicts in place of the pool.
         """
+        note = note or self.pool.note_silence
         async with asyncio.TaskGroup() as tasks:
             fence = tasks.create_task(self.await_fence())
             await self.allow_for_distance(fence)
-            quiet, step = 0.0, SILENT_AFTER / 4
+            quiet, step = 0.0, SILENT_AFTER / 16
             while not fence.done():
-                self.pool.note_silence(quiet >= (CUT_OFF_AFTER if self.vouched_for else SILENT_AFTER))
+                note(quiet >= (CUT_OFF_AFTER if self.vouched_for else SILENT_AFTER))
                 fences = self._fences
                 await asyncio.wait([fence], timeout=step)
                 quiet = quiet + step if fences == self._fences else 0
-        self.pool.note_silence(False)
+        note(False)
 
     async def allow_for_distance(self, fence: asyncio.Task[None]) -> None:
         """Before a fence's silence is timed."""

@@ -84,6 +84,7 @@ async def register_existing(call: Call, body: Adoption) -> list[Adopted]:
     given = [attempt(existing, file) for file in body.files]
     if body.refused or any(isinstance(one, KestrelError) for one in given):
         await note_refusal(call.context, store)
+    call.stand_aside()
     made = iter(await adopt(call.context, store, [one for one in given if isinstance(one, Existing)], call.write))
     outcomes = [one if isinstance(one, KestrelError) else next(made) for one in given]
     return [

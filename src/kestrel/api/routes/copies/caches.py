@@ -33,6 +33,7 @@ async def each_with_room(
             outcomes[index] = _answer(refusal, hopeful)
         again = [index for index, one in refused.items() if one in hopeful]
         if again and time.monotonic() < give_up:
+            call.stand_aside()
             await asyncio.sleep(LOOK_EVERY)
             for index, outcome in zip(again, await start([wanted[index] for index in again]), strict=True):
                 outcomes[index] = outcome

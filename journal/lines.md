@@ -1,0 +1,43 @@
+# Lines: letting in only what can be done
+
+**Status:** in use. It replaces the count of crowds. The goal, 85% of the peak at three and ten times the limit, is [only partly met](../docs/performance/overload.md).
+
+**Problem.** Past its limit the API let in every call, up to a room that holds minutes of work. At three times the limit, `benchmarks.overload` finished 4% of the uploads that it did at the limit,
+and had not recovered 90 s after the load fell. A busy loop also gave the catalogue's fence too few turns in its second, so a healthy catalogue was called silent.
+
+All figures are single runs with OpenSSL 3.0, on a shared machine at a load of 90 to 190. In all but that first one, the benchmark's processes had a raised scheduling weight.
+The limit was then K = 15 to 20, or about 1,700 look-ups and 370 uploads a second, and the one API process was the narrow place.
+
+## What was tried
+
+| At three times K = 15, for 20 s | Look-ups a second | Uploads | Refusals |
+|---|---|---|---|
+| A line for each route, whose width follows its calls' time. The clients had 1,500 connections in all, so none was refused | 2,766 | 417 | 0 |
+| The same with 3,000 connections a route, and the excess refused at once | 511 | 110 | 4,203 |
+| Refusals made before a call is set up, and at most 4,000 a second | 842 | 287 | 2,389 |
+| At most 2,000 (K = 13) | 924 | 292 | 1,576 |
+| At most 1,500, and reads never refused early (K = 18.7, 30 s) | 709 | 299 | 1,394 |
+
+- **We assumed that a refusal is nearly free. It is not.** The cheapest answer costs 50 µs, one after decoding 90, and a look-up 160. Unpaced refusals made each turn of the loop so long that
+  admitted calls crawled, their lines narrowed, and more were refused: at ten times, goodput was 10%. Prompt refusals for all would there have to cost some 7 µs, which is less than their system calls.
+- **Refusing a look-up saves little,** and it comes back. So reads wait for their 3 s.
+- **Equal widths are not equal work.** Rules were let in at three to seven times their rate at the limit, each with ten copies, and recovery took over 50 s. Their line now aims at less.
+- With one aim at every width, the line whose calls need more turns of the loop would lose everything to the other. So the aim falls as a line widens. That is reasoning, and was not run apart.
+- Not built: refusing inside the HTTP parser, which we estimate would save a quarter of a refusal. And a front process that keeps a relayed call's place, so that it can refuse for its registrar.
+
+## Clients that give up
+
+`benchmarks.impatience`, after a 16 s pause of the API, at 600 calls a second:
+
+| Each on top of the last, unless it says otherwise | Answers a second afterwards | What it showed |
+|---|---|---|
+| Lines alone | 200 | The queue is in the client, where no line sees it |
+| [A ration of calls for the client](impatient-clients/rations.py), not kept | 90 | 6,000 refusals a second did not empty it |
+| No pauses between batches while clients hang up | 190 | Handshakes took 64% of the process. They filled each wait for the catalogue, so a read took 30 ms |
+| No idle time for handshakes meanwhile | 200 | Calls had only 5 to 20 ms left when they were sent |
+| The first 50 calls of a connection are refused | 200 | Few calls arrived. We infer that "newest first" picks the connections of tries that have all but run out |
+| Connections that have lasted 0.2 s go first | 470 | |
+| Half of the later calls are refused too, not kept | 170 | |
+
+On a quiet machine, the kept version answered about 700 a second in each of three runs, with some 1,200 tries a second still timing out. Without the 50 refusals, two runs of three fell to 260, and one recovered wholly in 16 s.
+So [the bug](bugs/KH9-impatient-clients-after-long-pause.md) is milder, and open.

@@ -1,0 +1,128 @@
+"""Lets in only as many calls as can be done promptly. The others wait outside, at no cost, or are refused.
+
+Calls that are let in beyond that add no goodput. They slow every turn of the loop and every transaction, until batches
+overrun, tokens must be checked again, and clients hang up, each of which makes more work. See journal/lines.md.
+"""
+
+import asyncio
+import math
+from collections import deque
+from collections.abc import Hashable
+from dataclasses import dataclass
+from typing import NamedTuple
+
+NARROWEST = 50  # Calls. So many are let in however slow they are, so it takes a crowd to be refused.
+USUAL_WIDTH = 400
+BURST = 3.0  # Seconds. What clears within that is no overload.
+SWAMPED_FOR = 2.0  # After the latest refusal.
+_GAIN = 0.5  # By at most this share a line widens or narrows, in the time that a call takes.
+
+
+class Aims(NamedTuple):
+    """In seconds."""
+
+    inside: float  # At the usual width. A narrower line aims at more, so lines that slow each other all get a share.
+    waiting: float  # If less than a burst, a swamped line refuses at once what it could not let in by then.
+
+
+@dataclass(slots=True, eq=False)
+class Place:
+    line: "Line"
+    party: Hashable
+    since: float  # When it began to wait, and then when it was let in.
+    inside: bool = False
+    verdict: asyncio.Future[bool] | None = None  # While it waits. It is told whether it was let in.
+
+
+class Line:
+    """For calls of one kind. It widens while they are quicker than its aim, and narrows while they are slower.
+
+    Waiting parties are let in by rotation. One that has no call inside need not wait, up to twice the width.
+    A line whose waits stay long is swamped: it keeps as many waiting as it can serve in time, and refuses the rest.
+    """
+
+    def __init__(self, aims: Aims) -> None:
+        self._aims, self.width = aims, float(NARROWEST)
+        self.distance = 0.0  # Seconds that a far catalogue may add.
+        self.inside = 0
+        self._held: dict[Hashable, int] = {}
+        self._queues: dict[tuple[Hashable, bool], deque[Place]] = {}  # By party, and by whether they are patient.
+        self._swamped_until, self._slow_since = -math.inf, math.inf
+
+    def is_swamped(self, now: float) -> bool:
+        return now < self._swamped_until
+
+    def enter(self, party: Hashable, now: float) -> Place | None:
+        """None if it is full."""
+        if self.inside >= self.width and (party in self._held or self.inside >= 2 * self.width):
+            return None
+        self._let_in(place := Place(self, party, now))
+        return place
+
+    def turns_away(self, party: Hashable, now: float) -> bool:
+        """Whether it is swamped, and the party has its share of the calls that wait. The caller must then refuse."""
+        if now >= self._swamped_until or self._aims.waiting >= BURST:
+            return False
+        rounds = len(self._queues.get((party, False), ())) * len(self._queues) / self.width
+        if refused := rounds * self._aim() >= self._aims.waiting / 2:
+            self._swamped_until = now + SWAMPED_FOR
+        return refused
+
+    def join(self, party: Hashable, now: float, *, patient: bool) -> Place | None:
+        """A place to wait in, or None for a refusal. A `patient` call waits for as long as it takes."""
+        if not patient and self.turns_away(party, now):
+            return None
+        if not self._queues:
+            self._slow_since = math.inf
+        place = Place(self, party, now, verdict=asyncio.get_running_loop().create_future())
+        self._queues.setdefault((party, patient), deque()).append(place)
+        return place
+
+    def leave(self, place: Place, now: float, *, timed: bool = True) -> None:
+        """Unless it is `timed`, its stay says nothing of how long the work takes."""
+        if not place.inside:
+            return self._decide(place, False)
+        if timed:
+            if (took := now - place.since) > (aim := self._aim()):
+                self.width = max(NARROWEST, self.width - _GAIN * (1 - aim / took))
+            elif self.width < 2 * self.inside:
+                self.width += _GAIN * (1 - took / aim)
+        place.inside = False
+        self.inside -= 1
+        if held := self._held.pop(place.party) - 1:
+            self._held[place.party] = held
+        while self._queues and self.inside < self.width:
+            queue = self._queues.pop(key := next(iter(self._queues)))
+            following = queue.popleft()
+            if queue:
+                self._queues[key] = queue
+            following.since = now
+            self._decide(following, True)
+
+    def review(self, now: float) -> None:
+        """Finds out whether it is swamped, and if so refuses those who have waited too long."""
+        overdue = now - self._aims.waiting
+        slow = {key: queue for key, queue in self._queues.items() if not key[1] and queue[0].since < overdue}
+        self._slow_since = min(self._slow_since, overdue) if slow else math.inf
+        if slow and (self.is_swamped(now) or now - self._slow_since >= BURST):
+            self._swamped_until, self._slow_since = now + SWAMPED_FOR, math.inf
+            for key, queue in slow.items():
+                while queue and queue[0].since < overdue:
+                    self._decide(queue.popleft(), False)
+                if not queue:
+                    del self._queues[key]
+
+    def _aim(self) -> float:
+        return self.distance + self._aims.inside * math.sqrt(USUAL_WIDTH / self.width)
+
+    def _decide(self, place: Place, let_in: bool) -> None:
+        verdict, place.verdict = place.verdict, None
+        if verdict and not verdict.done():
+            verdict.set_result(let_in)
+            if let_in:
+                self._let_in(place)
+
+    def _let_in(self, place: Place) -> None:
+        place.inside = True
+        self.inside += 1
+        self._held[place.party] = self._held.get(place.party, 0) + 1

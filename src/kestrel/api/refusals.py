@@ -1,0 +1,75 @@
+"""Says that the cluster is busy, and keeps saying so from becoming the load.
+
+A refusal costs up to half of a look-up, nearly all of it for TLS and HTTP. At ten times the limit that would be all
+the time there is. So clients are asked to stay away for longer the more of them are refused, and refusals leave no
+faster than a process can afford. A connection sends its next call only then.
+"""
+
+import asyncio
+import time
+from collections import deque
+from functools import cache
+
+from kestrel.api import replies
+from kestrel.model.errors import KestrelError, ServiceUnavailable
+from kestrel.net.server import Response
+
+A_SECOND = 1500  # They then take about a tenth of a core.
+A_TURN = 150  # Of the loop, so that a process which gets less than a core sends fewer.
+LATE = 3  # A call that is refused after it was read and decoded counts as so many.
+FOR_EACH_SECOND_AWAY = 100  # Refusals a second.
+LONGEST_RETRY_AFTER = 10
+_TICK = 0.005
+
+
+def busy(cell: int = 0, why: str = "", *, begun: bool = False) -> ServiceUnavailable:
+    return ServiceUnavailable(
+        f"The cluster is busy{f' in cell {cell}' if cell else ''}{why}. "
+        + ("It is safe to try again." if begun else "Nothing was changed; try again shortly."),
+        busy=True,
+    )
+
+
+_USUAL = busy()
+
+
+@cache
+def usual_reply(retry_after: int) -> Response:
+    return replies.error_reply(_USUAL, retry_after)
+
+
+class Refusals:
+    def __init__(self) -> None:
+        self._waiting: deque[tuple[int, asyncio.Future[None]]] = deque()
+        self._credit, self._lately, self._counted_at = float(A_TURN), 0.0, 0.0
+
+    async def reply(self, error: KestrelError = _USUAL) -> Response:
+        late = error.message != _USUAL.message
+        cost = LATE if late else 1
+        self._count()
+        self._lately += 1
+        if self._waiting or self._credit < 0:
+            loop = asyncio.get_running_loop()
+            if not self._waiting:
+                loop.call_later(_TICK, self._release)
+            self._waiting.append((cost, due := loop.create_future()))
+            await due
+        else:
+            self._credit -= cost
+        retry_after = min(1 + int(self._lately / FOR_EACH_SECOND_AWAY), LONGEST_RETRY_AFTER)
+        return replies.error_reply(error, retry_after) if late else usual_reply(retry_after)
+
+    def _count(self) -> None:
+        passed, self._counted_at = (now := time.monotonic()) - self._counted_at, now
+        self._credit = min(A_TURN, self._credit + passed * A_SECOND)
+        self._lately *= max(0, 1 - passed)
+
+    def _release(self) -> None:
+        self._count()
+        while self._waiting and self._credit >= 0:
+            cost, due = self._waiting.popleft()
+            if not due.done():
+                self._credit -= cost
+                due.set_result(None)
+        if self._waiting:
+            asyncio.get_running_loop().call_later(_TICK, self._release)

@@ -1,0 +1,80 @@
+import asyncio
+import time
+from collections import Counter
+
+from kestrel.api import refusals
+from kestrel.api.intake import READING, WRITING
+from kestrel.api.lines import BURST, NARROWEST, SWAMPED_FOR, Line
+
+
+def fill(line, now=0.0, party="flood"):
+    return list(iter(lambda: line.enter(party, now), None))
+
+
+def swamp(line):
+    fill(line)
+    verdicts = [line.join("flood", 0, patient=False).verdict for _ in range(10)]
+    for tenths in range(int(10 * BURST)):
+        line.review(tenths / 10)
+    assert not any(verdict.done() for verdict in verdicts)
+    line.review(BURST + 0.2)
+    assert [verdict.result() for verdict in verdicts] == [False] * 10
+    return BURST + 0.2
+
+
+def test_a_line_finds_its_width_and_narrows_when_other_work_slows_it():
+    line = Line(WRITING)
+
+    def settled(overhead, each):
+        for _ in range(100):
+            took = overhead + each * len(places := fill(line))
+            for place in places:
+                line.leave(place, took)
+        return len(places), took
+
+    width, took = settled(0.1, 0.001)
+    assert width > 8 * NARROWEST and took < 1
+    assert NARROWEST < settled(1, 0.001)[0] < width / 2
+    assert settled(5, 0.001)[0] == NARROWEST
+
+
+async def test_a_swamped_line_refuses_at_once_but_not_a_newcomer_or_a_patient_call_and_not_for_ever():
+    now = swamp(line := Line(WRITING))
+    kept = [place for _ in range(100) if (place := line.join("flood", now, patient=False))]
+    assert 0 < len(kept) < NARROWEST
+    assert line.enter("newcomer", now) and line.join("newcomer", now, patient=False)
+    patient = line.join("flood", now, patient=True).verdict
+    line.review(now + 1.5)
+    assert not patient.done()
+    assert all(line.join("flood", now + 2 + SWAMPED_FOR, patient=False) for _ in range(100))
+
+
+async def test_a_read_is_refused_only_when_it_has_waited():
+    now = swamp(line := Line(READING))
+    assert all(line.join("flood", now, patient=False) for _ in range(1000))
+
+
+async def test_parties_are_let_in_by_rotation_and_one_that_has_left_takes_no_place():
+    inside = fill(line := Line(WRITING))
+    waiting = [line.join(party, 0, patient=False) for party in ["flood"] * 100 + ["other"] * 5 + ["gone"]]
+    line.leave(waiting[-1], 0)
+    for place in inside[:10]:
+        line.leave(place, 0, timed=False)
+    assert Counter(place.party for place in waiting if place.inside) == {"flood": 5, "other": 5}
+
+
+async def test_refusals_leave_no_faster_than_they_may_and_ask_for_a_longer_absence(monkeypatch):
+    class Stopped:
+        now = time.monotonic()
+
+        def monotonic(self):
+            return self.now
+
+    monkeypatch.setattr(refusals, "time", clock := Stopped())
+    outlet = refusals.Refusals()
+    replies = [asyncio.create_task(outlet.reply()) for _ in range(2 * refusals.A_TURN)]
+    await asyncio.sleep(0)
+    assert sum(reply.done() for reply in replies) == refusals.A_TURN + 1
+    clock.now += 0.2
+    first, *_, last = await asyncio.gather(*replies)
+    assert (first.status, first.headers["Retry-After"], last.headers["Retry-After"]) == (503, "1", "3")
