@@ -9,9 +9,9 @@ from pathlib import Path
 
 import click
 
-from tests.faults import clocks, machine, report, schedule
+from tests.faults import clocks, floods, machine, report, schedule
 from tests.faults.checker import judge
-from tests.faults.deployment import read_layout, write_cluster_file
+from tests.faults.deployment import read_layout, store_names, write_cluster_file
 from tests.faults.history import History
 from tests.faults.inflict import Inflicter
 from tests.faults.layout import RUNS
@@ -130,6 +130,8 @@ def play(
     until = start + seconds + CALM_SECONDS
     terms = {"timed": timed, "without": without, "bucket": bucket, "signs_in_again": lost_cell == 0}
     users = machine.start_users(here, layout, client, record, k=k, seed=seed, until=until, **terms)
+    if floods.FLOOD not in without and (store := store_names(layout)[0]) in here.stores:
+        users.append(floods.start(store, client, record, seed=seed, began=start, seconds=seconds))
     Inflicter(here, layout, Recorder(record, "faults"), set_clock).run(faults, start, timed=timed)
     for process in users:
         process.join()

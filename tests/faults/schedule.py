@@ -79,7 +79,7 @@ WIDE = {
 }
 LOST_SITE = "lost site"  # One catalogue machine is destroyed and one loses power. The third takes over.
 LOST_SITE_SECONDS = 100  # At the end of a run, in which the catalogue has no other fault.
-WIDE_STORIES = ["proxy", "downtime", "write-off", "restore"]
+WIDE_STORIES = ["proxy", "downtime", "write-off", "restore", "flood"]
 
 # Only runs with several cells have these.
 CELL_KILLED, CELL_FROZEN, CELL_CUT_OFF = ABSENCES = ["cell killed", "cell frozen", "cell cut off"]  # With its daemons.
