@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+from functools import partial
 from itertools import cycle
 
 import pytest
@@ -197,6 +198,19 @@ async def test_one_renewal_divides_the_slots_of_each_store_by_itself(start):
     assert await renew(2, {a: 0}, [b]) == {a: 0}  # The first may not have heard yet.
     assert await renew(1, {a: slots // 2, b: 0}) == {a: slots // 2, b: slots}
     assert await renew(2, {a: 0}) == {a: slots // 2}
+
+
+@pytest.mark.parametrize(("slots", "holders"), [(1, 2), (1, 3), (2, 5), (20, 6)])
+async def test_every_process_that_keeps_asking_gets_slots_in_turn(start, slots, holders):
+    rig, held, served = await start(), dict.fromkeys(range(holders), 0), set()
+    await rig.change("A", max_inbound=10 * slots)
+    store = rig.store("A").id
+    for holder in [*held] * 3 * holders:
+        granted = await rig.db.run(partial(scratch_loans.renew, holder=holder, held={store: held[holder]}))
+        held[holder] = granted[store]
+        served |= {holder} if held[holder] else set()
+        assert sum(held.values()) <= slots
+    assert served == held.keys()
 
 
 @pytest.mark.parametrize(("fields", "slots"), [({}, (36, 196)), ({"fresh_sums": True}, (40, 200))])

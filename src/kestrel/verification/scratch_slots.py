@@ -30,6 +30,9 @@ class _Loan:
     queue: asyncio.Lock = field(default_factory=asyncio.Lock)
     changed: asyncio.Event = field(default_factory=asyncio.Event)
 
+    def is_worth_keeping(self, now: float) -> bool:
+        return bool(self.wanted or (self.slots and now - self.used_at < KEPT_IDLE))
+
 
 class ScratchSlots:
     def __init__(self, context: Context) -> None:
@@ -70,7 +73,7 @@ class ScratchSlots:
         while self._loans:
             self._new_store.clear()
             asked, loans = time.monotonic(), self._loans
-            idle = [store for store, loan in loans.items() if not loan.wanted and asked - loan.used_at > KEPT_IDLE]
+            idle = [store for store, loan in loans.items() if not loan.is_worth_keeping(asked)]
             for store in idle:
                 del loans[store]
             held = {store: max(loan.slots, loan.running) for store, loan in loans.items()}

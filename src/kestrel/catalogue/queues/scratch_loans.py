@@ -18,10 +18,12 @@ async def renew(tx: Tx, holder: int, held: Mapping[int, int], repaid: Collection
     Invariant: no slot is granted while another's record has it.
     """
     await tx.lock(Gate.SCRATCH_LOANS, [*held, *repaid])
-    others: dict[int, list[int]] = dict(map(tuple, await tx.rows(SQL.repay, [*held, *repaid], holder)))
+    found = {store: (theirs, had) for store, theirs, had in await tx.rows(SQL.repay, [*held, *repaid], holder)}
     granted = {}
     for store in held:
-        pool, theirs = tx.grid.stores[store].scratch_slots if store in tx.grid.stores else 0, others.get(store, ())
-        granted[store] = max(0, min(math.ceil(pool / (len(theirs) + 1)), pool - sum(theirs)))
+        pool = tx.grid.stores[store].scratch_slots if store in tx.grid.stores else 0
+        theirs, had = found.get(store, ((), False))
+        rounded = math.floor if had and 0 in theirs else math.ceil  # Or one that has none might never get any.
+        granted[store] = max(0, min(rounded(pool / (len(theirs) + 1)), pool - sum(theirs)))
     tx.defer(SQL.lend, [(store, holder, max(slots, held[store]), LIFE) for store, slots in granted.items()])
     return granted
