@@ -11,6 +11,7 @@ from kestrel.catalogue.lifecycle.replicas import Observation, Verdict
 from kestrel.daemons import mover, reaper, verifier
 from kestrel.daemons.mover.writer import Writer
 from kestrel.decisions import saving
+from kestrel.model.files import Lock
 from kestrel.model.stores import Store
 from kestrel.storage.webdav.driver import WebDav
 from tests.support.rig import eventually
@@ -151,3 +152,13 @@ async def test_a_guard_copy_that_has_begun_and_does_not_end_is_passed_over(grid)
     rig.fault(busy := rig.db.grid.stores[first].name, "busy")
     async with rig.running(verifier, mover):
         assert await eventually(lambda: holders(rig), 30) == {"A", "B", "C"} - {busy}
+
+
+@pytest.mark.parametrize("owed_a_copy", [False, True])
+async def test_an_upload_is_looked_after_at_once_unless_a_rules_copy_is_about_to_save_it(grid, owed_a_copy):
+    rig = await grid()
+    file = await claimed(rig, LARGE)
+    if owed_a_copy:
+        file.locks = frozenset({Lock(1, rig.store("B").id, file.owner)})
+    assert saving.left_alone_for(file, rig.store("A").id, rig.db.grid) == owed_a_copy * saving.TO_BEGIN
+    assert await rig.value("SELECT bool_and(due <= catalogue_clock()) FROM tasks WHERE job = 'archive'")

@@ -184,6 +184,21 @@ async def test_the_copies_that_read_replicas_keep_to_the_slots_that_the_movers_l
     assert 1 < max(most) <= 40 - rig.store("A").inbound_slots
 
 
+async def test_no_witness_is_copied_for_a_deletion_that_must_wait_anyway(start, monkeypatch):
+    rig = await start()
+    await rig.set("verify.read_directly", "1kB")
+    file = await (doubts := Doubts(rig)).leave_spare("f", "A", keep="B", data=LARGE)
+    await rig.change("A", can_delete=False)
+    sent = noting(rig, monkeypatch)
+    with pytest.raises(Later, match="not open for deletion"):
+        await reaper.Reaper(rig.context).reap(doubts.task("reap", "A", file), file.id)
+    assert not sent
+    assert await rig.value("SELECT count(*) FROM replicas") == 2
+    await rig.change("A", can_delete=True)
+    await reaper.Reaper(rig.context).reap(doubts.task("reap", "A", file), file.id)
+    assert sent.count("COPY") == 1
+
+
 async def test_one_renewal_divides_the_slots_of_each_store_by_itself(start):
     rig = await start()
     a, b = rig.store("A").id, rig.store("B").id
