@@ -49,10 +49,18 @@ On real processes, a cluster of one cell could not even replay a backup of sever
 
 Refilling the directory reads every name of every cell. A mark of each cell's last id, kept in the directory, would bound that.
 None of this was timed on a large catalogue.
+A restored cell also stays closed while its spread rules are placed again, in one transaction each.
 
-A second reader found the fault test's `lost_cell.py` more lenient than the manual. It must be tightened before a run with a lost cell counts:
+## What the fault test excuses
 
-- One doubtful name excuses any complaint at any time, even of wrong bytes. A doubtful dataset excuses other cells' files. It should list the promises that may be excused.
-- It excuses every earlier erasure, also finished ones and other cells', and skips files whose erasure was surely undone.
-- It excuses a 401 from before cell 0's loss, and so also a revoked token that was accepted.
-- `other_cells_work_on` ignores a lost cell, so all cells could stall until its restore. The run in `make faults` leaves that check out.
+The first check excused any complaint whose text held a name that was written in the cell's last seconds: at any time, even of wrong bytes, and of other cells' files.
+It also excused all earlier erasures and any 401 of an old token, and did not see whether the other cells worked on.
+
+| Option | Verdict |
+|---|---|
+| A list of the promises that may be excused, still by the names in the text | Not built. A complaint quotes whole calls, so it names things that it does not rest on |
+| Rewrite the record, so that the last seconds' writes have an unknown outcome | Not built. A write that survived would never be judged again, nor would its file's bytes |
+| **A complaint names the facts that it denies** | Built. Each fact is in doubt for a stated time, and a complaint that names none cannot be excused |
+
+`faults/test_lost_cell.py` has 8 made-up records that must be excused, and 32 that differ a little and must not.
+Two excuses are new, and the manual now has both. A restore calls an erasure off as an undo does, so `rule.added` rightly comes twice. A lost cell 0 suspends all accounts, so other cells' erasures lapse.
