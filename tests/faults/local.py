@@ -12,7 +12,6 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext
 from itertools import chain
 from pathlib import Path
-from unittest.mock import patch
 
 from kestrel.launcher import binaries
 from kestrel.launcher.deployment import deploy
@@ -100,8 +99,7 @@ def run_here(
     s3_at = layout["stores"][0], *free_ports(1)
     with (folder / "grid.toml").open("a") as grid:
         grid.write(bucket.grid_entry(*s3_at) * s3)
-    with patch.dict(os.environ, KESTREL_EXPERIMENTAL_CELLS="1"):
-        deploy(cluster_file, home)
+    deploy(cluster_file, home)
     without = [*without, OVERLOAD, *impossible(isolated, own_disks := isolated and power.available(), skewed)]
     for program in ("postgres", "etcd"):  # The machines reach no network from which to install them.
         binaries.program(program)

@@ -20,11 +20,6 @@ from tests.support.traffic import Traffic
 RANDOM = '[settings]\ncells.births = "random"\n'
 
 
-@pytest.fixture(autouse=True)
-def _switch(monkeypatch):
-    monkeypatch.setenv("KESTREL_EXPERIMENTAL_CELLS", "1")
-
-
 def team(cell, *lasts, runs=("catalogue", "daemons")):
     hosts = [f"127.0.0.{last}" for last in lasts]
     return f'[[machines]]\nhosts = {hosts}\nruns = {list(runs)}\ncells = [{cell}]\nsettings.backup.to = ""\n'

@@ -25,7 +25,6 @@ def machine(monkeypatch, tmp_path):
         monkeypatch.setattr(psutil, "virtual_memory", lambda: SimpleNamespace(total=gib * GIB))
 
     monkeypatch.delenv(fitting.CEILING)
-    monkeypatch.setenv("KESTREL_EXPERIMENTAL_CELLS", "1")
     monkeypatch.setattr(fitting, "CGROUPS", tmp_path)
     monkeypatch.setattr(fitting, "OWN_CGROUPS", tmp_path / "own")
     return with_

@@ -144,7 +144,7 @@ class Cluster:
     def environment(self):
         """Points our command and the stock client at this cluster."""
         own = {"KESTREL_DIR": str(self.dir), "RUCIO_CONFIG": str(self.directory.client_config)}
-        return os.environ | own | {"KESTREL_EXPERIMENTAL_CELLS": "1"}
+        return os.environ | own
 
     @cached_property
     def client(self):

@@ -1,7 +1,6 @@
 """Makes the groups of a plan the cells of one catalogue. Each step may be repeated."""
 
 import asyncio
-import os
 from collections.abc import Collection, Sequence
 from contextlib import closing
 from functools import partial
@@ -33,11 +32,6 @@ _UNMADE = (
     asyncpg.UndefinedColumnError,
 )
 _CAN_CROSS = "SELECT current_setting('max_prepared_transactions') <> '0'"
-
-
-def require_switch() -> None:
-    if not os.environ.get("KESTREL_EXPERIMENTAL_CELLS"):
-        raise LaunchError("Several cells are experimental. To try them, set KESTREL_EXPERIMENTAL_CELLS=1.")
 
 
 async def awaits_restore(first: Group, group: Group) -> str | None:

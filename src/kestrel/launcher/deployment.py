@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 
 from kestrel.client.private_files import write_private
-from kestrel.launcher import cells, fitting
+from kestrel.launcher import fitting
 from kestrel.launcher.catalogues import Lone, Replicated
 from kestrel.launcher.cluster_file import ClusterFile, Group, read_cluster_file
 from kestrel.launcher.contents import Contents, Founding
@@ -42,8 +42,6 @@ def deploy(cluster_file: Path, home: Directory) -> list[Directory]:
     passwords = msgspec.json.decode(saved.read_bytes(), type=Passwords) if saved.exists() else Passwords()
     directories, added = _sort_cells(cluster, earlier := _latest_plan(home))
     nodes = [_name_nodes(cluster, cell, earlier) for cell in cluster.cell_numbers]
-    if len(nodes) > 1:
-        cells.require_switch()
     plans = {host: _plan(cluster, group, host, nodes, passwords) for group in cluster.machines for host in group.hosts}
     _place_standins(cluster, grid, plans, home)
     api_urls = next(iter(plans.values())).api_urls

@@ -9,7 +9,6 @@ from urllib.parse import parse_qs, quote, urlsplit
 from msgspec import structs
 
 from kestrel.catalogue.db.primary import servers_in
-from kestrel.launcher import cells
 from kestrel.launcher.catalogues import External, Replicated, Single
 from kestrel.launcher.contents import Contents, Founding
 from kestrel.launcher.credentials import new_password
@@ -82,7 +81,6 @@ def _arrange_cells(plan: Plan, count: int | None, *, new: bool) -> None:
 
 def add_cell(plan: Plan) -> None:
     """One like cell 0, on ports of its own."""
-    cells.require_switch()
     if isinstance(plan.catalogue, Replicated):
         plan.cells.append(structs.replace(plan.catalogue, group=_new_group()))
     elif isinstance(plan.catalogue, Single):
