@@ -223,7 +223,7 @@ The control for two reapers without the hold now accepts any breach of `kestrel 
   that was answered. Spells at stores were the one comparison of two machines' clocks that ignored `--slack`. The same record passes now.
 
 **Slow answers are not judged.** At K = 2 and 3, with faults in every lane, the median call took several seconds for minutes, and 3 to 5% were never answered.
-We do not know how much is Kestrel's. Two API processes take the writes, and each is often down. The test's own clients used 60 to 90% of a core each, and they drop a connection after 4 s.
+[Later runs](fault-testing/runs.md#why-calls-go-unanswered) show that most such tries never reach the API. Two API processes take the writes, and each is often down. The test's own clients used 60 to 90% of a core each, and they drop a connection after 4 s.
 Earlier rounds did not count this. With one fault at a time at K = 5, the median was 0.2 s at worst in any 20 s, an overload included.
 
 ## Not done

@@ -2,6 +2,43 @@
 
 [The last round](../../docs/performance/faults.md) supersedes these. The newest come first.
 
+## With a lost cell, strictly judged
+
+Three replicated cells in namespaces, under [the tighter check](../restoring-cells.md#what-the-fault-test-excuses). Two runs at a time mostly shared 7 or 15 cores with other work, at a load of 100 to 230.
+So they wrote few files, and only under 3403 did the users have long to work after the restore. From `294dbab6` on, service machines have two API processes and a registrar, unless `processes.api` is set.
+
+| Seed | Code | Run | Faults | Calls | Uploads | Never answered | Result |
+|---|---|---|---|---|---|---|---|
+| 3411 | `986d1275` | 140 s, K = 1, cell 2 lost | 18 | 14,801 | 618 | 3,515 | **Failed.** The restore broke off, probably as [its mending stalled](../bugs/mending-stalls-on-grid-change.md). Its repeat named a later moment, so a lost dataset and rule were not excused. The error was not recorded, as it now is |
+| 3412 | `986d1275` | The same, cell 0 lost | 24 | 8,063 | 194 | 2,114 | No breach |
+| 3413 | `986d1275` with the first fixes | 140 s, K = 0.4, a directory cell lost | 30 | 3,863 | 86 | 740 | No breach |
+| 3411 | | As before | | | | | Ended by hand before its first fault, for lack of cores |
+| 3411 | With three tries of the mending | | | 11,269 | 701 | 2,249 | **Failed.** The mending stalled, and [a rule waited for the closed cell](../bugs/mending-drops-allowances.md). Five steps of the bystanders lacked a success in one stretch of 15 s, while another run started on the same cores |
+| 3411 | `746f821a` | | 49 | 20,793 | | 3,641 | **Failed,** and was ended by hand: [the API froze](../bugs/grid-change-freezes-api.md). A run of 3414 with the same code was ended too, and not judged |
+| 3404 | Before those three fixes | 200 s, K = 0.3, then all cells restored | 190 | 20,579 | 987 | 2,734 | No breach |
+| 3411 | `294dbab6` | As before | 26 | 7,067 | 566 | 704 | No breach, and 3 excused. The other cells worked in each of seven stretches |
+| 3414 | `294dbab6` | 220 s, K = 0.3, `--sick --lost-site`, no restore | 177 | 11,310 | 993 | 1,451 | No breach |
+| 3403 | `f43feeee` | 140 s, K = 0.4, cell 0 lost | 49 | 23,517 | 1,151 | 2,595 | No breach, and 225 excused, of which 186 were sign-ins |
+| 3413 | `343828e9` | As before | 35 | 6,296 | 265 | 1,094 | No breach, and none excused |
+
+### Why calls go unanswered
+
+The client now notes how far a try had come when its 4 s ran out. These are the tries of the calls that it gave up.
+
+| The try | 3404 | 3414 | 3411, the last |
+|---|---|---|---|
+| Met an API that was down | 34% | 12% | 0% |
+| Got a 503, as for a cell that was away | 9% | 19% | 65% |
+| Was still waiting for one of its client's connections | 31% | 12% | 2% |
+| Was still connecting | 16% | 46% | 22% |
+| Had been sent less than a second before | 5% | 6% | 4% |
+| **Had been sent earlier, and was not answered** | 2% | 2% | 1% |
+
+So few such tries are slow answers. Where no fault explains them, they run out in the client's queue or in a handshake, as in [KH9](../bugs/KH9-impatient-clients-after-long-pause.md).
+Connecting also counts an API that is paused or cut off. We infer the same of the 3 to 5% on separate machines, whose records lack these notes.
+
+That fits the 31 s of the first run of 3404, below. Cell 0 answered after 21 s. The two bystanders then soon had all their answers, while the main clients got under 100 a second between them, with their backlog.
+
 ## On three replicated cells
 
 Eighteen machines in namespaces, with random births, on 32 cores that other work kept at a load of 70 to 175. So the waits say little, and few of the usual datasets came to the end of their stories.
@@ -17,7 +54,7 @@ Only runs from `ci` on have `crossing_stories.py`; none before it judged an undo
 | ci | 60 s, K = 0.2, narrow, as in `make faults`, at `3ac66bb3` | 60 | 23,216 | 154 | No breach. Waits are not judged |
 | 3403 | Cell 0 lost, with the users mended, at `3ac66bb3` | 47 | 54,983 | 979 | **The run failed**: both readers heard one `rule.added` twice. The restore had called off an erasure in its window, and so stated the rule again. The check still expects that only of a client's undo. No other breach that is not excused. All 1,707 confirmed files were listed, and `kestrel check` was clean |
 
-The 31 s are neither explained nor mended. At a load of 160, cell 0 took 18 s to answer again. The bystanders' writes went through from then on, but those of the main clients, which had a backlog, only 12 s later.
+The 31 s are not mended. At a load of 160, cell 0 took 18 s to answer again. The bystanders' writes went through from then on, but those of the main clients, which had a backlog, only 12 s later.
 That looks like [KH9](../bugs/KH9-impatient-clients-after-long-pause.md).
 
 The excuses in `lost_cell.py` were written from the manual after seeing the records of 3402 and 3403. The manual had not said that an open upload with no bytes is reported lost after a restore.
