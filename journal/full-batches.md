@@ -29,3 +29,32 @@ So a cell's cost is its number of statements, and that grew with the number of A
 A pooled read passes through two loops, and a look-up without a hint through three. A batch of uploads holds a loop for tens of milliseconds.
 So the writes had to leave those loops. They were relayed already, and now go to *registrars*, which have no port. That gives look-ups processes of their own
 with no second URL and no proxy, for one cell too. The price: a load of reads alone has a quarter fewer processes than before.
+
+## What each part gains
+
+Single runs of 15 s with `--quick`, on a quiet 32-core VM. [The manual](../docs/performance/scale.md#cells) has the repeated ones.
+
+| One cell at K = 100 | Look-ups' p99 | Cores: API and registrars | PostgreSQL | CPU for K = 1 |
+|---|---|---|---|---|
+| 11 API processes | 52 ms | 7.7 | 4.1 | 170 ms |
+| 11, and 7 registrars | 26 ms | 5.9 + 4.0 | 3.9 | 191 ms |
+| 7, and 6 registrars | 26 ms | 4.9 + 3.8 | 3.5 | 174 ms |
+
+So registrars halve the slowest look-ups, and save no CPU: relaying costs what the fuller batches gain. Each further API process costs a quarter of a core, whatever it does.
+That is why the default of 12 on 32 cores became 9 and 6.
+
+Pooling was not timed without registrars. With both, four cells of one core each held K = 48 by every condition, with look-ups' p99 at 31 ms, and were 47% busy.
+Before, they were 70% busy at K = 24 and missed that limit. From K = 36 to 48 their CPU did not rise at all: only the batches grew.
+
+## Where it ends
+
+With 36 cells and API machines of 8 cores, a machine has 70 look-ups a second for each cell, so a batch again has one or two. We profiled that case on one machine.
+A look-up then costs the API three to four times as much as with one cell: about a third for HTTP and the route, a third for its two batches, and a quarter for the hops. No function has over 5%.
+
+| Idea | |
+|---|---|
+| Do not pool where batches would be thin | Not built. By those shares it saves the API a tenth, costs PostgreSQL more, and multiplies the connections |
+| Pickle plain tuples | Not built: 5% |
+| Half the pause before the directory | Built, and not timed by itself |
+
+That cost has a ceiling, a batch of one, and API machines can be added. Larger ones fill their batches better.

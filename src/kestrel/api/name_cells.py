@@ -37,8 +37,8 @@ def _asker(patience: Patience, context: Context) -> Batcher[Wishes[Any], dict[An
     return Batcher(ask, patience)
 
 
-# Two, since a claim may wait for another. A write follows it, so its caller is in less of a hurry.
-_READ, _CLAIMER = pooling.pooled("directory", partial(_asker, PROMPT)), partial(_asker, Patience(0.05, 0))
+_READ = pooling.pooled("directory", partial(_asker, Patience(PROMPT.seconds / 2, 0)))  # Its caller has a pause to come.
+_CLAIMER = partial(_asker, Patience(0.05, 0))  # Apart, since a claim may wait for another. A write follows it.
 
 
 async def _ask(call: Call, wishes: Wishes[N]) -> dict[N, int]:

@@ -7,7 +7,7 @@ from typing import Any, TypeVar
 
 from kestrel.catalogue.db.connections import for_everyone
 from kestrel.catalogue.db.fences import FENCE
-from kestrel.catalogue.db.transaction import Away
+from kestrel.catalogue.db.transaction import Away, side_by_side
 from kestrel.catalogue.db.verdicts import Reach
 from kestrel.model.directory import Name, holder_of, key_of
 from kestrel.model.errors import ServiceUnavailable
@@ -84,9 +84,7 @@ class Directory:
             for name in some:
                 key = key_of(name)
                 shares[holder_of(key, cells)].append((name, key, wishes[name]))
-            for answer in await asyncio.gather(*map(self._ask_one, shares, shares.values()), return_exceptions=True):
-                if isinstance(answer, BaseException):
-                    raise answer
+            for answer in await side_by_side(map(self._ask_one, shares, shares.values())):
                 found.update(answer)
         self.forget(wishes)
         self.note(found)
