@@ -31,6 +31,7 @@ from kestrel.cli.arguments import PAIR
 from kestrel.launcher import fitting
 from kestrel.launcher.deployment import deploy
 from kestrel.launcher.directory import Directory
+from kestrel.launcher.options import sort_settings
 from kestrel.launcher.plan import Plan
 from kestrel.runner.calm import CALM_AFTER
 from tests.support.cluster import Cluster, wait_until
@@ -56,6 +57,7 @@ class Fleet(msgspec.Struct):
     cells: list[tuple[list[str], list[str]]] = []  # From cell 1 on: the machines of its catalogue, and of its daemons.
     failing_cell: int = 0
     rate: str | None = None
+    settings: dict[str, str] = {}  # Those that the catalogue keeps. It takes the cluster file's only when it is new.
     daemons: list[str] | None = None  # Cell 0's, if they are not on `services`.
 
     @property
@@ -124,7 +126,11 @@ def main():
 @click.option("--failing-cell", default=0, help="The cell whose primary that is.")
 def describe(site, sizes, without, settings, own, store_processes, in_flight, **given):
     """Write SITE, a folder with all that the machines need. Write it again for another run on the same catalogue."""
-    fleet = Fleet(msgspec.convert(dict(sizes, without=without), Shape, strict=False), **given)
+    fleet = Fleet(
+        msgspec.convert(dict(sizes, without=without), Shape, strict=False),
+        settings=sort_settings(dict(settings))[1],
+        **given,
+    )
     if fleet.failover and [len(nodes) for nodes in fleet.catalogues[fleet.failing_cell :][:1]] != [3]:
         raise click.UsageError("--failover needs a --failing-cell that has three machines.")
     site.mkdir(parents=True, exist_ok=True)
@@ -263,6 +269,8 @@ def _lead(fleet, cluster):
     (shared := cluster.dir / "shared").mkdir(exist_ok=True)
     exchange.serve(shared, fleet.exchange)
     _await_all(fleet.hosts, shared, "up", 400)
+    if fleet.settings:
+        cluster.client.put("/v1/settings", fleet.settings)
     print("Settings:", *(f"{key}={value}" for key, value in staging.unusual_settings(cluster).items()), flush=True)
     print(digest.footing(cluster), flush=True)
     with _timed("Adding the accounts"):
