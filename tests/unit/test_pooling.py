@@ -10,6 +10,7 @@ from kestrel.catalogue.db.transaction import Away
 from kestrel.model.errors import Overran, ServiceUnavailable
 
 READ = pooling.pooled("for tests", None)
+WIDE = pooling.pooled("wide, for tests", None, wide=True)
 
 
 def context_with(version):
@@ -25,19 +26,23 @@ def done(outcome):
     return future
 
 
-async def read(outcome, *, version=5):
+async def read(outcome, *, version=5, how=READ):
     async def ask(question):
         future, finish = pooling.begin(context_with(version), {(None, 1): lambda item: done(outcome)}, question)
         return finish(future)
 
     own, helper = context_with(5), SimpleNamespace(errands=SimpleNamespace(ask=ask))
-    siblings = SimpleNamespace(front=lambda cell: helper)
+    siblings = SimpleNamespace(front=lambda cell: helper, at=lambda place: None)
     call = SimpleNamespace(context=own, grid=own.db.grid, siblings=siblings, shared=lambda *_: lambda item: done("own"))
-    return await READ(call, 1, "item")
+    return await how(call, 1, "item")
 
 
 async def test_an_answer_that_may_name_a_store_which_we_do_not_know_is_read_again():
     assert [await read("sibling's", version=version) for version in (4, 5, 6)] == ["sibling's", "sibling's", "own"]
+
+
+async def test_a_registrar_makes_a_read_of_every_cell_itself():
+    assert await read("the front's", how=WIDE) == "own"
 
 
 async def test_an_outage_is_passed_on_and_what_may_be_another_items_fault_is_not():

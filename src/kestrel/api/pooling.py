@@ -23,13 +23,18 @@ Make = Callable[[Context], Batcher[Item, Result]]
 _READS: dict[str, Make[Any, Any]] = {}
 
 
-def pooled(name: str, make: Make[Item, Result]) -> Callable[[Call, int, Item], Awaitable[Result]]:
-    """Like `call.shared(make, cell)(item)`, for a read. The caller's grid has all that the result's had."""
+def pooled(
+    name: str, make: Make[Item, Result], *, wide: bool = False
+) -> Callable[[Call, int, Item], Awaitable[Result]]:
+    """Like `call.shared(make, cell)(item)`, for a read. The caller's grid has all that the result's had.
+
+    A `wide` one asks every cell. It goes to a registrar, so that no look-up waits behind those statements.
+    """
     assert name not in _READS
     _READS[name] = make
 
     def read(call: Call, cell: int, item: Item) -> Awaitable[Result]:
-        if call.grid.cells and (helper := call.siblings.front(cell)):
+        if call.grid.cells and (helper := call.siblings.at(0) if wide else call.siblings.front(cell)):
             return through(helper, call, cell, item)
         return call.shared(make, cell)(item)
 

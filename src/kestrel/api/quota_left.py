@@ -23,7 +23,7 @@ async def _read(tx: Tx, accounts: list[int]) -> list[Budget | None]:
     return [None] * len(accounts)
 
 
-_BUDGETS: Merged[int, Budget | None] = Merged(_read, writes=False, reading=PATIENT, pooled_as="budgets")
+_BUDGETS: Merged[int, Budget | None] = Merged(_read, writes=False, reading=PATIENT, pooled_as="budgets", wide=True)
 
 
 class Readings:
