@@ -5,7 +5,7 @@ import resource
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from select import select
 from uuid import uuid4
@@ -63,11 +63,30 @@ def test_a_call_past_a_limit_is_refused_before_any_work_and_in_little_memory(cat
 
 
 @pytest.mark.slow
-def test_a_call_at_the_limit_succeeds(root):
-    caller = Caller(root.acting_as("heavy"))
-    for name, heavy in within_the_limits().items():
-        if heavy.at_once == 1:
-            assert caller.call(heavy, json.dumps(heavy.body)) in (200, 201), name
+def test_a_call_at_the_limit_succeeds(catalogue_url, tmp_path):
+    """A transaction's 20 s are counted in its session's CPU time, which a busy machine does not stretch."""
+    prelude = (
+        "from kestrel.catalogue.db import connections as c, database\n"
+        "c.SESSION['transaction_timeout'] = '0'\n"
+        "database.DEADLINE = 600"
+    )
+
+    def used():
+        with psycopg.connect(catalogue_url) as connection:
+            sessions = connection.execute("SELECT pid FROM pg_stat_activity WHERE application_name LIKE 'api@%'")
+            seconds = Counter()
+            for (pid,) in sessions:
+                with suppress(psutil.NoSuchProcess):
+                    seconds[pid] = sum(psutil.Process(pid).cpu_times()[:2])
+        return seconds
+
+    with running_api(catalogue_url, tmp_path, prelude) as root:
+        caller = Caller(root.acting_as("heavy"))
+        for name, heavy in within_the_limits().items():
+            if heavy.at_once == 1:
+                before = used()
+                assert caller.call(heavy, json.dumps(heavy.body)) in (200, 201), name
+                assert max(seconds - before[pid] for pid, seconds in used().items()) < 20, name
 
 
 def test_slow_calls_leave_connections_for_others_and_stop_when_their_caller_goes(root, catalogue_url):

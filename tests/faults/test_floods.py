@@ -19,4 +19,5 @@ def test_no_promise_breaks_in_a_flood():
         report.print_verdict(history, verdict := judge(history, waits=False))
         assert not verdict.breaches
         [flood] = (fault for fault in history.faults if fault.kind == FLOOD)
-        assert flood.detail.keys() - {NO_ANSWER} and "500" not in flood.detail
+        print(f"The flood's answers: {flood.detail}")
+        assert flood.detail.keys() - {NO_ANSWER} and not flood.detail.keys() & {"400", "401", "500"}
