@@ -22,8 +22,12 @@ The limit was then K = 15 to 20, or about 1,700 look-ups and 370 uploads a secon
   admitted calls crawled, their lines narrowed, and more were refused: at ten times, goodput was 10%. Prompt refusals for all would there have to cost some 7 µs, which is less than their system calls.
 - **Refusing a look-up saves little,** and it comes back. So reads wait for their 3 s.
 - **Equal widths are not equal work.** Rules were let in at three to seven times their rate at the limit, each with ten copies, and recovery took over 50 s. Their line now aims at less.
+- **Look-ups fall by half just past the limit, and we do not know all of the cause.** We guessed that the lines were too narrow. With aims of 0.4 and 1.2 s, three times K = 20 gave 870 look-ups and 251 uploads, against 817 and 339. With 0.8 and 1.5 s it gave 1,086 and 222.
 - With one aim at every width, the line whose calls need more turns of the loop would lose everything to the other. So the aim falls as a line widens. That is reasoning, and was not run apart.
 - Not built: refusing inside the HTTP parser, which we estimate would save a quarter of a refusal. And a front process that keeps a relayed call's place, so that it can refuse for its registrar.
+
+A deployment of three catalogue nodes and two API machines, all on two cores, was offered K = 60 by clients with at most 6,000 jobs open. It finished 187 uploads and 776 look-ups a second, against 129 and 604 at K = 6,
+which is not known to be its peak. The primary's loss in that flood stopped answers for 10 s. No job failed, and delays were normal within 26 s of the load's fall.
 
 ## Clients that give up
 
