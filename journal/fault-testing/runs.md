@@ -5,7 +5,7 @@
 ## With a lost cell, strictly judged
 
 Three replicated cells in namespaces, under [the tighter check](../restoring-cells.md#what-the-fault-test-excuses). Two runs at a time mostly shared 7 or 15 cores with other work, at a load of 100 to 230.
-So they wrote few files, and only under 3403 did the users have long to work after the restore. From `294dbab6` on, service machines have two API processes and a registrar, unless `processes.api` is set.
+So they wrote few files, and only under 3402 and 3403 did the users have long to work after the restore. From `294dbab6` on, service machines have two API processes and a registrar, unless `processes.api` is set.
 
 | Seed | Code | Run | Faults | Calls | Uploads | Never answered | Result |
 |---|---|---|---|---|---|---|---|
@@ -13,13 +13,16 @@ So they wrote few files, and only under 3403 did the users have long to work aft
 | 3412 | `986d1275` | The same, cell 0 lost | 24 | 8,063 | 194 | 2,114 | No breach |
 | 3413 | `986d1275` with the first fixes | 140 s, K = 0.4, a directory cell lost | 30 | 3,863 | 86 | 740 | No breach |
 | 3411 | | As before | | | | | Ended by hand before its first fault, for lack of cores |
-| 3411 | With three tries of the mending | | | 11,269 | 701 | 2,249 | **Failed.** The mending stalled, and [a rule waited for the closed cell](../bugs/mending-drops-allowances.md). Five steps of the bystanders lacked a success in one stretch of 15 s, while another run started on the same cores |
+| 3411 | With three tries of the mending | | 40 | 11,269 | 701 | 2,249 | **Failed.** The mending stalled, and [a rule waited for the closed cell](../bugs/mending-drops-allowances.md). Five steps of the bystanders lacked a success in one stretch of 15 s, while another run started on the same cores |
 | 3411 | `746f821a` | | 49 | 20,793 | | 3,641 | **Failed,** and was ended by hand: [the API froze](../bugs/grid-change-freezes-api.md). A run of 3414 with the same code was ended too, and not judged |
 | 3404 | Before those three fixes | 200 s, K = 0.3, then all cells restored | 190 | 20,579 | 987 | 2,734 | No breach |
 | 3411 | `294dbab6` | As before | 26 | 7,067 | 566 | 704 | No breach, and 3 excused. The other cells worked in each of seven stretches |
 | 3414 | `294dbab6` | 220 s, K = 0.3, `--sick --lost-site`, no restore | 177 | 11,310 | 993 | 1,451 | No breach |
 | 3403 | `f43feeee` | 140 s, K = 0.4, cell 0 lost | 49 | 23,517 | 1,151 | 2,595 | No breach, and 225 excused, of which 186 were sign-ins |
 | 3413 | `343828e9` | As before | 35 | 6,296 | 265 | 1,094 | No breach, and none excused |
+| 3402 | `630b6d24` | 140 s, K = 0.4, cell 2 lost | 49 | 28,192 | 1,615 | 2,157 | No breach, and 23 excused. The other cells worked in each of four stretches |
+
+The short run of `make faults` on three cells passed too, with the registrars.
 
 ### Why calls go unanswered
 
