@@ -80,8 +80,8 @@ async def test_an_upload_within_the_allowance_asks_no_other_cell(world):
 
 
 async def test_a_silent_cell_makes_no_store_seem_full(world, postgres_server, monkeypatch):
-    monkeypatch.setattr(database, "CELL_PATIENCE", 0.2)
     await limit(world)
+    monkeypatch.setattr(database, "CELL_PATIENCE", 0.2)
     async with away(postgres_server, world.rigs[2]):
         await take(world, "a", 200, 1)
         with pytest.raises(ServiceUnavailable, match="Cell 2"):

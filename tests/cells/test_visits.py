@@ -150,3 +150,10 @@ async def test_a_cell_that_commits_other_work_is_not_silent(visitor, monkeypatch
         while await verdicts.get():
             pass
     assert watching.cancel()
+
+
+async def test_a_new_connection_already_knows_arrays_of_records(visitor, monkeypatch):
+    async with visitor.db.cell(1).pool.borrow(60) as connection:
+        with monkeypatch.context() as patch:
+            patch.delattr(type(connection), "_introspect_types")
+            assert await connection.fetchval("SELECT ARRAY[(1, 2)]") == [(1, 2)]
