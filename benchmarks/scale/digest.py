@@ -35,6 +35,7 @@ class Digest(Struct):
     files: dict[str, int] = {}  # The most that one process had open, by role.
     memory: dict[str, int] = {}  # Likewise.
     cores: dict[str, float] = {}  # Likewise.
+    stolen: float = 0  # Cores for which the machine waited for its host.
     logs: dict[str, int] = field(default_factory=Counter)
 
     def time_idleness(self, cluster, seconds):
@@ -47,7 +48,9 @@ class Digest(Struct):
     def weigh(self, cluster, seconds):
         roles = {row["pid"]: row["role"] for row in cluster.processes() if row["role"] != "catalogue"}
         before = cpu_by_role(apart := [{"role": pid, "pid": pid} for pid in roles])
+        stolen = psutil.cpu_times().steal
         time.sleep(seconds)
+        self.stolen = (psutil.cpu_times().steal - stolen) / seconds
         used = cpu_by_role(apart) - before
         for pid, role in roles.items():
             with suppress(psutil.Error):
@@ -72,6 +75,8 @@ def together(digests):
     for role in sorted(idle.keys() | largest.keys()):
         files, memory, cores = largest[role]
         yield f"{role:<12}{idle[role]:>20.1%}{files:>18,}{memory / 1e6:>10,.0f}{cores:>9.0%}"
+    stolen = [each.stolen for each in digests]
+    yield f"\nThe machines waited for their hosts for {sum(stolen):.1f} cores, and one of them for {max(stolen):.2f}."
     yield "\nWarnings and errors in the logs:"
     yield from (f"{count:>9,}  {line}" for line, count in logs.most_common(KINDS))
 
