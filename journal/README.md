@@ -137,7 +137,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [What the new uploads, the one clock and the cells' core cost](timing-0.4.md)
 - [A tenth less CPU, and why not half](cheaper-mix.md)
 - [Switches in expressions](switches.md)
-- [Accounting that the main job does not pay for](accounting.md)
+- [Accounting beside the main job](accounting.md)
 - [Defaults that fit the machine](fitting.md)
 - [The one row in which Rucio was faster](rucio-comparison.md)
 - [What timing every interface found](breadth.md)

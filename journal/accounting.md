@@ -1,4 +1,4 @@
-# Accounting that the main job does not pay for
+# Accounting beside the main job
 
 An operator who tried 0.3 could get no usage history, no traffic beyond the last hour, and no popularity. All three had to come with no statement
 for a look-up or a copy, no scan of 900 million files, and right sums over cells that are sometimes down.
@@ -35,3 +35,18 @@ The list of the most read needs an index, and one on the count would make every 
 
 `Database.run` repeats a transaction whose commit went unanswered, and the mover used to drop its totals in an outage. Neither mattered for a chart of the last hour.
 Now a batch has a number and is kept until it is in. Adding the figures in the copy's own transaction would survive a kill too, but would put a hot row into every batch of copies.
+
+## The mix
+
+85bfaaf1 and 6f2a0bc9 ran alternately on 32 cores, with `-k 30 --quick --duration 15 --without check`.
+
+| | Before | After |
+|---|---|---|
+| CPU for K = 1, ms | 166, 143, 179 | 173, 157, 197 |
+| Look-ups' p99, ms | 54, 45, 64 | 52, 51, 76 |
+| The API's cores | 2.01, 1.74, 2.17 | 2.01, 1.90, 2.29 |
+| The catalogue's | 1.17, 0.97, 1.25 | 1.26, 1.10, 1.47 |
+| The evaluator's, whose code is the same | 0.33, 0.24, 0.45 | 0.42, 0.33, 0.55 |
+
+The median is 4% higher and inside the earlier range, but every pair is higher. The evaluator rose most, and the last run waited 16 s for its host's cores,
+so some of that is the machine. These runs do not show that the mix is no slower. If longer ones confirm a cost, look first at the catalogue: the second upsert in `traffic.add`, and the counts every 10 s.
