@@ -68,3 +68,12 @@ The home's announcer now reads the parts without preparing anything in them. Tha
 
 Not built: batches of spread rules. With 16 cells and many API machines, a batch would seldom have two.
 Nor does a part stir its home only when its own state changes: the home may have seen a state that the part's announcer never did.
+
+## A step from one cell to four
+
+We set the cells' own rates to zero, so that the bulk load left one cell in use, divided the thresholds by five, and began K = 6 at once.
+Both runs were starved by other work: the API got under 0.9 cores, where it had needed 1.5. **So the delays that such a step causes are not known.**
+
+Births did spread, to four cells in one run (18% to 32% each) and to three in the other. Neither broke a promise, and both missed most conditions.
+No small rule was seen OK in either, though all were at K = 2 with no step. We suspect the polls: each waits until all its rules' gates have been open,
+and busy datasets were being given parts. That was not shown.
