@@ -102,21 +102,21 @@ async def test_uploads_that_miss_one_part_share_a_crossing(world, report, monkey
     assert {home_of(one.file.id) for [one] in opened} == {2} and len(changes) == 1
 
 
-async def test_processes_that_miss_one_part_take_its_gate_once_and_touch_no_other_part(world, report, monkeypatch):
+@pytest.mark.parametrize("new", [(2, 2, 2), (0, 2, 2)])
+async def test_processes_that_miss_parts_come_to_the_gate_singly_and_send_each_once(world, report, monkeypatch, new):
     id_, listed, follow, followed = world.ids["d"], spreading._list, following._follow_own, []
-    home, old, new = world.db.cell(1), 0, 2
-    await home.run(partial(spreading.spread, ids=[id_], cell=old))
-    arrived = []
+    home, arrived, company = world.db.cell(1), [], []
 
     async def once_all_wait(tx, ids, cell):
         arrived.extend(ids)
         waiting = """SELECT count(*) FROM pg_locks JOIN pg_database d ON d.oid = database
             WHERE NOT granted AND datname = current_database()"""
-        while ids and len(arrived) + await tx.value(waiting) < 3:
+        while ids and not company and len(arrived) + await tx.value(waiting) < 3:
             await asyncio.sleep(0.01)
+        company.append(len(arrived))
         return await listed(tx, ids, cell)
 
     monkeypatch.setattr(spreading, "_list", once_all_wait)
     monkeypatch.setattr(following, "_follow_own", lambda *pair: followed.append(pair[1].grid.cell) or follow(*pair))
-    await asyncio.gather(*(home.run(partial(spread_uploads._spread_once, id_=id_, cell=new)) for _ in range(3)))
-    assert followed == [new]
+    await asyncio.gather(*(home.run(partial(spread_uploads._spread_once, id_=id_, cell=cell)) for cell in new))
+    assert company[0] == 1 and sorted(followed) == sorted({*new})

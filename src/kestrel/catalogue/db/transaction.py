@@ -58,7 +58,7 @@ class Gate(IntEnum):
     PARTS = 24  # A collection's list of parts. The guard shares it, or else PLACING, and a spreading takes both alone.
     PLACING = 25
     FOLLOWING = 26  # Taken alone while a collection is sent, at its home and in each part.
-    SPREADING = 27  # Of a collection to one cell. It only saves work.
+    SPREADING = 27  # Of a collection, to one cell and then to any. It only saves work.
     SCRATCH_LOANS = 53
     STORE_FILES = 62
     CHECK = 63

@@ -83,6 +83,8 @@ async def _spread_once(tx: Tx, id_: int, cell: int) -> None:
     """Other processes wait for the first and find the part made. Else each would hold up the dataset in its turn."""
     if not await tx.try_lock(Gate.SPREADING, key := hash((id_, cell)) & 0x7FFFFFFF):
         await tx.lock(Gate.SPREADING, [key], shared=True)
+    if await tx.column(spreading.LACKING, [id_], cell):  # At the list's gate, a queue would give up one by one.
+        await tx.lock(Gate.SPREADING, [id_])
     await spreading.spread(tx, [id_], cell)
 
 
