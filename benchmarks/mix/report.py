@@ -145,12 +145,24 @@ def timeline(ledger, step=10):
     yield " second  copies/s   big/s  deleted/s   p99 of    rules    uploads   look-ups"
     done = [work.done for work in ledger.copies], ledger.big_copies, [work.done for work in ledger.deletions]
     copies, big, deleted = (Counter(time // step for time in times) for times in done)
-    for number in range(ledger.scenario.shape.window.stop // step):
+    for number in range((ledger.scenario.shape.end - RULE_LIMIT) // step):
         seconds = range(number * step, number * step + step)
         delays = _small_rules(ledger, seconds).values(), _uploads(ledger, seconds), _lookups(ledger, seconds)
         worst = "".join(f"{_time(_percentile(sorted(some), 0.99)) if some else '':>11}" for some in delays)
         rates = f"{copies[number] / step:>10,.0f}{big[number] / step:>8,.0f}{deleted[number] / step:>11,.0f}"
         yield f"{seconds.start:>7}{rates}       {worst}"
+
+
+def _encore(ledger):
+    shape = ledger.scenario.shape
+    seconds = range(first := shape.window.stop + RULE_LIMIT, first + shape.encore)
+    kinds = ("small rules", _small_rules(ledger, seconds).values()), ("uploads", _uploads(ledger, seconds))
+    for what, delays in (*kinds, ("look-ups", _lookups(ledger, seconds))) if seconds else ():
+        done = sorted(delay for delay in delays if delay < NEVER)
+        yield (
+            f"From {seconds.start} to {seconds.stop} s, {what}: {_spread(sorted(delays), _PERCENTILES[:2])}; "
+            f"{len(delays) - len(done):,} of {len(delays):,} never, the rest within {_time(_percentile(done, 1))}."
+        )
 
 
 def reports(ledger, client, start):
@@ -195,6 +207,7 @@ def summary(ledger, machines, verdicts):
         f"The mix asked for {offered:,.1f} copies a second, of which {ledger.left_out / shape.duration:,.1f} needed "
         f"the hung store and are left out. The load opened {ledger.seen.connections:,} connections."
     )
+    yield from _encore(ledger)
     yield from cells.table(machines, shape.duration)
     yield from _in_short(ledger, machines, verdicts)
 

@@ -45,6 +45,7 @@ class Shape(Struct, frozen=True):
     large: bool = False  # Kestrel treats every file as it does one of real size.
     settling: bool = False  # Stores settle for ten minutes, as real ones do. So no spare copy can go during a run.
     borrowing: bool = False  # A third of the datasets that get rules have their files from other cells.
+    encore: int = 0  # Seconds more of the same load, for a fault. They are reported apart.
     without: tuple[str, ...] = ()
 
     @property
@@ -61,7 +62,7 @@ class Shape(Struct, frozen=True):
     @property
     def end(self):
         """The load stays on while the last measured rules have their time."""
-        return self.window.stop + RULE_LIMIT
+        return self.window.stop + RULE_LIMIT + (self.encore and self.encore + 2 * RULE_LIMIT)
 
     def departures(self):
         """The ways in which a run of this shape falls short of the specification."""
