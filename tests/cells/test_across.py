@@ -7,7 +7,7 @@ from datetime import UTC, datetime
 import asyncpg
 import pytest
 
-from kestrel.catalogue.db import database, migrate, verdicts
+from kestrel.catalogue.db import across, database, migrate, verdicts
 from kestrel.catalogue.db.transaction import Gate
 from kestrel.catalogue.grid import store_removal
 from kestrel.daemons import evaluator
@@ -22,6 +22,27 @@ from tests.support.crossings import DECIDED, STEPS, after, frozen_crossing, left
 @pytest.fixture
 def dbs(cells):
     return [rig.db for rig in cells]
+
+
+async def test_crossings_at_once_level_serials_without_passing_the_highest(dbs, monkeypatch):
+    skip = "SELECT max(next_serial()) FROM generate_series(1, $1::int)"
+    highest = await dbs[1].run(lambda tx: tx.value(skip, 1000))
+    all_have_drawn, draw = asyncio.Barrier(3), across.side_by_side
+
+    async def together(steps):
+        drawn = await draw(steps)
+        await all_have_drawn.wait()
+        return drawn
+
+    async def level(tx):
+        await tx.at(2)
+        await tx.crossing._level_serials()
+        raise InvalidObject("The serials stay drawn.")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(across, "side_by_side", together)
+        await asyncio.gather(*(dbs[1].run(level) for _ in range(3)), return_exceptions=True)
+    assert highest < await dbs[2].run(lambda tx: tx.value(skip, 1)) < highest + 20
 
 
 async def test_all_cells_commit(dbs):

@@ -22,7 +22,9 @@ CROSSING = "SET LOCAL lock_timeout = '1s'; SET LOCAL idle_in_transaction_session
 # Branches stay prepared for as long as a frozen process keeps the leader's transaction open.
 _DECIDING = "SET LOCAL idle_in_transaction_session_timeout = '3s'"
 # One by one, since setting the sequence could take it back behind a serial that is being drawn.
-_SKIP_SERIALS = "SELECT count(nextval('orders_and_rights')) FROM (SELECT generate_series(1, $1::bigint)) each"
+# It stops at the serial $2. If crossings at once each skipped the whole gap, the gaps would grow for ever.
+_SKIP_SERIALS = """SELECT FROM (SELECT generate_series(1, $1::bigint) OFFSET 0) each
+    WHERE nextval('orders_and_rights') >= (SELECT $2::bigint - (revision << 32) + serial_base FROM this_cell) LIMIT 1"""
 _WAKE = "SELECT set_config('synchronous_commit', 'off', true), pg_notify(queue, '') FROM unnest($1::text[]) queue"
 
 
@@ -78,7 +80,7 @@ class Crossing:
             raise Retry("the grid has changed meanwhile")
         for tx, serial in serials.items():
             if serial < highest:
-                await tx.execute(_SKIP_SERIALS, highest - serial)
+                await tx.execute(_SKIP_SERIALS, highest - serial, highest)
 
     async def _prepare(self, cell: int) -> None:
         tx = self.others[cell]
