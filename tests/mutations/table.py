@@ -1656,6 +1656,12 @@ MUTATIONS = {
         "",
         "transfers/test_steering.py::test_rules_that_share_files_move_together_to_a_store_that_has_no_copy_yet",
     ),
+    "racing-rebalances-merge-copies": Mutation(
+        "catalogue/admin/rebalancing/starting.py",
+        "    await _keep_apart(tx, chosen)\n",
+        "",
+        "transfers/test_steering_crossed.py::test_two_rebalances_at_once_do_not_merge_two_copies",
+    ),
     "stop-is-unlocked-early": Mutation(
         "decisions/consequences.py",
         "return bool(there and wanted.difference(file.holders))",

@@ -5,7 +5,7 @@ from enum import StrEnum
 from typing import NamedTuple
 
 from kestrel.decisions.sparing import awaits_replacement, spare, staying
-from kestrel.model.files import DISCARDED, File, Replica, ReplicaState
+from kestrel.model.files import DISCARDED, File, Lock, Replica, ReplicaState
 from kestrel.model.grid import Grid
 
 
@@ -39,6 +39,11 @@ def is_at(file: File, store: int) -> bool:
 def kept_unlocked(file: File, store: int) -> list[Replica]:
     """What a cache keeps there, or is still given time to gain a lock. Without that mark it is the reaper's."""
     return [replica for replica in file.at(store, ReplicaState.AVAILABLE) if replica.cached or replica.keep_until]
+
+
+def stop_locks(file: File, store: int) -> set[Lock]:
+    """No rule would ever move these. Without them the copy stays only while it is needed as a source."""
+    return {lock for lock in file.locks if lock.at_stop and lock.store == store}
 
 
 def forgettable(file: File, store: int) -> list[Replica]:

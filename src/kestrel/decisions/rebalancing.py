@@ -48,7 +48,8 @@ class Bundle:
     datasets: set[int] = field(default_factory=set)
     files: int = 0
     bytes: int = 0
-    locked_at: set[int] = field(default_factory=set)  # By any rule, for any of its files.
+    locked_at: set[int] = field(default_factory=set)  # By any rule, for any of its files, or about to be.
+    claims: set[tuple[int, int]] = field(default_factory=set)  # Each such rule, with each dataset of those files.
 
 
 def hindrance(rule: Rule, grid: Grid, *, met: bool) -> Stays | None:

@@ -27,13 +27,15 @@ class EndedRule(msgspec.Struct):
     moves: Moves = ()  # Those of drains and divisions.
     worded_at: datetime | None = None
     completed: bool = False
+    paused: bool = False
 
     @classmethod
     def of(cls, rule: Rule, now: datetime, *, by_upload: bool) -> "EndedRule":
         kept = rule.expires_at, rule.subscription, by_upload, rule.clause_ends, rule.stores, now
         unrecorded = bool(rule.came_back and rule.came_back.unrecorded)
         moves = tuple(move for move in rule.moves if move.reason in (Reason.DRAIN, Reason.DIVIDED))
-        return cls(rule.uuid, rule.account, rule.terms, *kept, unrecorded, moves, rule.worded_at, rule.completed)
+        marks = rule.worded_at, rule.completed, rule.paused
+        return cls(rule.uuid, rule.account, rule.terms, *kept, unrecorded, moves, *marks)
 
 
 class Undoable(NamedTuple):

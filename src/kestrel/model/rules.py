@@ -215,6 +215,7 @@ class RuleRequest:
     # If an end was given as a date: the time of day less the catalogue's, when it was read. Both must reach that end.
     wall_ahead: timedelta | None = None
     completed: bool = False  # It comes back, and was announced as complete before.
+    paused: bool = False
 
 
 @dataclass(frozen=True, slots=True)

@@ -189,10 +189,13 @@ async def _let_go(tx: Tx, store: int, found: Collection[File], *, dead: bool) ->
         file.id
         for file in found
         if draining.kept_unlocked(file, store)
+        or draining.stop_locks(file, store)
         or (dead and (draining.forgettable(file, store) or draining.unfinished(file, store)))
     ]
     async with files.hold(tx, ids) as held:
         for file in held.values():
+            if stops := draining.stop_locks(file, store):
+                file.locks -= stops
             for replica in draining.kept_unlocked(file, store):
                 file.change(replica, cached_at=None, keep_until=None)
                 tx.events.append(Event("replica.released", file.id, store=store, detail="its store is being drained"))

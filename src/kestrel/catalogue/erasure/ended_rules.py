@@ -104,4 +104,5 @@ def _request(
         stores=ended.stores,
         placements=placements,
         completed=ended.completed,
+        paused=ended.paused,
     )

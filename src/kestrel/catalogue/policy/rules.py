@@ -338,6 +338,7 @@ async def _store(tx: Tx, accepted: Sequence[tuple[RuleRequest, Entry, Plan]]) ->
     past = ((ids[one.uuid], moves.as_text(plan.moves), one.worded_at) for one, plan in older)
     await tx.for_all(SQL.note_past, past)
     await tx.for_all(SQL.note_completed, ((ids[one.uuid],) for one, _, _ in accepted if one.completed))
+    await tx.for_all(SQL.note_paused, ((ids[one.uuid],) for one, _, _ in accepted if one.paused))
     await tx.for_all(
         SQL.note_shortfall, ((ids[one.uuid], plan.shortfall) for one, _, plan in accepted if plan.shortfall)
     )

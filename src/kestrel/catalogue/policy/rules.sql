@@ -49,6 +49,9 @@ WHERE r.id = new.id AND r.id = ANY($1);
 -- name: note_completed
 UPDATE rules SET completed = true WHERE id = ANY($1::bigint[]);
 
+-- name: note_paused
+UPDATE rules SET paused = true WHERE id = ANY($1::bigint[]);
+
 -- name: unchanged
 SELECT FROM rules JOIN unnest($1::bigint[], $2::timestamptz[]) seen (id, updated_at) USING (id, updated_at)
 ORDER BY id FOR NO KEY UPDATE OF rules;

@@ -30,8 +30,9 @@ class RebalanceReport(Struct):
 
 
 async def of(db: Database, store: Store) -> RebalanceReport:
-    noted, survey = await db.read(lambda tx: tx.rows(NOTED, store.id)), Survey(db, store)
+    noted = await db.read(lambda tx: tx.rows(NOTED, store.id))
     report = RebalanceReport(store.name, max((row["since"] for row in noted), default=None))
+    survey = Survey(db, store, report.started_at)
     await survey.read_rules({row["rule"] for row in noted})  # Before the files, whose locks may move meanwhile.
     unwalked = {
         id_ for id_, rule in survey.rules.items() if survey.progress[id_].pending and rule.has_move(Reason.REBALANCE)

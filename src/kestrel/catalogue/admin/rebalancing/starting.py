@@ -7,6 +7,7 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import replace
 from functools import partial
+from operator import itemgetter
 
 from kestrel.catalogue.admin.rebalancing.choosing import Moving
 from kestrel.catalogue.db.database import Work
@@ -41,6 +42,7 @@ async def start(write: Callable[[Work[None]], Awaitable[None]], source: int, cho
 
 
 async def _start(tx: Tx, source: int, chosen: Sequence[Moving]) -> None:
+    await _keep_apart(tx, chosen)
     by_rule: dict[int, list[tuple[Choice, int]]] = defaultdict(list)
     for bundle, store in chosen:
         for choice in bundle.choices:
@@ -50,10 +52,22 @@ async def _start(tx: Tx, source: int, chosen: Sequence[Moving]) -> None:
     await tx.for_all(NOTE, sorted((source, choice.did, id_) for id_, own in by_rule.items() for choice, _ in own))
 
 
+async def _keep_apart(tx: Tx, chosen: Sequence[Moving]) -> None:
+    """Invariant: no rule that keeps any of a bundle's files has chosen its new store, or does before the commit."""
+    claims, rules = set[tuple[int, int]]().union(*(bundle.claims for bundle, _ in chosen)), dict[int, Rule]()
+    for home, ids in (await parts.by_home(tx, {id_ for id_, _ in claims}, int)).items():
+        rules |= {rule.id: rule for rule in await moves.take(home, ids)}
+    stores = {(id_, did): rules[id_].stores or () for id_, did in claims if id_ in rules}
+    for home, own in (await parts.by_home(tx, (one for one in stores if not stores[one]), itemgetter(1))).items():
+        stores |= {(id_, did): found for id_, did, found in await home.for_all(planning.SQL.placed, own)}
+    if any(to in stores.get(claim, ()) for bundle, to in chosen for claim in bundle.claims):
+        raise UnsupportedOperation(CHANGED)
+
+
 async def _move(tx: Tx, source: int, own: Sequence[tuple[Choice, int]]) -> None:
     seen, to = own[0][0].rule, {store for _, store in own}
     rule = await revision.take(tx, seen.id)
-    if not rule or (rule.terms, rule.account, rule.stores) != (seen.terms, seen.account, seen.stores):
+    if not rule or rule.paused or (rule.terms, rule.account, rule.stores) != (seen.terms, seen.account, seen.stores):
         raise UnsupportedOperation(CHANGED)
     if source in tx.grid.closed or not to <= tx.grid.index.matching(rule.terms.expression) - tx.grid.closed:
         raise UnsupportedOperation(CHANGED)

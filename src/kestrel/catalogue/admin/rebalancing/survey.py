@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping
+from datetime import datetime
 from functools import partial
 from operator import itemgetter
 from typing import NamedTuple, TypeVar
@@ -16,6 +17,7 @@ from kestrel.model.cells import home_of
 from kestrel.model.files import Lock
 from kestrel.model.rules import Progress, Rule, RuleState
 from kestrel.model.stores import Store
+from kestrel.net.clock import clock
 
 SQL = statements_beside(__file__)
 
@@ -34,7 +36,7 @@ class Lot(NamedTuple):
     locks: frozenset[Lock]
     datasets: frozenset[int]
     holders: frozenset[int]
-    there: bool  # They take room at the store.
+    there: bool  # They have copies at the store, from before the rebalance if one has begun.
 
 
 class Size(NamedTuple):
@@ -46,8 +48,8 @@ class Size(NamedTuple):
 
 
 class Survey:
-    def __init__(self, db: Database, store: Store) -> None:
-        self._db, self._store = db, store
+    def __init__(self, db: Database, store: Store, began: datetime | None = None) -> None:
+        self._db, self._store, self._began = db, store, began
         self.sizes: dict[int, Size] = {}  # By collection. A file counts once for each of its datasets.
         self.datasets: dict[int, set[int]] = defaultdict(set)  # Beneath each collection.
         self.rules: dict[int, Rule] = {}
@@ -109,8 +111,9 @@ class Survey:
 
     async def _count(self, datasets: list[int], db: Database) -> None:
         after, more = [0, 0], True
+        began = self._began and clock.of(db.grid.cell).now() - (clock.of(self._db.grid.cell).now() - self._began)
         while more:
-            rows = await db.read(lambda tx: tx.rows(SQL.lots, datasets, self._store.id, *after, FILES_A_READ))
+            rows = await db.read(lambda tx: tx.rows(SQL.lots, datasets, self._store.id, *after, FILES_A_READ, began))
             for dataset, locks, members_of, holders, there, files, size, last in rows:
                 alike = packing.unpack_locks(locks), packing.unpack_ids(members_of), frozenset(holders)
                 lot, own = Lot(db.grid.cell, *alike, there), self._lots[dataset]
@@ -118,10 +121,10 @@ class Survey:
             more = sum(row["files"] for row in rows) == FILES_A_READ
 
     async def read_ahead(self, dids: Collection[int]) -> dict[Lot, Size]:
-        """Those of their lots that are locked at the store. The rules that do so are then known, with their choices."""
+        """Those of their lots that are locked at the store. All their rules are then known, with their choices."""
         lots = {lot: size for lot, size in (await self.lots(dids)).items() if self._keepers(lot)}
-        await self.read_rules({rule for lot in lots for rule in self._keepers(lot)})
-        pairs = {(rule, dataset) for lot in lots for rule in self._keepers(lot) for dataset in lot.datasets}
+        pairs = _claims(lots)
+        await self.read_rules({rule for rule, _ in pairs})
         new = [
             one
             for one in pairs
@@ -148,12 +151,17 @@ class Survey:
             reached |= (newest := {id_ for _, id_ in choices} - reached)
         if not all(self.datasets[id_] for id_ in reached):
             return Stays.FILE_BY_FILE
+        claims = _claims(lots)
+        chosen = (
+            self.rules[id_].stores or self._placed.get((id_, did), ()) for id_, did in claims if id_ in self.rules
+        )
         return Bundle(
             [Choice(self.rules[rule], id_, self.sizes[id_].bytes, stores) for (rule, id_), stores in choices.items()],
             set[int]().union(*(self.datasets[id_] for _, id_ in choices)),
             sum(size.files for size in lots.values()),
             sum(size.bytes for size in lots.values()),
-            {lock.store for lot in lots for lock in lot.locks},
+            {lock.store for lot in lots for lock in lot.locks}.union(*chosen),
+            claims,
         )
 
     def _choices(self, id_: int, datasets: Iterable[int]) -> dict[tuple[int, int], tuple[int, ...]] | Stays:
@@ -163,6 +171,10 @@ class Survey:
             return why
         chosen = {rule.did: rule.stores} if rule.stores else {one: self._placed.get((id_, one), ()) for one in datasets}
         return {(id_, did): tuple(own) for did, own in chosen.items() if self._store.id in own} or Stays.UNMET
+
+
+def _claims(lots: Iterable[Lot]) -> set[tuple[int, int]]:
+    return {(lock.rule, dataset) for lot in lots for lock in lot.locks for dataset in lot.datasets}
 
 
 def _pages(keys: Collection[K]) -> list[list[K]]:

@@ -14,7 +14,8 @@ FROM (SELECT dataset, file FROM contents WHERE dataset = ANY($1::bigint[]) AND (
     LATERAL (SELECT locks, datasets, replicas FROM file_states WHERE file = c.file OFFSET 0) f,
     LATERAL (SELECT bytes FROM dids WHERE id = c.file OFFSET 0) d,
     LATERAL (SELECT coalesce(array_agg(store ORDER BY store) FILTER (WHERE state = 'available'), '{}') AS holders,
-                 bool_or(store = $2) IS TRUE AS there FROM unpacked_replicas(f.replicas)) r
+                 bool_or(store = $2 AND coalesce(verified_at <= $6, state NOT IN ('uploading', 'copying', 'leftover'))) IS TRUE AS there
+             FROM unpacked_replicas(f.replicas)) r
 GROUP BY 1, 2, 3, 4, 5;
 
 -- name: staying
