@@ -1,5 +1,7 @@
 import asyncio
+import time
 from collections import Counter
+from statistics import median
 
 from kestrel.catalogue.erasure import restore
 from kestrel.daemons import evaluator, mover
@@ -106,12 +108,25 @@ async def test_two_rules_share_one_copy(start):
     assert len(rig.events("B", outcome=None)) == 20
 
 
-async def test_a_slow_source_is_used_sparingly(start):
+async def test_a_slow_source_is_used_sparingly(start, monkeypatch):
     rig = await start(A={"delay": 0.7})
+    quick, copy = [], WebDav.copy
+
+    async def outpaced(driver, source, *rest):
+        """A busy machine slows B too, and A must stay the slow one."""
+        began = time.monotonic()
+        await copy(driver, source, *rest)
+        took = time.monotonic() - began
+        if source.name == "B":
+            quick.append(took)
+        elif quick:
+            await asyncio.sleep(15 * median(quick) - took)
+
     for n in range(6):
         await rig.fill(f"set{n}", "B", 10)
     async with rig.running():
         await asyncio.gather(*(rig.place(f"set{n}", "B", "A") for n in range(6)))
+        monkeypatch.setattr(WebDav, "copy", outpaced)
         for n in range(6):
             await rig.place(f"set{n}", "C")
     copied = "SELECT count(*) FROM events WHERE kind = 'replica.copied' AND detail = 'from A'"
