@@ -8,6 +8,6 @@
 
 **Cause:** The plan went by the files' locks, which follow a rule's new choice only once the evaluator has walked it.
 
-**Fix:** It also goes by the choices of every rule that locks the files. The start takes those rules' rows and looks again, so of two at once, one is refused.
+**Fix:** It also goes by the choices of every rule that locks the files. The start takes those rules' rows and looks again, so of two at once, one is refused. A dataset also stays while a drain is moving another of its copies, which merged them likewise.
 
 **Test:** `tests/transfers/test_steering_crossed.py`, `test_two_rebalances_in_a_row_do_not_merge_two_copies`. It failed without the fix.

@@ -10,7 +10,7 @@ from kestrel.model.errors import KestrelError
 from tests.support.cluster import wait_until
 from tests.transfers.test_steering import Steered
 
-TRIOS = "PAIR", "RACE", "LATER", "STOP", "UNDO", "AWAY", "REST"
+TRIOS = "PAIR", "RACE", "BOTH", "LATER", "STOP", "UNDO", "AWAY", "REST"
 GRID = (
     "".join(f"[stores.{name}{n}]\n" for name in TRIOS for n in (1, 2, 3))
     + '[stores.HOME]\n[accounts.root]\nscopes = ["root"]\nquotas = { "*" = "1TB" }\n'
@@ -132,3 +132,13 @@ def test_a_paused_rule_holds_a_drain_up_and_stays_paused_through_an_undo(site):
     site.client.put(f"/v1/rules/{rule}", {"lifetime": "1s"})
     drained(site, "REST1")
     assert not site.store_files("REST2") and len(list(site.store_root("HOME").rglob("rest.*"))) == 4
+
+
+def test_a_rebalance_leaves_a_drain_its_way_out(site):
+    site.put("both", "HOME", 3)
+    for store in "BOTH1", "BOTH2":
+        site.keep("both", store, "BOTH3")
+    with site.held("evaluator"):
+        site.cli("store", "drain", "BOTH1")
+        with pytest.raises(KestrelError, match="a drain is moving"):
+            site.rebalance("BOTH2", bytes=1)

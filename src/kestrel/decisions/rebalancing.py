@@ -23,6 +23,7 @@ class Stays(StrEnum):
     UNMET = "a rule is not OK"
     FILE_BY_FILE = "a rule places single files"
     ENTANGLED = "files are shared with too many other datasets"
+    DRAINING = "a drain is moving another copy"
     NO_STORE = "the rules allow no other store of that type that lacks a copy"
     NO_ROOM = "the other stores are full or out of service"
     NO_QUOTA = "an account lacks the quota for a second copy meanwhile"
@@ -74,6 +75,8 @@ class Destinations:
     def take(self, bundle: Bundle, budgets: Mapping[int, Budget]) -> int | Stays:
         """Invariant: every rule is met at the new store, and no file ends up with fewer copies."""
         holders = [self._grid.stores[id_] for id_ in bundle.locked_at & self._grid.stores.keys()]
+        if any(store.draining for store in holders):  # It may be about to choose the same store.
+            return Stays.DRAINING
         allowed = [
             one for one in self._stores if one.id not in bundle.locked_at and not any(map(one.overlaps, holders))
         ]
