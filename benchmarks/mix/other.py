@@ -40,8 +40,10 @@ def combine(checkout, tree):
         shutil.copy(checkout / "benchmarks/mix" / name, tree / "benchmarks/mix")
     (tree / "src/kestrel/standin/server.py").write_text(HANDOVER)
     shutil.copy(log.__file__, tree / "src/kestrel/standin")  # It reads what our stores write.
-    if not (tree / "src/kestrel/launcher/fitting.py").exists():
-        shutil.copy(fitting.__file__, tree / "src/kestrel/launcher")
+    if not (sizing := tree / "src/kestrel/launcher/fitting.py").exists():  # Such a version has no registrars either.
+        sizing.write_text(Path(fitting.__file__).read_text() + "del CORES_A_PROCESS[REGISTRAR]\n")
+        with (tree / "src/kestrel/model/node.py").open("a") as roles:
+            roles.write(f"REGISTRAR = {fitting.REGISTRAR!r}\n")
     programs.program("store")
     (tree / "build").symlink_to(programs.BUILT.parent)
     return [] if "trace.py" in theirs else ["--without=trace"]
