@@ -221,12 +221,13 @@ def connections_for_a_queue(gathering, answers_a_tick, ticks):
     return sum(request.news.done() for request in waiting)
 
 
-async def test_under_pressure_a_queue_opens_connections_only_if_those_that_it_has_are_slow():
+async def test_under_pressure_a_queue_opens_connections_only_if_those_that_it_has_are_slow_or_well_used():
     assert connections_for_a_queue(0, answers_a_tick=2, ticks=0)
     assert not connections_for_a_queue(0.04, answers_a_tick=2, ticks=50)
     assert connections_for_a_queue(0.04, answers_a_tick=1, ticks=50)
     assert connections_for_a_queue(0.04, answers_a_tick=0, ticks=50) == 200
     assert connections_for_a_queue(0.04, answers_a_tick=2, ticks=100)
+    assert [connections_for_a_queue(0.04, answers_a_tick=100, ticks=ticks) for ticks in (4, 5)] == [0, 1]
 
 
 async def test_a_server_that_answers_gets_few_more_connections_once_its_handshakes_are_slow():
