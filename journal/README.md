@@ -136,6 +136,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Timing version 0.2: K = 110 holds, on a quarter less CPU](timing-0.2.md)
 - [What the new uploads, the one clock and the cells' core cost](timing-0.4.md)
 - [A tenth less CPU, and why not half](cheaper-mix.md)
+- [Files go through their stages in waves](waves.md)
 - [Switches in expressions](switches.md)
 - [Accounting beside the main job](accounting.md)
 - [Defaults that fit the machine](fitting.md)
