@@ -1,6 +1,6 @@
 # Files go through their stages in waves
 
-**Status:** in use. STATUS
+**Status:** in use. The goals are missed: the mix takes about 85% of 0.3's CPU, not 45%, and K = 140 did not hold, nor 110 for large files. Uploads to stores that settle are saved in time.
 
 ## The problem
 A file costs about two thirds of the mix's CPU, from its upload through its copy to its deletion, and [tuning](cheaper-mix.md) had given a tenth.
@@ -18,13 +18,13 @@ We meant to replace the task for each file by one coroutine for each batch. Coun
 ## The floor
 Estimated, in µs of a Kestrel process on full cores. A request costs at least 56, as measured below. We allow 15 for a change of a file's row, and 50 for a signature.
 
-| Stage | Needs | Floor | Before | Now |
-|---|---|---|---|---|
-| A copy | 2.2 requests, 2 changes, a third of a signature | 170 | about 950 | about 580 |
-| A small file's deletion | 2 requests, 2 changes and a reading | 160 | about 650 | about 470 |
-| A large file's | 4.1 requests, 3 changes and a reading | 300 | about 2,000 | about 1,000 |
+| Stage | Needs | Floor | Now |
+|---|---|---|---|
+| A copy | 2.2 requests, 2 changes, a third of a signature | 170 | about 600 |
+| A small file's deletion | 2 requests, 2 changes and a reading | 160 | about 460 |
+| A large file's | 4.1 requests, 3 changes and a reading | 300 | about 1,000 |
 
-The last two columns are each daemon's cores in the runs below, divided by its work. "Before" had a busier host, so they overstate the gain.
+The last column is each daemon's cores in the quiet runs below, divided by its work.
 What is left is CPython's: about 590 calls of Python functions for a copy and 960 for a large deletion, before the last trimming, at close to a microsecond each.
 Allocation leads the profile after the interpreter's own loop, which we take for misses of the cache. The VM has no counters to show it.
 
@@ -48,7 +48,7 @@ taskset -c 0-15 python -m benchmarks.mix -k 42 --quick --duration 16 --lifetime 
 | Locks are made every 0.6 s, not 0.3, and up to 1,500 at once | Evaluator | 0.38 | 0.29, 0.30 |
 | All | PostgreSQL | 1.63 | 1.30, 1.42 |
 
-So only the movers' gain and that for large files are clearly beyond the host's effect. The limit of 1,500 was taken back: a newcomer's rule would wait behind a whole flood.
+Only the gain for large files is clearly beyond the host's effect. We took the movers' to be so too, but beside 0.3 they save under a tenth. The limit of 1,500 was taken back: a newcomer's rule would wait behind a whole flood.
 
 **Second step,** K = 26. The third run of each side had a busy host.
 
@@ -62,9 +62,37 @@ So only the movers' gain and that for large files are clearly beyond the host's 
 The larger batches of uploads raised look-ups' p99 from 48 and 42 ms to 58 and 52, so only registrars have them.
 Both sides of this step had three changes that were not timed: numbers travel as text, a witness's reading begins in the transaction that finds it needed, and a queue that waits only for our own CPU opens no connections.
 
-RESULT
+## Beside 0.3
+On all 32 cores, with `-k 60 --quick --duration 10 --lifetime 8 --files 30000 --without big --without check --stores-folder /dev/shm`. Today's code also has [registrars](full-batches.md).
+
+| K = 60 | 0.3, each run | Today, each run |
+|---|---|---|
+| The VM's host | quiet, busy, quiet | busy, busy, fairly quiet |
+| The load's own cores, as a yardstick | 0.96, 1.01, 0.85 | 1.05, 1.04, 0.91 |
+| CPU for K = 1, ms | 196, 237, 187 | 194, 191, 158 |
+| Cores of the API with its registrars | 5.20, 6.31, 5.16 | 5.92, 5.90, 5.06 |
+| PostgreSQL | 3.02, 3.46, 2.80 | 2.31, 2.22, 1.83 |
+| Movers | 1.29, 1.64, 1.23 | 1.45, 1.45, 1.16 |
+| Reapers | 1.71, 2.19, 1.55 | 1.43, 1.37, 1.03 |
+| Stand-ins | 2.60, 2.92, 2.32 | 2.20, 2.17, 1.78 |
+| Small rules' p99, s | 1.05, 1.41, 0.98 | 3.20, 2.32, 1.99 |
+| Uploads' p99, s | 0.92, 1.72, 0.91 | 1.67, 1.40, 1.27 |
+| Look-ups' p99, ms | 46, 150, 44 | 91, 53, 26 |
+
+| Single runs | Result |
+|---|---|
+| K = 50 with `--settling`, 10 s, no big rule | Holds. Uploads are saved in 1.9 s at the median, and 2.8 s at p99 |
+| K = 140, 16 s | Missed on a starved host. Look-ups took seconds, and 9% of calls failed |
+| K = 110 with `--large`, 16 s | Missed on a busy host. Five reapers did 45% of the deletions that fell due, on 3.2 cores |
+
+In that last run, and in an earlier one at K = 140, daemons fell behind with CPU to spare. The cause is not known. One guess was that a copy waits in the pool before each request while it holds its slot,
+so an origin now gets another connection for each 250 answers. No quiet run has tested that. For large files, a store's slots for copies within it, and the 400 files that a reaper may have in hand there, are the next suspects.
+## Fault runs
+Two runs of `--seed 35 --seconds 60`. The first ran at a lowered priority on a machine with a load near 200, and made only 67 uploads. It breached "Writes go on once a fault is over": none was taken for a minute,
+while some reads were answered. We suspect the starvation, and did not prove it. The second, of later code at the usual priority, made 3,523 uploads and breached nothing.
+
 ## What it costs
-- Under pressure a small rule takes about half a second longer, and a spare copy stays a second longer.
+- Under pressure a small rule takes about half a second longer, an upload 0.2 s, and a spare copy stays a second longer.
 - A process keeps its slots for copies within a store for 3 s after its last one. That made an old fault likely: shares were rounded up, so five holders of 20 slots left a sixth with none. They are now rounded down while any holder has none.
 - Waves take longer from claim to record, and one claim of 1,000 a round capped a reaper near 1,500 deletions a second. A worker that is behind now has two waves under way.
 - The queues' dead rows stay three times as long.
@@ -72,10 +100,10 @@ RESULT
 ## Measured or weighed, and not built
 | Option | Verdict |
 |---|---|
-| **One coroutine for a wave, with callbacks on the connections** ([the prototype](waves/one_coroutine.py)) | A check takes 56 µs against 96 with a task each, as medians of 30 waves in turn on a busy machine. For all 190 requests of K = 1 that is 8 ms, or 6%. It is the most to be had: the prototype follows no redirect and keeps no limit. Each check would need a second form for those, and a wave would wait for its slowest file |
+| **One coroutine for a wave, with callbacks on the connections** ([the prototype](waves/one_coroutine.py)) | A check takes 56 µs against 96 with a task each, as medians of 30 waves in turn on a busy machine. For all 190 requests of K = 1 that is 8 ms, or 5%. It is the most to be had: the prototype follows no redirect and keeps no limit. Each check would need a second form for those, and a wave would wait for its slowest file |
 | Pipelined requests | A store answers them one by one, and a real file's checksum or copy takes seconds. Only stand-ins would gain |
 | A native client | An earlier prototype gained 3% |
 | Resuming TLS sessions | The key exchange would stay, and it is the larger part |
 | A store's own wide token for copies within it | It would save 4% of a reaper with large files. But the store passes that header on after a redirect, perhaps without TLS |
 | Fewer writes of a file's row | An upload with its copy and that copy's deletion now has eight: start, locks, finish, the copy's path, its record, the locks' release, doom and record. Six must commit before or after a request. [Locks at the start](cheap-writes.md) gained nothing |
-| Cheaper stand-ins | They spend 57% in the kernel and 9% on signatures. They fell from 36 ms for K = 1 to about 25 by themselves, on a quieter host and with fewer handshakes and tokens |
+| Cheaper stand-ins | They spend 57% in the kernel and 9% on signatures. They take a quarter less than under 0.3, which asks more of them |
