@@ -24,6 +24,11 @@ def faults(cluster, nodes, probe, rng):
         with fault:
             probe.wait_for_writes()
 
+    def silence(name):
+        with nodes.frozen(name):
+            time.sleep(6)  # Or it is a stall, for which a standby is later given more time.
+            probe.wait_for_writes()
+
     def stutter(name):
         with nodes.frozen(name):
             time.sleep(rng.uniform(2.5, 6))  # It wakes at any point of its own replacement.
@@ -43,7 +48,7 @@ def faults(cluster, nodes, probe, rng):
         "primary's machine frozen for 2.5 to 6 s": lambda primary, _: stutter(primary),
         "primary restarted with an empty disk": lambda primary, _: wipe(primary),
         "synchronous standby's machine dead": lambda _, standby: until_writes_flow(nodes.down(standby)),
-        "synchronous standby's machine frozen": lambda _, standby: until_writes_flow(nodes.frozen(standby)),
+        "synchronous standby's machine frozen": lambda _, standby: silence(standby),
         "all three killed and restarted": lambda *_: blackout(),
     }
 
@@ -74,7 +79,7 @@ def main():
             nodes.settle()
             probe.wait_for_writes()
             gaps[name].append(probe.longest_gap(started))
-            print(f"{time.strftime('%X')} {primary}, {standby}: {name}: {gaps[name][-1]:.1f} s", file=sys.stderr)
+            print(f"{time.strftime('%X')} {primary}, {standby}: {name}: {gaps[name][-1]:.2f} s", file=sys.stderr)
         lost, discarded = probe.lost(), cluster.log("supervisor").count("lacks writes")
     for name, seconds in sorted(gaps.items()):
         print(

@@ -9,10 +9,10 @@ import pytest
 from tests.launcher.test_continuous_backup import backed_up  # noqa: F401
 from tests.support.backups import backup_problems, now, wait_until_backed_up, write_wal
 from tests.support.cluster import wait_until
-from tests.support.nodes import Nodes
+from tests.support.nodes import STEADY_ROLES, Nodes
 
 pytestmark = pytest.mark.known
-CLUSTER = {"ha": True, "grid": "[stores.ONE]"}
+CLUSTER = {"ha": True, "grid": "[stores.ONE]", "settings": STEADY_ROLES}
 FAILS = pytest.fail.Exception  # Unlike a wait of the set-up that runs out.
 
 
@@ -49,11 +49,11 @@ def test_a_whole_old_machine_and_a_node_that_was_away_since_do_not_serve_without
 
 
 @pytest.mark.xfail(raises=FAILS, reason="half-cut-primary-keeps-lead")
-def test_a_primary_that_feeds_neither_standby_is_replaced_although_none_is_named(start_cluster):
-    primary, *standbys = (nodes := Nodes(cluster := start_cluster(**CLUSTER))).settle()
-    with cluster.held(*standbys), psycopg.connect(nodes.admin_url(primary), autocommit=True) as admin:
-        wait_until(lambda: not nodes.view().synchronous)
-        rules = cluster.directory.postgres_data(primary) / "pg_hba.conf"
+def test_a_new_primary_that_has_never_fed_a_standby_is_replaced(start_cluster):
+    first, primary, spare = (nodes := Nodes(cluster := start_cluster(**CLUSTER))).settle()
+    rules = cluster.directory.postgres_data(primary) / "pg_hba.conf"
+    with cluster.held(spare), cluster.held(first), psycopg.connect(nodes.admin_url(primary), autocommit=True) as admin:
+        wait_until(lambda: cluster.primary() == primary)
         rules.write_text(f"hostssl replication all all reject\n{rules.read_text()}")
         admin.execute("SELECT pg_reload_conf()")
     with ThreadPoolExecutor(1) as thread:

@@ -1,100 +1,241 @@
-"""Which receiver of a real server's WAL may confirm its commits. Patroni's objects are stood in for."""
+"""Which receiver of a real server's WAL confirms its commits. Patroni and etcd are stood in for, to force races."""
 
 import os
 import signal
 import subprocess
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager, suppress
 from types import SimpleNamespace
 
-import patroni.postgresql  # noqa: F401  Patroni's modules cannot be imported in just any order.
 import psycopg
 import pytest
+from patroni.postgresql import PgIsReadyStatus
 
-from kestrel.launcher import binaries
-from kestrel.launcher.ha import confirming
+from kestrel.launcher import binaries, roster
+from kestrel.launcher.ha import naming
+from kestrel.launcher.ha.naming import SETTING, Interrupted, Naming
 from tests.support.cluster import wait_until
 from tests.support.database import running_server
 
-SETTING = "synchronous_standby_names"
-FLUSHED = "SELECT FROM pg_stat_replication WHERE application_name = %s AND flush_lsn IS NOT NULL"
+OWN, OLD, NEW = "catalogue-1", "catalogue-2", "catalogue-3"
+SENDER = "SELECT FROM pg_stat_replication WHERE application_name = %s"
+WRITE = "SELECT pg_logical_emit_message(true, '', '')"
+
+
+class Etcd:
+    def __init__(self):
+        self.version, self.before_write = 0, lambda standby: None
+        self.put(OWN, None)
+
+    def put(self, leader, standby):
+        self.version += 1
+        self.sync = SimpleNamespace(version=self.version, leader_matches=leader.__eq__, sync_standby=standby)
+        return self.sync
+
+    def write_sync_state(self, leader, standbys, quorum, version):
+        self.before_write(standby := standbys and standbys[0])
+        return self.put(leader, standby) if version == self.version else None
+
+
+class Primary:
+    """It has what `Naming` uses of Patroni's objects."""
+
+    name = OWN
+
+    def __init__(self, server, stack):
+        self._url, self._stack, self.data_dir = server.url(), stack, server.data
+        self.state_handler = self.config = self.cluster = self
+        self.dcs, self.members, self.statuses, self._receivers = Etcd(), [], {}, {}
+        self.db, self._server_parameters = self._connect(), {SETTING: "nobody"}
+        self.db.execute("SET synchronous_commit = local")
+        self.naming = Naming(self, 0.1)
+        self.round()
+
+    def query(self, statement, *values, retry):
+        return self.db.execute(statement, values or None).fetchall()
+
+    def write_postgresql_conf(self):
+        with (self.data_dir / "postgresql.conf").open("a") as conf:
+            conf.write(f"{SETTING} = '{self._server_parameters[SETTING]}'\n")
+
+    def reload(self):
+        return self.db.execute("SELECT pg_reload_conf()")
+
+    def pg_isready(self):
+        return PgIsReadyStatus(subprocess.run([binaries.program("pg_isready"), "-q", "-d", self._url]).returncode)
+
+    def get_member(self, name, fallback_to_leader):
+        return name in self.statuses and SimpleNamespace(is_running=True, api_url=name)
+
+    def fetch_node_status(self, member):
+        return SimpleNamespace(data=self.statuses[member.api_url])
+
+    def round(self):
+        """Returns the name in etcd."""
+        self.sync = self.dcs.sync
+        with suppress(Interrupted):
+            self.naming.round()
+        return self.dcs.sync.sync_standby
+
+    def settle_on(self, name):
+        wait_until(lambda: self.round() == name and self.setting() == f'"{name}"')
+
+    def setting(self):
+        return self.db.execute(f"SHOW {SETTING}").fetchone()[0]
+
+    def follow(self, name):
+        (folder := self.data_dir.parent / f"wal-of-{name}").mkdir()
+        self.db.execute("SELECT pg_create_physical_replication_slot(%s, true)", [slot := name.replace("-", "_")])
+        url = psycopg.conninfo.make_conninfo(self._url, application_name=name, options="-c wal_sender_timeout=0")
+        argv = [binaries.program("pg_receivewal"), "--synchronous", "-S", slot, "-D", folder, "-d", url]
+        self._receivers[name] = receiver = subprocess.Popen(argv)
+        self._stack.callback(receiver.wait)
+        self._stack.callback(receiver.kill)
+        self.feed(name)
+
+    def lose(self, name):
+        self._receivers[name].kill()
+        wait_until(lambda: not self.db.execute(SENDER, [name]).rowcount)
+
+    @contextmanager
+    def paused(self, name):
+        (receiver := self._receivers[name]).send_signal(signal.SIGSTOP)
+        os.waitpid(receiver.pid, os.WUNTRACED)
+        yield
+        receiver.send_signal(signal.SIGCONT)
+
+    def feed(self, name):
+        [(position,)] = self.db.execute(WRITE)
+        wait_until(lambda: self.db.execute(f"{SENDER} AND flush_lsn > %s", [name, position]).rowcount)
+
+    def is_enough(self, name):
+        """Whether a commit is acknowledged once that receiver has it."""
+        (writer := self._connect()).execute("SET synchronous_commit = on")
+        writer.pgconn.send_query(WRITE.encode())
+        waits = "SELECT FROM pg_stat_activity WHERE pid = %s AND wait_event = 'SyncRep'"
+
+        def is_answered():
+            writer.pgconn.consume_input()
+            return not writer.pgconn.is_busy()
+
+        for _ in range(4):  # A sender has released what it may before it reads the next reply.
+            self.feed(name)
+            wait_until(lambda: is_answered() or self.db.execute(waits, [writer.info.backend_pid]).rowcount)
+        return is_answered()
+
+    def _connect(self):
+        self._stack.callback((connection := psycopg.connect(self._url, autocommit=True)).close)
+        return connection
 
 
 @pytest.fixture
-def primary(tmp_path, monkeypatch):
-    monkeypatch.setattr(confirming, "_name", lambda config, names: config._server_parameters.update({SETTING: names}))
-    monkeypatch.setattr(confirming, "_watch", lambda ha, timeout: True)
-    with running_server(tmp_path) as real, psycopg.connect(real.url(), autocommit=True) as db, ExitStack() as stack:
+def primary(tmp_path):
+    with running_server(tmp_path) as server, ExitStack() as stack:
+        (primary := Primary(server, stack)).follow(OLD)
+        primary.settle_on(OLD)
+        yield primary
 
-        def follow(name):
-            (folder := tmp_path / name).mkdir()
-            url = psycopg.conninfo.make_conninfo(real.url(), application_name=name)
-            receiver = subprocess.Popen([binaries.program("pg_receivewal"), "--synchronous", "-D", folder, "-d", url])
-            stack.callback(receiver.wait)
-            stack.callback(receiver.kill)
-            wait_until(lambda: db.execute(FLUSHED, [name]).rowcount)
-            return receiver
 
-        def between_rounds():
-            confirming._watch_for_a_follower(SimpleNamespace(state_handler=server, is_leader=lambda: True), 30)
-            return server.config._server_parameters[SETTING]
+def is_lost(standby):
+    raise Interrupted
 
-        server = SimpleNamespace(state="running", role="primary", follow=follow, between_rounds=between_rounds)
-        server.query = lambda statement, *values, retry=True: db.execute(statement, values or None).fetchall()
-        server.config = SimpleNamespace(_postgresql=server, _server_parameters={SETTING: "nobody"})
-        yield server
+
+def begin_to_move(primary):
+    """Up to the request to etcd, which stays on its way."""
+    asked = []
+    primary.follow(NEW)
+    primary.members = [SimpleNamespace(name=NEW, is_running=True, nosync=False)]
+    primary.dcs.before_write = lambda standby: is_lost(asked.append(standby))
+    wait_until(lambda: primary.round() and asked == [NEW])
 
 
 def test_a_follower_that_is_no_catalogue_node_is_never_named(primary):
     primary.follow("the_sites_own")
-    confirming._name_some_follower(primary.config, "*")
-    assert primary.between_rounds() == "nobody"
-    primary.follow("catalogue-3")
-    assert primary.between_rounds() == '"catalogue-3"'
+    primary.lose(OLD)
+    for _ in range(3):
+        primary.feed("the_sites_own")
+        assert primary.round() in (OLD, None)
 
 
-def test_no_follower_is_named_until_patroni_has_taken_the_last_ones_name_out_of_etcd(primary):
-    """So it is when Patroni starts beside a server that does not answer yet, and does not learn its setting."""
-    primary.follow("catalogue-3")
-    assert primary.between_rounds() == "nobody"
-    confirming._name_some_follower(primary.config, "*")
-    confirming._name_some_follower(primary.config, '"catalogue-2"')
-    primary.config._server_parameters[SETTING] = "nobody"
-    assert primary.between_rounds() == "nobody"
+def test_a_silent_standby_is_replaced_with_no_moment_in_which_none_is_named(primary):
+    primary.follow(NEW)
+    primary.dcs.before_write = (names := []).append
+    with primary.paused(OLD):
+        assert not primary.is_enough(NEW)
+        primary.settle_on(NEW)
+        assert primary.is_enough(NEW) and set(names) == {NEW}
 
 
-def test_a_standby_keeps_its_name_until_the_other_has_been_heard_from(primary, monkeypatch):
-    """One that was cut off a little later is still listed."""
-
-    def gives_up_the_name():
-        monkeypatch.setattr(confirming, "_choose", (chosen := []).append)
-        confirming._choose_unless_just_left_alone(ha)
-        return bool(chosen)
-
-    spare = primary.follow("catalogue-3")
-    [(pid,)] = primary.query("SELECT pid FROM pg_stat_replication")
-    primary.name, primary.pg_stat_replication = "catalogue-1", lambda: [{"pid": pid, "sync_state": "async"}]
-    sync = SimpleNamespace(leader_matches="catalogue-1".__eq__, voters=["catalogue-2"])
-    ha = SimpleNamespace(state_handler=primary, cluster=SimpleNamespace(sync=sync))
-    spare.send_signal(signal.SIGSTOP)
-    os.waitpid(spare.pid, os.WUNTRACED)
-    wait_until(lambda: not gives_up_the_name(), 10)  # A last reply may be on its way.
-    spare.send_signal(signal.SIGCONT)
-    wait_until(gives_up_the_name)
+@pytest.mark.parametrize(("silent", "other"), [(OLD, NEW), (NEW, OLD)])
+def test_while_etcd_may_name_either_neither_confirms_alone(primary, silent, other):
+    begin_to_move(primary)
+    with primary.paused(silent):
+        assert not primary.is_enough(other)
+    wait_until(lambda: primary.is_enough(other), what="the two together confirm")
 
 
-def test_a_synchronous_standby_that_lags_loses_its_precedence(monkeypatch, tmp_path):
-    def states(now, named, other):
-        rows = [
-            {"pid": 1, "application_name": "n1", "sync_state": "sync", "flush_lsn": named},
-            {"pid": 2, "application_name": "n2", "sync_state": "async", "flush_lsn": other},
-        ]
-        monkeypatch.setattr(confirming, "_standbys", lambda server: rows)
-        monkeypatch.setattr(confirming, "time", SimpleNamespace(monotonic=lambda: now))
-        server = SimpleNamespace(query=lambda _: [(1, ""), (2, "")], data_dir=tmp_path / "postgres")
-        return confirming._only_followers(server)[0]["sync_state"]
+def test_a_move_is_called_off_only_once_its_request_can_no_longer_arrive(primary):
+    begin_to_move(primary)
+    version, primary.members = primary.dcs.version, []
+    primary.naming = Naming(primary, 5)  # Not even by a Patroni that knows nothing of it.
+    primary.round()
+    with primary.paused(NEW):
+        assert not primary.is_enough(OLD)
+        primary.dcs.before_write = lambda standby: None
+        primary.settle_on(OLD)
+        assert primary.is_enough(OLD) and primary.dcs.version > version
 
-    busy = [states(second, (second + 1) << 30, (second + 3) << 30) for second in range(20)]
-    assert set(busy) == {"sync"}, "gigabytes behind, but only by two seconds"
-    slow = [states(second, (30 << 30) + second, 31 << 30) for second in range(20, 27)]
-    assert slow == ["sync"] * 5 + ["async"] * 2
-    assert states(1000, 5, 40 << 30) == "sync", "the looks of long ago do not count"
+
+def test_a_standby_that_lacks_an_acknowledged_commit_is_not_named(primary):
+    primary.follow(NEW)
+    with primary.paused(NEW):
+        assert primary.is_enough(OLD)
+        primary.lose(OLD)
+        assert NEW not in [primary.round() for _ in range(5)]
+    primary.settle_on(NEW)
+
+
+def test_no_name_moves_before_the_server_has_taken_the_setting(primary):
+    primary.follow(NEW)
+    primary.members = [SimpleNamespace(name=NEW, is_running=True, nosync=False)]
+    (postmaster := roster.find_postmaster(primary.data_dir)).suspend()
+    primary.reload = lambda: not os.kill(primary.db.info.backend_pid, signal.SIGHUP)  # It has told only this child.
+    try:
+        assert primary.round() == OLD
+    finally:
+        postmaster.resume()
+
+
+def test_a_primary_whose_standby_has_taken_over_gets_nothing_confirmed_by_the_third(primary):
+    primary.follow(NEW)
+    with primary.paused(OLD):
+        primary.dcs.put(OLD, None)
+        primary.feed(NEW)
+        with pytest.raises(Interrupted):
+            wait_until(lambda: not primary.naming.glance())
+        assert not primary.is_enough(NEW)
+
+
+def test_a_standby_loses_its_name_if_an_operator_lets_commits_pass_it(primary):
+    primary.db.execute(f"ALTER SYSTEM SET {SETTING} = ''")
+    primary.reload()
+    wait_until(lambda: not primary.round())
+    assert not any(primary.round() for _ in range(3))
+
+
+def test_a_standby_that_is_not_fed_is_named_only_with_all_that_it_confirmed(primary, monkeypatch):
+    def says(timeline, position):
+        primary.statuses[OLD] = {"timeline": timeline, "xlog": {"replayed_location": position}}
+        return primary.round()
+
+    monkeypatch.setattr(naming, "_MOURNING", 0)
+    assert primary.is_enough(OLD)
+    primary.lose(OLD)
+    [(confirmed,)] = primary.db.execute("SELECT (restart_lsn - '0/0')::bigint FROM pg_replication_slots")
+    primary.db.execute(WRITE)
+    wait_until(lambda: not primary.round())
+    assert [says(1, confirmed - 1), says(2, confirmed), says(1, confirmed), says(1, confirmed)] == [
+        None,
+        None,
+        OLD,
+        OLD,
+    ]

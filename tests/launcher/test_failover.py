@@ -19,11 +19,11 @@ from psycopg.conninfo import conninfo_to_dict, make_conninfo
 from kestrel.catalogue.db.database import Database
 from kestrel.launcher.ha.node import NODE_NAMES
 from kestrel.launcher.plan import Plan
-from tests.support.nodes import Nodes
+from tests.support.nodes import STEADY_ROLES, Nodes
 from tests.support.probe import Probe
 
 pytestmark = pytest.mark.slow
-CLUSTER = {"ha": True, "grid": "[stores.ONE]"}
+CLUSTER = {"ha": True, "grid": "[stores.ONE]", "settings": STEADY_ROLES}
 MARKED = 3  # Seconds in which Patroni is sure to have recorded how far each disk has come.
 
 
@@ -239,14 +239,21 @@ def test_a_primary_that_loses_its_disk_between_standbys_hands_over_to_the_one_ah
 
 
 def test_an_old_standby_does_not_take_over_from_a_dead_primary(cluster, nodes, probe):
-    primary, standby, spare = nodes.settle()
-    nodes.copy_disk(standby)
-    probe.wait_for_writes()
-    time.sleep(MARKED)
-    assert nodes.settle() == (primary, standby, spare)
-    with cluster.held(primary):
-        with cluster.held(standby), cluster.held(f"{standby}-etcd"):
-            nodes.put_back_old_disk(standby)
+    """A slow copy makes the standbys change roles, so both disks are copied."""
+    with ExitStack() as dead:
+        with cluster.held("watchdog"):  # None ends a lease meanwhile.
+            primary, *standbys = nodes.settle()
+            for name in standbys:
+                nodes.copy_disk(name)
+                nodes.settle()
+            probe.wait_for_writes()
+            [later] = cluster.sql("SELECT pg_logical_emit_message(true, '', '') - '0/0' AS position")
+            cluster.wait_until(lambda: all(nodes.view().marks.get(name, 0) > later["position"] for name in standbys))
+            with cluster.paused(*(f"{name}-patroni" for name in standbys)):  # Nor is one promoted on its good disk.
+                dead.enter_context(cluster.held(primary))
+                standby = nodes.view().synchronous
+                with cluster.held(standby, f"{standby}-etcd"):
+                    nodes.put_back_old_disk(standby)
         cluster.wait_until((cluster.dir / standby / "postgres.old").exists)
     assert nodes.settle()[0] == primary
 

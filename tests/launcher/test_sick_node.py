@@ -19,11 +19,11 @@ from kestrel.launcher.ha.patroni import share_patience
 from kestrel.launcher.plan import Plan
 from kestrel.launcher.roster import find_postmaster
 from kestrel.launcher.supervisor import Program, Supervisor
-from tests.support.nodes import Nodes
+from tests.support.nodes import STEADY_ROLES, Nodes
 from tests.support.probe import Probe
 from tests.support.rig import eventually
 
-CLUSTER = {"ha": True, "grid": "[stores.ONE]"}
+CLUSTER = {"ha": True, "grid": "[stores.ONE]", "settings": STEADY_ROLES}
 
 
 def node_of(cluster, name):
@@ -57,6 +57,22 @@ def test_a_primary_whose_wal_reaches_neither_standby_hands_over(cluster):
         probe.wait_for_writes()
     assert not probe.lost() and not probe.stale_reads
     assert "its WAL reaches neither" in cluster.log(f"{primary}-watchdog")
+
+
+@pytest.mark.slow
+def test_a_primary_that_feeds_neither_standby_is_replaced_although_none_was_named(cluster):
+    primary, standby, spare = (nodes := Nodes(cluster)).settle()
+    rules = cluster.directory.postgres_data(primary) / "pg_hba.conf"
+    allowing = rules.read_text()
+    with Probe(cluster.database_url) as probe:
+        with cluster.held(spare), cluster.held(standby):
+            cluster.wait_until(lambda: not nodes.view().synchronous)
+            rules.write_text(f"hostssl replication all all reject\n{allowing}")
+            find_postmaster(rules.parent).send_signal(signal.SIGHUP)
+        cluster.wait_until(lambda: cluster.primary() == standby, 120)
+        rules.write_text(allowing)
+        probe.wait_for_writes()
+    assert not probe.lost() and not probe.stale_reads
 
 
 @pytest.mark.slow

@@ -28,6 +28,7 @@ settings = {{ backup.to = "{backups}", deletion.token_life = "2s", standin.store
 [[machines]]
 hosts = ["127.0.0.11", "127.0.0.12", "127.0.0.13"]
 runs = ["catalogue"]
+settings.catalogue.replace_standby_after = "5s"  # These tests aim at a node by its role.
 [[machines]]
 hosts = ["127.0.0.21"]
 runs = ["api", "daemons", "stores"]
@@ -211,8 +212,7 @@ def test_replacements_may_have_new_hosts_and_the_machines_that_they_replace_stay
     site.admin.client.download("demo:alone", to=tmp_path / "back")
 
 
-@pytest.mark.known
-@pytest.mark.xfail(raises=AssertionError, reason="new-host-never-joins")
+@pytest.mark.slow
 def test_one_lost_machine_is_replaced_under_a_new_host_name(site, tmp_path):
     *others, lost = NODE_NAMES
     site.roles()
@@ -220,13 +220,20 @@ def test_one_lost_machine_is_replaced_under_a_new_host_name(site, tmp_path):
     file = tmp_path / "cluster.toml"
     file.write_text(file.read_text().replace("127.0.0.13", "127.0.0.33"))
     deploy(file, site.home)
+    site.nodes["old"] = old = site.nodes[lost]
     site.nodes[lost] = new = Cluster(tmp_path / "127.0.0.33")
     site.replace(lost)
     for name in others:
         shutil.copytree(site.home.machine(site.nodes[name].dir.name).root, site.nodes[name].dir, dirs_exist_ok=True)
     for name in NODE_NAMES:
         site.boot(name)
+    site.roles()
     wait_until(lambda: roster.Roster.load(new.directory).ready, 90, what="the new machine is ready")
+
+    site.boot("old")
+    wait_until(lambda: "with this host in their cluster file" in (old.dir / "said").read_text(), 120)
+    site.lose("old", others[0])
+    site.admin.client.create_dataset("demo:with-the-new-machines-vote")
 
 
 @pytest.mark.slow

@@ -12,6 +12,9 @@ from kestrel.launcher.plan import Plan
 from kestrel.launcher.roster import find_postmaster
 from tests.support.cluster import wait_until
 
+# For tests that aim at a node by its role. On a busy machine the standbys could else change roles just before.
+STEADY_ROLES = {"catalogue.replace_standby_after": "5s"}
+
 
 class Nodes:
     def __init__(self, cluster, cell=0):
@@ -40,15 +43,21 @@ class Nodes:
             asyncio.run(put())
 
     def lead_etcd(self, name):
-        """Makes that node's member the leader of etcd."""
+        """Asks that this node's member lead etcd."""
 
         async def transfer():
             async with self._node.session() as session:
-                group = Consensus(session, self._node.group)
-                [member] = [each for each in await group.membership() if each["name"] == name]
-                await group.call("maintenance/transfer-leadership", {"targetID": str(member["id"])})
+                await Consensus(session, self._node.group).hand_lead_to(name)
 
-        asyncio.run(transfer())
+        with suppress(Unanswered):
+            asyncio.run(transfer())
+
+    def etcd_leader(self):
+        async def ask(group):
+            leader = (await group.call("maintenance/status", {})).get("leader")
+            return next((each["name"] for each in await group.membership() if str(each["id"]) == leader), None)
+
+        return self._in_etcd(ask)
 
     def view(self):
         return self._in_etcd(lambda group: group.view())

@@ -4,7 +4,7 @@ Time is counted in beats of the node's watchdog, so that a pause of its own is n
 """
 
 from collections import Counter, deque
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from typing import NamedTuple
 
 BEAT = 0.25
@@ -16,7 +16,7 @@ UNFED_REPORTS = 2
 FEEDS_NOBODY = "both standbys answer, but its WAL reaches neither"
 OUT_OF_REACH = "it feeds neither standby, and its successor reaches the other but not it"
 _RENEWED_WITHIN = int(3 / BEAT)
-LAG = 5.0  # Seconds. A standby that is silent for as long is dropped too.
+FAR_BEHIND = 16 << 20  # Bytes of WAL.
 
 
 class DiskSample(NamedTuple):
@@ -65,23 +65,6 @@ class FreeTrend:
         return max(0, then - free) if now - since > 3600 else 0
 
 
-class StandbyTrend:
-    """A standby lags if it lacks WAL that the other has had for long. In bytes, any large commit would look so."""
-
-    def __init__(self) -> None:
-        self._furthest: deque[tuple[float, int]] = deque()
-
-    def laggards(self, now: float, positions: Mapping[int, int]) -> set[int]:
-        furthest = max(positions.values(), default=0)
-        self._furthest.append((now, furthest))
-        while len(self._furthest) > 1 and self._furthest[1][0] <= now - LAG:
-            self._furthest.popleft()
-        then, due = self._furthest[0]
-        if not LAG <= now - then < 3 * LAG:  # An older look may be from an earlier time as the primary.
-            return set()
-        return {standby for standby, position in positions.items() if position < due <= furthest}
-
-
 class Complaint:
     """A standby's word that the primary is out of reach. It counts only while the standby keeps renewing it."""
 
@@ -127,6 +110,10 @@ def has_cause_to_complain(primary: NodeReport | None, own: NodeReport | None, sp
     if primary or not own or not spare or not spare.reaches_successor:
         return False
     return own.has_room and all(each.quick_disk and not each.replicating for each in (own, spare))
+
+
+def is_far_behind(node: NodeReport, others: Iterable[NodeReport]) -> bool:
+    return any(other.position - node.position > FAR_BEHIND for other in others)
 
 
 def count_unfed(before: NodeReport | None, position: int, own: NodeReport | None) -> int:

@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any
 
 from kestrel.decisions.roles import WISHES
+from kestrel.decisions.standbys import LAG
 from kestrel.model.errors import InvalidObject
 from kestrel.model.node import LAUNCHED_ROLES, STEWARD
 from kestrel.model.settings import SETTINGS, check_setting
@@ -70,6 +71,12 @@ def _silence(text: str) -> timedelta:
     return duration
 
 
+def _standby_silence(text: str) -> timedelta:
+    if not 0.1 <= (duration := read_duration(text)).total_seconds() <= LAG:
+        raise InvalidObject(f"{text!r} is not from 0.1s to {LAG:g}s.")
+    return duration
+
+
 def _role(text: str) -> str:
     if text not in WISHES:
         raise InvalidObject(f"{text!r} is not one of {', '.join(WISHES)}.")
@@ -98,6 +105,7 @@ KEYS: dict[str, tuple[Callable[[str], Any], str]] = {
     "catalogue.memory": _or_auto(_memory),
     "catalogue.spare_connections": (_count(10, 5000), "100"),
     "catalogue.failover_after": (_silence, "3s"),
+    "catalogue.replace_standby_after": (_standby_silence, "0.3s"),
     "catalogue.role": (_role, "auto"),
     "catalogue.kept_wal": _or_auto(_kept_wal),
     "cells.directories": (_count(0, 64), "0"),

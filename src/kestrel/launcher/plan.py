@@ -114,6 +114,7 @@ class Plan(msgspec.Struct, kw_only=True):
             bool(options["backup.to"]),
             bool(self.cells),
             options["catalogue.memory"] or 0,  # A large machine may have a small disk.
+            options["catalogue.replace_standby_after"].total_seconds(),
         )
 
     def with_cells_of(self, later: "Plan") -> "Plan":

@@ -118,6 +118,12 @@ class Consensus:
             {"request_put": _pair(f"given-up/{view.last_primary}", b"%d" % view.revisions["sync"])},
         )
 
+    async def hand_lead_to(self, name: str) -> None:
+        """Etcd's own. Only the member that has it can."""
+        for member in await self.membership():
+            if member.get("name") == name:
+                await self.call("maintenance/transfer-leadership", {"targetID": str(member["id"])})
+
     async def _change(self, view: View, *requests: dict[str, Any]) -> bool:
         """Takes effect only if the lease and the synchronous standby are still as in `view`."""
         unchanged = [

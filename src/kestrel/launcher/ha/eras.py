@@ -43,8 +43,8 @@ class Era(msgspec.Struct, frozen=True):
         return self.heir == node.name and not self.heard and self.stage is not Stage.WHOLE
 
     def parameters(self, hosts: str) -> dict[str, str]:
-        said = {"kestrel.era": str(self.number), "kestrel.heir": self.heir, "kestrel.hosts": hosts}
-        return said if self.number else {}
+        era = {"kestrel.era": str(self.number), "kestrel.heir": self.heir} if self.number else {}
+        return era | {"kestrel.hosts": hosts}
 
 
 class Word(NamedTuple):

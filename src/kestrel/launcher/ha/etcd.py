@@ -21,8 +21,8 @@ log = logging.getLogger(__name__)
 
 _SILENCE = 10.0
 _WAITING = (
-    "%s does not start: its etcd member has no disk, and can join again only while both others run. If two disks are "
-    "lost for good, run `kestrel take-over` on the third machine."
+    "%s does not start: its etcd member has no disk, and can join again only while both others run, with this host in "
+    "their cluster file. If two disks are lost for good, run `kestrel take-over` on the third machine."
 )
 _PUT_BACK = (
     "%s does not start: its etcd member's disk is older than when it last ran, and can catch up only while both others "
@@ -71,10 +71,14 @@ async def _way_in(node: Node, others: Consensus, gave_up: bool) -> str | None:
     if has_disk and (not gave_up or node.disk_is_full or _ran_out_of_room(node)):
         return "existing"
     try:
-        own = _own_record(node, await others.membership())
+        members = await others.membership()
     except Unanswered:
         first_start = not node.file("joined").exists()
         return "existing" if has_disk else "new" if first_start else None
+    if namesake := _namesake(node, members):
+        await _remove_if_replaced(node, others, namesake)
+        return None
+    own = _own_record(node, members)
     if own and not own.get("clientURLs") and not _has_log(node):  # This identity has never run, or promised anything.
         return "new" if own.get("name") else "existing"
     try:
@@ -89,6 +93,23 @@ async def _way_in(node: Node, others: Consensus, gave_up: bool) -> str | None:
         node.odometer.remove()
         await others.call("cluster/member/add", {"peerURLs": [node.address.https(node.address.etcd_peer)]})
     return None
+
+
+def _namesake(node: Node, members: list[dict[str, Any]]) -> dict[str, Any] | None:
+    """The member that has this node's place, at another host. One that has never run has no name."""
+    urls = {each.https(each.etcd_peer) for each in node.group}
+    strangers = [member for member in members if urls.isdisjoint(member["peerURLs"])]
+    return next((member for member in strangers if member.get("name") in (node.name, "", None)), None)
+
+
+async def _remove_if_replaced(node: Node, others: Consensus, namesake: dict[str, Any]) -> None:
+    """By the word of both other nodes, or a machine that was replaced could return and take its place back."""
+    hosts = [word.hosts for word in (await eras.words_of_others(node)).values()]
+    if hosts != [node.hosts] * len(node.others):
+        return await asyncio.sleep(1)
+    with suppress(Unanswered):
+        await others.call("cluster/member/remove", {"ID": str(namesake["id"])})
+        log.warning("%s takes the place in etcd that it had at %s.", node.name, namesake["peerURLs"][0])
 
 
 def _has_log(node: Node) -> bool:

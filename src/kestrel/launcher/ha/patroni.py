@@ -164,6 +164,7 @@ def _configuration(node: Node, sizing: postgres.Sizing) -> dict[str, Any]:
             "pg_hba": postgres.ONLY_TLS,
         },
         "watchdog": {"mode": "off"},
+        "kestrel": {"standby_patience": sizing.standby_patience, "own_etcd": address.https(address.etcd)},
     }
 
 

@@ -24,6 +24,7 @@ from kestrel.decisions.fitness import (
     can_carry_on,
     flaw_of_primary,
     has_cause_to_complain,
+    is_far_behind,
 )
 from kestrel.launcher import roster
 from kestrel.launcher.ha.consensus import Consensus, Unanswered, View
@@ -127,18 +128,23 @@ class SteppingOut:
         flawed, patience = 0, max(self._patience - _SECOND, 2 * _SECOND)  # It takes a second to miss a caller.
         complaint = Complaint(patience)
         while True:
-            dispensable = await self._beat() and self._beats - self._replicating_at < _FAILOVER
-            view = self._view()
+            able, view = await self._beat(), self._view()
             if complaint.stands(self._latest_complaint(view)):
                 return OUT_OF_REACH
             flaw = self._flaw_as_primary(view)
             flawed = flawed + 1 if flaw else 0
+            # Standbys that have only just started get longer to connect.
+            never_fed = flaw == FEEDS_NOBODY and flawed >= _FAILOVER and self._could_follow_successor()
+            dispensable = able and (never_fed or self._beats - self._replicating_at < _FAILOVER)
             if not dispensable or not view.leader or (view.leader == self._node.name and not view.synchronous):
                 continue
             if self._disk.sick:
                 return _SICK_DISK
             if flaw and flawed >= patience:
                 return flaw
+
+    def _could_follow_successor(self) -> bool:
+        return all(report.reaches_successor for report in self.reports.latest.values())
 
     def _latest_complaint(self, view: View) -> int | None:
         """A server that is still starting is out of everyone's reach."""
@@ -173,3 +179,12 @@ class SteppingOut:
             well = well + 1 if self._disk.quick else 0
             if self._beats - max(began, self._replicating_at) >= _FAILOVER:  # One may lead, but it commits nothing.
                 return
+            if well and self._is_needed_to_confirm():
+                return
+
+    def _is_needed_to_confirm(self) -> bool:
+        """A third node that is being fed may still take minutes to catch up."""
+        view, reports = self._view(), self.reports.latest.values()
+        if view.synchronous or view.last_primary in (None, self._node.name):
+            return False
+        return any(is_far_behind(report, reports) for report in reports)

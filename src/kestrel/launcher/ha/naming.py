@@ -1,0 +1,179 @@
+"""A primary names the standby that confirms its commits, in etcd and to PostgreSQL. It runs in Patroni's main thread.
+
+No commit is acknowledged that the standby named in etcd lacks, nor any while none is named. So the name moves in
+three steps, after each of which the primary may die: commits wait for the old and the new one; etcd names the new one,
+once that has all earlier WAL; commits wait for it alone. The argument is in journal/replacing-a-standby.md.
+"""
+
+import logging
+import time
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from kestrel.decisions.standbys import Chooser, Follower
+from kestrel.launcher.ha import placing
+from kestrel.launcher.ha.node import NODE_NAMES
+
+log = logging.getLogger(__name__)
+
+NOBODY = "nobody"
+SETTING = "synchronous_standby_names"
+# Seconds for which a standby that is gone keeps its name, unless another can take it. The fault may be the primary's.
+_MOURNING = 10.0
+_SHORT_MOURNING = 2.0  # If the other is being fed.
+# Waiting commits are released only by a reply, and a standby that gets no WAL sends one a second.
+_NUDGE = "SELECT set_config('synchronous_commit', 'local', true), pg_logical_emit_message(true, '', '')"
+_SLOT = "SELECT (restart_lsn - '0/0')::bigint FROM pg_replication_slots WHERE slot_name = translate(%s, '-', '_')"
+# A standby that is past this timeline's fork keeps asking for the old one, and reports its position on that.
+# PostgreSQL compares positions alone. And no receiver of WAL but a catalogue node could ever take over.
+_LOOK = f"""SELECT current_setting('{SETTING}'), timeline, (pg_current_wal_flush_lsn() - '0/0')::bigint,
+        a.application_name, a.pid, (s.flush_lsn - '0/0')::bigint
+    FROM (SELECT ('0x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bigint WHERE NOT pg_is_in_recovery())
+        AS own(timeline)
+    LEFT JOIN (pg_stat_get_wal_senders() s JOIN pg_stat_get_activity(NULL) a USING (pid))
+        ON a.application_name IN {NODE_NAMES} AND s.flush_lsn IS NOT NULL
+        AND substring(a.query FROM '^START_REPLICATION .* TIMELINE ([0-9]+)$')::bigint = timeline"""
+
+
+class Interrupted(Exception):
+    """The step cannot be taken now. What has been done so far is safe to leave."""
+
+
+class _Look(NamedTuple):
+    setting: str
+    timeline: int
+    flushed: int
+    followers: dict[str, Follower]
+
+
+def _waiting_for(*names: str) -> str:
+    quoted = ", ".join(f'"{name}"' for name in sorted(set(names)))
+    return f"2 ({quoted})" if len(set(names)) > 1 else quoted
+
+
+class Naming:
+    def __init__(self, ha: Any, patience: float) -> None:
+        self._ha, self._server, self._chooser = ha, ha.state_handler, Chooser(patience)
+        self._sync: Any = None  # Etcd's key. It may be out of date, and is only ever replaced if it is not.
+        self._last_look: _Look | None = None
+        self._seen: dict[str, int] = {}  # The furthest that each standby has been.
+        self._settled = False
+        # These hold for one version of the key.
+        self._barrier: _Look | None = None  # From when its setting had taken effect.
+        self._missed_at: float | None = None
+        self._dropped: tuple[str, int] | None = None  # The last to be named, and the end of what it had confirmed.
+
+    @property
+    def is_urgent(self) -> bool:
+        return not self._settled or self._chooser.is_suspicious
+
+    def round(self) -> None:
+        """When Patroni has read etcd, and renewed its lease."""
+        self._adopt(self._ha.cluster.sync)
+        if not self._sync.leader_matches(self._server.name):
+            self._record(None)
+        if look := self.glance():
+            self._see_to_absent(look)
+        self._last_look = look
+
+    def glance(self) -> _Look | None:
+        self._settled = False
+        if not (look := self._look()):
+            return None
+        named = self._sync.sync_standby
+        if look.setting not in (NOBODY, *(_waiting_for(named, each) for each in NODE_NAMES if named)):
+            if named:  # It may have been bypassed, as by ALTER SYSTEM.
+                self._record(None)
+            self._enforce(NOBODY)
+            return None
+        chosen = self._chooser.choose(time.monotonic(), named, look.followers, self._preferred())
+        if not chosen:
+            return look
+        if chosen != named:
+            due = self._hold_commits(_waiting_for(named, chosen) if named else NOBODY)
+            if look.followers[chosen].flushed >= due:
+                self._name(chosen)
+        elif look.setting != _waiting_for(named):
+            self._name(named)  # In etcd too, where a request to name the other may still be on its way.
+        else:
+            self._settled = True
+        return look
+
+    def _preferred(self) -> set[str]:
+        """One whose Patroni is gone could not take over."""
+        able = {each.name for each in self._ha.cluster.members if each.is_running and not each.nosync}
+        return able & {placing.wanted_standby(Path(self._server.data_dir))} or able
+
+    def _see_to_absent(self, look: _Look) -> None:
+        """A named standby may not start on a disk that could have stepped back, nor be cloned. So it loses its name.
+
+        It has it again while it runs with all that it confirmed. A primary that can feed nobody then has a successor.
+        """
+        named = self._sync.sync_standby
+        if named in look.followers:
+            self._missed_at = None
+        elif named and self._has_mourned(look):
+            due = self._confirmed_by(named, self._hold_commits(NOBODY))
+            if not self._holds(named, look.timeline, due):
+                self._record(None)
+                self._dropped = named, due
+        elif self._dropped and not look.followers and self._holds(self._dropped[0], look.timeline, self._dropped[1]):
+            self._name(self._dropped[0])
+
+    def _has_mourned(self, look: _Look) -> bool:
+        self._missed_at = self._missed_at or time.monotonic()
+        feeding = look.followers and self._last_look and look.followers != self._last_look.followers
+        return time.monotonic() - self._missed_at >= (_SHORT_MOURNING if feeding else _MOURNING)
+
+    def _confirmed_by(self, name: str, at_most: int) -> int:
+        """Its slot moves with each of its replies, unless it was made anew or not used."""
+        slot = next((position for (position,) in self._server.query(_SLOT, name, retry=False)), None)
+        return slot if slot and slot >= self._seen.get(name, at_most) else at_most
+
+    def _holds(self, name: str, timeline: int, position: int) -> bool:
+        member = self._ha.cluster.get_member(name, fallback_to_leader=False)
+        if not member or not member.is_running or not member.api_url:
+            return False
+        said = self._ha.fetch_node_status(member).data
+        return bool(said.get("timeline") == timeline and (said["xlog"].get("replayed_location") or 0) >= position)
+
+    def _hold_commits(self, setting: str) -> int:
+        """Returns a position past every commit that any earlier setting can have let through."""
+        if not self._barrier or self._barrier.setting != setting:
+            self._barrier = self._enforce(setting)
+        return self._barrier.flushed
+
+    def _name(self, standby: str) -> None:
+        self._record(standby)
+        self._enforce(_waiting_for(standby))
+        self._server.query(_NUDGE, retry=False)
+
+    def _record(self, standby: str | None) -> None:
+        if not (sync := self._ha.dcs.write_sync_state(self._server.name, standby and [standby], 0, self._sync.version)):
+            raise Interrupted("etcd did not confirm the change")
+        log.info("The synchronous standby is %s, and was %s.", standby or NOBODY, self._sync.sync_standby or NOBODY)
+        self._adopt(sync)
+
+    def _adopt(self, sync: Any) -> None:
+        if self._sync is None or sync.version != self._sync.version:
+            self._barrier = self._missed_at = self._dropped = None
+        self._sync = sync
+
+    def _enforce(self, setting: str) -> _Look:
+        """The postmaster tells all its children of a reload before it takes another connection."""
+        self._barrier = None
+        self._server.config._server_parameters[SETTING] = setting
+        self._server.config.write_postgresql_conf()
+        told = self._server.reload() and self._server.pg_isready().name == "RUNNING"
+        if not told or not (look := self._look()) or look.setting != setting:
+            raise Interrupted(f"PostgreSQL has not taken {SETTING} = {setting}")
+        return look
+
+    def _look(self) -> _Look | None:
+        """None until a promotion has ended."""
+        if not (rows := self._server.query(_LOOK, retry=False)):
+            return None
+        setting, timeline, flushed = rows[0][:3]
+        followers = {name: Follower(sender, position) for *_, name, sender, position in rows if name}
+        self._seen |= {name: max(each.flushed, self._seen.get(name, 0)) for name, each in followers.items()}
+        return _Look(setting, timeline, flushed, followers)
