@@ -64,7 +64,9 @@ class Primary:
         return PgIsReadyStatus(subprocess.run([binaries.program("pg_isready"), "-q", "-d", self._url]).returncode)
 
     def get_member(self, name, fallback_to_leader):
-        return name in self.statuses and SimpleNamespace(is_running=True, api_url=name)
+        return name in self.statuses and SimpleNamespace(
+            is_running=True, api_url=name, data={"timeline": 1}, replay_lsn=2**60
+        )
 
     def fetch_node_status(self, member):
         return SimpleNamespace(data=self.statuses[member.api_url])

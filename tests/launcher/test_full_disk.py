@@ -17,11 +17,12 @@ from kestrel.model.errors import ServiceUnavailable
 from tests.launcher.test_deploy import MACHINES, some_ports, write
 from tests.support.backups import as_admin
 from tests.support.cluster import Cluster, wait_until
-from tests.support.nodes import Nodes
+from tests.support.nodes import STEADY_ROLES, Nodes
 from tests.support.probe import Probe
 from tests.support.traffic import GRID
 
 pytestmark = pytest.mark.slow
+REPLICATED = ["--ha", *(f"--set={key}={value}" for key, value in STEADY_ROLES.items())]
 PRIVATELY = ["unshare", "--user", "--map-root-user", "--mount", "sh", "-c"]
 
 
@@ -117,7 +118,7 @@ def test_a_machine_whose_own_folder_is_full_starts_its_watchdog(tmp_path, emptie
 @pytest.fixture
 def replicated(tmp_path):
     """Each node's disk holds its PostgreSQL and its etcd member."""
-    with on_small_disks(tmp_path, NODE_NAMES, "700m", "--ha") as cluster:
+    with on_small_disks(tmp_path, NODE_NAMES, "700m", *REPLICATED) as cluster:
         with Probe(cluster.database_url, pause=0.002, row_bytes=1500) as probe:
             yield cluster, probe
             probe.wait_for_writes()
@@ -209,7 +210,7 @@ def test_an_etcd_member_with_a_full_disk_keeps_it_although_the_others_could_repl
 
 
 def test_the_standby_leads_with_all_writes_after_a_power_loss_although_the_primarys_disk_is_full(tmp_path):
-    with on_small_disks(tmp_path, NODE_NAMES, "700m", "--ha") as cluster, ExitStack() as no_room:
+    with on_small_disks(tmp_path, NODE_NAMES, "700m", *REPLICATED) as cluster, ExitStack() as no_room:
         primary, standby, spare = (nodes := Nodes(cluster)).settle()
         root = Path(f"/proc/{Roster.load(cluster.directory).supervisor.pid}/root{cluster.dir}")
 

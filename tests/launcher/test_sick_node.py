@@ -6,7 +6,7 @@ import signal
 import subprocess
 import sys
 import time
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 
 import psutil
 import psycopg
@@ -73,6 +73,29 @@ def test_a_primary_that_feeds_neither_standby_is_replaced_although_none_was_name
         rules.write_text(allowing)
         probe.wait_for_writes()
     assert not probe.lost() and not probe.stale_reads
+
+
+@pytest.mark.slow
+def test_a_third_node_that_is_behind_catches_up_from_the_standby_while_the_primary_feeds_neither(cluster):
+    primary, _, spare = (nodes := Nodes(cluster)).settle()
+    rules = cluster.directory.postgres_data(primary) / "pg_hba.conf"
+    allowing = rules.read_text()
+
+    def spare_has(position):
+        with suppress(psycopg.OperationalError), psycopg.connect(nodes.admin_url(spare)) as db:
+            return db.execute("SELECT WHERE pg_last_wal_receive_lsn() >= %s", [position]).rowcount
+
+    with cluster.held(f"{primary}-watchdog"), psycopg.connect(nodes.admin_url(primary), autocommit=True) as admin:
+        with cluster.held(spare):
+            [(end,)] = admin.execute("SELECT pg_logical_emit_message(true, '', repeat('x', 40000000))")
+            rules.write_text(f"hostssl replication all all reject\n{allowing}")
+            admin.execute("SELECT pg_reload_conf(), pg_terminate_backend(pid) FROM pg_stat_replication")
+        try:
+            cluster.wait_until(lambda: spare_has(end), 120)
+        finally:
+            rules.write_text(allowing)
+            admin.execute("SELECT pg_reload_conf()")
+        assert nodes.settle()[0] == primary
 
 
 @pytest.mark.slow

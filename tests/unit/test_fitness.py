@@ -6,6 +6,7 @@ from kestrel.decisions.fitness import (
     DiskSample,
     DiskTrend,
     NodeReport,
+    Relay,
     can_carry_on,
     count_unfed,
     flaw_of_primary,
@@ -122,3 +123,14 @@ def test_a_complaint_counts_only_while_it_is_renewed():
     assert not stands(None, 5, 6, *[6] * 20), "from just before the server answered"
     assert not stands(0, 5, 6, None, 7, 8)
     assert not stands(0, *[5] * 5, *[6] * 5, *[7] * 5)
+
+
+def test_the_third_node_catches_up_from_a_standby_that_is_not_fed_either():
+    def due(own, standby):
+        return relay.is_due(*(NodeReport(True, False, 0, (), position=each) for each in (own, standby)))
+
+    relay, end = Relay(), 10**8
+    assert not any(due(0, position) for position in range(end - 20, end))
+    assert [due(0, end) for _ in range(6)] == [False] * 4 + [True] * 2
+    assert [due(own, end) for own in (end - 1, end, end - 1)] == [True, False, False]
+    assert due(0, end) and not due(0, end + 1)

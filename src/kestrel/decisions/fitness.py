@@ -16,7 +16,7 @@ UNFED_REPORTS = 2
 FEEDS_NOBODY = "both standbys answer, but its WAL reaches neither"
 OUT_OF_REACH = "it feeds neither standby, and its successor reaches the other but not it"
 _RENEWED_WITHIN = int(3 / BEAT)
-FAR_BEHIND = 16 << 20  # Bytes of WAL.
+FAR_BEHIND, _WORTH_RELAYING = 16 << 20, 1 << 20  # Bytes of WAL.
 
 
 class DiskSample(NamedTuple):
@@ -94,6 +94,21 @@ class NodeReport(NamedTuple):
     position: int = 0  # The end of the WAL on its disk.
     unfed: int = 0  # The reports in a row in which that has not moved, although the asker had more.
     reaches_successor: bool = False  # Its watchdog reaches the synchronous standby, so its server could follow that.
+
+
+class Relay:
+    """Whether the third node should take WAL from the synchronous standby, which gets no more itself."""
+
+    def __init__(self) -> None:
+        self._position, self._still, self._due = 0, 0, False
+
+    def is_due(self, own: NodeReport | None, standby: NodeReport | None) -> bool:
+        """Is asked at each beat."""
+        position = standby.position if standby else 0
+        self._still, self._position = self._still + 1 if position == self._position else 0, position
+        lacking = position - own.position if own and self._still * BEAT >= 1 else 0
+        self._due = lacking > (0 if self._due else _WORTH_RELAYING)
+        return self._due
 
 
 def can_carry_on(others: Sequence[NodeReport | None]) -> bool:

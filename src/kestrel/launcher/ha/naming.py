@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from kestrel.decisions.standbys import Chooser, Follower
-from kestrel.launcher.ha import placing
+from kestrel.launcher.ha import wishes
 from kestrel.launcher.ha.node import NODE_NAMES
 
 log = logging.getLogger(__name__)
@@ -102,7 +102,7 @@ class Naming:
     def _preferred(self) -> set[str]:
         """One whose Patroni is gone could not take over."""
         able = {each.name for each in self._ha.cluster.members if each.is_running and not each.nosync}
-        return able & {placing.wanted_standby(Path(self._server.data_dir))} or able
+        return able & {wishes.read(Path(self._server.data_dir), wishes.STANDBY)} or able
 
     def _see_to_absent(self, look: _Look) -> None:
         """A named standby may not start on a disk that could have stepped back, nor be cloned. So it loses its name.
@@ -114,7 +114,7 @@ class Naming:
             self._missed_at = None
         elif named and self._has_mourned(look):
             due = self._confirmed_by(named, self._hold_commits(NOBODY))
-            if not self._holds(named, look.timeline, due):
+            if not self._is_listed_with(named, look.timeline, due):
                 self._record(None)
                 self._dropped = named, due
         elif self._dropped and not look.followers and self._holds(self._dropped[0], look.timeline, self._dropped[1]):
@@ -130,11 +130,21 @@ class Naming:
         slot = next((position for (position,) in self._server.query(_SLOT, name, retry=False)), None)
         return slot if slot and slot >= self._seen.get(name, at_most) else at_most
 
-    def _holds(self, name: str, timeline: int, position: int) -> bool:
+    def _is_listed_with(self, name: str, timeline: int, position: int) -> bool:
+        """By its Patroni's last word in etcd, which is enough to keep a name."""
         member = self._ha.cluster.get_member(name, fallback_to_leader=False)
-        if not member or not member.is_running or not member.api_url:
+        return bool(
+            member
+            and member.is_running
+            and member.data.get("timeline") == timeline
+            and (member.replay_lsn or 0) >= position
+        )
+
+    def _holds(self, name: str, timeline: int, position: int) -> bool:
+        """Now. The word in etcd may be from before its disk stepped back."""
+        if not self._is_listed_with(name, timeline, position):
             return False
-        said = self._ha.fetch_node_status(member).data
+        said = self._ha.fetch_node_status(self._ha.cluster.get_member(name, fallback_to_leader=False)).data
         return bool(said.get("timeline") == timeline and (said["xlog"].get("replayed_location") or 0) >= position)
 
     def _hold_commits(self, setting: str) -> int:

@@ -10,7 +10,7 @@ from patroni.dcs.etcd import AbstractEtcdClientWithFailover as Client  # type: i
 from patroni.ha import Ha  # type: ignore[import-untyped]
 from patroni.postgresql.postmaster import PostmasterProcess  # type: ignore[import-untyped]
 
-from kestrel.launcher.ha import confirming, holders
+from kestrel.launcher.ha import confirming, holders, wishes
 from kestrel.launcher.roster import find_postmaster
 
 A_ROUND = 3.0  # Seconds, for three members.
@@ -18,7 +18,7 @@ A_ROUND = 3.0  # Seconds, for three members.
 _RELIED_ON = ["--track_activities=on", "--update_process_title=on"]
 
 _start, _candidates = PostmasterProcess.start, Ha.get_failover_candidates
-_divide = Client._calculate_timeouts
+_divide, _to_follow = Client._calculate_timeouts, Ha._get_node_to_follow
 _is_healthiest, _enforce_primary_role = Ha.is_healthiest_node, Ha.enforce_primary_role
 
 
@@ -77,6 +77,12 @@ def _lead_only_if_named(ha: Ha, message: str, promote_message: str) -> Any:
     return "not leading because I am neither the last primary nor its synchronous standby"
 
 
+def _follow_as_wished(ha: Ha, cluster: Any) -> Any:
+    source = wishes.read(Path(ha.state_handler.data_dir), wishes.SOURCE)
+    member = source and cluster.sync.matches(source) and cluster.get_member(source, fallback_to_leader=False)
+    return member or _to_follow(ha, cluster)
+
+
 if __name__ == "__main__":
     Client._calculate_timeouts = _divide_a_round
     confirming.install()
@@ -84,6 +90,7 @@ if __name__ == "__main__":
     Ha.is_healthiest_node = _may_lead
     Ha.get_failover_candidates = _named_candidates
     Ha.enforce_primary_role = _lead_only_if_named
+    Ha._get_node_to_follow = _follow_as_wished
     data = Path(msgspec.json.decode(Path(sys.argv[1]).read_bytes())["postgresql"]["data_dir"])
     try:
         main()

@@ -11,16 +11,14 @@ from collections import defaultdict, deque
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
-from pathlib import Path
 from urllib.parse import urlsplit
 
 import aiohttp
 import msgspec
 
-from kestrel.client.private_files import write_private
 from kestrel.decisions import roles
 from kestrel.decisions.roles import Place, Roles
-from kestrel.launcher import data_folder
+from kestrel.launcher.ha import wishes
 from kestrel.launcher.ha.consensus import Consensus, Unanswered, View
 from kestrel.launcher.ha.node import Node, ask_patroni
 from kestrel.launcher.ha.node_reports import SAMPLES, NodeReports
@@ -29,19 +27,6 @@ log = logging.getLogger(__name__)
 
 _STEADY_LOOKS = 15  # A second apart. For the primary, each of its moves in the last hour doubles them.
 _ENOUGH_SAMPLES = 5
-_WISH_LASTS = 5.0
-
-
-def wanted_standby(data: Path) -> str | None:
-    """For the primary's Patroni."""
-    with suppress(OSError):
-        if abs(time.time() - _wish(data).stat().st_mtime) < _WISH_LASTS:
-            return _wish(data).read_text()
-    return None
-
-
-def _wish(data: Path) -> Path:
-    return data_folder.beside(data, "wanted-standby")
 
 
 class Placing:
@@ -99,7 +84,7 @@ class Placing:
                 continue
             with suppress(OSError, Unanswered):
                 if view.synchronous != rising:
-                    await asyncio.to_thread(write_private, _wish(self._node.data), rising, durable=False)
+                    await wishes.make(self._node.data, wishes.STANDBY, rising)
                     continue
                 await self._consensus.note("moves", msgspec.json.encode([*moves, time.time()]))
                 log.warning("The primary belongs on %s, so %s hands over.", rising, view.leader)

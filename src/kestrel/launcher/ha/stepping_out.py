@@ -140,7 +140,8 @@ class SteppingOut:
                 continue
             if self._disk.sick:
                 return _SICK_DISK
-            if flaw and flawed >= patience:
+            relay_due = flaw == FEEDS_NOBODY and self._one_is_far_behind()
+            if flaw and flawed >= (max(patience, _FAILOVER) if relay_due else patience):
                 return flaw
 
     def _could_follow_successor(self) -> bool:
@@ -184,7 +185,9 @@ class SteppingOut:
 
     def _is_needed_to_confirm(self) -> bool:
         """A third node that is being fed may still take minutes to catch up."""
-        view, reports = self._view(), self.reports.latest.values()
-        if view.synchronous or view.last_primary in (None, self._node.name):
-            return False
-        return any(is_far_behind(report, reports) for report in reports)
+        view = self._view()
+        return not view.synchronous and view.last_primary not in (None, self._node.name) and self._one_is_far_behind()
+
+    def _one_is_far_behind(self) -> bool:
+        others = [report for name, report in self.reports.latest.items() if name != self._node.name]
+        return any(is_far_behind(report, others) for report in others)

@@ -19,7 +19,7 @@ import asyncpg
 
 from kestrel.decisions.fitness import BEAT
 from kestrel.launcher import belonging, data_folder, roster
-from kestrel.launcher.ha import eras, etcd_lead, holders, last_contact, lending, replaying, stuck
+from kestrel.launcher.ha import eras, etcd_lead, holders, last_contact, lending, relaying, replaying, stuck
 from kestrel.launcher.ha.consensus import Consensus, Unanswered, View
 from kestrel.launcher.ha.copying import copies_into
 from kestrel.launcher.ha.node import Address, Node, ask_patroni
@@ -56,6 +56,7 @@ async def watch(node: Node, silence: timedelta, role: str, api_urls: list[str]) 
             watchdog.give_way_when_full(stepping_out.reports),
             stuck.end_stuck_processes(node, watchdog.leader_now),
             stepping_out.run(),
+            relaying.catch_up_from_standby(node, stepping_out.reports, lambda: watchdog.view),
             etcd_lead.keep_away(node, session, stepping_out.reports, lambda: watchdog.view),
             Placing(node, session, stepping_out.reports, lambda: watchdog.view).run(role, api_urls),
         )
