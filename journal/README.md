@@ -106,6 +106,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 
 - [One launcher for a laptop and for a thousand machines](launcher.md)
 - [Failing over in seconds without losing a write](failover.md)
+- [Replacing a silent standby in under a second](replacing-a-standby.md)
 - [Going on from one node of three](take-over.md)
 - [A catalogue whose parts are far apart](distance.md)
 - [Machines that are sick but alive](sick-machines.md)

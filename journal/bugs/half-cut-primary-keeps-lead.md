@@ -1,6 +1,6 @@
 # A network fault at the primary alone stopped all writes, and nothing failed over
 
-**Status:** fixed in the three forms that were found, and in [two more](closed-port-keeps-lead.md). Open if no synchronous standby is named.
+**Status:** fixed in the three forms that were found, and in [two more](closed-port-keeps-lead.md). Open for a primary that has had no standby since its promotion.
 
 **Found by:** an independent test of failover and upgrades, by a model.
 
@@ -17,6 +17,10 @@
 
 **Test:** `test_a_primary_whose_wal_reaches_neither_standby_hands_over` in `tests/launcher/test_sick_node.py`, and the last two of `tests/unit/test_fitness.py`. The find's script is clean in its three forms.
 
-**What is left:** The fault may begin while no standby is named, or `catalogue.failover_after` may be longer than those 10 s. The primary could then name the standby that is ahead, as one without a disk does.
-We did not build that: if the standby that confirmed last has stepped back, the primary has the only copy, and that would throw it away. The fix for the closed port does not reach this case, since it too ends in the failover to a named standby.
+**If the name was dropped:** A standby that returns with all that it confirmed is now [named again](../replacing-a-standby.md), although it is not fed, and one that runs keeps its name. The primary then steps out as above.
+The test is `test_a_primary_that_feeds_neither_standby_is_replaced_although_none_was_named`. It does not help if the primary's Patroni was restarted meanwhile, since that forgets the position,
+or if the position lies inside a WAL record.
+
+**What is left:** A new primary that no standby has ever followed. It has acknowledged nothing, but both others are on the timeline before, and Patroni promotes neither.
+It could give up its disk, as one that cannot start does. We did not build that: two standbys that wait for a rewind look the same, and the mistake would cost a whole copy.
 The expected failure is in `tests/known/test_catalogue_nodes.py`.

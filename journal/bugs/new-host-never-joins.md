@@ -1,6 +1,6 @@
 # A node that is replaced under a new host name never joins etcd
 
-**Status:** Open.
+**Status:** Fixed.
 
 **Found by:** an independent test of the take-over's runbook, by a model
 
@@ -8,4 +8,6 @@
 
 **Cause:** etcd keeps the lost member's address. Only the re-forming of a group after a take-over changes its members' addresses.
 
-**Test:** `test_one_lost_machine_is_replaced_under_a_new_host_name` in `tests/launcher/test_take_over.py`, which `make known` runs.
+**Fix:** The new machine removes the member that has its name at another host, and joins. It does so only if both other servers show the same three hosts as it has, so the replaced machine cannot return and do the same.
+
+**Test:** `test_one_lost_machine_is_replaced_under_a_new_host_name` in `tests/launcher/test_take_over.py`.

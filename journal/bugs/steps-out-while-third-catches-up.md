@@ -1,6 +1,6 @@
 # A primary steps out for two nodes that cannot commit, if the third is catching up
 
-**Open.** Fixes were weighed on paper, and none was run. It is a gap in [an earlier fix](steps-out-for-pair-that-cannot-commit.md).
+**Fixed.** It was a gap in [an earlier fix](steps-out-for-pair-that-cannot-commit.md).
 
 **Found by** an independent test of the fixes to failover, by a model.
 
@@ -10,11 +10,12 @@ With the third node in step they resumed within 2 s. Before [the closed port's f
 **Cause.** `ha/node_reports.py` takes a WAL receiver that is `streaming` for one that replicates, which holds during a catch-up too. So `ha/stepping_out.py` takes the other two to manage, though the third cannot confirm a commit.
 Nor does `has_cause_to_complain` in `decisions/fitness.py` look at the third node's position.
 
-**What may mend it.** The reports have each node's position. End the rest once the two have been far apart, or no standby has been named, for some seconds. A fault that lasts does need the step-out.
+**Tried first.** The former primary ends its rest as soon as it sees that the third is far behind. It stepped in after 2 s, but writes still waited for 34 s on a busy machine: its crash recovery,
+rewind and replay are the cost, not the rest. That change stays, for step-outs with other reasons.
 
-**Weighed, and left.** Only a change that makes the primary stay was wanted.
-- No complaint while the third node is far behind. If the fault lasts, nothing feeds that node, so it stays behind and the primary is never replaced. That trades 20 s for an outage without end.
-- A longer wait before such a complaint counts. It only moves the bug to faults a little longer, and delays each failover that is needed.
-- Ending the rest early, as above. It does not keep the primary. It brings its rewind forward, onto a new primary that is feeding a slow link, and needs fault runs of its own.
+**Fix.** While the synchronous standby gets no WAL, a third node that is behind streams from it (`ha/relaying.py`). It then counts as fed, so the primary stays until a failover could bring a commit.
+Writes resumed 0.3 s after the fault. With a fault that lasted, and 141 MB to fetch at 24 Mbit/s, the primary was replaced and writes resumed after 77 s. Each was run once.
 
-**Test.** `tests/known/failover/steps-out-while-third-catches-up.py`, an expected failure. It needs root.
+**Not chosen.** No complaint while the third node is far behind: with nothing to feed it, the primary would never be replaced. A longer wait only moves the bug to longer faults.
+
+**Test.** `test_a_third_node_that_is_behind_catches_up_from_the_standby_while_the_primary_feeds_neither` in `tests/launcher/test_sick_node.py`.

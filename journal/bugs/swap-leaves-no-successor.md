@@ -1,6 +1,6 @@
 # A primary that died while its standbys changed roles was not replaced
 
-**Open.** No fix has been tried.
+**Fixed.**
 
 **Found by** a model, from reading, and shown on a deployed cluster.
 
@@ -9,6 +9,6 @@ None of 978 writes that were acknowledged around those five kills was lost.
 
 **Cause.** Patroni takes the old name out of `/sync`, lets the other standby confirm, sleeps for 2 s, and only then names that one. Meanwhile neither is known to hold every write, so waiting is right.
 
-**What may mend it.** Let both confirm for a moment, and name both, as Patroni does for two synchronous standbys. But `View.synchronous`, the disk check and the succession all take it that one is named, and they guard acknowledged writes.
+**Fix.** Commits wait for both for a moment, and [the name moves in one step](../replacing-a-standby.md). The find's script, which kills the primary as the other begins to confirm, then had writes again.
 
-**Test.** `tests/known/failover/swap-leaves-no-successor.py`, an expected failure. It needs root.
+**Test.** `tests/launcher/test_confirming.py` and `test_replacing_a_standby.py`.

@@ -11,7 +11,7 @@ import pytest
 from patroni.postgresql import PgIsReadyStatus
 
 from kestrel.launcher import binaries, roster
-from kestrel.launcher.ha import naming
+from kestrel.launcher.ha import confirming, naming
 from kestrel.launcher.ha.naming import SETTING, Interrupted, Naming
 from tests.support.cluster import wait_until
 from tests.support.database import running_server
@@ -241,3 +241,11 @@ def test_a_standby_that_is_not_fed_is_named_only_with_all_that_it_confirmed(prim
         OLD,
         OLD,
     ]
+
+
+def test_the_servers_settings_are_never_half_written(tmp_path):
+    (conf := tmp_path / "postgresql.conf").write_text("old\n")
+    with confirming._write_whole(SimpleNamespace(set_file_permissions=id), str(conf)) as writer:
+        writer.writeline("new")
+        assert conf.read_text() == "old\n"
+    assert conf.read_text() == "new\n"

@@ -57,6 +57,17 @@ def test_one_stall_is_no_habit_and_habits_are_forgotten():
     assert [int(at) for at in found[::2]] == [10, 20, 400]
 
 
+def test_the_start_of_a_stream_is_no_stall():
+    chooser, clock = Chooser(0.3), itertools.count(0, STEP)
+
+    def look(sender, position):
+        return chooser.choose(next(clock), "a", {"a": Follower(sender, position), "b": Follower(0, 9)}, "ab")
+
+    for sender, position in itertools.product((1, 2, 3), [5] * 20 + [9]):
+        look(sender, position)
+    assert [look(3, 8) for _ in range(10)][-1] == "b"
+
+
 def test_a_pause_of_the_primary_is_not_a_standbys_silence():
     chooser, followers = Chooser(0.3), {"a": Follower(1, 5), "b": Follower(2, 6)}
     assert [chooser.choose(now, "a", followers, "ab") for now in (0, 3)] == ["a", "a"]

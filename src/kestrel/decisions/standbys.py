@@ -27,6 +27,8 @@ class Chooser:
         self._least_patience = least_patience
         self._furthest: deque[tuple[float, int]] = deque()
         self._stalls: dict[str, _Stall] = {}
+        # Where each began. It stays there while it is sent that segment again, which says nothing of its habits.
+        self._joined: dict[str, Follower] = {}
         self._habits: dict[str, list[tuple[float, float]]] = defaultdict(list)  # The length and the end of each stall.
 
     @property
@@ -56,9 +58,16 @@ class Chooser:
             then, seconds = before[name]
             if followers[name] == then and name in self._stalls:
                 self._stalls[name] = _Stall(then, seconds + step)
-            elif followers[name].sender == then.sender and (seconds + step) * _MARGIN > self._least_patience:
-                self._habits[name] = [*self._recent(now, name), (seconds + step, now)]
+            elif followers[name].sender == then.sender and then != self._joined[name]:
+                self._learn(now, name, seconds + step)
+        for name, each in followers.items():
+            if self._joined.setdefault(name, each).sender != each.sender:
+                self._joined[name] = each
         return {name for name, stall in self._stalls.items() if stall.seconds >= self._patience(now, name)}
+
+    def _learn(self, now: float, name: str, seconds: float) -> None:
+        if seconds * _MARGIN > self._least_patience:
+            self._habits[name] = [*self._recent(now, name), (seconds, now)]
 
     def _patience(self, now: float, name: str) -> float:
         """It grows with the stalls that ended by themselves, as under load or at a distance. One alone is no habit."""

@@ -2,8 +2,10 @@
 
 import logging
 import time
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from functools import cache
+from pathlib import Path
 from typing import Any
 
 from patroni.exceptions import PatroniException  # type: ignore[import-untyped]
@@ -21,12 +23,13 @@ _GLANCE, _URGENT_GLANCE = 0.1, 0.03  # Seconds between looks at the standbys.
 _HOMING, _TO_ANSWER = 5.0, 0.5  # Seconds between questions to the node's own etcd member, and for each.
 
 _parameters, _set = ConfigHandler.get_server_parameters, ConfigHandler.set_synchronous_standby_names
-_watch = Ha.watch
+_watch, _writer = Ha.watch, ConfigHandler.config_writer
 
 
 def install() -> None:
     ConfigHandler.get_server_parameters = _fenced_parameters
     ConfigHandler.set_synchronous_standby_names = _wait_for_nobody
+    ConfigHandler.config_writer = _write_whole
     Ha.process_sync_replication = _name_a_standby
     Ha.watch = _watch_the_standbys
 
@@ -46,6 +49,21 @@ def _fenced_parameters(handler: ConfigHandler, config: dict[str, Any]) -> Any:
 def _wait_for_nobody(handler: ConfigHandler, names: str | None) -> Any:
     """At a promotion Patroni would let any standby confirm, and at a demotion it would turn the wait off."""
     return _set(handler, NOBODY)
+
+
+@contextmanager
+def _write_whole(handler: ConfigHandler, filename: str) -> Iterator[Any]:
+    """Patroni empties the file first. A checkpointer that read it then, late for a reload, would release all commits.
+
+    The draft's room is kept from one time to the next, for a disk that fills.
+    """
+    draft = Path(f"{filename}.draft")
+    with _writer(handler, str(draft)) as writer:
+        yield writer
+    size = draft.stat().st_size
+    draft.replace(filename)
+    with suppress(OSError):
+        draft.write_bytes(bytes(2 * size))
 
 
 @cache

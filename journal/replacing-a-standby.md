@@ -1,0 +1,73 @@
+# Replacing a silent standby in under a second
+
+**Status:** in use (`launcher/ha/naming.py`, `decisions/standbys.py`). It has not run on separate machines.
+
+## The problem
+
+When the synchronous standby's machine fell silent, every call stopped for 6 s. Patroni changes that standby only once PostgreSQL has dropped it, after `wal_sender_timeout`.
+It then empties the name in etcd, lets the other confirm, sleeps for 2 s, and names it. A primary that died meanwhile [had no successor](bugs/swap-leaves-no-successor.md).
+
+## The options
+
+`python -m benchmarks.failover --rounds 6 --only frozen`, on a shared 32-core VM at a load average of 100 or more. Seconds without an acknowledged write, for each fault:
+
+| | The standby's machine freezes | The primary's does | Lost |
+|---|---|---|---|
+| Patroni's way | 5.50, 5.65, 6.16, 6.30, 6.30, 6.35 | 3.55, 3.61, 3.61, 3.66, 3.86, 3.87 | 0 of 27,246 |
+| Both standbys as a quorum | 0.04, 0.05, 0.05, 0.06, 0.06, 0.08 | 3.45, 3.67, 3.67, 3.79, 4.20, 7.98 | **257** of 26,750, and a stale read |
+| **One name, moved quickly** | AFTER_S | AFTER_P | AFTER_L |
+
+A shorter `wal_sender_timeout` was not tried. It would drop both standbys when the primary stalls, and leaves the 2 s without a name.
+
+**The quorum** is [this patch](replacing-a-standby/quorum.patch) of commit `6c9a351a`: Patroni's quorum mode, less our hooks, which assume one name. It is ten times faster, and was not kept.
+
+- It breaks `kestrel take-over`. [The trial](replacing-a-standby/take_over.py) stalls one standby's stream for a second, and then destroys the other two nodes. Under the quorum the command called
+  the survivor complete, and 178 acknowledged writes were missing. To be right it would have to doubt every standby. With one name it said that writes may be missing, as 180 were.
+- We had expected the trial to lose nothing in a plain failover. Its logs were not kept, so the cause of the 257 is unknown. One suspect is the hook that keeps a standby past the fork from confirming,
+  which the patch removes. So this shows that the mode cannot simply be switched on, not that no quorum could be safe.
+
+A silent primary costs what it did: 3 s of that are `catalogue.failover_after`. A false alarm there costs a rewind, and one about a standby costs nothing.
+
+## Why it is safe
+
+**The invariant:** the standby that etcd's `/sync` names has every acknowledged commit, and none is acknowledged while it names none. A fence is a commit, so this covers reads.
+A promotion replaces `/sync` by compare-and-swap, and only the named standby may. The primary moves the name from A to B thus:
+
+| Step | If the primary dies or is deposed after it |
+|---|---|
+| 1. Commits wait for both, by `2 (A, B)`. Once that holds, it reads its flush position X | A is named, and has all |
+| 2. Once B has flushed X, it swaps `/sync` from A to B | Earlier commits are below X, and later ones reached both. So B has all, and so has A if the swap failed |
+| 3. Commits wait for B | B is named, and has all |
+
+- **Commits wait for one standby alone only after a swap that named it has succeeded.** That holds for going back to A too. So a request whose answer was lost can no longer take effect,
+  and a restarted Patroni need remember nothing. If A's promotion came first, the swap fails, and the old primary waits for A for ever.
+- **When does step 1 hold?** A reload is only a signal. In `syncrep.c` it is the WAL sender that releases commits, when it reads a reply, by its own copy of the setting. Its loop takes a pending reload before it reads replies,
+  so under the old setting it can release only WAL that it had sent around the signal, which it had read as flushed before. The postmaster signals all its children before it takes another connection, so we make one,
+  and then read the setting back with X. Patroni sleeps for 0.1 s instead.
+- **The file is replaced whole.** Patroni empties `postgresql.conf` and writes it again. Steps 1 and 3 are so close that a process which is late for the first reload could read it empty,
+  and a checkpointer that finds no setting releases every waiting commit. Our first version had that flaw. It was found by reading, and no run showed it.
+- **After a promotion** the same steps run from `nobody`. Before, the third node confirmed for 2 s before it was named.
+- **A standby that is gone** loses its name after 10 s if no other has taken it, since its disk check would else keep it down. The primary then notes its slot's position, the last that it confirmed. It is named again, even unfed,
+  when it runs on this timeline and has replayed that far. Nothing was acknowledged in between.
+
+`tests/launcher/test_confirming.py` stops at each step, on a real server.
+
+**The price.** A standby that is cut off is left behind after half a second, not six. If the other two are destroyed a few seconds after such a cut, they have worked on, and `take-over` needs `--ran-on`.
+
+## What else took a second
+
+| Found in the source | Change |
+|---|---|
+| Patroni looks once a second | The primary looks every 0.1 s, in the same thread, between rounds |
+| Commits are released only by a reply, and with all writers waiting the next is up to a second away | A tiny commit follows step 3 |
+| The silent machine may hold etcd's leader, and an election takes 1 to 2 s | The synchronous standby hands that lead on, to the third node if it is near and well |
+| Patroni may be talking to the silent machine's etcd member | A primary returns to its own, if that is healthy |
+
+Their gains were not measured apart.
+
+## Not back and forth
+
+A standby is silent only while it stands still and the other has more, so a slow primary blames neither. It gets 0.3 s, or 1.5 times the second longest stall that it came out of in the last five minutes.
+The name does not return by itself, unless [the roles belong elsewhere](distance.md). So a standby that often stalls is replaced later, at worst after PostgreSQL's 5 s.
+
+DISTANCE
