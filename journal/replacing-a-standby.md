@@ -44,8 +44,8 @@ A promotion replaces `/sync` by compare-and-swap, and only the named standby may
 - **When does step 1 hold?** A reload is only a signal. In `syncrep.c` it is the WAL sender that releases commits, when it reads a reply, by its own copy of the setting. Its loop takes a pending reload before it reads replies,
   so under the old setting it can release only WAL that it had sent around the signal, which it had read as flushed before. The postmaster signals all its children before it takes another connection, so we make one,
   and then read the setting back with X. Patroni sleeps for 0.1 s instead.
-- **The file is replaced whole.** Patroni empties `postgresql.conf` and writes it again. Steps 1 and 3 are so close that a process which is late for the first reload could read it empty,
-  and a checkpointer that finds no setting releases every waiting commit. Our first version had that flaw. It was found by reading, and no run showed it.
+- **The file must be replaced whole.** Steps 1 and 3 are so close that a process may read `postgresql.conf` for the first while it is written for the second, and a checkpointer that finds no setting releases every commit.
+  We guessed that Patroni empties it first. Version 4.1.6 renames a draft, and a test holds it to that.
 - **After a promotion** the same steps run from `nobody`. Before, the third node confirmed for 2 s before it was named.
 - **A standby that is gone** loses its name after 10 s if no other has taken it, since its disk check would else keep it down. The primary then notes its slot's position, the last that it confirmed. It is named again, even unfed,
   when it runs on this timeline and has replayed that far. Nothing was acknowledged in between.

@@ -9,9 +9,10 @@ from types import SimpleNamespace
 import psycopg
 import pytest
 from patroni.postgresql import PgIsReadyStatus
+from patroni.postgresql.config import ConfigWriter
 
 from kestrel.launcher import binaries, roster
-from kestrel.launcher.ha import confirming, naming
+from kestrel.launcher.ha import naming
 from kestrel.launcher.ha.naming import SETTING, Interrupted, Naming
 from tests.support.cluster import wait_until
 from tests.support.database import running_server
@@ -243,9 +244,10 @@ def test_a_standby_that_is_not_fed_is_named_only_with_all_that_it_confirmed(prim
     ]
 
 
-def test_the_servers_settings_are_never_half_written(tmp_path):
+def test_patroni_never_leaves_the_settings_half_written(tmp_path):
+    """A checkpointer that read them then, late for the reload before, would release every waiting commit."""
     (conf := tmp_path / "postgresql.conf").write_text("old\n")
-    with confirming._write_whole(SimpleNamespace(set_file_permissions=id), str(conf)) as writer:
+    with ConfigWriter(str(conf)) as writer:
         writer.writeline("new")
         assert conf.read_text() == "old\n"
-    assert conf.read_text() == "new\n"
+    assert conf.read_text().endswith("new\n")

@@ -1037,12 +1037,6 @@ MUTATIONS = {
         "",
         "launcher/test_confirming.py::test_a_standby_that_is_not_fed_is_named_only_with_all_that_it_confirmed",
     ),
-    "settings-half-written": Mutation(
-        "launcher/ha/confirming.py",
-        "{filename}.draft",
-        "{filename}",
-        "launcher/test_confirming.py::test_the_servers_settings_are_never_half_written",
-    ),
     "deposed-primary-leads": Mutation(
         "launcher/ha/patient_patroni.py",
         "ha.cluster.sync.is_empty or",

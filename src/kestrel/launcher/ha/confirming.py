@@ -2,10 +2,8 @@
 
 import logging
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from functools import cache
-from pathlib import Path
 from typing import Any
 
 from patroni.exceptions import PatroniException  # type: ignore[import-untyped]
@@ -20,16 +18,16 @@ log = logging.getLogger(__name__)
 
 _ANY = (None, "", "*")
 _GLANCE, _URGENT_GLANCE = 0.1, 0.03  # Seconds between looks at the standbys.
+_QUICK_ROUND = 0.2  # Seconds.
 _HOMING, _TO_ANSWER = 5.0, 0.5  # Seconds between questions to the node's own etcd member, and for each.
 
 _parameters, _set = ConfigHandler.get_server_parameters, ConfigHandler.set_synchronous_standby_names
-_watch, _writer = Ha.watch, ConfigHandler.config_writer
+_watch = Ha.watch
 
 
 def install() -> None:
     ConfigHandler.get_server_parameters = _fenced_parameters
     ConfigHandler.set_synchronous_standby_names = _wait_for_nobody
-    ConfigHandler.config_writer = _write_whole
     Ha.process_sync_replication = _name_a_standby
     Ha.watch = _watch_the_standbys
 
@@ -51,21 +49,6 @@ def _wait_for_nobody(handler: ConfigHandler, names: str | None) -> Any:
     return _set(handler, NOBODY)
 
 
-@contextmanager
-def _write_whole(handler: ConfigHandler, filename: str) -> Iterator[Any]:
-    """Patroni empties the file first. A checkpointer that read it then, late for a reload, would release all commits.
-
-    The draft's room is kept from one time to the next, for a disk that fills.
-    """
-    draft = Path(f"{filename}.draft")
-    with _writer(handler, str(draft)) as writer:
-        yield writer
-    size = draft.stat().st_size
-    draft.replace(filename)
-    with suppress(OSError):
-        draft.write_bytes(bytes(2 * size))
-
-
 @cache
 def _naming(ha: Ha) -> Naming:
     return Naming(ha, ha.patroni.config["kestrel"]["standby_patience"])
@@ -74,8 +57,11 @@ def _naming(ha: Ha) -> Naming:
 def _name_a_standby(ha: Ha) -> None:
     try:
         _naming(ha).round()
+        _prefer_own_member(ha)
         ha.watches_standbys = True
-    except Interrupted as reason:
+        # With etcd far away, one round would follow the other, and leave no time to watch.
+        ha.patroni.next_run = max(ha.patroni.next_run, time.time() - _QUICK_ROUND)
+    except (Interrupted, OSError) as reason:
         log.warning("The synchronous standby is not settled: %s.", reason)
 
 
@@ -83,7 +69,6 @@ def _watch_the_standbys(ha: Ha, timeout: float) -> Any:
     """Between Patroni's rounds, which are a second apart, if the last was that of a primary with the lease."""
     end = time.monotonic() + timeout
     if vars(ha).pop("watches_standbys", False) and ha.cluster and ha.is_leader():
-        _prefer_own_member(ha)
         with suppress(Interrupted, Error, PatroniException, OSError):  # The next round meets it too, and reports it.
             while (left := end - time.monotonic()) > 0 and ha._async_executor.scheduled_action in (None, "promote"):
                 _naming(ha).glance()
