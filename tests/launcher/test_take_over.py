@@ -231,7 +231,7 @@ def test_one_lost_machine_is_replaced_under_a_new_host_name(site, tmp_path):
     wait_until(lambda: roster.Roster.load(new.directory).ready, 90, what="the new machine is ready")
 
     site.boot("old")
-    wait_until(lambda: "with this host in their cluster file" in (old.dir / "said").read_text(), 120)
+    wait_until(lambda: "another host has its place" in (old.dir / "said").read_text(), 120)
     site.lose("old", others[0])
     site.admin.client.create_dataset("demo:with-the-new-machines-vote")
 

@@ -68,8 +68,11 @@ def _name_a_standby(ha: Ha) -> None:
 def _watch_the_standbys(ha: Ha, timeout: float) -> Any:
     """Between Patroni's rounds, which are a second apart, if the last was that of a primary with the lease."""
     end = time.monotonic() + timeout
-    if vars(ha).pop("watches_standbys", False) and ha.cluster and ha.is_leader():
+    promoting = ha._async_executor.scheduled_action == "promote"  # For up to a second after it has happened.
+    if (vars(ha).pop("watches_standbys", False) or promoting) and ha.cluster and ha.is_leader():
         with suppress(Interrupted, Error, PatroniException, OSError):  # The next round meets it too, and reports it.
+            if promoting:
+                _naming(ha).expect_promotion()
             while (left := end - time.monotonic()) > 0 and ha._async_executor.scheduled_action in (None, "promote"):
                 _naming(ha).glance()
                 if _watch(ha, min(left, _URGENT_GLANCE if _naming(ha).is_urgent else _GLANCE)):

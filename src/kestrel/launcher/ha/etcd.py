@@ -21,9 +21,10 @@ log = logging.getLogger(__name__)
 
 _SILENCE = 10.0
 _WAITING = (
-    "%s does not start: its etcd member has no disk, and can join again only while both others run, with this host in "
-    "their cluster file. If two disks are lost for good, run `kestrel take-over` on the third machine."
+    "%s does not start: its etcd member has no disk, and can join again only while both others run. If two disks are "
+    "lost for good, run `kestrel take-over` on the third machine."
 )
+_REPLACED = "%s does not start: another host has its place in etcd, until both others run with this one in their plan."
 _PUT_BACK = (
     "%s does not start: its etcd member's disk is older than when it last ran, and can catch up only while both others "
     "run. If you have put back all three disks, and give up what was written since, remove %s on each machine."
@@ -46,10 +47,17 @@ async def command(node: Node, gave_up: bool) -> list[str]:
         while not (state := await _way_in(node, others, gave_up)):
             if time.monotonic() > speak_at:
                 speak_at = math.inf
-                log.warning(*(_PUT_BACK, node.name, node.odometer.record) if _has_log(node) else (_WAITING, node.name))
+                await _say_why(node, others)
             await asyncio.sleep(0.2)
     program = await asyncio.to_thread(binaries.program, "etcd")
     return node.odometer.command(program, *_options(node), f"--initial-cluster-state={state}")
+
+
+async def _say_why(node: Node, others: Consensus) -> None:
+    with suppress(Unanswered):
+        if _namesake(node, await others.membership()):
+            return log.warning(_REPLACED, node.name)
+    log.warning(*(_PUT_BACK, node.name, node.odometer.record) if _has_log(node) else (_WAITING, node.name))
 
 
 async def wait_for_majority(node: Node) -> None:

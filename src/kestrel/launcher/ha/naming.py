@@ -76,6 +76,12 @@ class Naming:
             self._see_to_absent(look)
         self._last_look = look
 
+    def expect_promotion(self) -> None:
+        """Patroni has replaced the key since it last read it."""
+        if not (sync := self._ha.dcs.get_cluster().sync).leader_matches(self._server.name):
+            raise Interrupted("etcd names another primary")
+        self._adopt(sync)
+
     def glance(self) -> _Look | None:
         self._settled = False
         if not (look := self._look()):
