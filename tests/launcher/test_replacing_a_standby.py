@@ -30,9 +30,7 @@ def test_a_silent_standby_is_replaced_by_one_that_can_take_over(cluster, cell):
 
 def test_the_synchronous_standby_does_not_keep_the_lead_of_etcd(cluster):
     nodes = Nodes(cluster, 1)
-    _, standby, spare = nodes.settle()
-    program = cluster.directory.at(1).program
-    with cluster.held(program(spare)):  # So the roles stay.
-        with cluster.paused(program(standby, "watchdog")):
-            cluster.wait_until(lambda: nodes.lead_etcd(standby) or nodes.etcd_leader() == standby)
-        cluster.wait_until(lambda: nodes.etcd_leader() != standby)
+    _, standby, _ = nodes.settle()
+    with cluster.paused(cluster.directory.at(1).program(standby, "watchdog")):
+        cluster.wait_until(lambda: nodes.lead_etcd(standby) or nodes.etcd_leader() == standby)
+    cluster.wait_until(lambda: nodes.etcd_leader() != nodes.view().synchronous)

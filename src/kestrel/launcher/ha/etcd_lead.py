@@ -28,12 +28,14 @@ async def keep_away(node: Node, session: aiohttp.ClientSession, reports: NodeRep
 
 
 def _heir(node: Node, reports: NodeReports, view: View) -> Address | None:
-    """The third node, so that the primary's loss needs no election either. If that is far or unwell, the primary."""
-    for other in sorted(node.others, key=lambda each: each.name == view.leader):
-        report = reports.latest.get(other.name)
-        if not report or not (report.quick_disk and report.has_room and report.replicating):
-            continue
-        near = min(reports.round_trips[other.name]) < _NEAR
-        if other.name == view.leader or (near and not is_far_behind(report, reports.latest.values())):
-            return other
-    return None
+    """The third node, so that the primary's loss needs no election either. If that is far, the primary.
+
+    Unless both are well, no standby could be replaced anyway.
+    """
+    third, primary = sorted(node.others, key=lambda each: each.name == view.leader)
+    for report in (reports.latest.get(each.name) for each in node.others):
+        if not view.leader or not report or not (report.quick_disk and report.has_room and report.replicating):
+            return None
+    if is_far_behind(reports.latest[third.name], [reports.latest[primary.name]]):
+        return None
+    return third if min(reports.round_trips[third.name]) < _NEAR else primary
