@@ -15,9 +15,9 @@ It then empties the name in etcd, lets the other confirm, sleeps for 2 s, and na
 |---|---|---|---|
 | Patroni's way | 5.50, 5.65, 6.16, 6.30, 6.30, 6.35 | 3.55, 3.61, 3.61, 3.66, 3.86, 3.87 | 0 of 27,246 |
 | Both standbys as a quorum | 0.04, 0.05, 0.05, 0.06, 0.06, 0.08 | 3.45, 3.67, 3.67, 3.79, 4.20, 7.98 | **257** of 26,750, and a stale read |
-| **One name, moved quickly** | AFTER_S | AFTER_P | AFTER_L |
+| **One name, moved quickly** | 0.49, 0.53, 0.53, 0.53, 0.77, 0.86 | 3.84, 4.07, 4.33, 4.42, 4.54, 5.44 | 0 of 25,948 |
 
-A shorter `wal_sender_timeout` was not tried. It would drop both standbys when the primary stalls, and leaves the 2 s without a name.
+The runs were made one after another, not alternately. In the last, a standby stays frozen for 6 s, as it did in the first. A shorter `wal_sender_timeout` was not tried. It would drop both standbys when the primary stalls, and leaves the 2 s without a name.
 
 **The quorum** is [this patch](replacing-a-standby/quorum.patch) of commit `6c9a351a`: Patroni's quorum mode, less our hooks, which assume one name. It is ten times faster, and was not kept.
 
@@ -26,7 +26,8 @@ A shorter `wal_sender_timeout` was not tried. It would drop both standbys when t
 - We had expected the trial to lose nothing in a plain failover. Its logs were not kept, so the cause of the 257 is unknown. One suspect is the hook that keeps a standby past the fork from confirming,
   which the patch removes. So this shows that the mode cannot simply be switched on, not that no quorum could be safe.
 
-A silent primary costs what it did: 3 s of that are `catalogue.failover_after`. A false alarm there costs a rewind, and one about a standby costs nothing.
+**A silent primary costs no less, and its median rose by 0.7 s.** A new primary now names its standby before it commits, which took 0.2 s in the one log that we read. The rest may be the machine's load.
+The worst had an election in etcd. Of each, 3 s are `catalogue.failover_after`, which we left: a false alarm there costs a rewind.
 
 ## Why it is safe
 
@@ -70,4 +71,21 @@ Their gains were not measured apart.
 A standby is silent only while it stands still and the other has more, so a slow primary blames neither. It gets 0.3 s, or 1.5 times the second longest stall that it came out of in the last five minutes.
 The name does not return by itself, unless [the roles belong elsewhere](distance.md). So a standby that often stalls is replaced later, at worst after PostgreSQL's 5 s.
 
-DISTANCE
+Three runs in network namespaces put first the synchronous standby and then both 100 ms away, under four writers, for 80 to 150 s. The name moved once in each, after 41 to 45 s.
+In the two that we looked into, that was the roles' move to the node that had been nearer. Then the standby's cable was pulled:
+
+| Run | Both standbys 100 ms away | All near | What it showed |
+|---|---|---|---|
+| 1 | 0.67, 0.57, 0.83 | 0.61, **1.96**, 0.54, **1.89** | A returning standby stands still while its segment is sent again. We infer that this counted as a habit, and it no longer does |
+| 2 | **9.53**, 0.87, 1.41 | 0.59, 0.77, 0.65, 0.59 | With etcd far away, Patroni's rounds overran and left no time between them. Some is now kept |
+| 3 | 0.59, 0.93, 1.52 | 0.72, 0.79, 0.57, 0.98 | At that distance the aim of 1 s is not always met. Nothing is watched while a round waits for etcd |
+
+## Fault runs
+
+With the catalogue's faults alone, on a machine at a load of 100 to 230, while the code was still changing. None lost a write or gave a stale answer.
+
+| Seed | Faults | Breaches |
+|---|---|---|
+| 3601 | 19 | None |
+| 3602 | 18 | No write for 48 s. Fenced reads were answered throughout, and most tries ran out in the test's own client, waiting for a connection |
+| 3603 | 20, with cuts and power losses | No write for 37 s after all three lost power, of which 26 s passed before the promotion. And the final restore failed: it ends the daemons' sessions, and the primary stepped out because the verifiers seemed to reach only its standby |
