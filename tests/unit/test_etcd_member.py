@@ -20,7 +20,13 @@ def node_in(directory):
     odometer = Odometer(directory.etcd_data("one") / "count", directory.root / "one.etcd-count")
     address, file = SimpleNamespace(https=str, etcd_peer=1), directory.root.joinpath
     return SimpleNamespace(
-        name="one", directory=directory, address=address, disk_is_full=False, file=file, odometer=odometer
+        name="one",
+        directory=directory,
+        address=address,
+        group=[address],
+        disk_is_full=False,
+        file=file,
+        odometer=odometer,
     )
 
 
