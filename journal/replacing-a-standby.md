@@ -82,10 +82,11 @@ In the two that we looked into, that was the roles' move to the node that had be
 
 ## Fault runs
 
-With the catalogue's faults alone, on a machine at a load of 100 to 230, while the code was still changing. None lost a write or gave a stale answer.
+With the catalogue's faults alone, on a machine at a load of 100 to 230. The code changed during the first three. None lost an acknowledged write or gave a stale answer.
 
 | Seed | Faults | Breaches |
 |---|---|---|
 | 3601 | 19 | None |
 | 3602 | 18 | No write for 48 s. Fenced reads were answered throughout, and most tries ran out in the test's own client, waiting for a connection |
 | 3603 | 20, with cuts and power losses | No write for 37 s after all three lost power, of which 26 s passed before the promotion. And the final restore failed: it ends the daemons' sessions, and the primary stepped out because the verifiers seemed to reach only its standby |
+| 3603, on the final code | 28 | Six of P4. Those that we read were deletions at S3 after the final restore, of copies from after its moment. The one file that we traced had been copied again. We suspect that the checker reads that store's log too far |
