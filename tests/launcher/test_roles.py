@@ -1,9 +1,14 @@
 """The primary and the synchronous standby go where they belong."""
 
+from types import SimpleNamespace
+
+import msgspec
 import pytest
 
 from kestrel.decisions.fitness import NodeReport
 from kestrel.decisions.roles import Place, Roles, best, would_last
+from kestrel.launcher.ha.consensus import View
+from kestrel.launcher.ha.placing import Placing
 from tests.launcher.test_take_over import MACHINES, Site
 from tests.support.cluster import wait_until
 
@@ -58,3 +63,9 @@ def test_the_roles_follow_the_cluster_file_and_return_after_a_failure(tmp_path):
         site.boot("catalogue-3")
         wait_until(lambda: site.roles() == wanted, 240)
         assert site.app.sql("SELECT FROM dids WHERE name = 'meanwhile'")
+
+
+def test_a_standby_that_has_just_won_the_lease_moves_nothing():
+    node = SimpleNamespace(name="a", group=[SimpleNamespace(name=name) for name in "abc"])
+    words = {f"places/{name}": msgspec.json.encode(place) for name, place in places().items()}
+    assert Placing(node, None, None, View)._goal(View("a", "b", "a", values=words)) is None

@@ -96,7 +96,8 @@ class Placing:
         """Only for a primary that has something to change. An operator stops it by `patronictl pause`."""
         words = {each.name: word for each in self._node.group if (word := view.values.get(f"places/{each.name}"))}
         paused = msgspec.json.decode(view.values.get("config", b"{}")).get("pause")
-        if view.leader != self._node.name or not view.synchronous or len(words) < len(self._node.group) or paused:
+        leads = view.leader == view.last_primary == self._node.name
+        if not leads or not view.synchronous or len(words) < len(self._node.group) or paused:
             return None
         now = Roles(self._node.name, view.synchronous)
         goal = roles.best({name: msgspec.json.decode(word, type=Place) for name, word in words.items()}, now)
