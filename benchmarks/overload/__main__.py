@@ -102,6 +102,7 @@ def confined(options):
     own, stores, others = cores[: options.cores], cores[options.cores : options.cores + 2], cores[options.cores + 2 :]
     os.sched_setaffinity(0, own)
     settings = SETTINGS | ({"cells.births": "together"} if options.cells > 1 else {})
+    settings |= dict(setting.split("=", 1) for setting in options.set)
     with (
         tempfile.TemporaryDirectory(dir=options.folder) as folder,
         Cluster(folder, settings, grid=GRID, ha=options.failover, cells=options.cells) as cluster,
@@ -177,6 +178,7 @@ def main():
     parser.add_argument("--failover", action="store_true", help="the primary's node dies half-way through each flood")
     parser.add_argument("--impatient", action="store_true")
     parser.add_argument("--slices", action="store_true", help=f"also shows every {SLICE} s")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="such as processes.registrar=1")
     parser.add_argument("--folder")
     options = parser.parse_args()
     gc.disable()  # Millions of rows, and no garbage.

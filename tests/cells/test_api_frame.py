@@ -2,8 +2,9 @@
 
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from datetime import UTC, datetime, timedelta
+from select import select
 from urllib.parse import urlsplit
 from uuid import uuid4
 
@@ -11,11 +12,13 @@ import psycopg
 import pytest
 
 from kestrel.api.lines import NARROWEST
+from tests.api.test_heavy_calls import Heavy, sent
 from tests.support.api import cell_urls, running_api
 from tests.support.cluster import Cluster, wait_until
 from tests.support.database import fresh_database
 
 ROUTES = """
+import asyncio
 from datetime import datetime
 from kestrel.api.call import Call
 from kestrel.api.merging import Merged
@@ -42,6 +45,10 @@ NOTES = Merged(note, writes=True, cell_of=lambda item: item[0])
 
 @route("POST", "/each", Who.OWNER, adds=nothing)
 async def each(call: Call, body: list[list]) -> list[int | None]:
+    if body[0][1] == "waits":
+        await call.reach(body[0][0])
+        while call.request.awaited:
+            await asyncio.sleep(0.05)
     return [one if isinstance(one, int) else None for one in await NOTES.each(call, body)]
 
 @route("POST", "/together", Who.OWNER, adds=nothing)
@@ -172,5 +179,22 @@ def test_a_swamped_cell_is_called_busy_and_the_same_call_is_served_in_the_others
             wait_until(lambda: sum(call.done() for call in calls) >= 5)
             assert note(0).ok and note(2).ok
         refusals = [call.result().text for call in calls if not call.result().ok]
-    assert len(refusals) == 5 and all("The cluster is busy in cell 1. Nothing was changed" in one for one in refusals)
+    assert len(refusals) == 5 and all("The cluster is busy in cell 1. It is safe to try" in one for one in refusals)
     assert len(sql(urls[1], "SELECT name FROM notes WHERE name = 'crowd'")) == 2 * NARROWEST
+
+
+def test_a_call_that_a_swamped_cell_refuses_does_nothing_there_and_does_not_deny_what_it_did_elsewhere(root, urls):
+    with ExitStack() as calls:
+        crowd = [calls.enter_context(sent(root, Heavy("POST", "/each", [[1, "waits"]]))) for _ in range(NARROWEST + 1)]
+        wait_until(lambda: select([one.sock for one in crowd], [], [], 0)[0])
+        refusal = root("POST", "/each", [[1, "some"], [1, "some"], [0, "some"]])
+    assert "is busy in cell 1. It is safe to try again" in refusal.text and noted(urls, "some") == [1, 0, 0]
+
+
+def test_those_who_wait_for_a_silent_cell_keep_no_call_from_the_others(root, urls):
+    with ExitStack() as calls:
+        with closed(root, urls, 2):
+            call = Heavy("POST", "/each", [[2, "queue"]])
+            crowd = [calls.enter_context(sent(root, call, Prefer="wait")) for _ in range(NARROWEST + 5)]
+            assert root.ok("POST", "/each", [[1, "passes"]]) == [1]
+        assert {one.getresponse().status for one in crowd} == {200}

@@ -78,3 +78,13 @@ async def test_refusals_leave_no_faster_than_they_may_and_ask_for_a_longer_absen
     clock.now += 0.2
     first, *_, last = await asyncio.gather(*replies)
     assert (first.status, first.headers["Retry-After"], last.headers["Retry-After"]) == (503, "1", "3")
+
+
+async def test_a_party_whose_calls_are_stuck_leaves_each_other_party_a_share():
+    fill(line := Line(READING), party="stuck")
+    own = fill(line, party="other")
+    assert len(own) == NARROWEST // 2
+    stuck, following = (line.join(party, 0, patient=False) for party in ("stuck", "other"))
+    line.leave(own[0], 0, timed=False)
+    assert following.inside and not stuck.inside
+    assert all(fill(line, party=number) for number in range(20))

@@ -1,5 +1,6 @@
 """What a route's handler is given."""
 
+import asyncio
 import re
 import time
 from collections.abc import AsyncGenerator, Callable, Collection, Hashable
@@ -62,6 +63,7 @@ class Call:
     turn: tuple[Turns, Turn] | None = None
     place: Place | None = None
     lined_up: tuple[int, ...] = ()  # For these cells.
+    verdicts: dict[int, asyncio.Future[bool]] | None = None  # Of the lines that it has waited in, by cell.
     overran = False
     slow = False  # It has had to give up a connection for others.
     tried_to_write: frozenset[int] = frozenset()  # In these cells.
@@ -142,6 +144,7 @@ class Call:
         if cell not in self.grid.cells and cell not in (await self.current_grid()).cells:
             return 0
         if (db := self.context.at(cell).db).silent:
+            self.stand_aside(timed=False)
             await self.shared(Silences).outwait(self.request, db)
         if not (intake := self.shared(Intake)).enter(self, cell):
             await intake.wait(self, cell)

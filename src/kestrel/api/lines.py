@@ -37,7 +37,7 @@ class Place:
 class Line:
     """For calls of one kind. It widens while they are quicker than its aim, and narrows while they are slower.
 
-    Waiting parties are let in by rotation. One that has no call inside need not wait, up to twice the width.
+    Waiting parties are let in by rotation. One that has less than its share inside need not wait for the others' calls.
     A line whose waits stay long is swamped: it keeps as many waiting as it can serve in time, and refuses the rest.
     """
 
@@ -54,7 +54,7 @@ class Line:
 
     def enter(self, party: Hashable, now: float) -> Place | None:
         """None if it is full."""
-        if self.inside >= self.width and (party in self._held or self.inside >= 2 * self.width):
+        if self.inside >= self.width and not self._is_owed(party):
             return None
         self._let_in(place := Place(self, party, now))
         return place
@@ -81,7 +81,9 @@ class Line:
     def leave(self, place: Place, now: float, *, timed: bool = True) -> None:
         """Unless it is `timed`, its stay says nothing of how long the work takes."""
         if not place.inside:
-            return self._decide(place, False)
+            if (verdict := place.verdict) and not verdict.done():
+                verdict.set_result(True)  # Whatever of its call still waits goes on without a place.
+            return
         if timed:
             if (took := now - place.since) > (aim := self._aim()):
                 self.width = max(NARROWEST, self.width - _GAIN * (1 - aim / took))
@@ -92,12 +94,10 @@ class Line:
         if held := self._held.pop(place.party) - 1:
             self._held[place.party] = held
         while self._queues and self.inside < self.width:
-            queue = self._queues.pop(key := next(iter(self._queues)))
-            following = queue.popleft()
-            if queue:
-                self._queues[key] = queue
-            following.since = now
-            self._decide(following, True)
+            self._call_up(next(iter(self._queues)), now)
+        for patient in (False, True) if self._queues else ():
+            while (place.party, patient) in self._queues and self._is_owed(place.party):
+                self._call_up((place.party, patient), now)
 
     def review(self, now: float) -> None:
         """Finds out whether it is swamped, and if so refuses those who have waited too long."""
@@ -111,6 +111,19 @@ class Line:
                     self._decide(queue.popleft(), False)
                 if not queue:
                     del self._queues[key]
+
+    def _is_owed(self, party: Hashable) -> bool:
+        """Shares may take it to twice its width, and parties' first calls to three times."""
+        if held := self._held.get(party):
+            return (held + 1) * len(self._held) <= self.width and self.inside < 2 * self.width
+        return self.inside < 3 * self.width
+
+    def _call_up(self, key: tuple[Hashable, bool], now: float) -> None:
+        following = (queue := self._queues.pop(key)).popleft()
+        if queue:
+            self._queues[key] = queue
+        following.since = now
+        self._decide(following, True)
 
     def _aim(self) -> float:
         return self.distance + self._aims.inside * math.sqrt(USUAL_WIDTH / self.width)
