@@ -283,3 +283,15 @@ def test_calls_behind_a_crowd_of_their_own_kind_are_refused_rather_than_left_wai
         assert Counter(one.getresponse().status for one in crowd) == {200: NARROWEST, 503: 5}
         assert patient.result().ok and other.result().ok
     assert heavy(*crowding[:3]).ok
+
+
+def test_a_crowd_of_small_look_ups_outwaits_what_gets_other_calls_refused(root, catalogue_url):
+    look_up = Heavy("POST", "/replicas/list", {"dids": [{"scope": "s", "name": "nothing"}]})
+    with ExitStack() as calls:
+        with locked(catalogue_url, "dids, subscriptions"):
+            small, others = (
+                [calls.enter_context(sent(root, kind)) for _ in range(NARROWEST + 5)]
+                for kind in (look_up, Heavy("GET", "/subscriptions"))
+            )
+            wait_until(lambda: select([one.sock for one in others], [], [], 0)[0])
+        assert {one.getresponse().status for one in small} == {404}

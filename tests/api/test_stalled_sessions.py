@@ -18,7 +18,7 @@ def borrower(unbounded):
     loans = Loans(SimpleNamespace(steady_since=lambda _: True))
     route = SimpleNamespace(path="/")
     call = SimpleNamespace(
-        party="ada", route=route, require_caller=bool, slow=False, overran=False, unbounded=unbounded
+        party="ada", route=route, require_caller=bool, light=False, slow=False, overran=False, unbounded=unbounded
     )
 
     async def attempt(lost_after=None):

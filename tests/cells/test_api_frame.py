@@ -183,7 +183,7 @@ def test_a_swamped_cell_is_called_busy_and_the_same_call_is_served_in_the_others
     assert len(sql(urls[1], "SELECT name FROM notes WHERE name = 'crowd'")) == 2 * NARROWEST
 
 
-def test_a_call_that_a_swamped_cell_refuses_does_nothing_there_and_does_not_deny_what_it_did_elsewhere(root, urls):
+def test_a_call_that_one_cell_refuses_does_nothing_there_and_denies_no_change(root, urls):
     with ExitStack() as calls:
         crowd = [calls.enter_context(sent(root, Heavy("POST", "/each", [[1, "waits"]]))) for _ in range(NARROWEST + 1)]
         wait_until(lambda: select([one.sock for one in crowd], [], [], 0)[0])

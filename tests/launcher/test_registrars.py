@@ -1,12 +1,16 @@
 """A machine's API processes share their work: small writes go to registrars, and each cell's reads to one front."""
 
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from itertools import count
+from select import select
 
 import psutil
 import psycopg
 import pytest
 
+from kestrel.api.lines import NARROWEST
+from tests.api.test_heavy_calls import Heavy, sent
 from tests.support.api import Http
 from tests.support.cluster import Cluster, wait_until
 
@@ -55,6 +59,29 @@ def test_look_ups_are_read_by_each_front_in_one_cell_and_by_one_front_in_several
     call = "POST", "/replicas/list", {"dids": [{"scope": "demo", "name": upload(cluster, tmp_path)}]}
     right = [{"api-1", "api-2"}] if cluster.cells == 1 else [{"api-1"}, {"api-2"}]
     wait_until(lambda: {who_does(cluster, "outages", *call) for _ in range(10)} in right, 200)
+
+
+def test_a_look_up_knows_a_store_that_was_added_just_before(cluster, tmp_path):
+    http = Http(cluster.url, cluster.ca_file, cluster.client.token())
+    dids = [{"scope": "demo", "name": upload(cluster, tmp_path)}]
+    for store in ("C", "D", "E", "F"):
+        http.ok("POST", "/v1/apply", {"grid": f'[stores.{store}]\nurl = "{cluster.url}/{store}/"'})
+        http.ok("POST", "/replicas/list", {"dids": dids, "rse_expression": store})
+
+
+def test_a_crowd_of_relayed_writes_is_refused_and_those_change_nothing(cluster):
+    http = Http(cluster.url, cluster.ca_file, cluster.client.token())
+    names = [f"crowd{number}" for number in range(3 * NARROWEST)]
+    with ExitStack() as calls:
+        with psycopg.connect(cluster.url_of(cluster.cells - 1)) as holder:
+            holder.execute("LOCK TABLE dids")
+            making = (Heavy("POST", f"/dids/demo/{name}", {"type": "DATASET"}) for name in names)
+            crowd = [calls.enter_context(sent(http, call)) for call in making]
+            wait_until(lambda: select([one.sock for one in crowd], [], [], 0)[0])
+        answers = dict(zip(names, (one.getresponse().read().decode() for one in crowd), strict=True))
+    made = {row["name"] for row in cluster.sql("SELECT name FROM dids")}
+    refused = {name for name in names if "is busy" in answers[name]}
+    assert refused and not refused & made and made >= {name for name in names if not answers[name]}
 
 
 @pytest.mark.parametrize("fate", ["paused", "held"])

@@ -1692,6 +1692,28 @@ MUTATIONS = {
         "return False",
         "transfers/test_links.py::test_a_stops_copy_is_locked_until_its_rule_needs_it_no_more",
     ),
+    "stale-call-is-relayed": Mutation(
+        "net/siblings.py",
+        "< read_at <= time.monotonic()",
+        "< time.monotonic()",
+        "unit/test_siblings.py::test_what_was_read_just_after_a_pause_is_not_relayed_however_long_it_has_waited",
+    ),
+    "stuck-account-starves-others": skipping(
+        "api/lines.py",
+        "(held + 1) * len(self._held) <= self.width",
+        "unit/test_lines.py::test_a_party_whose_calls_are_stuck_leaves_each_other_party_a_share",
+    ),
+    "patient-call-is-refused": Mutation(
+        "api/lines.py",
+        "not key[1] and ",
+        "",
+        "unit/test_lines.py::test_a_swamped_line_refuses_at_once_but_not_a_newcomer_or_a_patient_call_and_not_for_ever",
+    ),
+    "busy-denies-a-change": skipping(
+        "api/intake.py",
+        "call.route.writes and bool(call.lined_up)",
+        "cells/test_api_frame.py::test_a_call_that_one_cell_refuses_does_nothing_there_and_denies_no_change",
+    ),
     "undo-forgets-division": Mutation(
         "model/erasure.py",
         "(Reason.DRAIN, Reason.DIVIDED)",

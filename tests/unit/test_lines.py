@@ -72,12 +72,15 @@ async def test_refusals_leave_no_faster_than_they_may_and_ask_for_a_longer_absen
 
     monkeypatch.setattr(refusals, "time", clock := Stopped())
     outlet = refusals.Refusals()
-    replies = [asyncio.create_task(outlet.reply()) for _ in range(2 * refusals.A_TURN)]
+    replies = [asyncio.create_task(outlet.reply()) for _ in range(5 * refusals.A_TURN)]
     await asyncio.sleep(0)
     assert sum(reply.done() for reply in replies) == refusals.A_TURN + 1
     clock.now += 0.2
-    first, *_, last = await asyncio.gather(*replies)
-    assert (first.status, first.headers["Retry-After"], last.headers["Retry-After"]) == (503, "1", "3")
+    first, *_, last = await asyncio.gather(*replies[: 2 * refusals.A_TURN])
+    assert (first.status, first.headers["Retry-After"], last.headers["Retry-After"]) == (503, "1", "2")
+    assert not replies[-1].done()
+    clock.now += refusals.LONGEST_WAIT
+    await asyncio.wait_for(replies[-1], 60)
 
 
 async def test_a_party_whose_calls_are_stuck_leaves_each_other_party_a_share():

@@ -32,8 +32,9 @@ async def read(outcome, *, version=5, how=READ):
         return finish(future)
 
     own, helper = context_with(5), SimpleNamespace(errands=SimpleNamespace(ask=ask))
-    siblings = SimpleNamespace(front=lambda cell: helper, at=lambda place: None)
+    siblings = SimpleNamespace(front=lambda cell: helper, at=lambda *_: None)
     call = SimpleNamespace(context=own, grid=own.db.grid, siblings=siblings, shared=lambda *_: lambda item: done("own"))
+    call.read_at = 0
     return await how(call, 1, "item")
 
 

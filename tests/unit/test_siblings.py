@@ -28,6 +28,7 @@ class Pair:
         name = uuid.uuid4().hex
         self.front, self.back = Siblings(name, None, None), Siblings(name, self._work, self._begin)
         self.begun, self.answers, self.age = asyncio.Queue(), asyncio.Queue(), 0
+        self.aside = asyncio.Event()
 
     @property
     def helper(self):
@@ -42,7 +43,7 @@ class Pair:
         return None if question == "unknown" else (asyncio.ensure_future(self.answers.get()), asyncio.Future.result)
 
     async def relay(self, request):
-        return await self.helper.ask(request, await request.read(100), time.monotonic() - self.age)
+        return await self.helper.ask(request, await request.read(100), time.monotonic() - self.age, self.aside.set)
 
     async def call(self):
         self.writer.write(CALL)
@@ -100,7 +101,7 @@ async def test_a_silent_sibling_is_shunned_and_then_loses_its_clients(pair, monk
     asker.send = lambda message: None
     asyncio.get_running_loop().remove_reader(asker.channel._connection.fileno())
     await until(lambda: pair.front.alone)
-    assert not request.hung_up
+    assert not request.hung_up and pair.aside.is_set()
     monkeypatch.setattr(siblings, "GIVEN_UP_AFTER", 20)
     assert await asyncio.wait_for(pair.reader.read(), 60) == b"" and request.hung_up
 
@@ -110,6 +111,17 @@ async def test_a_request_that_was_read_long_ago_is_not_begun(pair):
     pair.answers.put_nowait(Response())
     pair.writer.write(CALL)
     assert await pair.reader.read(1) == b"" and pair.begun.empty()
+
+
+async def test_what_was_read_just_after_a_pause_is_not_relayed_however_long_it_has_waited(pair, monkeypatch):
+    monkeypatch.setattr(siblings, "AWAKE_FOR", 100)
+    pair.front._line, pair.front._woken_at = [pair.helper], (woken := time.monotonic() - 150)
+    assert pair.front.at(0, woken + 120) and not pair.front.at(0, woken + 80)
+
+
+async def test_the_reading_process_hears_that_a_request_stands_aside(pair):
+    (await pair.call()).stand_aside()
+    await until(pair.aside.is_set)
 
 
 def test_another_users_process_is_no_sibling(monkeypatch):
@@ -151,9 +163,9 @@ async def test_registrars_get_the_requests_and_fronts_the_errands(pair, monkeypa
     registrar._name = pair.front._name
     running = asyncio.create_task(registrar.run())
     await until(lambda: pair.front.has_registrars and len(registrar._fronts) == len(pair.front._fronts) == 2)
-    assert all(pair.front.at(place).registrar for place in (0, 0.5, 0.99))
+    assert all(pair.front.at(place, 0).registrar for place in (0, 0.5, 0.99))
     assert {pair.front.front(cell) for cell in range(6)} == {None, other_front}
     running.cancel()
     await until(lambda: not pair.front.has_registrars)
-    assert {pair.front.at(place) for place in (0, 0.99)} == {None, other_front}
+    assert {pair.front.at(place, 0) for place in (0, 0.99)} == {None, other_front}
     await registrar.close(0)

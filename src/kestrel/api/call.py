@@ -29,7 +29,7 @@ from kestrel.model.errors import Conflict, InvalidObject, ServiceUnavailable
 from kestrel.model.grid import Grid
 from kestrel.model.stores import Store
 from kestrel.net.server import Request
-from kestrel.net.siblings import Siblings
+from kestrel.net.siblings import Relayed, Siblings
 from kestrel.runner.batcher import Batcher, batched_reads
 from kestrel.runner.context import Context
 from kestrel.runner.pace import PROMPT
@@ -64,6 +64,7 @@ class Call:
     place: Place | None = None
     lined_up: tuple[int, ...] = ()  # For these cells.
     verdicts: dict[int, asyncio.Future[bool]] | None = None  # Of the lines that it has waited in, by cell.
+    light = False  # A small look-up that has needed no connection of its own.
     overran = False
     slow = False  # It has had to give up a connection for others.
     tried_to_write: frozenset[int] = frozenset()  # In these cells.
@@ -81,6 +82,23 @@ class Call:
 
     def stand_aside(self, *, timed: bool = True) -> None:
         """Gives up its place in line for good. Call it before waiting for a store, whose slowness is no overload."""
+        if isinstance(self.request, Relayed) and not self.route.finishes:
+            self.request.stand_aside()
+        self.leave_line(timed=timed)
+
+    async def turn_heavy(self, cell: int) -> None:
+        """A light call changes to its route's narrow line."""
+        self.light = False
+        if self.place and self.place.inside:
+            self.leave_line(timed=False)
+            self.lined_up, self.verdicts = (), None
+            await self.line_up(cell)
+
+    async def line_up(self, cell: int) -> None:
+        if not (intake := self.shared(Intake)).enter(self, cell):
+            await intake.wait(self, cell)
+
+    def leave_line(self, *, timed: bool = True) -> None:
         if place := self.place:
             self.place = None
             place.line.leave(place, time.monotonic(), timed=timed)
@@ -146,8 +164,7 @@ class Call:
         if (db := self.context.at(cell).db).silent:
             self.stand_aside(timed=False)
             await self.shared(Silences).outwait(self.request, db)
-        if not (intake := self.shared(Intake)).enter(self, cell):
-            await intake.wait(self, cell)
+        await self.line_up(cell)
         return cell
 
     async def read(self, work: Work[T], *, at: int = 0) -> T:

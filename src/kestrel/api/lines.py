@@ -23,6 +23,7 @@ class Aims(NamedTuple):
 
     inside: float  # At the usual width. A narrower line aims at more, so lines that slow each other all get a share.
     waiting: float  # If less than a burst, a swamped line refuses at once what it could not let in by then.
+    narrowest: int = NARROWEST
 
 
 @dataclass(slots=True, eq=False)
@@ -42,7 +43,7 @@ class Line:
     """
 
     def __init__(self, aims: Aims) -> None:
-        self._aims, self.width = aims, float(NARROWEST)
+        self._aims, self.width = aims, float(aims.narrowest)
         self.distance = 0.0  # Seconds that a far catalogue may add.
         self.inside = 0
         self._held: dict[Hashable, int] = {}
@@ -86,7 +87,7 @@ class Line:
             return
         if timed:
             if (took := now - place.since) > (aim := self._aim()):
-                self.width = max(NARROWEST, self.width - _GAIN * (1 - aim / took))
+                self.width = max(self._aims.narrowest, self.width - _GAIN * (1 - aim / took))
             elif self.width < 2 * self.inside:
                 self.width += _GAIN * (1 - took / aim)
         place.inside = False

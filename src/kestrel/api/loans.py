@@ -52,6 +52,8 @@ class Loans:
         """
         if call.overran:
             raise TookTooLong(_TOO_LONG)
+        if call.light:
+            await call.turn_heavy(cell)
         if cell:
             await call.reach(cell)
         with ExitStack() as ending:

@@ -34,7 +34,7 @@ def pooled(
     _READS[name] = make
 
     def read(call: Call, cell: int, item: Item) -> Awaitable[Result]:
-        if call.grid.cells and (helper := call.siblings.at(0) if wide else call.siblings.front(cell)):
+        if call.grid.cells and (helper := call.siblings.at(0, call.read_at) if wide else call.siblings.front(cell)):
             return through(helper, call, cell, item)
         return call.shared(make, cell)(item)
 

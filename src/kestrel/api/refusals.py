@@ -15,7 +15,8 @@ from kestrel.model.errors import KestrelError, ServiceUnavailable
 from kestrel.net.server import Response
 
 A_SECOND = 1500  # They then take about a tenth of a core.
-A_TURN = 150  # Of the loop, so that a process which gets less than a core sends fewer.
+A_TURN = 40  # Of the loop, so that a process which is short of time sends fewer, and answers look-ups first.
+LONGEST_WAIT = 5.0  # Seconds. Then one leaves out of turn, since a client that hangs up costs a handshake.
 LATE = 3  # A call that is refused after it was read and decoded counts as so many.
 FOR_EACH_SECOND_AWAY = 100  # Refusals a second.
 LONGEST_RETRY_AFTER = 10
@@ -40,7 +41,7 @@ def usual_reply(retry_after: int) -> Response:
 
 class Refusals:
     def __init__(self) -> None:
-        self._waiting: deque[tuple[int, asyncio.Future[None]]] = deque()
+        self._waiting: deque[tuple[float, int, asyncio.Future[None]]] = deque()
         self._credit, self._lately, self._counted_at = float(A_TURN), 0.0, 0.0
 
     async def reply(self, error: KestrelError = _USUAL) -> Response:
@@ -52,7 +53,7 @@ class Refusals:
             loop = asyncio.get_running_loop()
             if not self._waiting:
                 loop.call_later(_TICK, self._release)
-            self._waiting.append((cost, due := loop.create_future()))
+            self._waiting.append((self._counted_at, cost, due := loop.create_future()))
             await due
         else:
             self._credit -= cost
@@ -66,8 +67,9 @@ class Refusals:
 
     def _release(self) -> None:
         self._count()
-        while self._waiting and self._credit >= 0:
-            cost, due = self._waiting.popleft()
+        overdue = self._counted_at - LONGEST_WAIT
+        while self._waiting and self._credit >= (-3 * A_TURN if self._waiting[0][0] < overdue else 0):
+            _, cost, due = self._waiting.popleft()
             if not due.done():
                 self._credit -= cost
                 due.set_result(None)

@@ -26,14 +26,15 @@ async def helper_for(call: Call, arguments: dict[str, Any]) -> Helper | None:
     """The cells that take births have equal stretches of the line of processes."""
     assert call.route.cell
     if not call.grid.cells:
-        return call.siblings.at(random())
+        return call.siblings.at(random(), call.read_at)
     try:
         if len(cells := await homes.in_use(call.context.db)) > 1 or call.siblings.has_registrars:
             with suppress(ValueError):
                 cell = await call.route.cell(call, **arguments)
-                return call.siblings.at(
-                    (cells.index(cell) + random()) / len(cells) if cell in cells else cell * _SCATTER
-                )
+                if cell in call.grid.cells:
+                    await call.line_up(cell)
+                place = (cells.index(cell) + random()) / len(cells) if cell in cells else cell * _SCATTER
+                return call.siblings.at(place, call.read_at)
     except ServiceUnavailable:
         raise
     except KestrelError:  # The handler says what is wrong with the call.

@@ -54,6 +54,7 @@ class Route:
     whole: bool  # One transaction does it and it answers with no body, so a repeat need not do it again.
     cell: CellOf | None = None
     finishes: bool = False
+    looks_up: bool = False
 
     @property
     def writes(self) -> bool:
@@ -82,6 +83,7 @@ def route(
     raw: bool = False,
     cell: CellOf | None = None,
     finishes: bool = False,
+    looks_up: bool = False,
 ) -> Callable[[Handler], Handler]:
     """Serves `async def handler(call, PATH_PARAMETERS..., query: Q, body: B) -> R`, all read from its annotations.
 
@@ -96,7 +98,7 @@ def route(
     with large bodies, are ever told to ask for less.
 
     A frequent write that streams no answer may guess its `cell`, for `relaying`. One that `finishes` work that
-    was let in earlier is never held back by the `intake`.
+    was let in earlier is never held back by the `intake`. One that `looks_up` answers most small calls from a batch.
     """
     if method == "POST" and who is Who.OWNER and not adds:
         raise ValueError(f"POST {path} must say what work it adds, even if that is `nothing`.")
@@ -126,6 +128,7 @@ def route(
             method != "GET" and hints["return"] is type(None) and not in_steps,
             cell,
             finishes,
+            looks_up,
         )
         return handler
 

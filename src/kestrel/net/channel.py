@@ -9,7 +9,8 @@ from collections.abc import Callable
 
 _LENGTH = struct.Struct("!I")
 _CREDENTIALS = struct.Struct("iII")
-_READS_A_TURN = 20
+_READS_A_TURN = 200
+_BUFFER = 1 << 22  # Bytes, or as many as the kernel allows.
 _TRUNCATED = int(socket.MSG_CTRUNC)  # The flag itself is slow to compare.
 
 
@@ -26,6 +27,7 @@ class Channel:
         self.sockets: deque[socket.socket] = deque()  # Each is here by the time that its message is.
         self.open, self._behind = True, False
         connection.setblocking(False)
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _BUFFER)
         self._loop.add_reader(connection.fileno(), self._read)
 
     def send(self, message: bytes) -> None:

@@ -68,6 +68,10 @@ class _Working(_Message):
     pass
 
 
+class _Aside(_Message):
+    pass
+
+
 class _Answer(_Message):
     status: int = 0  # None will come.
     body: bytes = b""
@@ -75,7 +79,7 @@ class _Answer(_Message):
 
 
 _FROM_ASKER = msgpack.Decoder(_Ask | _Gone | _Errands)
-_FROM_HELPER = msgpack.Decoder(_Beat | _Working | _Answer | _Errands)
+_FROM_HELPER = msgpack.Decoder(_Beat | _Working | _Aside | _Answer | _Errands)
 
 
 class Siblings:
@@ -90,12 +94,12 @@ class Siblings:
         self._fronts: list[Helper | None] = [None]
         self._beaten_at = self._woken_at = -math.inf
 
-    def at(self, place: float) -> "Helper | None":
+    def at(self, place: float, read_at: float) -> "Helper | None":
         """The one that stands so far, from 0 to 1, along the line of registrars, or else of fronts.
 
-        None if this process should do the work.
+        None if this process should do the work of a request that was read then.
         """
-        if not self._woken_at + AWAKE_FOR < time.monotonic() < self._beaten_at + AWAKE_FOR:
+        if not self._woken_at + AWAKE_FOR < read_at <= time.monotonic() < self._beaten_at + AWAKE_FOR:
             return None
         return self._line[int(place * len(self._line)) % len(self._line)]
 
@@ -163,7 +167,7 @@ class Siblings:
         for helper in self._helpers.values():
             helper.silent_for += 1
             if helper.silent_for > SHUNNED_AFTER:
-                helper.errands.give_up()
+                helper.shun()
             if helper.silent_for > GIVEN_UP_AFTER:
                 helper.give_up()
         self._helpers = {number: helper for number, helper in self._helpers.items() if helper.channel.open}
@@ -177,6 +181,7 @@ class Siblings:
 @dataclass(slots=True)
 class _Asked:
     request: Request
+    aside: Callable[[], object]
     answer: _Answer | None = None
 
 
@@ -190,9 +195,14 @@ class Helper:
         self._numbers = count(1)
         self._asked: dict[int, _Asked] = {}
 
-    def ask(self, request: Request, body: bytes, read_at: float) -> Awaitable[Response] | None:
-        """None if it has not been asked after all. The answer must not be one that streams."""
-        if not request.awaited or request.wire.transport.is_closing() or time.monotonic() - read_at > AWAKE_FOR:
+    def ask(
+        self, request: Request, body: bytes, read_at: float, aside: Callable[[], object] = object
+    ) -> Awaitable[Response] | None:
+        """None if it has not been asked after all. The answer must not be one that streams.
+
+        `aside` is called, perhaps often, once the request waits for something that is no overload.
+        """
+        if not request.awaited or request.wire.transport.is_closing():
             return None
         number, line = next(self._numbers), (request.method, request.raw_path, request.query)
         ask = _Ask(
@@ -206,8 +216,13 @@ class Helper:
         )
         if not self.channel.offer(msgpack.encode(ask), _descriptor_of(request)):
             return None
-        self._asked[number] = _Asked(request)
+        self._asked[number] = _Asked(request, aside)
         return self._answer(number)
+
+    def shun(self) -> None:
+        self.errands.give_up()
+        for asked in self._asked.values():
+            asked.aside()
 
     def give_up(self) -> None:
         """Its clients' connections are cut, as if it had died with them. So it commits nothing more if it wakes."""
@@ -244,6 +259,8 @@ class Helper:
         elif asked := self._asked.get(message.number):
             if isinstance(message, _Working):
                 asked.request.reassure()
+            elif isinstance(message, _Aside):
+                asked.aside()
             else:
                 asked.answer = message
                 asked.request.wire.wake()
@@ -300,6 +317,8 @@ class _FarWire:
 
 
 class Relayed(Request):
+    aside = False
+
     def __init__(self, ask: _Ask, client: socket.socket, send: Callable[[_Message], None]) -> None:
         super().__init__(cast(Wire, _FarWire()), 0)
         self._ask, self._client, self._send = ask, client, send
@@ -320,6 +339,11 @@ class Relayed(Request):
     def reassure(self) -> None:
         if self.awaited:
             self._send(_Working(self._ask.number))
+
+    def stand_aside(self) -> None:
+        if not self.aside:
+            self.aside = True
+            self._send(_Aside(self._ask.number))
 
     def dismiss(self, response: Response) -> None:
         if not self.dismissed:
