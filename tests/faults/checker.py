@@ -22,6 +22,7 @@ from tests.faults import (
 from tests.faults.census import FILES_LOST
 from tests.faults.history import THE_END, Contradiction, file_of
 from tests.faults.record import NEVER, Call
+from tests.faults.schedule import FLOOD
 from tests.faults.terms import ERASURE_WINDOW, GRACE, TIGHT_QUOTA, UPLOAD_WINDOW
 
 LONGEST_STEP = 30  # Seconds from a decision to its commit: a transaction's 20, and a failover.
@@ -373,6 +374,8 @@ def answers_are_orderly(h):
     for op, calls in h.calls.items():
         for call in calls if op not in ("get", "put") else []:
             yield "No call ends in an internal error", call.status == 500 and f"{call}"
+    for flood in (fault for fault in h.faults if fault.kind == FLOOD):
+        yield "No call ends in an internal error", "500" in flood.detail and f"{flood}"
 
 
 CHECKS = [

@@ -18,10 +18,10 @@ from itertools import cycle
 from benchmarks.overload.users import Terms, Users, reason_in
 from kestrel.net.loop import run_loop
 from tests.faults.record import Fault, Recorder
+from tests.faults.schedule import FLOOD
 from tests.faults.session import Session
 from tests.faults.user import OWNER, SCOPE
 
-FLOOD = "flood"
 SECONDS, GAPS = 15, (10, 60)
 AT_ONCE = 120  # On each route of each API server.
 NAMES = 500  # In a call.

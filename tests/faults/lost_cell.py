@@ -29,6 +29,7 @@ class Loss:
         for event in (event for call in h.calls["events"] if call.done for event in call.answer["events"]):
             if event["kind"] == "rule.added" and datetime.fromisoformat(event["at"]).timestamp() <= self.end:
                 self._homes.setdefault(event["did"].partition(":")[2], cell_of_event(event))
+        self._last_rules = {id_ for call in h.final("progress") if call.done for id_ in call.answer}
         self._doubts = dict([*self._writes(), *self._files(), *self._erasures(), *self._access()])  # And until when.
         for fact, call in self._signs():
             if fact in self._doubts and self.silent_until < call.answered:
@@ -51,6 +52,15 @@ class Loss:
     def may_have_shrunk(self, rule, moment):
         facts = [*rule.grounds, *(("attach", rule.did, name) for name in self._h.children[rule.did])]
         return self.silent_until < moment and any(moment < self._doubts.get(fact, -NEVER) for fact in facts)
+
+    def called_off(self, did):
+        return bool(self._ended_by(did) & self._last_rules)
+
+    def _ended_by(self, did):
+        """The rules in the backup that nothing but the DID's erasure can have ended."""
+        removed = {call.about["rule"] for call in self._h.calls["remove rule"]}
+        rules = (rule for rule in self._h.rules_on[did] if rule.accepted < min(self.start, rule.until))
+        return {rule.id for rule in rules if rule.until < NEVER and not rule.lifetime} - removed
 
     def _is_own(self, name):
         """A collection's home is known only from a rule's event. Without one, it may be this cell."""
@@ -110,12 +120,13 @@ class Loss:
         h = self._h
         asked = {call.about["did"] for call in h.calls["erase"] if call.sent <= self.end}
         asked |= {c.about["did"] for c in h.calls["add rule"] if c.about.get("erases") and c.sent <= self.end}
-        questions = (call for call in h.calls["files"] + h.calls["look up"] if call.answered < self.start)
-        gone = {call.about.get("did") or call.about["dids"][0] for call in questions if call.status == 404}
+        denials = (call for call in h.calls["files"] + h.calls["look up"] if call.status == 404)
+        denied = ((call.about.get("did") or call.about["dids"][0], call.answered) for call in denials)
+        gone = {did for did, at in denied if at < (self.start if self._is_own(did) else self.silent_until)}
         staying = {call.about["did"] for call in h.final("files") if call.done} - gone
         staying |= {call.about["file"] for call in h.calls["after the loss"] if _lists_a_replica(call)} - gone
         for did in asked:
-            if did in staying and (self._is_own(did) or not self.cell):
+            if did in staying and (self._is_own(did) or not self.cell) and self._ended_by(did) <= self._last_rules:
                 yield ("erase", did), NEVER
             for name in filter(self._is_own, h.children[did].keys() & staying):  # It is put in a dataset of its own.
                 yield ("erase", name), NEVER
@@ -162,6 +173,7 @@ def a_lost_cell_comes_back(h):
         due = not loss.cell and loss.silent_until < min(call.answered, call.given_up) and call.sent < loss.recovered
         yield "A lost cell 0 alone ends sign-ins", not due and f"{call}"
     for call in h.calls["after the loss"]:
-        if all(did not in h.erasures or h.surely_undone(did) for did in h.parents[call.about["file"]]):
+        erased = h.parents[call.about["file"]].keys() & h.erasures
+        if all(h.surely_undone(did) or loss.called_off(did) for did in erased):
             missing = not _lists_a_replica(call)
             yield "A lost cell's confirmed files come back, and the others' stay", missing and f"{call}"

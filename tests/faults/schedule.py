@@ -79,7 +79,8 @@ WIDE = {
 }
 LOST_SITE = "lost site"  # One catalogue machine is destroyed and one loses power. The third takes over.
 LOST_SITE_SECONDS = 100  # At the end of a run, in which the catalogue has no other fault.
-WIDE_STORIES = ["proxy", "downtime", "write-off", "restore", "flood"]
+FLOOD = "flood"
+WIDE_STORIES = ["proxy", "downtime", "write-off", "restore", FLOOD]
 
 # Only runs with several cells have these.
 CELL_KILLED, CELL_FROZEN, CELL_CUT_OFF = ABSENCES = ["cell killed", "cell frozen", "cell cut off"]  # With its daemons.
@@ -97,7 +98,7 @@ CALM_BEFORE_SECONDS = 20
 CELL_LOST = "cell lost"  # Its three machines are destroyed at once, and come back empty.
 LOST_CELL_SECONDS = 100  # Before the end of a run. The operator then restarts machines, so there is no other fault.
 KINDS = {kind for menus in (MENUS, WIDE, OF_CELLS) for menu in menus.values() for kind, _ in menu}
-KINDS |= {LOST_SITE, CELL_LOST, *(kind for _, kind, _ in SICK)}
+KINDS |= {LOST_SITE, CELL_LOST, FLOOD, *(kind for _, kind, _ in SICK)}
 
 
 @dataclass(frozen=True)

@@ -6,8 +6,13 @@ from tests.faults.checker import judge
 from tests.faults.floods import FLOOD
 from tests.faults.history import History
 from tests.faults.local import kept_if_it_fails, run_here
-from tests.faults.record import read_record
+from tests.faults.record import Fault, read_record
 from tests.faults.schedule import WIDE_STORIES
+
+
+def test_an_internal_error_in_a_flood_is_a_breach():
+    assert not judge(History([Fault(FLOOD, "api", "", 0, 15, {"200": 9})])).breaches
+    assert judge(History([Fault(FLOOD, "api", "", 0, 15, {"200": 9, "500": 1})])).breaches
 
 
 @pytest.mark.slow

@@ -46,8 +46,8 @@ def listing(at, path, store="A", op="look up", **row):
     return call(op, at, [ROW | {"rses": {store: [path]}} | row], dids=["f"], file="f")
 
 
-def rule(at):
-    return call("add rule", at, [{"error": None}], rule="r", did="set", stores=["A"], copies=1, lifetime=None)
+def rule(at, lifetime=None):
+    return call("add rule", at, [{"error": None}], rule="r", did="set", stores=["A"], copies=1, lifetime=lifetime)
 
 
 def progress(at, shown=False):
@@ -65,9 +65,9 @@ def second_copy(cell, deleted, listed):
     return [*upload(cell, 10), *events, listing(listed, path, "B")]
 
 
-def erasure(cell, home, at=50, times=1, stays=True):
+def erasure(cell, home, at=50, times=1, stays=True, lifetime=None):
     """The file's bytes are still there in the end."""
-    made = [rule(10), heard(home, times), *upload(cell, 11), listing(12, path_in(cell))]
+    made = [rule(10, lifetime), heard(home, times), *upload(cell, 11), listing(12, path_in(cell))]
     return [*made, call("erase", at, did="set"), replace(files(200, final=True), status=200 if stays else 404)]
 
 
@@ -87,15 +87,17 @@ def probes(*moments):
 FILE, RULE, LISTED = "P2 an acknowledged file", "P2 an acknowledged rule", "P1 a listed replica"
 ERASED, SIGN_IN = "An erased file is gone", "P2 a sign-in"
 SPARED = listing(200, path_in(2), op="after the loss")
+RESTATED = call("progress", 200, {"r": {"state": "OK", "pending": False}}, rules=["r"], final=True)
+UNLISTED = call("after the loss", 200, [], file="f")
 
 EXCUSED = {
     "its file of the last seconds": (2, FILE, [*upload(2, 59), files(100)]),
     "its rule of the last seconds": (2, RULE, [rule(59), heard(2), progress(100)]),
     "its deletion of the last seconds": (2, LISTED, second_copy(2, 59, 100)),
-    "its erasure is called off": (2, ERASED, erasure(1, 2)),
-    "which states the rule again": (2, "An event", erasure(1, 2, times=2)),
+    "its erasure is called off": (2, ERASED, erasure(1, 2, lifetime=5)),
+    "which states the rule again": (2, "An event", [*erasure(1, 2, times=2), RESTATED]),
     "its file is spared": (2, ERASED, [*erasure(2, 1, stays=False), SPARED]),
-    "cell 0 makes any erasure lapse": (0, ERASED, erasure(1, 1)),
+    "cell 0 makes any erasure lapse": (0, ERASED, erasure(1, 1, lifetime=5)),
     "cell 0 ends a sign-in": (0, SIGN_IN, [token(10, 200), token(100, 401)]),
 }
 BREACHES = {
@@ -122,11 +124,16 @@ BREACHES = {
     "a rule that a part has": (2, RULE, [*upload(1, 10), rule(59), heard(2), progress(100)]),
     "a rule that was back": (2, RULE, [rule(59), progress(99, shown=True), progress(100)]),
     "an event twice": (2, "An event", [rule(59), heard(2, 2)]),
-    "an event thrice": (2, "An event", erasure(1, 2, times=3)),
-    "another cell's erasure": (2, ERASED, erasure(1, 1)),
+    "an event thrice": (2, "An event", [*erasure(1, 2, times=3), RESTATED]),
+    "an event of a rule that is not back": (2, "An event", erasure(1, 2, times=2)),
+    "called off without its rule": (2, ERASED, erasure(1, 2)),
+    "lapsed without its rule": (0, ERASED, erasure(1, 1)),
+    "called off without its file": (2, "A lost cell's confirmed", [*erasure(1, 2, times=2), RESTATED, UNLISTED]),
+    "lapsed though final": (0, ERASED, [*erasure(1, 1, lifetime=5), replace(files(59), status=404)]),
+    "another cell's erasure": (2, ERASED, erasure(1, 1, lifetime=5)),
     "an erasure after the restore": (2, ERASED, [*erasure(2, 2, at=94), SPARED]),
     "an erasure that ended": (2, ERASED, erasure(2, 2, stays=False)),
-    "an erased dataset is back": (2, ERASED, [*erasure(1, 2), replace(files(57), status=404)]),
+    "an erased dataset is back": (2, ERASED, [*erasure(1, 2, lifetime=5), replace(files(57), status=404)]),
     "a sign-in with another cell": (2, SIGN_IN, [token(10, 200), token(100, 401)]),
     "a sign-in before the loss": (0, SIGN_IN, [token(10, 200), token(59, 401)]),
     "a sign-in after the restore": (0, SIGN_IN, [token(99, 200), token(100, 401)]),
