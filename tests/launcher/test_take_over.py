@@ -37,8 +37,8 @@ ADA = '[accounts.ada]\nscopes = ["ada"]\n'
 
 
 class Site:
-    def __init__(self, folder, machines=MACHINES):
-        self.home = write(folder, machines.format(backups=folder / "backups") + some_ports(), GRID + ADA)
+    def __init__(self, folder, machines=MACHINES, grid=GRID + ADA):
+        self.home = write(folder, machines.format(backups=folder / "backups") + some_ports(), grid)
         self.admin, self.app = Cluster(self.home.root), Cluster(self.home.machine("127.0.0.21").root)
         self.nodes = {name: Cluster(folder / f"127.0.0.1{name[-1]}") for name in NODE_NAMES}
         self._started = []

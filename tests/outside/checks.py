@@ -1,0 +1,197 @@
+"""Each check yields its cases, as (the promise, whether it held, the evidence)."""
+
+from collections import Counter, defaultdict
+from math import inf
+
+from tests.outside.facts import Facts, did_at
+from tests.outside.users import path_in
+
+PAUSE_TAKES = 5  # "Within a few seconds."
+READS_TAKE = 180
+
+
+def _listings(f):
+    """Each look-up, the DIDs that it asked for, and (DID, row, places) for each row of its answer."""
+    for call in f.done["look up"]:
+        rows = [(row["did"], row, [(s["store"], s["url"]) for s in row["sources"]]) for row in call.answer]
+        yield call, call.body["dids"], rows
+    for call in f.done["replicas"]:
+        rows = [(f"ann:{row['name']}", row, [(p["rse"], url) for url, p in row["pfns"].items()]) for row in call.answer]
+        yield call, [f"ann:{did['name']}" for did in call.body["dids"]], rows
+
+
+def replicas(f):
+    for call, asked, rows in _listings(f):
+        shown = sorted((did, row["bytes"], row["adler32"]) for did, row, _ in rows)
+        yield "A look-up has just its files", shown == sorted((did, *f.files[did]) for did in asked), call
+        for did, row, places in rows:
+            harmed = any(copy.damaged < call.ended for copy in f.copies[did])
+            yield "A confirmed file has a replica", places or row.get("rses") or harmed, (call.began, row)
+            held = {(copy.store, copy.path) for copy in f.held(did, call.began, call.ended)}
+            for store, url in places:
+                yield "A listed replica is at its store", (store, path_in(url)) in held, (call.began, store, did)
+    for read in (read for read in f.all["read"] if read.reply == 200):
+        harmed = any(copy.path == read.path and copy.damaged < read.ended for copy in f.copies[read.did])
+        yield "A read gives the file's bytes", read.adler32 == f.files[read.did][1] or harmed, read
+
+
+def memory(f):
+    for call in f.done["list"]:
+        shown = Counter(f"ann:{row['name']}" for row in call.answer)
+        right = Counter(f.confirmed_in(call.dataset, call.began)) <= shown <= Counter(f.members[call.dataset])
+        yield "A dataset lists its files once", right, call
+    for call in f.done["progress"]:
+        for rule in map(f.rules.get, {*call.body["ids"], *call.answer}):
+            if rule.accepted == inf or rule.removed <= call.began or rule.id not in call.body["ids"]:
+                yield "A removed or refused rule is not shown", rule.id not in call.answer, (call.began, rule)
+            elif call.ended < rule.removal_began:
+                yield "An acknowledged rule is shown", rule.id in call.answer, (call.began, rule)
+
+
+def states(f):
+    closing = {call.dataset: call.began for call in f.all["close"]}
+    for call, rule, state in f.states():
+        if state["complete"]:
+            right = state["state"] == "OK" and closing.get(rule.dataset, inf) < call.ended
+            yield "Complete means OK and closed", right, (call.began, rule)
+        if state["state"] == "OK":
+            dids = f.confirmed_in(rule.dataset, call.began)
+            yield "OK counts every file", state["ok"] >= len(dids) * rule.copies, (call.began, call.ended, state, rule)
+            for did in dids:
+                stores = {copy.store for copy in f.held(did, call.began, call.ended)} & {*rule.stores}
+                yield "OK means that the copies exist", len(stores) >= rule.copies, (call.began, did, rule)
+
+
+def deletions(f):
+    """A rule's replicas are known to be locked once it has been seen complete. A rebalance is no excuse."""
+    met = defaultdict(dict)
+    for call, rule, state in f.states():
+        if state["complete"]:
+            met[rule.dataset].setdefault(rule.id, call.ended)
+    for dataset, did in ((dataset, did) for dataset, dids in f.members.items() for did in dids):
+        for gone in (c for c in f.held(did, 0, inf) if f.confirmed.get(did, inf) < c.deleted < inf == c.damaged):
+            left = {c.store for c in f.held(did, gone.deleted, gone.until) if c != gone and c.damaged > gone.deleted}
+            yield "The last copy stays", left, gone
+            for rule in (f.rules[id_] for id_, since in met[dataset].items() if since < gone.deleted):
+                if gone.store in rule.stores and gone.until < rule.removal_began:
+                    yield "A locked replica stays", len(left & {*rule.stores}) >= rule.copies, (gone, rule)
+
+
+def pauses(f):
+    resumed = {call.rule: call.began for call in f.all["resume"]}
+    for call in f.done["pause"]:
+        rule = f.rules[call.rule]
+        start, end = call.ended + PAUSE_TAKES, resumed.get(rule.id, inf)
+        # A file that is older may have been in flight.
+        for did in (did for did in f.members[rule.dataset] if all(start < c.since for c in f.copies[did])):
+            early = [c for c in f.copies[did] if c.store in rule.stores and c.since < end]
+            yield "A paused rule begins no copy", not early, (early, rule)
+
+
+def quota(f):
+    def charge(rules):
+        return sum(f.size(f.members[rule.dataset]) * rule.copies for rule in rules)
+
+    used = charge(rule for rule in f.lasting if rule.account == "tight")
+    for calm in f.all["calm"]:
+        yield "Accepted rules fit the quota", used <= calm.limit, used
+        for rule in (rule for rule in f.rules.values() if rule.accepted == inf):
+            yield "A rule that fits is accepted", rule.account == "tight" and used + charge([rule]) > calm.limit, rule
+    for row in (row for call in f.done["quotas"] for row in call.answer):
+        due = charge(rule for rule in f.lasting if rule.account == row["account"])
+        yield "An account pays for what its rules keep", row["used"] == due, (due, row)
+
+
+def the_end(f):
+    found = {(one.store, one.path) for one in f.all["found"] if one.adler32 == f.files[did_at(one.path)][1]}
+    for call in f.final("progress"):
+        yield from (("Every rule ends OK", state["state"] == "OK", (id_, state)) for id_, state in call.answer.items())
+    for call in f.final("look up"):
+        listed = {row["did"]: {(s["store"], path_in(s["url"])) for s in row["sources"]} for row in call.answer}
+        for dataset in f.members:
+            rules = [rule for rule in f.lasting if rule.dataset == dataset]  # No two allow the same store.
+            for did in f.confirmed_in(dataset, call.began):
+                places = listed.get(did, set())
+                enough = all(len({store for store, _ in places} & {*rule.stores}) >= rule.copies for rule in rules)
+                yield "Every file ends with its bytes", places and places <= found and enough, (did, places, rules)
+                wanted = max(1, sum(rule.copies for rule in rules))
+                yield "Spare copies and stops go", len(places) <= wanted, (places, rules)
+        once = {(s, path_in(url)) for _, _, rows in _listings(f) for _, _, places in rows for s, url in places}
+        for place in once - set().union(*listed.values()):
+            yield "An unlisted replica is gone", place not in found, place
+    for call in f.done["rebalanced"]:
+        yield "A rebalance ends", call.answer["done"], call.answer
+
+
+def events(f):
+    for id_, times in Counter(event["id"] for event in f.events).items():
+        yield "No event comes twice", times == 1, id_
+    heard = Counter((event["kind"], event["rule"]) for event in f.events)
+    closed = {call.dataset for call in f.done["close"]}
+    for rule in f.rules.values():
+        added, removed, complete = (heard[f"rule.{kind}", rule.id] for kind in ("added", "removed", "complete"))
+        right = (added, removed) == (rule.accepted < inf, rule.removed < inf)
+        yield "A rule's adding and removal are told once", right, (added, removed, rule)
+        due = rule.accepted < inf == rule.removal_began and rule.dataset in closed
+        yield "rule.complete comes once", due <= complete <= 1, (complete, rule)
+    closing = {call.dataset: call.began for call in f.all["close"]}
+    for page in f.done["events"]:
+        for event in (event for event in page.answer["events"] if event["kind"] == "rule.complete"):
+            rule = f.rules[event["rule"]]
+            since = closing.get(rule.dataset, inf)
+            stores = ({c.store for c in f.held(did, since, page.ended)} for did in f.members[rule.dataset])
+            right = since < page.ended and all(len(each & {*rule.stores}) >= rule.copies for each in stores)
+            yield "rule.complete is true, and has its meta", right and event["meta"] == {"of": rule.id}, event
+
+
+def accounting(f):
+    listed = [(s["store"], row["did"]) for call in f.final("look up") for row in call.answer for s in row["sources"]]
+    paid = {row["account"]: row["used"] + row["held"] for call in f.done["quotas"] for row in call.answer}
+    at_stores = {store: f.size(did for at, did in listed if at == store) for store in dict(listed)}
+    offered = Counter()  # A path that a client may still write is "on its way in". Each try may have got one.
+    for call in f.all["start"]:
+        offered.update([(call.body["store"], file["did"]) for file in call.body["files"]] * (1 + len(call.failed)))
+    unused = list((offered - Counter({*offered})).elements())
+    for call in f.done["usage"]:
+        due = {"store": at_stores, "scope": {"ann": sum(at_stores.values())}, "account": paid}[call.by]
+        shown = Counter({series["name"]: series["bytes"][-1] for series in call.answer["series"]})
+        for name in {*due, *shown}:
+            right = 0 <= shown[name] - due.get(name, 0) <= f.size(did for at, did in unused if at == name)
+            yield "Usage is what is held", right, (name, shown, due)
+        if call.by != "account":
+            yield "Usage is what is held", call.answer["total"]["files"][-1] == len(listed), (len(listed), call)
+    copied = sum(event["kind"] == "replica.copied" for event in f.events)
+    for call in f.done["traffic"]:
+        shown = sum(call.answer["total"]["files"])
+        yield "Traffic counts each copy once", copied * (not f.killed("mover")) <= shown <= copied, (shown, copied)
+    least, most = Counter(), Counter()
+    for call in f.done["reads"]:
+        for look, asked, rows in (each for each in _listings(f) if each[0].began < call.ended):
+            most.update(asked * (1 + len(look.failed)))
+            if look.ended < call.began - READS_TAKE and not f.killed("api"):
+                least.update(did for did, _, places in rows if places)
+        shown = {row["did"]: row["reads"] for row in call.answer}
+        for dataset, dids in f.members.items():
+            figures = [sum(least[did] for did in dids), shown.get(f"ann:{dataset}", 0), sum(most[did] for did in dids)]
+            yield "Reads count each look-up once", figures == sorted(figures), (dataset, figures)
+
+
+def answers(f):
+    for call in f.calls:
+        may_be_refused = call.op in ("rebalance", "rebalanced") and call.status in (404, 409)
+        yield "A sound call succeeds", 200 <= call.status < 300 or may_be_refused, (call.op, call.answer, call)
+    for command in f.all["command"]:
+        yield "A command succeeds", not command.exit, command
+    whole = f.final("look up") and not f.all["crash"] and not any(calm.unfinished for calm in f.all["calm"])
+    yield "The run reaches its end", whole, f.all["crash"] + f.all["calm"]
+
+
+def judge(record):
+    """Returns, for each promise that was met, its number of cases and the evidence of its breaches."""
+    facts, cases, breaches = Facts(record), Counter(), defaultdict(list)
+    for check in replicas, memory, states, deletions, pauses, quota, the_end, events, accounting, answers:
+        for promise, held, evidence in check(facts):
+            cases[promise] += 1
+            if not held:
+                breaches[promise].append(evidence)
+    return {promise: (cases[promise], breaches[promise]) for promise in cases}

@@ -1,0 +1,62 @@
+"""What the stores hold, seen behind Kestrel's back."""
+
+import time
+import zlib
+from contextlib import suppress
+
+import requests
+
+from kestrel.launcher.certificates import Authority
+from tests.outside.users import STORES
+from tests.support.seaweed import Seaweed
+from tests.support.xrootd import running_xrootd
+
+REAL = XROOTD, S3 = "B", "P2"
+_FILES = "ann/*/file-*"
+
+
+class Stores:
+    def __init__(self, cluster, record):
+        self._cluster, self._record, self._looks = cluster, record, {}
+        self._roots = {store: cluster.directory.store_root(store) for store in STORES}
+
+    def add_real_ones(self, stack, folder):
+        cluster = self._cluster
+        identity = Authority(cluster.directory.authority(cluster.directory.identity)).issue(folder / "tls")
+        site = stack.enter_context(running_xrootd(folder / "xrootd", cluster.url, identity))
+        bucket = stack.enter_context(Seaweed(folder / "s3", identity)).bucket()
+        cluster.cli("store", "add", XROOTD, "--kind", "xrootd", "--url", site.store.url)
+        cluster.cli("store", "add", S3, "--kind", "s3", "--url", bucket.store.url, "--keys", bucket.server.keys_file)
+        for store, root in (XROOTD, site.root), (S3, bucket.root):
+            cluster.cli("store", "set", store, "--settling", "0s")
+            self._roots[store], self._looks[store] = root, (time.time(), set())
+
+    def paths(self, store):
+        root = self._roots[store]
+        return {getattr(file, "path", None) or str(file.relative_to(root)) for file in root.glob(_FILES)}
+
+    def watch(self):
+        """A real server has no log of ours. So a change there is dated between two listings, and has no checksum."""
+        time.sleep(0.1)
+        for store, (then, before) in self._looks.items():
+            with suppress(OSError, requests.RequestException):
+                _, paths = self._looks[store] = time.time(), self.paths(store)
+                for path in paths ^ before:
+                    self._record.add(
+                        "stored" if path in paths else "deleted", then, store=store, path=path, adler32=None
+                    )
+
+    def copy_logs(self):
+        for store in self._cluster.stores:
+            for line in (line for line in self._cluster.store_log(store) if line.outcome == "ok"):
+                facts = {"ended": line.time, "store": store, "adler32": f"{line.adler32 or 0:08x}"}
+                self._record.add("deleted" if line.op == "delete" else "stored", line.time, path=line.path, **facts)
+                if line.op == "move":
+                    self._record.add("deleted", line.time, path=line.source, **facts)
+
+    def read_all(self):
+        for store in STORES:
+            for path in self.paths(store):
+                with suppress(FileNotFoundError, requests.HTTPError):
+                    adler32 = f"{zlib.adler32((self._roots[store] / path).read_bytes()):08x}"
+                    self._record.add("found", time.time(), store=store, path=path, adler32=adler32)
