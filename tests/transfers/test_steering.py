@@ -1,12 +1,15 @@
 """Rebalancing, pauses and activities, on real processes. Each test has stores of its own."""
 
+from uuid import uuid4
+
 import pytest
 
 from kestrel.model.errors import KestrelError
+from tests.support.api import Http
 from tests.support.cluster import wait_until
 from tests.transfers.test_links import Site
 
-TRIOS = "FILL", "BOX", "SHARED", "STAY", "PAUSE", "ACT", "AGAIN"
+TRIOS = "FILL", "BOX", "SHARED", "STAY", "PAUSE", "ACT", "AGAIN", "LOST"
 GRID = (
     "".join(f'[stores.{name}{n}]\ncapacity = "100kB"\n' for name in TRIOS for n in (1, 2, 3))
     + '[stores.HOME]\n[stores.TAPE]\ntype = "tape"\n[stores.TINY]\ncapacity = "1kB"\n'
@@ -92,6 +95,19 @@ def test_repeating_a_rebalance_that_is_half_done_adds_nothing(site):
     wait_until(lambda: site.client.get("/v1/stores/AGAIN1/rebalance")["bytes_left"] == 10_000, 120, every=0.3)
     assert "is paused" in site.client.get("/v1/stores/AGAIN1/rebalance")["why"]
     assert site.rebalance("AGAIN1", bytes=20_000)["moves"] == []
+
+
+def test_a_later_try_of_a_rebalance_that_has_ended_moves_nothing_more(site):
+    for name in "lost0", "lost1":
+        site.put(name, "HOME", 1)
+        site.keep(name, "LOST1", "LOST2")
+    http, call, answers = Http(site.url, site.ca_file, site.client.token()), uuid4().hex, []
+    for number in range(3):
+        header = {"X-Kestrel-Try": f"{call}/{number}"}
+        answers.append(http.ok("PUT", "/v1/stores/LOST1/rebalance", {"bytes": 10_000}, headers=header))
+        site.rebalanced("LOST1")
+        assert len(site.datasets_at("LOST1")) == 1
+    assert answers == answers[:1] * 3
 
 
 def test_rules_that_share_files_move_together_to_a_store_that_has_no_copy_yet(site):

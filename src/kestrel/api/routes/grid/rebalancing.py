@@ -1,7 +1,9 @@
 """Moves whole datasets off a store, to others that their rules allow."""
 
 from collections import defaultdict
+from collections.abc import Sequence
 from functools import partial
+from itertools import chain
 from typing import Annotated
 
 import msgspec
@@ -10,6 +12,9 @@ from kestrel.api.call import Call
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.admin.rebalancing import choosing, reports, starting
 from kestrel.catalogue.admin.rebalancing.survey import Survey
+from kestrel.catalogue.db import tries
+from kestrel.catalogue.db.database import Work
+from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.policy import rule_listings
 from kestrel.model.cells import home_of
 from kestrel.model.errors import InvalidObject, UnsupportedOperation
@@ -46,29 +51,51 @@ async def rebalance(call: Call, name: str, body: Rebalancing) -> RebalancePlan:
     """Copies come before deletions. If less can move than is asked for, nothing does."""
     db, store = call.context.db, await call.store(name)
     _check(call, store, body)
+    begun = await _begun_by_earlier_tries(call)
     wanted = body.bytes or await Survey(db, store).staying() - round((body.to_fill or 0) * (store.limit or 0))
     earlier, chosen = await reports.of(db, store), list[choosing.Moving]()
     # A repeat must add nothing. What has gone already shows in the store's fill, but not in an amount.
-    counted = earlier.bytes - earlier.bytes_kept if body.bytes and not earlier.done else earlier.bytes_left
+    own, goes_on = sum(one.bytes for one in begun), bool(begun) or not earlier.done
+    counted = max(own, earlier.bytes - earlier.bytes_kept) if body.bytes and goes_on else earlier.bytes_left
     if (wanted := wanted - counted) > 0:
-        chosen = await choosing.choose(db, store, wanted, body.to)
+        try:
+            chosen = await choosing.choose(db, store, wanted, body.to)
+        except UnsupportedOperation:
+            if not begun:  # Otherwise "nothing was changed" would be untrue.
+                raise
     names = await _names(call, {choice.did for bundle, _ in chosen for choice in bundle.choices})
-    stores = call.grid.stores
+
+    def described(some: Sequence[choosing.Moving]) -> list[Rehoming]:
+        return [
+            Rehoming(
+                sorted({names[choice.did] for choice in bundle.choices}),
+                *(call.grid.stores[to].name, bundle.files, bundle.bytes),
+                sorted({choice.rule.uuid.hex for choice in bundle.choices}),
+            )
+            for bundle, to in some
+        ]
+
+    async def write(work: Work[None], some: Sequence[choosing.Moving]) -> None:
+        async def noted(tx: Tx) -> None:
+            await work(tx)
+            await tries.note_part(tx, call.numbered_try, described(some))
+
+        await call.write(noted)
+
     if chosen and not body.dry_run:
-        if earlier.done and earlier.started_at:
+        if earlier.started_at and not goes_on:
             await call.write(partial(reports.forget, store=store.id, finished=earlier))
-        if not (chosen := await starting.start(call.write, store.id, chosen)):
+        if not (chosen := await starting.start(write, store.id, chosen)) and not begun:
             raise UnsupportedOperation(starting.CHANGED)
-    moves = [
-        Rehoming(
-            sorted({names[choice.did] for choice in bundle.choices}),
-            *(stores[to].name, bundle.files, bundle.bytes),
-            sorted({choice.rule.uuid.hex for choice in bundle.choices}),
-        )
-        for bundle, to in chosen
-    ]
+    moves = begun + described(chosen)
     files, size = sum(one.files for one in moves), sum(one.bytes for one in moves)
-    return RebalancePlan(name, body.dry_run, files, size, counted, max(0, wanted - size), moves)
+    return RebalancePlan(name, body.dry_run, files, size, max(0, counted - own), max(0, wanted + own - size), moves)
+
+
+async def _begun_by_earlier_tries(call: Call) -> list[Rehoming]:
+    if not (this_try := call.numbered_try) or not this_try.number:
+        return []
+    return list(chain(*await call.write(lambda tx: tries.parts(tx, this_try, list[Rehoming]))))
 
 
 def _check(call: Call, store: Store, body: Rebalancing) -> None:

@@ -28,11 +28,13 @@ NOTE = """
 CHANGED = "The rules or stores changed while the rebalance was planned. Nothing was changed, so try again."
 
 
-async def start(write: Callable[[Work[None]], Awaitable[None]], source: int, chosen: Sequence[Moving]) -> list[Moving]:
+async def start(
+    write: Callable[[Work[None], Sequence[Moving]], Awaitable[None]], source: int, chosen: Sequence[Moving]
+) -> list[Moving]:
     """Returns those that have begun. One whose rules or quota have changed since it was chosen is left as it is."""
     if len(chosen) <= AT_ONCE:
         try:
-            await write(partial(_start, source=source, chosen=chosen))
+            await write(partial(_start, source=source, chosen=chosen), chosen)
             return list(chosen)
         except (UnsupportedOperation, InsufficientAccountLimit):
             if len(chosen) == 1:
