@@ -78,13 +78,16 @@ def deletions(f):
 
 
 def pauses(f):
+    """A copy that saves an upload goes on."""
+    settling = {entry.store for entry in f.all["settles"]}
     resumed = {call.rule: call.began for call in f.all["resume"]}
     for call in f.done["pause"]:
         rule = f.rules[call.rule]
         start, end = call.ended + PAUSE_TAKES, resumed.get(rule.id, inf)
         # A file that is older may have been in flight.
         for did in (did for did in f.members[rule.dataset] if all(start < c.since for c in f.copies[did])):
-            early = [c for c in f.copies[did] if c.store in rule.stores and c.since < end]
+            saved = f.confirmed.get(did, inf) if any(c.store in settling for c in f.copies[did]) else 0
+            early = [c for c in f.copies[did] if c.store in rule.stores and saved < c.since < end]
             yield "A paused rule begins no copy", not early, (early, rule)
 
 

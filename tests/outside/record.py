@@ -2,6 +2,7 @@
 
 import json
 import os
+import random
 import threading
 import time
 from itertools import count
@@ -11,6 +12,7 @@ from uuid import uuid4
 import requests
 
 PATIENCE = 180  # Seconds for which a call is repeated.
+LOST = 0.03  # Of answers, on purpose.
 
 
 class Record:
@@ -43,6 +45,8 @@ class Caller(threading.local):
         for number in count():
             headers = {"X-Rucio-Auth-Token": self._tokens[account], "X-Kestrel-Try": f"{call}/{number}"}
             status, answer = self._try(method, path, body, headers)
+            if random.random() < LOST:
+                status, answer = 0, f"Thrown away: {status} {answer}"
             if status not in (0, 429, 503) or time.time() > began + PATIENCE:
                 break
             failed.append([time.time(), status, str(answer)[:200]])

@@ -35,7 +35,9 @@ def run(options):
     options.folder.mkdir(parents=True)
     record, stopping, over = Record(options.folder / "record.jsonl"), threading.Event(), threading.Event()
     grid = ACCOUNTS + "".join(f'stores.{s}.site = "at-{s}"\n' for s in STORES if not (options.real and s in REAL))
-    grid += f'stores.A.settling = "{SETTLING}s"\n' * options.power_cuts
+    if options.power_cuts:
+        grid += f'stores.A.settling = "{SETTLING}s"\n'
+        record.add("settles", time.time(), store="A")
     settings = SETTINGS | ({"standin.stores_per_process": 1} if options.power_cuts else {})
 
     def repeat(step, until=stopping):
