@@ -164,9 +164,13 @@ def accounting(f):
         if call.by != "account":
             yield "Usage is what is held", call.answer["total"]["files"][-1] == len(listed), (len(listed), call)
     copied = sum(event["kind"] == "replica.copied" for event in f.events)
+    uploads = {(put.store, did_at(put.path)) for put in f.all["put"]}
+    # A copy that another mover took over was carried, but has no event.
+    written = sum(len(f.held(did, 0, inf)) for did in f.files) - len(uploads)
     for call in f.done["traffic"]:
         shown = sum(call.answer["total"]["files"])
-        yield "Traffic counts each copy once", copied * (not f.killed("mover")) <= shown <= copied, (shown, copied)
+        figures = [0 if f.killed("mover") else copied, shown, max(copied, written)]
+        yield "Traffic counts each copy once", figures == sorted(figures), figures
     least, most = Counter(), Counter()
     for call in f.done["reads"]:
         for look, asked, rows in (each for each in _listings(f) if each[0].began < call.ended):

@@ -48,8 +48,10 @@ class Stores:
 
     def copy_logs(self):
         for store in self._cluster.stores:
+            sums = {}  # A move's line may have none.
             for line in (line for line in self._cluster.store_log(store) if line.outcome == "ok"):
-                facts = {"ended": line.time, "store": store, "adler32": f"{line.adler32 or 0:08x}"}
+                sums[line.path] = line.adler32 or sums.get(line.source, 0)
+                facts = {"ended": line.time, "store": store, "adler32": f"{sums[line.path]:08x}"}
                 self._record.add("deleted" if line.op == "delete" else "stored", line.time, path=line.path, **facts)
                 if line.op == "move":
                     self._record.add("deleted", line.time, path=line.source, **facts)

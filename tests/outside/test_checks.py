@@ -47,6 +47,7 @@ GOOD = {
     "far": rule(1, "far", "B", "tight"),
     "pause": call("pause", 2, rule="far"),
     "start": call("start", 10, body={"store": "A", "files": [FILE]}),
+    "put": entry("put", 11, store="A", path=f"{PATH}-of-the-client"),
     "upload": at_store("stored", 11, "A"),
     "confirmed": entry("confirmed", 12, did=DID),
     "list": call("list", 13, [{"name": "f"}]),
