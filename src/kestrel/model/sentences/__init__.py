@@ -12,7 +12,7 @@ from kestrel.model.errors import InvalidObject
 from kestrel.model.expressions import StoreIndex
 from kestrel.model.rules import Clause, ClauseLifetimes
 from kestrel.model.sentences.clauses import ClauseReader, Wish
-from kestrel.model.sentences.lifetimes import DATA, FOREVER, ONE, SEVERAL, Span, read_erasure, read_span
+from kestrel.model.sentences.lifetimes import DATA, FOREVER, OF_A_NOUN, ONE, SEVERAL, Span, read_erasure, read_span
 from kestrel.model.sentences.neighbours import resolved
 from kestrel.model.sentences.places import places_of
 from kestrel.model.sentences.words import Words, ambiguous
@@ -80,11 +80,17 @@ def _read(words: Words, index: StoreIndex, now: datetime) -> tuple[list[Wish], S
         start = words.position
         keep = words.take("keep")
         pronoun = words.take(*ONE, *SEVERAL) if keep and not words.take(*DATA) else None
+        describes = words.at(*OF_A_NOUN)
         if span := read_erasure(words) or read_span(words, now):
             if overall:
                 raise InvalidObject('A sentence may say "for" or "delete after" only once for all its clauses.')
             overall, leading = span._replace(pronoun=span.pronoun or pronoun), not wishes
             of_the_data = span.erases and any(data in words.since(start).lower() for data in DATA)
+            if describes and span.length != FOREVER and _are_unlike(wishes, index):
+                raise ambiguous(
+                    words.since(start),
+                    'For all the copies, end with ", for 30 days". For some, say "forever" for the others.',
+                )
             if wishes and (words or not _reaches_all(wishes, joint, of_the_data)):
                 raise ambiguous(
                     words.since(start),
@@ -117,18 +123,25 @@ def _of_a_pronoun(span: Span, wishes: list[Wish]) -> Span:
     one = span.pronoun in ONE
     clauses = [wish for wish in wishes if not wish.implied and (wish.copies == 1 and not wish.each) == one]
     data = any(wish.data and wish.data.endswith(("files", *SEVERAL)) != one for wish in wishes)
+    unnamed = one and not any(wish.data for wish in wishes)  # "It" may then be what the rule is on.
     said = sum(not wish.repeats for wish in wishes)
     copies = bool(clauses) or (not one and said > 1)
     if (
-        ((clauses or (one and not data)) and said > 1)
-        or (span.erases and data and copies)
-        or not (one or data or copies)
+        ((clauses or one or wishes[0].implied) and said > 1)
+        or (span.erases and (wishes[0].sent or (data and copies)))
+        or not (unnamed or data or copies)
     ):
         raise ambiguous(
             f"{'delete' if span.erases else 'keep'} {span.pronoun}",
             'To end copies, say "for 30 days". To erase the data, say "delete the data after 30 days".',
         )
     return span._replace(erases=span.erases and not copies)
+
+
+def _are_unlike(wishes: list[Wish], index: StoreIndex) -> bool:
+    """Whether the clauses that were said differ in form or in medium, and so may well differ in their ends."""
+    said, disks = [wish for wish in wishes if not wish.repeats], index.matching("type=disk")
+    return len({(wish.implied, disks.isdisjoint(index.matching(wish.expression))) for wish in said}) > 1
 
 
 def _reaches_all(wishes: list[Wish], joint: str, of_the_data: bool) -> bool:

@@ -63,6 +63,7 @@ class Wish:
     span: Span | None = None
     data: str | None = None  # The words by which it names the data.
     implied: bool = False  # It names no copy, as in "keep it on tape".
+    sent: bool = False  # Its verb makes a copy, as in "copy it to Lyon".
     each: bool = False  # It is for one of the places in "one each at Lyon and Tokyo".
     repeats: bool = False  # For a later one of those.
 
@@ -165,7 +166,7 @@ class ClauseReader:
         data = words.take(*DATA, *ONE, *SEVERAL) if words.position else None
         if not (verb or data):
             return None
-        wish = Wish(1, says_copies=True, data=data, implied=True)
+        wish = Wish(1, says_copies=True, data=data, implied=True, sent=bool(verb))
         if verb and words.take("to"):
             self._included(wish)
         elif verb or not words.at(*_PREPOSITIONS):

@@ -19,6 +19,7 @@ _EXPIRING = tuple(
     for verb in ("expiring", "expires", "expire", "that expires", "that expire")
     for when in ("in", "after")
 )
+OF_A_NOUN = (*_KEPT, *_EXPIRING)  # Even after a comma, these may describe only the copies that were named last.
 _FOREVER = ("forever", "for ever", "permanently", "indefinitely")
 _DATE = re.compile(r"\d{4}-\d\d-\d\d")
 
