@@ -116,6 +116,21 @@ def test_an_expression_on_a_switch_picks_the_same_stores_in_both(rucio):
     assert "availability_delete" not in rucio.cluster.client.store("B")["attributes"]
 
 
+@pytest.mark.parametrize("stores", ["A|B", "B"])
+def test_a_rule_stays_at_a_store_that_was_switched_since_rucio_chose_it(rucio, stores):
+    rucio.attributes_at = {"A": {"availability_write": True}, "B": {"availability_write": False}}
+    rucio.add_file("one", "B")
+    rule = rucio.add_rule(copies=1, rse_expression=f"{stores}\\availability_write=False")
+    rucio.cluster.client.put("/rses/B", {"availability_write": False})
+    try:
+        for _ in range(2):
+            assert rucio.run() == {}
+            rucio.cluster.cli("rule", "wait", rule["id"])
+            assert {one["rse"] for one in rucio.cluster.client.stream("GET", f"/rules/{rule['id']}/locks")} == {"B"}
+    finally:
+        rucio.cluster.client.put("/rses/B", {"availability_write": True})
+
+
 def test_a_rule_that_an_earlier_version_took_word_for_word_is_reworded(rucio):
     rucio.attributes_at = {"A": {"type": "DATADISK"}, "B": {"type": "disk"}}
     rule = rucio.add_rule(copies=1, rse_expression="type=disk")

@@ -142,6 +142,8 @@ class SmallRucio(ThreadingHTTPServer):
                 return [[]]
             case ["rses", store, "lfns2pfns"]:
                 return [{did: self.url(store, did.partition(":")[2]) for did in query["lfn"]}]
+            case ["rules", _, "locks"]:
+                return [{"name": name, "rse": store} for name, stores in self.files.items() for store in stores]
             case ["accounts"]:
                 return [{"account": self.name}] if self.status == "ACTIVE" else []
             case ["accounts", name]:

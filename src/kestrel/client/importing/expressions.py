@@ -58,15 +58,22 @@ class Expressions:
         self._theirs: dict[str, set[str]] = {}
         self._compared: dict[tuple[str, str], Comparison] = {}
 
-    def translated(self, theirs: str, *, for_limit: bool = False) -> str:
+    def translated(self, theirs: str, *, for_limit: bool = False, also: Iterable[str] = ()) -> str:
         """It may pick stores that Rucio does not have: an operator has labelled those to be picked."""
         ours = self.renaming.expression(theirs)
         if others := [name for name in self.compare(theirs, ours).only_kestrel if name in self._in_rucio]:
             raise InvalidRSEExpression(f"It was left out, since {ours} picks {_some(others)} here, and not in Rucio.")
+        ours = "|".join([ours, *sorted(also)])
         if for_limit:
             self._index.refuse_switches(ours, "a limit")
         (self._index.checked if for_limit else self._index.spelled)(ours)
         return ours
+
+    def switched_out(self, theirs: str) -> set[str]:
+        """The stores that it would pick if they were switched otherwise."""
+        if not self._index.switches_in(ours := self.renaming.expression(theirs)):
+            return set()
+        return {self._stores[id_].name for id_ in self._index.matching(ours) - self._index.at_present(ours)}
 
     def require_store(self, name: str) -> None:
         """So that a dry run foresees the refusal."""
@@ -74,7 +81,8 @@ class Expressions:
 
     def agrees(self, theirs: str, ours: str) -> bool:
         """Whether words that Kestrel has already pick none of Rucio's stores but those that Rucio's words do."""
-        return self._picked_here(ours) & self._in_rucio == self._picked_there(theirs) & self._picked_here("*")
+        here = self._picked_here(ours) - self.switched_out(theirs)
+        return here & self._in_rucio == self._picked_there(theirs) & self._picked_here("*")
 
     def _picked_there(self, expression: str) -> set[str]:
         if expression not in self._theirs:

@@ -143,7 +143,7 @@ class RuleImport:
         return {
             **{key: rule[key] for key in ("id", "account", "copies", "grouping", "locked")},
             **{key: rule[key] for key in ("activity", "priority") if rule[key]},
-            **{option: self._expressions.translated(rule[key]) for option, key in EXPRESSIONS.items() if rule[key]},
+            **{option: self._words(rule, key) for option, key in EXPRESSIONS.items() if rule[key]},
             "did": did_of(rule),
             "weight": rule["weight"] and self._expressions.renaming.key(rule["weight"]),
             "purge": bool(rule["purge_replicas"]),
@@ -151,6 +151,12 @@ class RuleImport:
             "lifetime": _lifetime(rule),
             **self._for_the_workflow(rule),
         }
+
+    def _words(self, rule: Rule, key: str) -> str:
+        """A store that was switched since Rucio chose it is named as well, or the rule's data would leave it."""
+        out = self._expressions.switched_out(rule[key]) if key == "rse_expression" else set()
+        locks = self._job.rucio.values(route("rules", rule["id"], "locks")) if out else ()
+        return self._expressions.translated(rule[key], also=out & {lock["rse"] for lock in locks})
 
     def _for_the_workflow(self, rule: Rule) -> dict[str, Any]:
         """Its `notify` and `meta`. Neither is worth losing the rule for."""
