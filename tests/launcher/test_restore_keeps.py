@@ -89,7 +89,8 @@ def test_an_upload_that_was_open_at_the_backup_and_confirmed_since_is_listed(clu
     assert next(cluster.client.replicas("demo:late")).states == {"A": "AVAILABLE"}
 
 
-def test_an_upload_that_nobody_was_ever_told_of_is_given_up_and_not_lost(cluster, tmp_path):  # noqa: F811
+@pytest.mark.parametrize("restores", [1, 2])
+def test_an_upload_that_nobody_was_ever_told_of_is_given_up_and_not_lost(cluster, tmp_path, restores):  # noqa: F811
     def end_window(*left):
         cluster.advance(timedelta(hours=2))
         unended = "SELECT name FROM dids WHERE state = 'provisional'"
@@ -109,7 +110,8 @@ def test_an_upload_that_nobody_was_ever_told_of_is_given_up_and_not_lost(cluster
     for store in cluster.stores:
         for path in cluster.store_root(store).rglob("confirmed.*"):
             path.unlink(missing_ok=True)
-    restore(cluster, tmp_path / "backup")
+    for _ in range(restores):
+        restore(cluster, tmp_path / "backup")
     end_window()
     assert cluster.sql("SELECT name FROM names WHERE kind = 'file'") == [{"name": "confirmed"}]
     cluster.cli("rule", "wait", rule)

@@ -100,14 +100,24 @@ class Past:
             await attempt(live, self._read_clock)
 
     async def unconfirmed_uploads(self, live: Replaced | None, staged_url: str) -> set[int]:
-        """Of the backup's open ones, by file. Only a catalogue that has seen all that happened since can say."""
-        if not live or self._unseen or self._earlier:
+        """Of the backup's open ones, by file. Every catalogue that has served since must say so."""
+        if not live or self._unseen or await attempt(live, ledger.handed_on) is None:
             return set()
         async with replaced.opened(staged_url) as backup:
-            if await attempt(live, _line_and_schema) != await backup.read(_line_and_schema):
-                return set()
-            ids = await backup.read(lambda tx: tx.column(open_uploads.QUEUED))
-        return await attempt(live, partial(open_uploads.unconfirmed, ids=ids)) or set()
+            own = await backup.read(_line_and_schema)
+            ids: set[int] = set(await backup.read(lambda tx: tx.column(open_uploads.QUEUED)))
+
+        async def unconfirmed(tx: Tx) -> set[int]:
+            return await open_uploads.unconfirmed(tx, ids) if await _line_and_schema(tx) == own else set()
+
+        try:
+            ids = await live.read(unconfirmed)
+            for name in self._earlier if ids else ():
+                async with replaced.opened(with_database(staged_url, name)) as catalogue:
+                    ids = await catalogue.read(unconfirmed)
+        except Unreadable:
+            return set()
+        return ids
 
     async def _read_sites(self, tx: Tx) -> None:
         line = await line_of(tx)
