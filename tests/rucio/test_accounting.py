@@ -42,3 +42,10 @@ def test_stored_copied_and_read_bytes_are_accounted_for(cluster, mei, new_file, 
     assert '"mei"' not in metrics()
     cluster.cli("settings", "set", "metrics.names=10")
     cluster.wait_until(lambda: all(f'kestrel_{by}_bytes{{{by}="mei"}}' in metrics() for by in ("account", "scope")))
+
+
+def test_an_activity_with_a_long_name_is_found_by_that_name(cluster, mei, new_file, dataset):
+    activity = "long " * 60 + "name"
+    mei.cli("upload", "--rse", "GENEVA_DISK", "--scope", "mei", f"mei:{dataset}", new_file())
+    mei.add_replication_rule([{"scope": "mei", "name": dataset}], 1, "LYON_DISK", activity=activity)
+    cluster.wait_until(lambda: sum(cluster.client.get("/v1/usage/traffic", activity=activity)["total"]["files"]))
