@@ -1620,6 +1620,18 @@ MUTATIONS = {
         "return self.at_present(expression)",
         "rucio/test_switches.py::test_a_rule_chooses_by_the_switches_and_stays_when_they_change",
     ),
+    "switch-releases-source": Mutation(
+        "decisions/sparing.py",
+        "grid.possible_sources(",
+        "grid.sources_for(",
+        "unit/test_switch_flips.py::test_a_rules_only_source_is_kept_while_it_is_switched_out",
+    ),
+    "earlier-catalogue-not-asked-of-uploads": Mutation(
+        "launcher/past.py",
+        "self._earlier if ids else ()",
+        "()",
+        "launcher/test_restore_keeps.py::test_an_upload_that_nobody_was_ever_told_of_is_given_up_and_not_lost",
+    ),
     "pronoun-erases": Mutation(
         "model/sentences/__init__.py",
         "span.erases and not copies",

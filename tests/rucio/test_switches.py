@@ -55,3 +55,8 @@ def test_no_limit_or_drain_depends_on_a_switch(cluster, people):
         ("store", "drain", "SAOPAULO_DISK", "--to", "availability_write=True"),
     ):
         assert "cannot depend on the switch" in cluster.cli(*command, check=False).stderr
+
+
+def test_no_attribute_takes_the_name_of_a_switch(cluster):
+    refusal = cluster.cli("store", "set", "TOKYO_DISK", "--attribute", "availability_write=False", check=False)
+    assert "is a switch" in refusal.stderr

@@ -156,7 +156,7 @@ def is_needed_source(file: File, replica: Replica, source_expression: str | None
     sound = (one for one in others if one.id in allowed and one.readable(file.seen_at) and not one.sick_reading_since)
     as_good = [one.id for one in sound if one.tape <= or_tape]
     cut_off = (all(grid.network.is_cut(source, store) for source in as_good) for store in _wanting(file, grid))
-    return replica.store in allowed and (not as_good or any(cut_off))
+    return replica.store in grid.possible_sources(source_expression or None) and (not as_good or any(cut_off))
 
 
 def _wanting(file: File, grid: Grid) -> set[int]:

@@ -71,6 +71,7 @@ class StoreIndex:
             if key not in self.values  # An attribute of that name keeps its meaning.
         }
         self._possible = lru_cache(_REMEMBERED)(self._however_switched)
+        self._out = lru_cache(_REMEMBERED)(self._switched_out)
         self._found = lru_cache(_REMEMBERED)(lambda text, strict: _Evaluation(self, text, strict=strict).result())
 
     def checked(self, expression: str) -> StoreIds:
@@ -122,7 +123,15 @@ class StoreIndex:
         return self._found(expression, False)
 
     def switched_out(self, expression: str) -> StoreIds:
-        return self.matching(expression) - self.at_present(expression) if self.switches_in(expression) else StoreIds()
+        """Those that it would match, or would not exclude, if they were switched otherwise."""
+        if not self.switches_in(expression):
+            return StoreIds()
+        return self._out(expression)
+
+    def _switched_out(self, expression: str) -> StoreIds:
+        now = _Evaluation(self, expression, strict=False)
+        found = now.result()
+        return (self.matching(expression) | now.taken_out) - found - self.excluded(expression)
 
     def switches_in(self, expression: str) -> list[str]:
         if "availability_" not in expression:
@@ -137,16 +146,21 @@ class StoreIndex:
             )
 
     def _however_switched(self, expression: str) -> StoreIds:
-        if not (keys := self.switches_in(expression)):
+        if not self.switches_in(expression):
             return self.at_present(expression)
-        ways = (dict(zip(keys, on, strict=True)) for on in product((self.everything, StoreIds()), repeat=len(keys)))
-        return StoreIds().union(*(_Evaluation(self, expression, strict=False, on=way).result() for way in ways))
+        return StoreIds().union(*(way.result() for way in self._ways(expression)))
+
+    def _ways(self, expression: str) -> list["_Evaluation"]:
+        """One for each setting of the switches that it names."""
+        keys = self.switches_in(expression)
+        settings = product((self.everything, StoreIds()), repeat=len(keys))
+        return [_Evaluation(self, expression, strict=False, on=dict(zip(keys, on, strict=True))) for on in settings]
 
     def excluded(self, expression: str) -> StoreIds:
-        """The stores that an accepted expression takes out with \\, and does not match."""
-        evaluation = _Evaluation(self, expression, strict=False)
-        evaluation.result()
-        return evaluation.taken_out - self.matching(expression)
+        """The stores that an accepted expression takes out with \\, and does not match, however they are switched."""
+        ways = self._ways(expression)
+        matched = [way.result() for way in ways]
+        return StoreIds.intersection(*(way.taken_out for way in ways)).difference(*matched)
 
     def _hint(self, expression: str) -> str:
         for term in self.idle_terms(expression):

@@ -109,10 +109,12 @@ class Grid:
 
     def sources_for(self, expression: str | None) -> frozenset[int]:
         """The stores from which a rule with this source expression may copy."""
-        if expression is None:
-            return self.index.everything
-        stores, out = self.stores_for(Clause(1, expression)), self.index.switched_out(expression)
-        return stores - out if out else stores
+        stores = self.possible_sources(expression)
+        return stores - out if expression and (out := self.index.switched_out(expression)) else stores
+
+    def possible_sources(self, expression: str | None) -> frozenset[int]:
+        """Likewise, however they are switched. What keeps a copy for such a rule goes by these."""
+        return self.index.everything if expression is None else self.stores_for(Clause(1, expression))
 
     def _add_heirs(
         self, clause: Clause, used: frozenset[int], anyway: bool, as_of: datetime | None, known: datetime | None

@@ -2,7 +2,7 @@
 
 import json
 import re
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import replace
 from datetime import UTC, datetime
 from itertools import pairwise
@@ -18,6 +18,7 @@ from kestrel.model.audit import DUMPS_FOLDER, is_data_path
 from kestrel.model.errors import InvalidObject, UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.names import check_store_word
+from kestrel.model.expressions import SWITCHES, attributes_of
 from kestrel.model.stores import COMPUTED_ATTRIBUTES, NO_REPORT, Abilities, Downtime, Seal, Store, StoreKind
 from kestrel.model.urls import place_of
 from kestrel.net.clock import clock
@@ -119,6 +120,7 @@ async def save(tx: Tx, changes: Mapping[str, Mapping[str, Any]]) -> dict[str, St
     }
     stores |= {name: _untried(stores[name]) for name in changes if _is_another(old.get(name), stores[name])}
     _refuse_overlaps(stores.values())
+    _refuse_hiding_switches(old.values(), [stores[name] for name in changes])
     for name, id_ in await tx.for_all(SQL.add, [(name, stores[name].url) for name in changes if name not in old]):
         stores[name] = replace(stores[name], id=id_)
     changed = [stores[name] for name in changes if stores[name] != old.get(name)]
@@ -150,6 +152,16 @@ async def switch_off_twins(tx: Tx, twins: Iterable[tuple[Store, Store]]) -> None
         if unmoved and in_use and await tx.value(SQL.switch_off, twin.id):
             detail = f"It shows the same storage as {other.name}, so it is switched off."
             tx.events.append(Event("store.overlapping", store=twin.id, detail=detail))
+
+
+def _refuse_hiding_switches(old: Collection[Store], changed: Iterable[Store]) -> None:
+    """The first attribute of a switch's name would give every rule that names the switch other stores."""
+    for store in changed:
+        for key in SWITCHES.keys() & attributes_of(store):
+            if not any(key in attributes_of(one) for one in old):
+                raise InvalidObject(
+                    f"Store {store.name}: {key} is a switch, not an attribute. See `kestrel store set --help`."
+                )
 
 
 def _is_another(old: Store | None, new: Store) -> bool:
