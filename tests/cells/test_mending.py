@@ -20,7 +20,9 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.lifecycle import collections, uploads
 from kestrel.catalogue.names import claims, homes
 from kestrel.catalogue.names.dids import Author
+from kestrel.catalogue.policy.shortfalls import Outlooks
 from kestrel.catalogue.restoring import mending, refilling, replaced
+from kestrel.daemons import evaluator
 from kestrel.launcher.postgres import connected, with_database
 from kestrel.model.errors import Conflict, ServiceUnavailable, UnsupportedOperation
 from kestrel.model.files import DidKind
@@ -292,3 +294,27 @@ async def test_a_cell_that_missed_retirements_gives_the_last_heir_just_what_thos
     assert await world.sql(owners) == before
     await world.evaluate()
     assert not await world.breaches()
+
+
+async def test_a_spread_rule_keeps_its_locks_in_a_cell_that_missed_its_handover_to_a_poor_heir(cells, backups):
+    async def payers():
+        paying = "SELECT subject FROM counters WHERE kind = 'usage' GROUP BY 1 HAVING sum(files) > 0"
+        await world.evaluate()
+        return (await world.sql(paying))[2]
+
+    await change_grid(cells, "INSERT INTO accounts (name) VALUES ('bob')")
+    world = World(cells)
+    await world.create("d", cell=1)
+    await world.upload("f", "A", dataset="d", cell=2)
+    await world.add_rule("d", "A")
+    assert await payers() == [1]
+    await backups.take(world, 2)
+    await retire(world, "ada", "bob")
+    assert await payers() == [2]
+    await change_grid(cells, "UPDATE limits SET bytes = 1")
+    world = await backups.restore(world)
+    assert await payers() == [1]
+    await change_grid(world.rigs, "UPDATE limits SET bytes = NULL")
+    for rig in world.rigs:
+        await evaluator.retry_hopeful(rig.db, Outlooks({}, {}))
+    assert await payers() == [2]
