@@ -49,4 +49,18 @@ Now a batch has a number and is kept until it is in. Adding the figures in the c
 | The evaluator's, whose code is the same | 0.33, 0.24, 0.45 | 0.42, 0.33, 0.55 |
 
 The median is 4% higher and inside the earlier range, but every pair is higher. The evaluator rose most, and the last run waited 16 s for its host's cores,
-so some of that is the machine. These runs do not show that the mix is no slower. If longer ones confirm a cost, look first at the catalogue: the second upsert in `traffic.add`, and the counts every 10 s.
+so some of that is the machine. These runs do not show that the mix is no slower.
+
+So the statements were counted, with `pg_stat_statements`, over 35 s of `-k 5 --quick --duration 40 --without check` on a busy machine. That was one run each.
+
+| Milliseconds in the catalogue | At first | With longer pauses |
+|---|---|---|
+| All statements | 9,605 | 12,019 |
+| Counting usage | 234 | 4 |
+| Adding up reads | 31 | 0 |
+| `traffic.add`, with the upsert that it had before | 16 | 14 |
+| Notes of reads, and receipts | 11 | 11 |
+
+Accounting made about 150 of 49,000 statements, all on timers. The second upsert was a wrong guess. The cost was in the counts: a catalogue of under one page was counted every 10 s, however full that page was.
+Now the pause is also at least a quarter of a second for each figure, up to 2 min, and reads gather 15 times as long. The second run's 35 s had no count by account or scope and no adding up, so its average is somewhat higher than it shows.
+The paired runs were not repeated.

@@ -30,7 +30,7 @@ from kestrel.runner.process import together
 from kestrel.runner.retrying import retry_set_aside
 from kestrel.runner.webhooks import Sender
 
-DATASETS_A_SECOND, LONGEST_GATHERING = 300, 120.0
+DATASETS_A_SECOND, LONGEST_GATHERING = 20, 120.0
 
 
 def unless_paused(name: str, kind: Kind, work: Callable[[Tx, Share], Awaitable[bool]]) -> Step:

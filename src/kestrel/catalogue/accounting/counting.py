@@ -21,6 +21,7 @@ SQL = statements_beside(__file__)
 PAGE = 5000  # Rows of the table that is walked.
 REST = 4  # After a page, for so many times as long as it took.
 PAUSE_A_PAGE, LONGEST_PAUSE = timedelta(seconds=10), timedelta(hours=6)  # Between counts.
+PAUSE_A_FIGURE, MOST_FOR_FIGURES = timedelta(seconds=0.25), timedelta(minutes=2)  # Where that is longer.
 CLAIM = timedelta(seconds=30)  # After which another expirer takes over.
 _FOR_EVER = timedelta(days=100 * 365)
 Walk = tuple[str, list[str]]  # A statement, and the kinds of counter that it reads.
@@ -54,7 +55,7 @@ async def count(db: Database, kind: Holder) -> None:
                 pages += 1
                 await asyncio.sleep(min(REST * (time.monotonic() - started), 5))
                 await db.peek(lambda tx: tx.execute(SQL.keep_claim, kind, CLAIM))
-    pause = min(pages * PAUSE_A_PAGE, LONGEST_PAUSE)
+    pause = max(min(pages * PAUSE_A_PAGE, LONGEST_PAUSE), min(len(figures) * PAUSE_A_FIGURE, MOST_FOR_FIGURES))
     await db.run(partial(_record, kind=kind, figures=figures, began=began, pause=pause), long=True)
 
 

@@ -17,8 +17,8 @@ from kestrel.model import read_urls
 from kestrel.model.audit import DUMPS_FOLDER, is_data_path
 from kestrel.model.errors import InvalidObject, UnsupportedOperation
 from kestrel.model.events import Event
-from kestrel.model.names import check_store_word
 from kestrel.model.expressions import SWITCHES, attributes_of
+from kestrel.model.names import check_store_word
 from kestrel.model.stores import COMPUTED_ATTRIBUTES, NO_REPORT, Abilities, Downtime, Seal, Store, StoreKind
 from kestrel.model.urls import place_of
 from kestrel.net.clock import clock

@@ -102,7 +102,7 @@ class Expressions:
 
     def compare(self, theirs: str, ours: str) -> Comparison:
         if (theirs, ours) not in self._compared:
-            there, here = self._picked_there(theirs), self._picked_here(ours)
+            there, here = self._picked_there(theirs), self._picked_here(ours) - self.switched_out(theirs)
             found = Comparison(theirs, ours, sorted(there & here), sorted(there - here), sorted(here - there))
             self._compared[theirs, ours] = found
             self._job.ledger.expressions.append(found)
