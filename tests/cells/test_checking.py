@@ -4,13 +4,14 @@ import asyncio
 
 import pytest
 
-from kestrel.catalogue.cells import checking, following
+from kestrel.catalogue.cells import following, strays
 from kestrel.catalogue.erasure import erasing
 from kestrel.catalogue.grid import settings
 from kestrel.model.errors import ServiceUnavailable
 from tests.cells.audits import silent
 from tests.support import crossings
 from tests.support.cells import change_grid
+from tests.support.rig import eventually
 from tests.support.world import World
 
 UNGUARDED = "SET LOCAL kestrel.following = on; "
@@ -30,16 +31,45 @@ async def world(cells):
         (1, "UPDATE this_cell SET revision = revision + 1", "has the grid", "Cell 1 is at revision"),
         (0, "DELETE FROM directory WHERE cell = 2", "the directory", "t:f2 was born in cell 2"),
         (0, "UPDATE directory SET cell = 1 WHERE cell = 2", "the directory", "the directory says 1"),
+        (0, "INSERT INTO vacant_names VALUES ('t:f2')", "the directory", "the directory says 0"),
     ],
 )
 async def test_it_finds_damage_in_any_cell(world, monkeypatch, cell, damage, invariant, words):
-    monkeypatch.setattr(checking, "NAMES_A_PAGE", 1)
+    monkeypatch.setattr(strays, "NAMES_A_PAGE", 1)
     for name in ("e2", "f2"):
         await world.upload(name, "A", cell=2)
     await world.rig(cell).db.run(lambda tx: tx.connection.execute(UNGUARDED + damage))
     [breach] = await world.breaches()
     assert invariant in breach.invariant
     assert words in " ".join(breach.samples)
+
+
+@pytest.mark.parametrize("pages", [100, 2], ids=["to the end", "until it dies"])
+async def test_a_cells_auditor_compares_its_names_with_the_directory(world, monkeypatch, pages):
+    for name, value in {"NAMES_A_PAGE": 1, "OWN_PAGES": 1, "PATIENCE": 3600}.items():
+        monkeypatch.setattr(strays, name, value)
+    for number in range(7):
+        await world.create(f"d{number}", cell=2)
+    await world.db.run(lambda tx: tx.execute("DELETE FROM directory"))
+    finding = asyncio.create_task(strays.find(world.db.cell(2), asyncio.Semaphore()))
+    await eventually(lambda: strays.assist(world.rig(2).db))
+    await world.create("meanwhile", cell=2)
+    if pages == 2:
+        monkeypatch.setattr(strays, "PATIENCE", 0)
+    while (pages := pages - 1) and await strays.assist(world.rig(2).db):
+        pass
+    names, paths = await finding
+    assert (names.breaches, paths.breaches) == (7, 0)
+    assert [text.split()[0] for text in names.samples] == [f"t:d{number}" for number in range(5)]
+    assert not any(await world.sql("SELECT 1 FROM stray_searches"))
+
+
+async def test_it_finds_a_name_that_cell_0_has_too(world):
+    await world.create("twice", cell=2)
+    await world.create("other", cell=0)
+    await world.db.run(lambda tx: tx.execute("UPDATE dids SET name = 'twice'"))
+    [breach] = await world.breaches()
+    assert breach.samples == ["t:twice was born in cell 2, and the directory says 0"]
 
 
 async def test_it_finds_a_part_that_differs(spread):

@@ -16,8 +16,11 @@ _MARKED = 8 << 76  # The version of UUID whose layout is its maker's affair.
 
 @lru_cache(maxsize=4096)  # A call needs it several times.
 def key_of(name: Name) -> int:
+    return key_of_text(str(name))
+
+
+def key_of_text(text: str) -> int:
     """Stored, so it can never change. Names that differ only in their last four digits get neighbouring keys."""
-    text = str(name)
     family = _DIGIT.sub("#", text[::-1], count=4)
     return int.from_bytes(_digest(family) + _digest(text), signed=True)
 

@@ -6,19 +6,11 @@ from functools import partial
 
 from kestrel.catalogue.audit import check
 from kestrel.catalogue.audit.check import SAMPLES, Outcome
-from kestrel.catalogue.cells import comparison, lending
-from kestrel.catalogue.copies import path_cells
+from kestrel.catalogue.cells import comparison, lending, strays
 from kestrel.catalogue.db.database import Database
-from kestrel.catalogue.db.directory import Directory
-from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.parts import comparison as parts
-from kestrel.model.cells import ID_BITS
-from kestrel.model.names import Did
 
-NAMES_A_PAGE = 1000
-COMPARING_AT_ONCE = 4  # Cells. All their comparisons lean on cell 0 and the directory.
-BORN = """SELECT id, scope, name FROM dids WHERE id > $1 AND id < $2 AND state::text <> 'abandoned'
-    ORDER BY id LIMIT $3"""
+COMPARING_AT_ONCE = 4  # Cells, in this process.
 
 
 async def everything(db: Database) -> list[Outcome]:
@@ -29,6 +21,7 @@ async def everything(db: Database) -> list[Outcome]:
         if not cell.grid.cells:
             return own
         found = [one._replace(samples=[f"cell {cell.grid.cell}: {text}" for text in one.samples]) for one in own]
+        found += await strays.find(cell, turns)
         async with turns:
             return found + [Outcome(invariant, *await compare(cell)) for invariant, compare in BETWEEN_CELLS.items()]
 
@@ -50,37 +43,8 @@ async def _overlent(db: Database) -> list[str]:
     return [] if db.grid.cell else await lending.differences(db)
 
 
-async def _strays(db: Database) -> tuple[int, list[str]]:
-    """A claim comes before its name and never changes, so no snapshot is needed."""
-    cell, count, samples = db.grid.cell, 0, list[str]()
-    directory = Directory(db.reach, db.know_of, lambda: db.grid)  # Or these names would push out the process's hints.
-    after, end = cell << ID_BITS, ((cell + 1) << ID_BITS) - 1
-
-    async def page(tx: Tx) -> dict[Did, int]:
-        return {Did(scope, name): id_ for id_, scope, name in await tx.rows(BORN, after - 1, end, NAMES_A_PAGE)}
-
-    while born := await db.read(page):
-        homes = await db.insist(partial(directory.ask, dict.fromkeys(born)))
-        wrong = [name for name in born if homes.get(name) != cell]
-        told = (
-            f"{name} was born in cell {cell}, and the directory says {homes.get(name, 'nothing')}" for name in wrong
-        )
-        count, samples, after = count + len(wrong), _few([*samples, *told]), max(born.values()) + 1
-    return count, samples
-
-
-async def _stray_paths(db: Database) -> tuple[int, list[str]]:
-    count, samples = 0, list[str]()
-    async for keys in path_cells.astray(db):
-        told = (f"cell {db.grid.cell} has the path with the MD5 {key.path.hex} at store {key.store}" for key in keys)
-        count, samples = count + len(keys), _few([*samples, *told])
-    return count, samples
-
-
 BETWEEN_CELLS: dict[str, Callable[[Database], Awaitable[tuple[int, list[str]]]]] = {
     "every cell has the grid of cell 0": partial(_counted, comparison.once_level),
     "every part is like its home": partial(_counted, parts.compare),
-    "the directory leads to every name": _strays,
-    "the directory leads to every claimed path": _stray_paths,
     "no more is lent than there is": partial(_counted, _overlent),
 }

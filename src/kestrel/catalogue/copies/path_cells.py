@@ -5,7 +5,7 @@ commit, so two cells cannot both win. A row that leads to no claim binds nobody.
 """
 
 from collections import defaultdict
-from collections.abc import AsyncIterator, Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from functools import partial
 from hashlib import md5
 from typing import NamedTuple
@@ -23,6 +23,9 @@ PAGE = 2000
 class Key(NamedTuple):
     path: UUID  # Its MD5.
     store: int
+
+
+BEFORE_ALL = Key(UUID(int=0), 0)
 
 
 def key_of(store: int, path: str) -> Key:
@@ -107,35 +110,35 @@ async def locate(db: Database, keys: Collection[Key]) -> dict[Key, int]:
     return found
 
 
-async def _seemingly_astray(db: Database) -> AsyncIterator[list[Key]]:
-    after = Key(UUID(int=0), 0)
-
-    async def page(tx: Tx) -> list[Key]:
-        return [Key(*row) for row in await tx.rows(SQL.claims_after, *after, PAGE)]
-
-    while keys := await db.read(page):
-        if found := [key for key, cell in (await locate(db, keys)).items() if cell != db.grid.cell]:
-            yield found
-        after = keys[-1]
+async def _seemingly_astray(db: Database, after: Key) -> tuple[list[Key], Key | None]:
+    keys = [Key(*row) for row in await db.read(lambda tx: tx.rows(SQL.claims_after, *after, PAGE))]
+    found = [key for key, cell in (await locate(db, keys)).items() if cell != db.grid.cell]
+    return found, keys[-1] if len(keys) == PAGE else None
 
 
-async def astray(db: Database) -> AsyncIterator[list[Key]]:
-    """This cell's claims to which no row leads, so that another cell could claim their paths too."""
+async def astray(db: Database, after: Key) -> tuple[list[Key], Key | None]:
+    """Of a page of this cell's claims, those to which no row leads, so that another cell could claim their paths too.
+
+    Also gives the page's end, unless it is the last.
+    """
 
     async def surely(tx: Tx, keys: list[Key]) -> list[Key]:
         held = (await _hold(tx, dict.fromkeys(keys, 0))).values()
         wrong = (key for before in held for key, cell in before.items() if (cell or 0) != tx.grid.cell)
         return sorted(await _claimed_long_ago(tx, wrong))
 
-    async for keys in _seemingly_astray(db):
-        yield await db.run(partial(surely, keys=keys))
+    keys, last = await _seemingly_astray(db, after)
+    return await db.run(partial(surely, keys=keys)) if keys else [], last
 
 
 async def refill(db: Database) -> None:
     """After a restore: makes the rows lead to every cell's claims again. Of two on one path, the one led to stands."""
 
     async def of_cell(cell: Database) -> None:
-        async for keys in _seemingly_astray(cell):
-            await cell.run(partial(assign, wishes=dict.fromkeys(keys, cell.grid.cell)))
+        after: Key | None = BEFORE_ALL
+        while after:
+            keys, after = await _seemingly_astray(cell, after)
+            if keys:
+                await cell.run(partial(assign, wishes=dict.fromkeys(keys, cell.grid.cell)))
 
     await db.everywhere(of_cell)

@@ -120,3 +120,6 @@ BEGIN
 END $$;
 
 CREATE TRIGGER guard_names AFTER INSERT OR UPDATE OR DELETE ON cells EXECUTE FUNCTION guard_names();
+
+-- How far each `kestrel check` has compared this cell with the directory, as a `Search`. The auditor takes it further.
+CREATE TABLE stray_searches (id uuid PRIMARY KEY, wanted_at timestamptz NOT NULL, pages bigint NOT NULL, search bytea NOT NULL);

@@ -5,6 +5,7 @@ import time
 from functools import partial
 
 from kestrel.catalogue.audit import dark, dumps, losses
+from kestrel.catalogue.cells import strays
 from kestrel.catalogue.queues import steps
 from kestrel.daemons.auditor.chores import Chore
 from kestrel.daemons.auditor.cleaning import clean
@@ -28,6 +29,7 @@ async def main(context: Context) -> None:
         Chore(context, dark.stores_to_clean, clean, at_once=50).run(),
         context.repeat(partial(_follow_up_losses, context), every=0.5, dozes=True),
         context.repeat(partial(_seek_lost_files, context), every=0.5, dozes=True),
+        context.repeat(partial(strays.assist, context.db), every=60, woken_by=context.wakeups.listen(strays.QUEUE)),
         retry_set_aside(context, SEEKING),
     )
 
