@@ -146,6 +146,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [What timing every interface found](breadth.md)
 - [The mix on several cells](cells-under-load.md)
 - [Thirty cells: bulletins, connections and spread rules](many-cells.md)
+- [Checking cells against the directory](checking-cells.md)
 - [Full batches: registrars and pooled reads](full-batches.md)
 - [A thousand stores, and separate machines](thousand-stores.md)
 - [A catalogue larger than its memory](larger-than-memory.md)

@@ -77,6 +77,32 @@ async def test_it_beats_there_while_it_doubts_a_store_or_the_bulletins_stop(cell
     assert await sql(cells[1], seen) and not there.db.vouched_for
 
 
+async def test_the_old_pulse_of_a_steward_that_wakes_makes_no_call_seem_stale(cells, visitor):
+    visit = visits.Visit(there := visitor.at(1))
+    visit.hear()
+    await visit.keep_up()
+    await bulletins.post(cells[1].db, there.pulse._replace(wall=there.pulse.wall - timedelta(hours=1)))
+    wall = there.pulse.wall
+    visit.hear(*(await visitor.db.peek(bulletins.recent))[1])
+    assert not there.presence.may_have_slept_on(1e12, wall)
+
+
+async def test_a_cell_whose_watch_failed_does_not_stay_silent(cells, visitor):
+    visit = visits.Visit(there := visitor.at(1))
+    there.db.pool.note_silence(True)  # As when it came back, and had yet to migrate.
+    await news(cells[1], visitor, visit)
+    await visit.watch()
+    assert not there.db.silent
+
+
+@pytest.mark.parametrize("step", ["keep_up", "watch"])
+async def test_a_cell_that_has_yet_to_migrate_is_only_unavailable(cells, visitor, step):
+    await sql(cells[1], "DELETE FROM migrations WHERE name LIKE '1030%'")
+    (visit := visits.Visit(visitor.at(1))).hear()
+    with pytest.raises(ServiceUnavailable):
+        await visits._if_migrated(getattr(visit, step))
+
+
 async def test_a_cell_that_cannot_commit_has_no_bulletin(cells, monkeypatch):
     await process.beat(cells[1].context)
     monkeypatch.setattr(cells[1].db, "commits_promptly", AsyncMock(return_value=False))

@@ -1726,6 +1726,18 @@ MUTATIONS = {
         "call.route.writes and bool(call.lined_up)",
         "cells/test_api_frame.py::test_a_call_that_one_cell_refuses_does_nothing_there_and_denies_no_change",
     ),
+    "container-is-read-once": Mutation(
+        "catalogue/policy/progress.py",
+        'if one.complete and row["of_container"]',
+        "if False",
+        "cells/test_completion.py::test_a_last_file_and_a_close_between_the_readings_of_two_parts_hold_it_up",
+    ),
+    "container-is-polled-once": Mutation(
+        "api/rule_cells.py",
+        "elif one.nested and",
+        "elif False and",
+        "cells/test_completion.py::test_a_last_file_and_a_close_during_a_poll_do_not_make_it_seem_complete",
+    ),
     "undo-forgets-division": Mutation(
         "model/erasure.py",
         "(Reason.DRAIN, Reason.DIVIDED)",

@@ -137,6 +137,7 @@ async def whole(call: Call, at_homes: Iterable[Reading]) -> dict[UUID, Reading]:
     found = {one.rule.uuid: one for one in at_homes}
     wanted: Mapping[UUID, Reading] = {id_: one for id_, one in found.items() if one.parts or not one.sure}
     differed: dict[UUID, object] = {}  # What each asked for when a part last had it otherwise.
+    closed: set[UUID] = set()
     give_up = time.monotonic() + PATIENCE
     while wanted:
         states = await _in_parts(call, wanted.values())
@@ -148,6 +149,8 @@ async def whole(call: Call, at_homes: Iterable[Reading]) -> dict[UUID, Reading]:
                     raise ServiceUnavailable(UNFINISHED.format(shut[0]), cell=shut[0])
             elif any(it is NOT_THERE for it in each.values()) and differed.get(id_) != readings.wish_of(one.rule):
                 differed[id_] = readings.wish_of(one.rule)  # If the home has not changed, the part is really behind.
+            elif one.nested and id_ not in closed and all(it and it.complete for it in each.values()):
+                closed.add(id_)  # A file may have joined a part that was read before its dataset was closed.
             else:
                 found[id_] = one._replace(progress=summed(*filter(None, each.values())))
         if not (again := [id_ for id_ in wanted if id_ not in found]):

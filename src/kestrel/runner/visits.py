@@ -34,9 +34,10 @@ class Visit:
 
     def hear(self, bulletin: Bulletin | None = None, age: timedelta = timedelta()) -> None:
         if bulletin and not (self._last and self._last.pulse.wall == bulletin.pulse.wall):
+            beating = self._has_doubts or self._missed >= BEAT_AFTER  # A steward that wakes first posts an old pulse.
             self._last, self._missed = bulletin, 0
             self._clock_is_off = abs(self._db.clock.now() - bulletin.moment - age) > CLOCK_SLACK
-            if not self._has_doubts:
+            if not beating:
                 self._there.note_pulse(bulletin.pulse._replace(wall=bulletin.pulse.wall + age))
         else:
             self._missed = self._missed + 1 if self._last else BEAT_AFTER
@@ -55,7 +56,7 @@ class Visit:
             await self._db.keep_time()
 
     async def watch(self) -> None:
-        if self._db.pool.is_troubled(BEAT) or self._missed >= DOUBT_AFTER:
+        if self._db.pool.is_troubled(BEAT) or self._missed >= DOUBT_AFTER or self._db.silent:
             await self._db.watch()
 
 

@@ -7,7 +7,8 @@ from functools import partial
 from kestrel.catalogue.audit import check
 from kestrel.catalogue.audit.check import SAMPLES, Outcome
 from kestrel.catalogue.cells import comparison, lending, strays
-from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db.database import Database, side_by_side
+from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.parts import comparison as parts
 
 COMPARING_AT_ONCE = 4  # Cells, in this process.
@@ -17,11 +18,12 @@ async def everything(db: Database) -> list[Outcome]:
     turns = asyncio.Semaphore(COMPARING_AT_ONCE)
 
     async def of_cell(cell: Database) -> list[Outcome]:
-        own = await check.check(cell)
+        await cell.read(Tx.now)  # For the grid.
         if not cell.grid.cells:
-            return own
+            return await check.check(cell)
+        own, astray = await side_by_side([check.check(cell), strays.find(cell, turns)])
         found = [one._replace(samples=[f"cell {cell.grid.cell}: {text}" for text in one.samples]) for one in own]
-        found += await strays.find(cell, turns)
+        found += astray
         async with turns:
             return found + [Outcome(invariant, *await compare(cell)) for invariant, compare in BETWEEN_CELLS.items()]
 

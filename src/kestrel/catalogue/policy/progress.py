@@ -3,13 +3,14 @@
 import json
 from collections import defaultdict
 from collections.abc import Collection, Mapping
+from contextlib import suppress
 from functools import partial
 from itertools import chain
 
 import asyncpg
 
 from kestrel.catalogue.db.statements import statements_beside
-from kestrel.catalogue.db.transaction import Gate, Retry, Tx, side_by_side
+from kestrel.catalogue.db.transaction import Away, Gate, Retry, Tx, side_by_side
 from kestrel.catalogue.names import parts
 from kestrel.catalogue.policy import drift, moves, piecemeal, rule_rows
 from kestrel.catalogue.policy.buffers import NOT_ARCHIVED
@@ -62,6 +63,15 @@ async def _whole(tx: Tx, rules: Collection[int], *, news: bool = False) -> list[
     """
     if not tx.grid.cells:
         return await _read(tx, rules)
+    found, spread = await _summed(tx, rules, news)
+    # A file may join a part that has been read, and its dataset be closed before another is. So read again.
+    if again := {row["id"] for row, one in found if one.complete and row["of_container"] and row["id"] in spread}:
+        found = [pair for pair in found if pair[0]["id"] not in again] + (await _summed(tx, again, news))[0]
+    return found
+
+
+async def _summed(tx: Tx, rules: Collection[int], news: bool) -> tuple[list[tuple[asyncpg.Record, Progress]], set[int]]:
+    """Also gives those that have other parts."""
     born = await tx.rows(SQL.dids, [id_ for id_ in rules if parts.is_home(tx, id_)])
     others: dict[int, list[Progress]] = defaultdict(list)
 
@@ -70,18 +80,19 @@ async def _whole(tx: Tx, rules: Collection[int], *, news: bool = False) -> list[
         found = await here(part, ids := [id_ for id_, did, _ in born if did in dids])
         return {id_: found.get(id_, NOT_THERE) for id_ in ids}
 
-    on = {did for _, did, _ in born}
+    on, seen = {did for _, did, _ in born}, None
     cells = await parts.elsewhere(tx, on) if news else {}
     if cells:  # Again, now that no move can begin.
         born = await tx.rows(SQL.dids, [id_ for id_, _, _ in born])
     if news and not any(moved for _, _, moved in born):
-        seen = await side_by_side(tx.glance(cell, partial(look, dids=set(own))) for cell, own in cells.items())
-    else:
+        with suppress(Away):  # A large part takes longer than a glance may.
+            seen = await side_by_side(tx.glance(cell, partial(look, dids=set(own))) for cell, own in cells.items())
+    if seen is None:
         each = await parts.at_rest(tx, on)
         seen = await side_by_side(look(part, set(own)) for part, own in each.items() if part is not tx)
     for id_, progress in chain.from_iterable(one.items() for one in seen):
         others[id_].append(progress)
-    return [(row, summed(progress, *others[row["id"]])) for row, progress in await _read(tx, rules)]
+    return [(row, summed(own, *others.get(row["id"], ()))) for row, own in await _read(tx, rules)], set(others)
 
 
 def summed(*all_: Progress) -> Progress:

@@ -18,7 +18,7 @@ SELECT r.id, r.uuid, r.did, r.ended, r.announced, r.shortfall, r.grouping, r.mov
     hindered.files AS hindered, hindered.store AS hindered_at, hindered.sources AS hindered_from,
     buffered.files AS buffered, buffered.store AS buffered_at,
     (SELECT coalesce(error, '') FROM set_aside WHERE step = $6 AND item > ARRAY[r.id] AND item < ARRAY[r.id + 1] LIMIT 1) AS unfollowed,
-    own.walking,
+    own.walking, r.did IN (SELECT did FROM containers) AS of_container,
     CASE WHEN (SELECT open FROM collections WHERE id = r.did) THEN false
         WHEN r.did NOT IN (SELECT did FROM containers) THEN true
         WHEN (SELECT sum(files) FROM counters WHERE kind = 'rule' AND subject = r.id AND part > 0) > 0 THEN false  -- Not OK anyway.

@@ -27,6 +27,7 @@ class Reading(NamedTuple):
     progress: Progress  # At its home, until the parts' have been added.
     parts: Sequence[int] = ()  # The other cells that have it.
     sure: bool = True  # If not, a change is being committed, and it must be read again.
+    nested: bool = False  # It is complete here, but on a spread container, whose datasets other homes close.
 
 
 async def at_home(tx: Tx, found: Collection[Rule], *, deep: bool = True) -> list[Reading]:
@@ -40,8 +41,10 @@ async def at_home(tx: Tx, found: Collection[Rule], *, deep: bool = True) -> list
     # Afterwards, so that what was found closed has no part that is not listed.
     for did, cell in await tx.rows(parts.LISTED, dids) if dids else ():
         cells.setdefault(did, []).append(cell)
+    closed = [rule.did for rule in found if rule.did in cells and rule.id in states and states[rule.id].complete]
+    nested = set(await tx.column(SQL.with_children, closed) if closed else ())
     return [
-        Reading(rule, states[rule.id], cells.get(rule.did, ()), rule.did not in shut)
+        Reading(rule, states[rule.id], cells.get(rule.did, ()), rule.did not in shut, rule.did in nested)
         for rule in found
         if rule.id in states
     ]
