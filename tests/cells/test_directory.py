@@ -30,6 +30,7 @@ from kestrel.model.files import DidKind
 from tests.support.cells import change_grid, join, running_cells
 from tests.support.deposed import deposed_primary
 from tests.support.rig import Rig, did, eventually, only
+from tests.support.world import World
 
 X = did("x")
 UNCLAIMED = {
@@ -401,3 +402,14 @@ async def test_two_cells_state_rules_under_one_id_at_once(cells):
     with patch.object(rule_homes, "require", overtaken), pytest.raises(InvalidObject, match="other data"):
         await state(cells[2], "two", id_)
     assert await rule_homes.locate(cells[0].db, [id_]) == {id_: 1}
+
+
+@pytest.mark.parametrize("damage", ["DELETE FROM directory", "UPDATE directory SET cell = (cell + 1) % 3"])
+async def test_the_check_finds_damage_in_a_directory_cell(growing, damage):
+    world = World(await growing[1](directories=[1, 2]))
+    for cell, name in enumerate("abcdefghijkl"):
+        await world.create(name, cell=cell)
+    assert not await world.breaches()
+    damaged = await world.rig(2).db.run(lambda tx: tx.column(f"{damage} RETURNING key"))
+    [breach] = await world.breaches()
+    assert breach.breaches == len(damaged)
