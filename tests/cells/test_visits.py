@@ -135,7 +135,9 @@ async def test_idle_connections_end_and_the_first_one_last(cells, visitor, monke
     await connected(cells[1], 0)
 
 
-async def test_a_crowded_cell_keeps_no_idle_visitor_and_a_full_one_only_admits_its_own(cells, visitor, monkeypatch):
+async def test_a_crowded_cell_keeps_no_idle_visitor_and_a_full_one_only_admits_its_own(
+    cells, visitor, monkeypatch, caplog
+):
     monkeypatch.setattr(connections, "LINGERS", 3600)
     monkeypatch.setattr(connections, "CROWDED", 0)
     await hold(pool := visitor.db.cell(1).pool, 2)
@@ -143,6 +145,7 @@ async def test_a_crowded_cell_keeps_no_idle_visitor_and_a_full_one_only_admits_i
     monkeypatch.setattr(connections, "FULL", 0)
     with pytest.raises(ConnectionError, match="no connection to spare"):
         await hold(pool, 1)
+    assert "Cell 1 has no connection to spare" in caplog.text
     await hold(cells[1].db.pool, 8)
     monkeypatch.undo()
 
