@@ -10,6 +10,7 @@ from benchmarks.mix.trace import Step, key_of
 from kestrel.standin import synthetic
 
 CLOCKS = 0.02  # Seconds by which the clocks of two machines may differ.
+CLIENTS = "fffff"  # The end of a path that a client may write. Kestrel too may seal an upload by a PUT.
 
 LOCKED = "P4: a listed replica with a lock was handed to deletion"
 DOOMED = "P4: a listed replica was handed to deletion while a rule asked for it"
@@ -87,7 +88,7 @@ class Ledger:
         for change in evidence.changes:
             if change.op != "delete":
                 written[change.path] = change.time
-                if change.op != "put":  # Only an upload that has been sealed is a replica.
+                if not change.path.endswith(CLIENTS):  # Only an upload that has been sealed is a replica.
                     paths[name_in(change.path)].append(change.path)
             elif synthetic.name_in(change.path) is None:
                 deleted[change.path] = change.time

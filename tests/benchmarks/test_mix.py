@@ -211,3 +211,15 @@ def test_a_run_from_two_machines_keeps_the_promises_and_says_that_it_is_small(st
     assert "its K does not count: 10 seconds, not 300" in output
     assert "ms of CPU for K = 1" in output.splitlines()[-1]
     assert len(output.rpartition("In short:")[2]) < 1900
+
+
+def test_an_upload_that_kestrel_seals_by_a_put_is_a_replica_and_the_clients_own_is_not():
+    story = Story()
+    sources = [story.stores[rule.source] for rule in story.scenario.expiring if rule.source]
+    seals = [one for store in sources for one in store.changes if (one.op, one.path[-1]) == ("copy", "f")]
+    for seal in seals:
+        seal.op = "put"
+    assert seals and not story.ledger().breaches
+    for seal in seals:
+        seal.path = f"{seal.path[:-5]}fffff"
+    assert story.ledger().breaches
