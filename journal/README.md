@@ -147,6 +147,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [The mix on several cells](cells-under-load.md)
 - [Thirty cells: bulletins, connections and spread rules](many-cells.md)
 - [Checking cells against the directory](checking-cells.md)
+- [900 million files, on separate machines](nine-hundred-million.md)
 - [Full batches: registrars and pooled reads](full-batches.md)
 - [A thousand stores, and separate machines](thousand-stores.md)
 - [A catalogue larger than its memory](larger-than-memory.md)

@@ -1243,6 +1243,12 @@ MUTATIONS = {
         "pass",
         "cells/test_room.py::test_room_that_another_cell_takes_meanwhile_is_not_taken_twice",
     ),
+    "serials-stop-at-the-highest": Mutation(
+        "catalogue/db/across.py",
+        "FROM this_cell) LIMIT 1",
+        "FROM this_cell)",
+        "cells/test_across.py::test_crossings_at_once_level_serials_without_passing_the_highest",
+    ),
     "share-still-in-use": Mutation(
         "catalogue/queues/shares.py",
         ", told.get(key, 0))",
