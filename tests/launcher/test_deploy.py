@@ -74,6 +74,18 @@ def test_deploying_again_moves_no_store_and_changes_no_secret(tmp_path):
     assert list(Plan.load(home.machine("127.0.0.30")).standins) == ["NEW"]
 
 
+def test_deploying_again_keeps_the_issuer_unless_another_is_stated(tmp_path):
+    def issuer(*lasts, settings=""):
+        machines = MACHINES.replace('["127.0.0.21", "127.0.0.22"]', str([f"127.0.0.{last}" for last in lasts]))
+        return Plan.load(write(tmp_path, settings + machines).machine("127.0.0.31")).api_url
+
+    assert issuer(21, 22) == issuer(22, 21) == "https://127.0.0.21:8443"
+    with pytest.raises(InvalidObject, match="would run no API"):
+        issuer(22)
+    other = "https://127.0.0.22:8443"
+    assert issuer(22, settings=f'settings.tokens.issuer = "{other}"') == issuer(23, 22) == other
+
+
 def test_deploying_again_keeps_each_nodes_name_whatever_the_order(tmp_path):
     def names(*lasts):
         hosts = [f"127.0.0.{last}" for last in lasts]

@@ -44,13 +44,13 @@ def deploy(cluster_file: Path, home: Directory) -> list[Directory]:
     nodes = [_name_nodes(cluster, cell, earlier) for cell in cluster.cell_numbers]
     plans = {host: _plan(cluster, group, host, nodes, passwords) for group in cluster.machines for host in group.hosts}
     _place_standins(cluster, grid, plans, home)
-    api_urls = next(iter(plans.values())).api_urls
+    api_urls = _issuer_first(next(iter(plans.values())).api_urls, cluster, earlier)
     settings = {TOKEN_ISSUER.key: api_urls[0]} | sort_settings(dict(flattened(cluster.settings)))[1]
     for host in cluster.hosts_in(0, "catalogue"):
         plans[host].founding = Founding(passwords.root, Contents(grid, settings))
     _count_processes(cluster, plans)
     for plan in plans.values():
-        plan.directories, plan.added = directories, added
+        plan.directories, plan.added, plan.api_urls = directories, added, api_urls
         _check_ports(plan)
 
     if unsaid := [host for host in cluster.hosts("catalogue") if "backup.to" not in plans[host].given_options]:
@@ -70,6 +70,18 @@ def deploy(cluster_file: Path, home: Directory) -> list[Directory]:
 def _latest_plan(home: Directory) -> Plan | None:
     machines = sorted(home.machines(), key=lambda machine: machine.plan.stat().st_mtime_ns)
     return next((plan for plan in map(Plan.load, reversed(machines)) if plan.catalogue), None)
+
+
+def _issuer_first(urls: list[str], cluster: ClusterFile, earlier: Plan | None) -> list[str]:
+    """The catalogue keeps the issuer that it was founded with, and the stores fetch the keys of our tokens there."""
+    stated = sort_settings(dict(flattened(cluster.settings)))[1].get(TOKEN_ISSUER.key)
+    if earlier and not stated and earlier.api_url not in urls:
+        raise InvalidObject(
+            f"The stores fetch the keys of Kestrel's tokens from {earlier.api_url}, which would run no API. Keep it, "
+            f'or add {TOKEN_ISSUER.key} = "{urls[0]}" under [settings], have the sites trust that, '
+            f"and run: kestrel settings set {TOKEN_ISSUER.key}={urls[0]}"
+        )
+    return sorted(urls, key=lambda url: url != (stated or (earlier and earlier.api_url)))
 
 
 def _sort_cells(cluster: ClusterFile, earlier: Plan | None) -> tuple[list[int], list[int]]:
