@@ -49,3 +49,9 @@ def test_an_activity_with_a_long_name_is_found_by_that_name(cluster, mei, new_fi
     mei.cli("upload", "--rse", "GENEVA_DISK", "--scope", "mei", f"mei:{dataset}", new_file())
     mei.add_replication_rule([{"scope": "mei", "name": dataset}], 1, "LYON_DISK", activity=activity)
     cluster.wait_until(lambda: sum(cluster.client.get("/v1/usage/traffic", activity=activity)["total"]["files"]))
+
+
+def test_a_removed_store_that_held_nothing_at_any_midnight_can_be_asked_about(cluster):
+    cluster.client.post("/rses/BRIEF", {})
+    cluster.cli("store", "remove", "BRIEF")
+    assert cluster.json("usage", "links", "--from", "BRIEF")["series"] == []

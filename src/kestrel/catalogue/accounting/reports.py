@@ -108,7 +108,8 @@ async def traffic(
 
 
 async def is_on_record(tx: Tx, kind: Holder, name: str) -> bool:
-    return bool(await tx.value(SQL.on_record, kind, name))
+    removed = kind == "store" and any(store.name == name for store in tx.grid.former.values())
+    return removed or bool(await tx.value(SQL.on_record, kind, name))
 
 
 async def accounts_at(tx: Tx, store: int) -> list[tuple[str, int, int]]:
