@@ -43,6 +43,7 @@ def _size(name, least, meaning, most=None):
 @click.option("--large", is_flag=True, help="K for large files: every file is over verify.read_directly.")
 @click.option("--settling", is_flag=True, help="Stores settle for ten minutes, so a second site must save each upload.")
 @click.option("--borrowing", is_flag=True, help="A third of the rules are on datasets with other cells' files.")
+@click.option("--sudden", is_flag=True, help="The load begins while only one of the cells is in use.")
 @click.option("--without", type=click.Choice(PARTS), multiple=True, help="Leave a part out, to see what it costs.")
 @click.option("--set", "settings", type=PAIR, multiple=True, help="KEY=VALUE, for `kestrel up`.")
 @click.option("--ha", is_flag=True, help="Use the three-node catalogue.")
@@ -57,7 +58,7 @@ def _size(name, least, meaning, most=None):
 def main(
     context, search, quick, settings, ha, catalogue_cores, loads, folder, stores_folder, existing, timeline, **given
 ):
-    cells = given.pop("cells")
+    cells, sudden = given.pop("cells"), given.pop("sudden")
     shape = Shape(**(QUICK if quick else {}) | {name: value for name, value in given.items() if value is not None})
     context.obj = shape, existing, timeline
     if context.invoked_subcommand:
@@ -73,6 +74,8 @@ def main(
         own = clusters.own_cluster(sized, dict(settings), folder, stores_folder, ha, cells=cells)
         with nullcontext(Cluster(existing)) if existing else own as cluster, tempfile.TemporaryDirectory() as shared:
             run = _prepare(cluster, sized, run_file := Path(shared, "run"))
+            if sudden and cells > 1:
+                cluster.cli("restart", "steward")  # They forget the bulk load's births.
             if catalogue_cores:
                 clusters.confine_catalogue(cluster, catalogue_cores)
             return _play(cluster, run, run_file, loads or clusters.load_parts(sized), timeline)
