@@ -49,7 +49,8 @@ async def test_a_flood_of_false_reports_does_not_hold_up_anothers_real_loss(rig,
         await eventually(found, timeout=30)
 
 
-async def test_one_accounts_reports_copy_no_more_than_its_allowance(rig, audit):
+async def test_one_accounts_reports_copy_no_more_than_its_allowance(rig, audit, monkeypatch):
+    monkeypatch.setattr(verifier, "MOST_UNDELETED", 100)  # No reaper runs.
     await rig.set("verify.read_directly", "1kB")
     await rig.set("verify.reported_bytes_per_day", "5kB")
     file = await rig.upload("f", "A", os.urandom(2000))
