@@ -9,6 +9,7 @@ import pytest
 from kestrel.api import merging
 from kestrel.api.call import HUNG_UP
 from kestrel.catalogue.db.database import Database
+from kestrel.runner.pace import PATIENT
 
 CALLERS = 12
 
@@ -28,7 +29,7 @@ async def test_those_who_stay_are_written_once_and_those_who_hang_up_never(root,
 
     with closing(Database(catalogue_url)) as db:
         await db.run(lambda tx: tx.execute(f"CREATE TABLE {table} (item int)"))
-        write = merging.Merged(work, writes=True)._writer(Mock(db=db))
+        write = merging.Merged(work, writes=True)._writer(Mock(db=db, patience=PATIENT))
         answers = await asyncio.gather(*(write((*pair, None)) for pair in enumerate(calls)), return_exceptions=True)
         written = await db.read(lambda tx: tx.column(f"SELECT item FROM {table} ORDER BY 1"))
 

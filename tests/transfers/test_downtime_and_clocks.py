@@ -1,6 +1,6 @@
 import time
 from datetime import UTC, datetime, timedelta
-from unittest.mock import Mock
+from unittest.mock import MagicMock
 
 from kestrel.api.sources import Chooser
 from kestrel.catalogue.copies import lookups
@@ -18,7 +18,7 @@ async def test_a_machine_whose_clock_is_behind_offers_no_store_that_is_in_downti
     found = await rig.db.read(lambda tx: lookups.by_name(tx, [[did("f")]]))
 
     async def offered():
-        pages = Chooser(Mock(context=rig.context), None, None).pages(found[0])
+        pages = Chooser(MagicMock(context=rig.context), None, None).pages(found[0])
         return {source.store.name async for page in pages for _, sources in page for source in sources}
 
     monkeypatch.setattr(clock, "_origin", None)
