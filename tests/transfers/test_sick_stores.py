@@ -278,7 +278,10 @@ async def two_sources(start, monkeypatch):
         yield rig
 
 
-async def test_a_copy_leaves_a_source_that_crawls_and_answers_promptly(two_sources):
+async def test_a_copy_leaves_a_source_that_crawls_and_answers_promptly(two_sources, monkeypatch):
+    monkeypatch.setattr(
+        "kestrel.decisions.pacing.MEASURED", 0.1
+    )  # B's one tiny file took longer, at 100 bytes a second.
     rig = two_sources
     rig.fault("A", "slow")
     await rig.place("set", "C")

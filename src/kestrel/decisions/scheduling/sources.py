@@ -56,7 +56,8 @@ def judge(links: Links, copy: Copy, now: float) -> None:
     copy.judged_at_age, left = age, age * copy.owed / copy.done
     for source in copy.other_sources:
         rival = links.lane(source, flow, now)
-        afresh = max(links.pace(rival, now) * cost_of(size), rival.meter.time_for(size) or 0.0)
+        by_rate = rival.meter.time_for(size) if rival.meter.is_telling else None
+        afresh = max(links.pace(rival, now) * cost_of(size), by_rate or 0.0)
         # The rival may have been measured while it had both stores to itself.
         rounds = max(rival.inlet.booked.total, rival.outlet.booked.total) + flow.length / rival.window.limit
         untried = not afresh and left > BLIND_AFTER and source in flow.route.dearer
