@@ -22,12 +22,33 @@ The limit was then K = 15 to 20, or about 1,700 look-ups and 370 uploads a secon
   admitted calls crawled, their lines narrowed, and more were refused: at ten times, goodput was 10%. Prompt refusals for all would there have to cost some 7 µs, which is less than their system calls.
 - **Refusing a look-up saves little,** and it comes back. So reads wait for their 3 s.
 - **Equal widths are not equal work.** Rules were let in at three to seven times their rate at the limit, each with ten copies, and recovery took over 50 s. Their line now aims at less.
-- **Look-ups fall by half just past the limit, and we do not know all of the cause.** We guessed that the lines were too narrow. With aims of 0.4 and 1.2 s, three times K = 20 gave 870 look-ups and 251 uploads, against 817 and 339. With 0.8 and 1.5 s it gave 1,086 and 222.
+- **Look-ups fell by half just past the limit.** The cause is [below](#with-registrars). We guessed that the lines were too narrow. With aims of 0.4 and 1.2 s, three times K = 20 gave 870 look-ups and 251 uploads, against 817 and 339. With 0.8 and 1.5 s it gave 1,086 and 222.
 - With one aim at every width, the line whose calls need more turns of the loop would lose everything to the other. So the aim falls as a line widens. That is reasoning, and was not run apart.
-- Not built: refusing inside the HTTP parser, which we estimate would save a quarter of a refusal. And a front process that keeps a relayed call's place, so that it can refuse for its registrar.
+- Not built: refusing inside the HTTP parser, which we estimate would save a quarter of a refusal.
 
 A deployment of three catalogue nodes and two API machines, all on two cores, was offered K = 60 by clients with at most 6,000 jobs open. It finished 187 uploads and 776 look-ups a second, against 129 and 604 at K = 6,
 which is not known to be its peak. The primary's loss in that flood stopped answers for 10 s. No job failed, and delays were normal within 26 s of the load's fall.
+
+## With registrars
+
+One front and one registrar, at K = 48 for 20 s. These are single runs at a load of about 90, with no raised weight.
+
+| Each on top of the last | Look-ups a second | Uploads | Refusals | A refusal took |
+|---|---|---|---|---|
+| Lines as above | 283, and 12 at the end | 285 | 432 | 8.3 s |
+| Small look-ups have a line of 1,000. A relayed call keeps its place at the front, and the socket to a registrar holds more | 670 | 139 | 828 | 3.6 s |
+| A call is relayed however long it has waited. 40 refusals a turn of the loop, not 150 | 928 | 235 | 283 | 9.0 s |
+
+- **Why look-ups fell.** A look-up takes several turns of the loop however few others are inside. Refusals and handshakes made the turns long, so its line narrowed to 50, which made no turn shorter. The refusals that followed made them longer.
+- **A busy front must not write.** It did what had waited for over 2 s itself. The profile shows batches being broken up and done call by call.
+- Handshakes took a fifth to a quarter of the front's time, since slow answers make clients open more connections.
+- **Quick refusals and goodput compete** for a saturated front: the last two rows answer about as many calls in all. We chose goodput. A refusal that has waited 5 s gets a larger share, since Kestrel's client hangs up after 10. That was not run apart.
+- Rules are still let in at up to three times their rate at the limit, since no line is narrower than 50.
+- In the [published run](../docs/performance/overload.md), up to 2% of look-ups' tries were refused after 3 s. Their line has refused none since.
+- Three cells, two fronts and impatient clients, with look-ups at K = 5 and writes at 50: 491 look-ups a second of 500 due, and 108 uploads. Most tries of writes ran out before they were refused. Delays were normal 30 s later.
+
+Ordinary use was tried with two fronts and a registrar. 200 threads of Kestrel's client met no refusal in one cell or three, and four with the catalogue 100 ms away.
+That delay came from a proxy, which hides it from the kernel, so the round trip was stated to the processes by a patch. Without the patch, calls took up to a minute, and in one run of two 21 of 200 jobs failed.
 
 ## Clients that give up
 

@@ -1727,6 +1727,12 @@ MUTATIONS = {
         "",
         "unit/test_lines.py::test_a_swamped_line_refuses_at_once_but_not_a_newcomer_or_a_patient_call_and_not_for_ever",
     ),
+    "look-ups-are-refused": Mutation(
+        "api/routes/copies/lookups.py",
+        "[FileReplicas]], looks_up=True",
+        "[FileReplicas]]",
+        "api/test_heavy_calls.py::test_a_crowd_of_small_look_ups_outwaits_what_gets_other_calls_refused",
+    ),
     "busy-denies-a-change": skipping(
         "api/intake.py",
         "call.route.writes and bool(call.lined_up)",
