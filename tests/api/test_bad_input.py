@@ -1,17 +1,30 @@
 """Malformed and excessive requests get a quick refusal that names the cause."""
 
+import asyncio
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
 import psycopg
 import pytest
 
 from kestrel.api.table import Who, all_routes
-from tests.support.api import in_each_cell, locked
+from kestrel.catalogue.accounting import counting
+from kestrel.catalogue.db.database import Database
+from tests.support.api import cell_urls, in_each_cell, locked
 from tests.support.cluster import wait_until
 
 
+async def count_usage(catalogue_url):
+    """No expirer runs, and until one has counted, a sound question about usage rightly gets a 503."""
+    for url in cell_urls(catalogue_url):
+        with closing(Database(url)) as db:
+            for kind in ("store", "account"):
+                await counting.count_if_due(db, kind)
+
+
 @pytest.fixture(scope="module", autouse=True)
-def grid(root):
+def grid(root, catalogue_url):
+    asyncio.run(count_usage(catalogue_url))
     grid = '[stores.A]\nurl = "https://127.0.0.1:1/"\n[accounts.root]\nscopes = ["s"]\nquotas = { A = "1TB" }\n'
     root.ok("POST", "/v1/apply", {"grid": grid + "[accounts.mei]\n[accounts.raj]"})
     root.ok("POST", "/dids/s/d", {"type": "DATASET"})
