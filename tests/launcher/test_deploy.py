@@ -74,6 +74,16 @@ def test_deploying_again_moves_no_store_and_changes_no_secret(tmp_path):
     assert list(Plan.load(home.machine("127.0.0.30")).standins) == ["NEW"]
 
 
+def test_deploying_twice_before_the_first_start_founds_the_same_grid(tmp_path):
+    def stores():
+        plans = map(Plan.load, write(tmp_path).machines())
+        return next(plan.founding.contents.grid.stores for plan in plans if plan.founding)
+
+    first = stores()
+    assert "standin" in {entry.kind for entry in first.values()}
+    assert stores() == first
+
+
 def test_deploying_again_keeps_the_issuer_unless_another_is_stated(tmp_path):
     def issuer(*lasts, settings=""):
         machines = MACHINES.replace('["127.0.0.21", "127.0.0.22"]', str([f"127.0.0.{last}" for last in lasts]))

@@ -190,3 +190,4 @@ def _place_standins(cluster: ClusterFile, grid: GridFile, plans: dict[str, Plan]
             )
         plan = min((plans[host] for host in hosts), key=lambda each: len(each.standins))
         plan.host_standin(name, entry, cluster.ports.stores + len(plan.standins))
+        entry.kind = entry.kind or plan.standins[name].kind  # Only a new catalogue takes this grid.
