@@ -148,6 +148,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Thirty cells: bulletins, connections and spread rules](many-cells.md)
 - [Checking cells against the directory](checking-cells.md)
 - [900 million files, on separate machines](nine-hundred-million.md)
+- [Sixteen cells](sixteen-cells.md)
 - [Full batches: registrars and pooled reads](full-batches.md)
 - [A thousand stores, and separate machines](thousand-stores.md)
 - [A catalogue larger than its memory](larger-than-memory.md)
