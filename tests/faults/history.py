@@ -115,7 +115,10 @@ class History:
         self.directories = {cell for line in lines if isinstance(line, Directories) for cell in line.cells}
         self.damage = [line for line in lines if isinstance(line, Damage)]
         self.kept = [line for line in lines if isinstance(line, Kept)]
-        logged = sorted((line for line in lines if isinstance(line, StoreEvent)), key=lambda event: event.time)
+        # Only the bucket's log goes on into the closing restore. What that does is judged by `kept`.
+        restored = min((call.sent for call in self.calls["command"] if "--to" in call.about["words"]), default=NEVER)
+        logged = [line for line in lines if isinstance(line, StoreEvent) and line.time < restored]
+        logged.sort(key=lambda event: event.time)
         self.events = [event for event in logged if not isinstance(event, BareEvent)]
         self.bare_events = [event for event in logged if isinstance(event, BareEvent)]
         self.files = {

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from tests.faults.checker import judge
 from tests.faults.history import History
-from tests.faults.record import BareEvent, Call, Fault, Kept, OnDisk
+from tests.faults.record import BareEvent, Call, Fault, Kept, OnDisk, StoreEvent
 from tests.faults.schedule import MENUS, WIDE, draw
 from tests.faults.test_checker import (
     PATHS,
@@ -218,3 +218,12 @@ def test_the_cause_is_named_when_a_restored_file_is_not_listed(rows, state, caus
 def test_only_a_wide_run_draws_the_further_faults(wide):
     drawn = {(fault.kind, fault.part) for fault in draw("seed", LAYOUT, 2000, wide=wide)}
     assert drawn == {entry for group, menu in MENUS.items() for entry in menu + WIDE[group] * wide}
+
+
+@pytest.mark.parametrize(
+    ("option", "at", "judged"), [("--to", 999, True), ("--to", 1001, False), ("--cell", 1001, True)]
+)
+def test_the_stores_logs_end_only_at_the_closing_restore(option, at, judged):
+    restore = Call("restore-0", "command", {"words": ["restore", option]}, 1000, 1000.5, 200, "")
+    deletion = StoreEvent(at, "S3", "delete", STRAY_PATH, SIZE, SUM, "ok")
+    assert (deletion in History([restore, deletion]).events) == judged
