@@ -38,6 +38,24 @@ A third makes stores fail. The record has each call, each write and deletion at 
 
 It has no network partitions, no lost catalogue disks and no separate machines yet.
 
+## The runs
+
+Each had three cells unless it says otherwise, and shared a loaded machine.
+
+| Seed | Options | Files | Faults | Outcome |
+|---|---|---|---|---|
+| 1 | `--seconds 75` | 864 | 43 | Our mistakes: a store's bytes include the paths of lost tries, and a rebalance's `bytes` take no unit |
+| 2 | `--add-cell` | 1,338 | 48 | Passed. Its repeats led to [a bug](bugs/repeated-rebalance-moves-twice.md) |
+| 3 | `--cells 1 --real --power-cuts` | 1,338 | 52 | Our mistakes: a copy that saves an upload passes a pause, and the census reported none of 98 damaged replicas. Each file had a good one |
+| 4 | `--seconds 180 --spare api mover` | 2,448 | 94 | Our mistakes: a move's log line may lack a checksum, and traffic counts three copies that were written and never listed |
+| 5 | `--take-over --seconds 60` | 1,308 | 39 | Passed |
+| 6 | `--real --power-cuts` | 924 | 53 | [A pause missed new uploads](bugs/pause-misses-new-uploads.md) |
+| 7 | `--cells 1 --add-cell --seconds 60` | 1,470 | 28 | Passed |
+| 8 | `--ha --seconds 75` | 1,248 | 27 | Two spare uploads stayed |
+| 6 | As before, after the fix | 576 | 51 | The pauses held. Three spare uploads stayed |
+
+In the last two, we take it that the rule was removed before an evaluator had locked the uploads, which then wait for `upload.keep`. Runs now shorten that to 10 s.
+
 ## A second reading of the fault test's excuses
 
 The two new excuses after a lost cell follow from `backup.md`: an erasure is called off, and with cell 0 any may lapse. But they excused more than it admits.

@@ -78,7 +78,7 @@ def deletions(f):
 
 
 def pauses(f):
-    """A copy that saves an upload goes on."""
+    """A copy that saves an upload goes on, and so does one of a file that has lost a replica."""
     settling = {entry.store for entry in f.all["settles"]}
     resumed = {call.rule: call.began for call in f.all["resume"]}
     for call in f.done["pause"]:
@@ -87,7 +87,8 @@ def pauses(f):
         # A file that is older may have been in flight.
         for did in (did for did in f.members[rule.dataset] if all(start < c.since for c in f.copies[did])):
             saved = f.confirmed.get(did, inf) if any(c.store in settling for c in f.copies[did]) else 0
-            early = [c for c in f.copies[did] if c.store in rule.stores and saved < c.since < end]
+            harmed = min((c.damaged for c in f.held(did, 0, inf)), default=inf)
+            early = [c for c in f.copies[did] if c.store in rule.stores and saved < c.since < min(end, harmed)]
             yield "A paused rule begins no copy", not early, (early, rule)
 
 

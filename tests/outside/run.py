@@ -13,6 +13,7 @@ from tests.outside.users import LIMIT, POOL, STORES, Users, path_in
 from tests.support.cluster import Cluster, wait_until
 
 SETTINGS = {"processes.api": 2, "processes.registrar": 1, "deletion.token_life": "5s", "upload.guard_stores": "P1"}
+SETTINGS |= {"upload.keep": "10s"}  # A rule may go before it has locked an upload.
 ACCOUNTS = f"""
 accounts.ann = {{ scopes = ["ann"], quotas = {{ "*" = "1TB" }} }}
 accounts.tight.quotas = {{ "*" = "{LIMIT}B" }}

@@ -9,10 +9,11 @@ from tests.support.api import Http
 from tests.support.cluster import wait_until
 from tests.transfers.test_links import Site
 
-TRIOS = "FILL", "BOX", "SHARED", "STAY", "PAUSE", "ACT", "AGAIN", "LOST"
+TRIOS = "FILL", "BOX", "SHARED", "STAY", "PAUSE", "ACT", "AGAIN", "LOST", "SAVE"
 GRID = (
     "".join(f'[stores.{name}{n}]\ncapacity = "100kB"\n' for name in TRIOS for n in (1, 2, 3))
     + '[stores.HOME]\n[stores.TAPE]\ntype = "tape"\n[stores.TINY]\ncapacity = "1kB"\n'
+    + '[stores.UNSYNCED]\nsettling = "1h"\n[settings]\nupload.guard_stores = "HOME"\n'
     + '[accounts.root]\nscopes = ["root"]\nquotas = { "*" = "1TB" }\n'
     + '[accounts.ada]\npassword = "ada-secret"\nquotas = { "STAY1|STAY2" = "3kB", "BOX1|BOX2" = "12kB" }\n'
 )
@@ -158,6 +159,23 @@ def test_a_paused_rule_copies_nothing_until_it_is_resumed(site):
     assert "The rule is paused" in site.cli("rule", "explain", rule).stdout
     site.cli("rule", "resume", rule)
     site.meet(rule)
+
+
+def test_a_paused_rule_makes_only_the_copy_that_saves_an_upload(site, tmp_path):
+    site.client.post("/dids/root/fresh", {"type": "DATASET"})
+    with site.held("mover"):
+        site.cli("rule", "pause", rule := site.ask("fresh", "SAVE1|SAVE2|SAVE3", copies=3))
+    (path := tmp_path / "fresh.0").write_text("Some bytes.")
+    assert not site.client.upload(path, to="UNSYNCED", dataset="root:fresh").failed
+    wait_until(lambda: not site.sql("SELECT FROM tasks WHERE job = 'copy' AND urgency = 0"), 120)
+    assert sum(len(site.store_files(f"SAVE{n}")) for n in (1, 2, 3)) <= 1  # A guard copy may have been quicker.
+    site.cli("rule", "resume", rule)
+    site.meet(rule)
+    with site.held("mover"):
+        site.cli("rule", "pause", rule)
+    bad = {"scope": "root", "name": "fresh.0", "rse": "SAVE1"}
+    site.client.post("/replicas/bad", {"replicas": [bad], "reason": "A repair goes on."})
+    wait_until(lambda: site.sources("SAVE1").total() == 2, 120)
 
 
 def test_activities_show_their_weights_pauses_and_shares(site):

@@ -40,6 +40,17 @@ def needs_new_copy(file: File) -> bool:
     return bool(file.settling) and not file.available
 
 
+def cannot_wait(file: File, store: int, grid: Grid) -> bool:
+    """Whether a copy that was queued as a repair still is one, and so passes a pause. One copy saves an upload."""
+    if needs_new_copy(file):
+        begun = {one.store for one in file.replicas if one.state is ReplicaState.COPYING}
+        able = {id_ for id_ in (store, *begun) for one in file.settling if _can_save(file, one, grid.stores[id_], grid)}
+        return able == {store}
+    if any(one.state is ReplicaState.BAD and one.store not in file.holders for one in file.replicas):
+        return True
+    return len(file.holders) < 2 or not grid.dead.isdisjoint({*file.holders, *(lock.store for lock in file.locks)})
+
+
 def forget_losses(file: File) -> None:
     """Once a store has shown its bytes. See `uploading.never_seen`."""
     for replica in file.replicas:

@@ -40,6 +40,7 @@ class Request(NamedTuple):
     back_at: datetime | None = None  # When that source was last seen to end an outage.
     # Why it should wait for a better source, if it should. It is told the stops to which the file is being sent.
     hold_back: Callable[[File, Collection[Lock]], Later | None] | None = None
+    paused: bool = False  # Its rule or its activity is.
 
 
 class Transfer(NamedTuple):
@@ -179,6 +180,9 @@ def _begin(
     for replica in file.at(ticket.store, ReplicaState.COPYING):
         return Transfer(file, replica, orphaned=True)
     if not (queue := _queue_of(file, ticket, ways)):
+        return None
+    if request.paused and queue.urgency is Urgency.REPAIR and not saving.cannot_wait(file, ticket.store, tx.grid):
+        requeued[queue._replace(urgency=Urgency.BULK)][file.id] = file.bytes
         return None
     link = tx.grid.network[request.source, ticket.store]
     failing = ticket.attempts >= STUCK_AFTER and ticket.blamed != ticket.store

@@ -45,7 +45,8 @@ class Writer:
 
     def begin(self, copy: Copy) -> asyncio.Future[Transfer | NoRoom | Capped | None]:
         source, hold_back = copy.lane.source, partial(self._hold_back, copy, time.monotonic())
-        request = Request(copy.task.ticket, copy.file, source, self._backlog.back_at.get(source), hold_back)
+        paused = bool((rule := copy.task.flow.standing) and rule.paused)
+        request = Request(copy.task.ticket, copy.file, source, self._backlog.back_at.get(source), hold_back, paused)
         answer = (self._heavy if copy.heavy else self._light)(request)
         return cast("asyncio.Future[Transfer | NoRoom | Capped | None]", answer)
 
