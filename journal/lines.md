@@ -65,4 +65,6 @@ That delay came from a proxy, which hides it from the kernel, so the round trip 
 | Half of the later calls are refused too, not kept | 170 | |
 
 On a quiet machine, the kept version answered about 700 a second in each of three runs, with some 1,200 tries a second still timing out. Without the 50 refusals, two runs of three fell to 260, and one recovered wholly in 16 s.
+Denying handshakes all idle time let five hang-ups a second hold an idle process to 50 new connections a second. They now go on while it uses under half a core.
+One run of each, at loads of about 50 and 120, answered 260 to 550 a second before and 80 to 560 after.
 So [the bug](bugs/KH9-impatient-clients-after-long-pause.md) is milder, and open.

@@ -25,7 +25,8 @@ BACKLOG = 4096
 _IDLE_TURN = 0.0001  # Seconds. A turn of the loop that is this short had next to nothing to do.
 _LONGEST_GAP = 0.02  # Between handshakes on average, however busy the loop is.
 _MOST_OWED = 50  # Handshakes that one turn makes up for.
-_HANG_UPS, _SPARING_FOR = 5, 3.0  # After so many within a second, handshakes get no idle time for so many seconds.
+_HANG_UPS, _SPARING_FOR = 5, 3.0  # After so many within a second, handshakes are spared for so many seconds.
+_SPARED_GAP, _SPARED_LOAD = 0.002, 0.5  # They then leave such gaps, and take the process to only this share of a core.
 _PROVEN_AFTER = 0.2  # Seconds. A newer one may be for a try that has all but run out, so it is the second choice.
 _OLDEST_EVERY = 3  # Turns of one address.
 _EXHAUSTED = (errno.EMFILE, errno.ENFILE, errno.ENOBUFS, errno.ENOMEM)
@@ -85,7 +86,7 @@ class Listener:
         self._waiting = _Backlog()
         self._greetings: set[asyncio.Task[None]] = set()
         self._next_turn: asyncio.Handle | None = None
-        self._turned_at = self._greeted_at = self._sparing_until = 0.0
+        self._turned_at = self._greeted_at = self._sparing_until = self._cpu_at_greeting = 0.0
         self._hang_ups = deque([-math.inf] * _HANG_UPS, maxlen=_HANG_UPS)
         found = socket.getaddrinfo(host or None, port, type=socket.SOCK_STREAM, flags=socket.AI_PASSIVE)
         self._sockets = [
@@ -136,12 +137,16 @@ class Listener:
     def _take_turn(self) -> None:
         now = time.monotonic()
         owed = min(int((now - self._greeted_at) / _LONGEST_GAP), _MOST_OWED)
-        sparing = now < self._sparing_until
-        for _ in range(owed or (now - self._turned_at < _IDLE_TURN and not sparing)):
-            self._greeted_at = now
+        if sparing := now < self._sparing_until:
+            gap = now - self._greeted_at
+            idle = gap >= _SPARED_GAP and time.thread_time() - self._cpu_at_greeting < _SPARED_LOAD * gap
+        else:
+            idle = now - self._turned_at < _IDLE_TURN
+        for _ in range(owed or idle):
+            self._greeted_at, self._cpu_at_greeting = now, time.thread_time()
             self._greet_next()
         self._turned_at = now
-        rest = _LONGEST_GAP + 0.001 if sparing else 0  # A timer may be a millisecond early.
+        rest = _SPARED_GAP if sparing else 0
         self._next_turn = self._loop.call_later(rest, self._take_turn) if self._waiting.size else None
 
     def _greet_next(self) -> None:
