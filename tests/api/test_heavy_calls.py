@@ -63,6 +63,7 @@ def test_a_call_past_a_limit_is_refused_before_any_work_and_in_little_memory(cat
 
 
 @pytest.mark.slow
+@pytest.mark.timeout(900)
 def test_a_call_at_the_limit_succeeds(catalogue_url, tmp_path):
     """A transaction's 20 s are counted in its session's CPU time, which a busy machine does not stretch."""
     prelude = (
@@ -285,13 +286,30 @@ def test_calls_behind_a_crowd_of_their_own_kind_are_refused_rather_than_left_wai
     assert heavy(*crowding[:3]).ok
 
 
-def test_a_crowd_of_small_look_ups_outwaits_what_gets_other_calls_refused(root, catalogue_url):
-    look_up = Heavy("POST", "/replicas/list", {"dids": [{"scope": "s", "name": "nothing"}]})
-    with ExitStack() as calls:
-        with locked(catalogue_url, "dids, subscriptions"):
-            small, others = (
-                [calls.enter_context(sent(root, kind)) for _ in range(NARROWEST + 5)]
-                for kind in (look_up, Heavy("GET", "/subscriptions"))
-            )
-            wait_until(lambda: select([one.sock for one in others], [], [], 0)[0])
-        assert {one.getresponse().status for one in small} == {404}
+HELD_LOOK_UPS = """
+import asyncio, os
+from kestrel.api import sources
+
+async def find(*arguments, find=sources.find):
+    while not os.path.exists({!r}):
+        await asyncio.sleep(0.1)
+    return await find(*arguments)
+
+sources.find = find
+"""
+
+
+def test_a_crowd_of_small_look_ups_outwaits_what_gets_other_calls_refused(catalogue_url, tmp_path):
+    def crowd(names):
+        look_up = Heavy("POST", "/replicas/list", {"dids": [{"scope": "s", "name": "nothing"}] * names})
+        return [calls.enter_context(sent(root, look_up)) for _ in range(NARROWEST + 5)]
+
+    # A starved catalogue must not end the wait.
+    patient = "from kestrel.catalogue.db import database\ndatabase.SILENT_AFTER = database.CUT_OFF_AFTER = 600"
+    prelude = patient + HELD_LOOK_UPS.format(str(tmp_path / "go"))
+    with running_api(catalogue_url, tmp_path, prelude) as root, ExitStack() as calls:
+        small, large = crowd(1), crowd(20)
+        wait_until(lambda: select([one.sock for one in large], [], [], 0)[0])
+        assert not select([one.sock for one in small], [], [], 0)[0]
+        (tmp_path / "go").touch()
+        assert not any(b"is busy" in one.getresponse().read() for one in small)

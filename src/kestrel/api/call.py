@@ -172,6 +172,8 @@ class Call:
 
     async def everywhere(self, work: Work[T]) -> list[T]:
         """What the work reads in each cell, in their order."""
+        for cell in self.grid.cells:  # First, or a refusal would wait for the work in the other cells.
+            await self.line_up(cell)
         return list((await self.context.db.everywhere(lambda db: db.read(work))).values())
 
     async def write(self, work: Work[T], *, at: int = 0, long: bool = False, try_last: bool = False) -> T:
