@@ -53,8 +53,9 @@ Each had three cells unless it says otherwise, and shared a loaded machine.
 | 7 | `--cells 1 --add-cell --seconds 60` | 1,470 | 28 | Passed |
 | 8 | `--ha --seconds 75` | 1,248 | 27 | Two spare uploads stayed |
 | 6 | As before, after the fix | 576 | 51 | The pauses held. Three spare uploads stayed |
+| 10 | `--seconds 30` | 252 | 19 | Passed |
 
-In the last two, we take it that the rule was removed before an evaluator had locked the uploads, which then wait for `upload.keep`. Runs now shorten that to 10 s.
+Those spare uploads were made, and their rule removed, while their cell's evaluator was away. One that was never locked waits for `upload.keep`, so runs now shorten that to 10 s.
 
 ## A second reading of the fault test's excuses
 
