@@ -94,6 +94,8 @@ class NodeReport(NamedTuple):
     position: int = 0  # The end of the WAL on its disk.
     unfed: int = 0  # The reports in a row in which that has not moved, although the asker had more.
     reaches_successor: bool = False  # Its watchdog reaches the synchronous standby, so its server could follow that.
+    newcomers: Collection[str] = ()  # Callers that have only just connected, and may still be connecting elsewhere.
+    shut: bool = False  # A restore keeps all callers out.
 
 
 class Relay:
@@ -137,8 +139,9 @@ def count_unfed(before: NodeReport | None, position: int, own: NodeReport | None
 
 def flaw_of_primary(own: NodeReport, successor: NodeReport, spare: NodeReport | None) -> str | None:
     """What a failover would mend. Since the successor must be better, the lead cannot pass back and forth."""
-    here, there = (Counter(caller.partition("@")[0] for caller in each.callers) for each in (own, successor))
-    if here <= there and (roles := [role for role in sorted(there) if 2 * here[role] <= there[role]]):
+    expected = [each for each in successor.callers if each in own.callers or each not in successor.newcomers]
+    here, there = (Counter(caller.partition("@")[0] for caller in each) for each in (own.callers, expected))
+    if not own.shut and here <= there and (roles := [role for role in sorted(there) if 2 * here[role] <= there[role]]):
         return f"half or more of the machines that run the {roles[0]} reach its standby, but not it"
     if not spare:
         return None

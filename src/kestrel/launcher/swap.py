@@ -12,6 +12,8 @@ from kestrel.launcher.postgres import connected, quoted
 from kestrel.model.errors import ServiceUnavailable
 
 _FREEZE_LIMIT = "SET idle_in_transaction_session_timeout = '8s'"  # A frozen restore must not hold the cluster up.
+DOORKEEPER = "restore, swapping"  # By this name a primary's watchdog knows why no process reaches it.
+_BEGIN = f"{_FREEZE_LIMIT}; BEGIN; SET LOCAL application_name = '{DOORKEEPER}'"
 _PATIENCE = 2.0  # For transactions that are under way. Longer ones are ended, as the swap would end them anyway.
 _END_BLOCKERS = "SELECT pg_terminate_backend(pid) FROM unnest(pg_blocking_pids($1)) pid"
 _DOOR_SHUT = """SELECT EXISTS (SELECT FROM pg_locks WHERE pid = $1 AND granted AND mode = 'AccessExclusiveLock'
@@ -42,7 +44,7 @@ async def swapping(
     async with connected(admin_url) as admin:
         if not (old := await admin.fetchval("SELECT oid FROM pg_database WHERE datname = $1", live)):
             yield  # It has been dropped. If one is made meanwhile, the renaming fails.
-            await admin.execute("; ".join([_FREEZE_LIMIT, "BEGIN", *renames[1:]]))
+            await admin.execute("; ".join([_BEGIN, *renames[1:]]))
             await _commit(admin, record)
             return
     async with connected(live_url) as seal, connected(admin_url) as admin, connected(admin_url) as usher:
@@ -50,7 +52,7 @@ async def swapping(
         async with _kept_alive(seal):
             yield
         # Renaming keeps new sessions out, and waits for the old ones to end. The seal must be the last of them.
-        renaming = asyncio.ensure_future(admin.execute("; ".join([_FREEZE_LIMIT, "BEGIN", *renames])))
+        renaming = asyncio.ensure_future(admin.execute("; ".join([_BEGIN, *renames])))
         try:
             while not renaming.done() and (
                 not await usher.fetchval(_DOOR_SHUT, admin.get_server_pid(), old)

@@ -10,6 +10,7 @@ import asyncpg
 
 from kestrel.decisions.fitness import NodeReport, count_unfed
 from kestrel.launcher.ha.node import Address, Node
+from kestrel.launcher.swap import DOORKEEPER
 from kestrel.model.node import ALL_ROLES
 
 SAMPLES = 40  # Of a round trip. The least counts, since load only adds to it.
@@ -29,6 +30,9 @@ _REPORT = f"""SELECT coalesce(bool_or(application_name LIKE '{_NAME}{_QUICK}%'),
     coalesce(bool_or(application_name LIKE '{_NAME}%{_VOUCHES}%'), false),
     coalesce(bool_or(application_name LIKE '{_NAME}%{_FOLLOWS}%'), false),
     coalesce(CASE WHEN pg_is_in_recovery() THEN pg_last_wal_receive_lsn() ELSE pg_current_wal_flush_lsn() END, '0/0'),
+    coalesce(array_agg(DISTINCT application_name)
+        FILTER (WHERE backend_start NOT BETWEEN now() - interval '5 s' AND clock_timestamp()), '{{}}'),
+    coalesce(bool_or(application_name = '{DOORKEEPER}'), false),
     set_config('application_name', $2, false)
     FROM pg_stat_activity"""
 
@@ -65,6 +69,7 @@ class NodeReports:
         began = time.monotonic()
         [row] = await connection.fetch(_REPORT, ALL_ROLES, name, timeout=_PATIENCE)
         self.round_trips[address.name].append(time.monotonic() - began)
-        quick, replicating, now, callers, room, vouches, follows, position, _ = row
+        quick, replicating, now, callers, room, vouches, follows, position, settled, shut, _ = row
         unfed = count_unfed(self.latest.get(address.name), position, own)
-        return NodeReport(quick, replicating, now - time.time(), callers, room, vouches, position, unfed, follows)
+        ahead, newcomers = now - time.time(), set(callers) - set(settled)
+        return NodeReport(quick, replicating, ahead, callers, room, vouches, position, unfed, follows, newcomers, shut)
