@@ -23,6 +23,7 @@ from tests.faults.layout import all_hosts, daemons_of, nodes_of, on_network
 from tests.faults.record import Directories, Recorder
 from tests.faults.schedule import CELL_CUTS, CUTS, LOST_CELL_SECONDS, OVERLOAD, POWER, SICK_CUTS, SICK_DISKS, SPLITS
 from tests.faults.terms import BUCKET, DRAINED
+from tests.support.nodes import STEADY_ROLES
 
 
 class FaultsLeftOut(UserWarning):
@@ -95,6 +96,7 @@ def run_here(
     home = Directory(folder / "home")
     restores = wide and not timed and "restore" not in without and lost_cell is None
     settings = ({"backup.to": folder / "backup"} if restores or lost_cell is not None else {}) | (settings or {})
+    settings = (STEADY_ROLES if lost_site else {}) | settings  # Three machines must agree on who survives.
     cluster_file, s3 = write_cluster_file(folder, layout, settings, ports, timed=timed), not (timed or "s3" in without)
     s3_at = layout["stores"][0], *free_ports(1)
     with (folder / "grid.toml").open("a") as grid:

@@ -19,7 +19,7 @@ from kestrel.launcher.ha.node import NODE_NAMES
 from tests.launcher.test_after_restore import upload
 from tests.launcher.test_deploy import some_ports, write
 from tests.support.cluster import Cluster, wait_until
-from tests.support.nodes import Nodes
+from tests.support.nodes import STEADY_ROLES, Nodes
 from tests.support.traffic import GRID
 
 MACHINES = """
@@ -256,7 +256,7 @@ def test_the_machine_that_took_over_can_be_replaced_and_another_take_over(site, 
 
 @pytest.mark.slow
 def test_one_cell_of_several_is_taken_over(start_cluster):
-    cluster = start_cluster(grid=GRID, ha=True, cells=2)
+    cluster = start_cluster(STEADY_ROLES, grid=GRID, ha=True, cells=2)
     [survivor] = [row["name"] for row in cluster.processes("catalogue") if row["primary"] and row["cell"]]
     cluster.sql("CREATE TABLE acknowledged ()", cell=1)
     others = {f"cell1-{name}" for name in NODE_NAMES} - {survivor}
@@ -272,7 +272,7 @@ def test_one_cell_of_several_is_taken_over(start_cluster):
 @pytest.mark.slow
 def test_all_cells_are_taken_over_one_by_one_from_nodes_that_are_behind(start_cluster, tmp_path):
     """Only cell 2's survivor has the last writes."""
-    cluster = start_cluster(grid=GRID + ADA, ha=True, cells=3)
+    cluster = start_cluster(STEADY_ROLES, grid=GRID + ADA, ha=True, cells=3)
     upload(cluster.client, tmp_path, "demo:set", *(f"early-{number}" for number in range(12)))
     cluster.client.post("/v1/erasures/demo/set")
     third = "SELECT application_name AS name FROM pg_stat_replication WHERE sync_state = %s AND flush_lsn >= %s"
