@@ -26,8 +26,9 @@ The runs were made one after another, not alternately. In the last, a standby st
 - We had expected the trial to lose nothing in a plain failover. Its logs were not kept, so the cause of the 257 is unknown. One suspect is the hook that keeps a standby past the fork from confirming,
   which the patch removes. So this shows that the mode cannot simply be switched on, not that no quorum could be safe.
 
-**A silent primary costs no less, and its median rose by 0.7 s.** A new primary now names its standby before it commits, which took 0.2 s in the one log that we read. The rest may be the machine's load.
-The worst had an election in etcd. Of each, 3 s are `catalogue.failover_after`, which we left: a false alarm there costs a rewind.
+**A silent primary costs the same.** The table suggests 0.7 s more, and a new primary does now name its standby before it commits, which took 0.2 s in the one log that we read.
+So commits `040cc91d` and `79d1bea8` ran that fault side by side, 12 times each, at a load of about 100. The old had a median of 4.3 s and a worst of 5.5, the new 4.2 and 5.3. That is too few to show 0.2 s.
+Of each, 3 s are `catalogue.failover_after`, which we left: a false alarm there costs a rewind.
 
 ## Why it is safe
 
@@ -70,6 +71,8 @@ Their gains were not measured apart.
 
 A standby is silent only while it stands still and the other has more, so a slow primary blames neither. It gets 0.3 s, or 1.5 times the second longest stall that it came out of in the last five minutes.
 The name does not return by itself, unless [the roles belong elsewhere](distance.md). So a standby that often stalls is replaced later, at worst after PostgreSQL's 5 s.
+
+Under four writers, whichever standby was synchronous was stalled for 0.4 to 0.7 s, 30 times in a row. The first four stalls moved the name, and none after them did.
 
 Three runs in network namespaces put first the synchronous standby and then both 100 ms away, under four writers, for 80 to 150 s. The name moved once in each, after 41 to 45 s.
 In the two that we looked into, that was the roles' move to the node that had been nearer. Then the standby's cable was pulled:
