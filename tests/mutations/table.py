@@ -1001,6 +1001,18 @@ MUTATIONS = {
         'NOBODY = "*"',
         "launcher/test_failover.py::test_a_spare_that_is_past_the_fork_confirms_nothing",
     ),
+    "survivor-trusts-its-stale-member": Mutation(
+        "launcher/ha/last_contact.py",
+        'each.revisions.get("sync", 0)',
+        "0",
+        "launcher/test_last_contact.py::test_the_later_word_counts_of_its_watchdog_and_its_own_etcd_member",
+    ),
+    "paused-survivor-is-complete": Mutation(
+        "launcher/take_over.py",
+        "elif contact.paused:",
+        "elif False:",
+        "launcher/test_last_contact.py::test_a_standby_that_stood_still_while_it_was_replaced_is_not_called_complete",
+    ),
     "stranger-confirms": Mutation(
         "launcher/ha/naming.py",
         "a.application_name IN {NODE_NAMES} AND ",

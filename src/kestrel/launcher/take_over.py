@@ -65,6 +65,8 @@ def examine(group: Group, node: Node, backups: Path | None, *, ran_on: bool) -> 
         doubt = f"it was neither the primary nor the synchronous standby {when}"
     elif not data_folder.holds_wal(node.data, contact.mark):
         doubt = "its disk lacks writes that it once held"
+    elif contact.paused:
+        doubt = f"it was {contact.role} {when}, but then stood still for long enough to be replaced"
     elif ran_on:
         doubt = f"it was {contact.role} {when}, but they may have worked on without it"
     else:

@@ -38,16 +38,17 @@ _FAILED_STARTS = 6  # In a row, some seconds apart.
 _LOOKS_WITHOUT_SERVER = 30  # While Patroni tries to start one.
 
 
-async def watch(node: Node, silence: timedelta, role: str, api_urls: list[str]) -> None:
+async def watch(node: Node, silence: timedelta, standby_silence: timedelta, role: str, api_urls: list[str]) -> None:
     if not eras.is_whole(node):
         return await eras.keep_learning(node)
+    patience = last_contact.Patience(silence.total_seconds(), standby_silence.total_seconds())
     async with node.session() as session:
         watchdog = _Watchdog(node, session)
         stepping_out = SteppingOut(node, silence, Consensus(session, node.others), lambda: watchdog.view)
         await asyncio.gather(
             eras.keep_learning(node),
             watchdog.follow_etcd(),
-            watchdog.contact.run(stepping_out.reports.latest),
+            watchdog.contact.run(stepping_out.reports.latest, patience),
             watchdog.speak_for_disk(),
             watchdog.depose_silent_primary(silence),
             watchdog.rescue_stranded_standby(),
