@@ -7,7 +7,7 @@ from datetime import timedelta
 
 import pytest
 
-from kestrel.catalogue.lifecycle import replicas
+from kestrel.catalogue.lifecycle import replicas, reports
 from kestrel.daemons import evaluator, mover, reaper, verifier
 from kestrel.model.files import ReplicaState
 from kestrel.model.tasks import Later
@@ -15,7 +15,7 @@ from kestrel.standin.faults import set_fault
 from kestrel.standin.log import read_log
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.verification import scratch
-from tests.support.rig import eventually
+from tests.support.rig import did, eventually
 from tests.support.trust import Doubts
 
 LARGE = os.urandom(3000)
@@ -153,6 +153,21 @@ async def test_readings_at_a_hung_store_are_bounded_and_hold_up_no_others(rig, d
     assert not hung.done()
     hung.cancel()
     await asyncio.wait([hung])
+
+
+async def test_a_copy_that_must_stay_keeps_no_other_of_its_task_from_being_read(rig, doubts, monkeypatch):
+    """A task's files begin together, and in the same order at each try."""
+    monkeypatch.setattr(scratch, "BYTES_IN_HAND", len(LARGE))
+    for name in "fg":
+        for store in "AB":
+            await rig.upload(name, store, LARGE)
+        await rig.add_rule(name, "B")
+    await rig.add_rule("f", "C", source_expression="A")
+    await rig.evaluate()
+    await doubts.db.run(lambda tx: reports.release(tx, [reports.Report(did(name), "A", rig.author) for name in "fg"]))
+    async with rig.running(reaper):
+        await rig.until_on_disk("g", "B")
+    assert set(rig.on_disk("f")) == {"A", "B"}
 
 
 async def test_two_tasks_for_one_replica_make_one_copy(rig, doubts):
