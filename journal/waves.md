@@ -89,7 +89,7 @@ In that last run, and in an earlier one at K = 140, daemons fell behind with CPU
 so an origin now gets another connection for each 250 answers. No quiet run has tested that. For large files, a store's slots for copies within it, and the 400 files that a reaper may have in hand there, are the next suspects.
 ## Fault runs
 Two runs of `--seed 35 --seconds 60`. The first ran at a lowered priority on a machine with a load near 200, and made only 67 uploads. It breached "Writes go on once a fault is over": none was taken for a minute,
-while some reads were answered. We suspect the starvation, and did not prove it. The second, of later code at the usual priority, made 3,523 uploads and breached nothing.
+while some reads were answered. [The test's own clients were starved](bugs/writes-stall-on-a-starved-machine.md). The second, of later code at the usual priority, made 3,523 uploads and breached nothing.
 
 ## What it costs
 - Under pressure a small rule takes about half a second longer, an upload 0.2 s, and a spare copy stays a second longer.

@@ -2,6 +2,19 @@
 
 [The last round](../../docs/performance/faults.md) supersedes these. The newest come first.
 
+## Runs in which writes stalled
+
+These shared 32 cores with other work. [The trace](../bugs/writes-stall-on-a-starved-machine.md) has the causes. Seed 3404 [had failed the same check](#on-three-replicated-cells) before.
+
+| Seed | Run | Longest time with no write | Result |
+|---|---|---|---|
+| 35 | 60 s, at a lowered priority and a load near 200 | 61 s | **Failed** "Writes go on once a fault is over" |
+| 3602 | Faults of the catalogue only | 48 s | **Failed** the same |
+| 3603 | `--seconds 360 --without services --without stores` | 37 s, over a blackout | **Failed** the same, and its restore failed |
+| 3603 | The same at `79d1bea8`, which adds 8 floods. The load was 90 to 135 | 23 s, over a blackout | No breach. 15 of 188,497 calls were never answered |
+
+The last run had no fix for these stalls, so its pass shows none.
+
 ## With a lost cell, strictly judged
 
 Three replicated cells in namespaces, under [the tighter check](../restoring-cells.md#what-the-fault-test-excuses). Two runs at a time mostly shared 7 or 15 cores with other work, at a load of 100 to 230.

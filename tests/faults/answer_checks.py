@@ -3,6 +3,7 @@
 from bisect import bisect
 from collections import defaultdict
 from itertools import pairwise
+from statistics import median
 
 from tests.faults.bystanders import other_cells_work_on
 from tests.faults.lost_cell import Loss
@@ -53,7 +54,14 @@ def writes_go_on(h):
             and not any(began <= second < over for began, over in faults)
         ]
         complaint = len(overdue) > OUTAGE_SECONDS and f"None from {start} to {end}, of which {len(overdue)} s were calm"
-        yield "Writes go on once a fault is over", complaint
+        yield "Writes go on once a fault is over", complaint and complaint + _length_of_tries(writes, start, end)
+
+
+def _length_of_tries(calls, start, end):
+    """No server can make a try outlast its limit. If they did, the client itself was short of CPU."""
+    given_up = (call for call in calls if call.failed_tries and start < call.given_up <= end)
+    lengths = [(call.given_up - call.sent) / len(call.failed_tries) for call in given_up]
+    return f". Tries that may take {TRY_SECONDS} s began {median(lengths):.1f} s apart" if lengths else ""
 
 
 def late_tries_are_refused(h):
