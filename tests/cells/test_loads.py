@@ -120,3 +120,23 @@ async def test_processes_that_miss_parts_come_to_the_gate_singly_and_send_each_o
     monkeypatch.setattr(following, "_follow_own", lambda *pair: followed.append(pair[1].grid.cell) or follow(*pair))
     await asyncio.gather(*(home.run(partial(spread_uploads._spread_once, id_=id_, cell=cell)) for cell in new))
     assert company[0] == 1 and sorted(followed) == sorted({*new})
+
+
+async def test_only_one_process_takes_over_from_a_spreader_that_gives_up(world, report, monkeypatch):
+    listed, behind = spreading._list, []
+    waiting = """SELECT mode FROM pg_locks JOIN pg_database d ON d.oid = database
+        WHERE NOT granted AND datname = current_database()"""
+
+    async def once_all_wait(tx, ids, cell):
+        if ids and len(behind) < 2:
+            while len(modes := await tx.column(waiting)) < 3 - len(behind):
+                await asyncio.sleep(0.01)
+            behind.append(set(modes))
+            raise LookupError
+        return await listed(tx, ids, cell)
+
+    monkeypatch.setattr(spreading, "_list", once_all_wait)
+    work = partial(spread_uploads._spread_once, id_=world.ids["d"], cell=2)
+    ends = await asyncio.gather(*(world.db.cell(1).run(work) for _ in range(4)), return_exceptions=True)
+    assert behind == [{"ShareLock"}] * 2 and ends.count(None) == 2
+    assert await world.db.cell(1).run(lambda tx: tx.column(spreading.LACKING, [world.ids["d"]], 2)) == []

@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import count
 from weakref import WeakValueDictionary
 
 from kestrel.catalogue.db.database import Database
@@ -80,11 +81,18 @@ async def _give_part(db: Database, id_: int, cell: int) -> None:
 
 
 async def _spread_once(tx: Tx, id_: int, cell: int) -> None:
-    """Other processes wait for the first and find the part made. Else each would hold up the dataset in its turn."""
-    if not await tx.try_lock(Gate.SPREADING, key := hash((id_, cell)) & 0x7FFFFFFF):
-        await tx.lock(Gate.SPREADING, [key], shared=True)
-    if await tx.column(spreading.LACKING, [id_], cell):  # At the list's gate, a queue would give up one by one.
-        await tx.lock(Gate.SPREADING, [id_])
+    """Other processes wait for the first and find the part made. Else each would hold up the dataset in its turn.
+
+    If the first gives up, one of them takes over. That needs a new key, since they all share the last one.
+    """
+    for succession in count():
+        if not (first := await tx.try_lock(Gate.SPREADING, key := hash((id_, cell, succession)) & 0x7FFFFFFF)):
+            await tx.lock(Gate.SPREADING, [key], shared=True)
+        if not await tx.column(spreading.LACKING, [id_], cell):
+            break
+        if first:  # At the list's gate, a queue would give up one by one.
+            await tx.lock(Gate.SPREADING, [id_])
+            break
     await spreading.spread(tx, [id_], cell)
 
 
