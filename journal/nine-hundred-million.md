@@ -52,6 +52,8 @@ One cell's p99 was 33 ms in one run and 97 in another with a sixth more load, on
 | The same | 164 uploads "promised, and not there" | All at that store. Kestrel had sealed them by a PUT, which the judge did not count as a replica. Each was on the disk with the right MD5, and written at least 0.3 s before its promise. The judge is mended |
 
 ## Not understood
+[Later runs](sixteen-cells.md#the-leads) explain the first of these, and part of the second.
+
 - In the run at K = 300, uploads were sealed by copies and not by moves, which is much dearer. The verifier logged no failed trial, and we had given up the machines before we could read what the trials had concluded.
 - The large runs began with up to half a minute of slow calls, perhaps as all processes connected to all cells. In the five-minute run, a rule or a repair that the load lost sight of then counts as unfinished for good. We did not check that all 5,476 unfinished copies were those or young ones.
 
