@@ -116,6 +116,15 @@ def test_a_cells_connections_do_not_grow_with_the_cluster(machine):
     assert [plan.sizing_of(cell).connections for cell in (0, 1, 59)] == [891, 391, 891]
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="too-few-connections-for-many-api-processes")
+def test_a_cell_allows_the_connections_that_128_api_processes_were_seen_to_use(machine):
+    machine(8)
+    servers = [Single(port=5000 + cell, password="") for cell in range(17)]
+    plan = Plan(api_urls=[], api_port=1, catalogue=servers[0], cells=servers[1:], roles=[])
+    plan.processes_elsewhere, plan.daemons_per_cell = 128 + 9, 9
+    assert plan.sizing_of(1).connections >= 577
+
+
 def test_up_starts_the_processes_that_fit(start_cluster):
     cluster = start_cluster({"machine.cores": 5}, grid="[stores.A]")
     assert (len(cluster.processes("api")), len(cluster.processes("expirer"))) == (2, cluster.cells)
