@@ -52,7 +52,7 @@ In that run, renewals of shares also waited 20 ms on average for the rows that t
 
 ## Figures
 
-**The goal is missed.** [The last runs](../docs/performance/scale.md#cells) show 1.4 times the K of one cell, and only if the look-ups' condition is set aside, which no run met.
+**The goal was missed.** The last runs, of `8b3b1fde`, showed 1.4 times the K of one cell (24 against 17), and only if the look-ups' condition is set aside, which no run met.
 
 | Step | Five cells, quiet | Births: the busiest cell's share | Failed calls | Cell 0's cores |
 |---|---|---|---|---|
@@ -71,3 +71,5 @@ But the machine was full in the second run, which fills batches by itself, so th
 What limits it now is not the load's balance, nor crossings, but the number of transactions. At K = 24 each cell has K = 6 and a quarter of the big rule's copies,
 and still runs 1,200 a second. Look-ups, polls of rules, new rules and the readings of quota all reach it from every API process. Relaying the last three is the next thing to try.
 The last runs' VM also waited for its host, by up to 45 CPU seconds a run, and the run at K = 36 did so more than that at 52.
+
+[Full batches](full-batches.md) has what was built next, and [every run since](full-batches.md#every-run).
