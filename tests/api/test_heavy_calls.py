@@ -266,12 +266,19 @@ def test_a_write_that_only_waits_for_another_is_not_called_too_large(postgres_se
 UPLOADS = {"store": "A", "files": [{"did": f"s:crowd{n}", "bytes": 1, "adler32": "00010001"} for n in range(600)]}
 
 
+@pytest.fixture
+def narrow(root, catalogue_url, tmp_path):
+    """An API whose lines keep their width. Calls that pass on to another cell would else widen them by chance."""
+    with running_api(catalogue_url, tmp_path, "from kestrel.api import lines\nlines._GAIN = 0") as http:
+        yield http
+
+
 @pytest.mark.parametrize(
     "crowding", [Heavy("GET", "/subscriptions"), Heavy("POST", "/v1/uploads", UPLOADS)], ids=["connection", "body"]
 )
-def test_calls_behind_a_crowd_of_their_own_kind_are_refused_rather_than_left_waiting(root, catalogue_url, crowding):
+def test_calls_behind_a_crowd_of_their_own_kind_are_refused_rather_than_left_waiting(narrow, catalogue_url, crowding):
     """The first of the crowd keep their places, as do a client that would rather wait and another account."""
-    heavy, light = root.acting_as("heavy"), root.acting_as("light")
+    heavy, light = narrow.acting_as("heavy"), narrow.acting_as("light")
     with ThreadPoolExecutor() as threads, ExitStack() as calls:
         with locked(catalogue_url, "subscriptions, scopes"):
             crowd = [calls.enter_context(sent(heavy, crowding)) for _ in range(NARROWEST + 5)]
