@@ -90,6 +90,8 @@ async def test_a_helper_goes_when_the_store_has_no_slot_left_for_it(start, eager
         await rig.until(HELPERS, 1)
         await rig.change("B", max_inbound=1)
         await rig.until(HELPERS, 0)
+        for done in (70, 140):  # One at a time, they take about a minute on a busy machine.
+            await rig.until_true(lambda done=done: len(rig.files_at("B")) >= done)
         await rig.until_state(rule)
 
 
