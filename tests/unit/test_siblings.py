@@ -156,6 +156,12 @@ async def test_an_errand_comes_back_undone_if_the_sibling(pair, monkeypatch, fat
     assert await asyncio.wait_for(asked, 60) is None
 
 
+async def test_an_errand_comes_back_undone_if_the_sibling_has_died_since_the_last_beat(pair):
+    helper = pair.helper
+    helper.channel.close()
+    assert await asyncio.wait_for(helper.errands.ask("question"), 60) is None
+
+
 async def test_registrars_get_the_requests_and_fronts_the_errands(pair, monkeypatch):
     monkeypatch.setattr(siblings, "SHUNNED_AFTER", 10**9)
     other_front, pair.front._woken_at = pair.helper, -1e10

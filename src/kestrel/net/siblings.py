@@ -105,8 +105,7 @@ class Siblings:
 
     def front(self, number: int) -> "Helper | None":
         """The same one in all of them. None if it is this process."""
-        helper = self._fronts[number % len(self._fronts)]
-        return helper if helper and helper.channel.open else None
+        return self._fronts[number % len(self._fronts)]
 
     @property
     def alone(self) -> bool:
@@ -191,7 +190,7 @@ class Helper:
     def __init__(self, connection: socket.socket) -> None:
         self.channel = Channel(connection, self._hear, self.give_up)
         self.silent_for, self.willing, self.registrar = 0, False, False
-        self.errands = Asking(lambda data: self.channel.send(msgpack.encode(_Errands(data=data))))
+        self.errands = Asking(self._send_errands)
         self._numbers = count(1)
         self._asked: dict[int, _Asked] = {}
 
@@ -236,6 +235,12 @@ class Helper:
                         client.shutdown(socket.SHUT_RDWR)
                 asked.request.wire.wake()
         self.channel.close()
+
+    def _send_errands(self, data: bytes) -> None:
+        if self.channel.open:
+            self.channel.send(msgpack.encode(_Errands(data=data)))
+        else:  # It is still chosen until the next beat.
+            self.errands.give_up()
 
     async def _answer(self, number: int) -> Response:
         asked = self._asked[number]
