@@ -11,6 +11,8 @@ A pause of 8 s at 1,000 was not made up in 24 s either, at a load of 50 to 85, a
 **Cause.** As in [impatient-clients.md](../impatient-clients.md). These clients count the wait for one of their own connections against a try's 4 s, and repeat within half a second for ever. Their queue is
 longer than that, so tries run out as they are sent and break their connections. The API never sees that queue, and refusals do not shorten it.
 
+The mix's own load is such a client: its pool gives a connection to the call that has waited longest. After its host had stalled for over 10 s, two runs stayed without goodput while the API was mostly idle. We infer that this is the same bug.
+
 **Not fixed.** That page and [lines.md](../lines.md#clients-that-give-up) have what was tried in the server. On a quiet machine it now answers a little more than is due, but more tries still time out. Clients that back off, or time a try from when it is sent, should avoid it. That was not run.
 
 **Test.** `tests/known/load/KH9-impatient-clients-after-long-pause.py`.
