@@ -166,3 +166,14 @@ async def test_a_statement_sees_what_was_committed_before_it_whatever_the_server
 
         with closing(db):
             assert await db.run(work) == 1
+
+
+async def test_only_a_pools_first_connection_asks_the_server_about_types(two):
+    asked = "SELECT count(*) FROM pg_prepared_statements WHERE statement LIKE '%typeinfo' || '_tree%'"
+    db, counts = two[0], []
+    for _ in range(2):
+        connection = await db.pool.connect()
+        assert await connection.fetchval("SELECT $1::replica_state[]", ["available"]) == ["available"]
+        counts.append(await connection.fetchval(asked))
+        connection.terminate()
+    assert counts == [1, 0]
