@@ -1,6 +1,7 @@
 """Births follow what the stewards measure."""
 
 import asyncio
+from contextlib import asynccontextmanager
 from datetime import UTC, datetime
 from functools import partial
 from itertools import count
@@ -8,7 +9,9 @@ from types import SimpleNamespace
 
 import pytest
 
+from kestrel.api.call import HUNG_UP
 from kestrel.catalogue.cells import census
+from kestrel.catalogue.db.connections import BORROWER
 from kestrel.catalogue.lifecycle import spread_uploads, uploads
 from kestrel.catalogue.names import homes, loads
 from kestrel.catalogue.parts import following, spreading
@@ -16,6 +19,7 @@ from kestrel.catalogue.queues import workers
 from kestrel.catalogue.views import machines
 from kestrel.decisions import births
 from kestrel.model.cells import home_of
+from kestrel.model.errors import Conflict
 from kestrel.model.measures import Disk, Machine
 from tests.support.cells import change_grid
 from tests.support.rig import did
@@ -100,6 +104,24 @@ async def test_uploads_that_miss_one_part_share_a_crossing(world, report, monkey
     wanted = [uploads.Upload(did(name), 1, 1, "A", world.author, did("d")) for name in "efghi"]
     opened = await asyncio.gather(*(spread_uploads.start(world.db, [one]) for one in wanted))
     assert {home_of(one.file.id) for [one] in opened} == {2} and len(changes) == 1
+
+
+async def test_an_upload_is_not_refused_because_the_caller_who_was_to_give_its_part_hung_up(world, report):
+    def hung_up():
+        raise Conflict(HUNG_UP)
+
+    @asynccontextmanager
+    async def once_the_other_waits(*_):
+        await asyncio.sleep(0)
+        yield hung_up()
+
+    async def give(borrower):
+        BORROWER.set(borrower)
+        await spread_uploads._give_part(world.db, world.ids["d"], 2)
+
+    gone, waiting = await asyncio.gather(give(once_the_other_waits), give(None), return_exceptions=True)
+    assert isinstance(gone, Conflict) and waiting is None
+    assert await world.db.cell(1).run(lambda tx: tx.column(spreading.LACKING, [world.ids["d"]], 2)) == []
 
 
 @pytest.mark.parametrize("new", [(2, 2, 2), (0, 2, 2)])

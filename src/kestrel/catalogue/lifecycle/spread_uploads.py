@@ -16,7 +16,7 @@ from kestrel.catalogue.names import dids, homes
 from kestrel.catalogue.names.dids import Entries
 from kestrel.catalogue.parts import spreading
 from kestrel.decisions.births import Birth
-from kestrel.model.errors import DataIdentifierNotFound, KestrelError
+from kestrel.model.errors import DataIdentifierNotFound, KestrelError, ServiceUnavailable
 
 Make = Callable[[Sequence[Upload]], Awaitable[list[Opening | KestrelError]]]
 
@@ -25,7 +25,7 @@ Make = Callable[[Sequence[Upload]], Awaitable[list[Opening | KestrelError]]]
 class _Spreading:
     turn: asyncio.Lock = field(default_factory=asyncio.Lock)
     done: bool = False
-    failure: KestrelError | None = None
+    failure: ServiceUnavailable | None = None
 
 
 _under_way: WeakValueDictionary[tuple[Database, int, int], _Spreading] = WeakValueDictionary()
@@ -72,7 +72,7 @@ async def _give_part(db: Database, id_: int, cell: int) -> None:
         if not shared.done:
             try:
                 await spread_collections.change(db, id_, partial(_spread_once, id_=id_, cell=cell))
-            except KestrelError as failure:
+            except ServiceUnavailable as failure:  # Any other may be this caller's alone, as when it has hung up.
                 shared.failure = failure
             shared.done = True
             del _under_way[db, id_, cell]
