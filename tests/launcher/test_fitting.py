@@ -108,15 +108,15 @@ def test_a_deployed_catalogue_has_connections_for_machines_of_any_size(machine, 
     assert connections > CONNECTIONS_PER_PROCESS * sum(sum(plan.processes_in(0).values()) for plan in plans)
 
 
-def test_a_cells_connections_do_not_grow_with_the_cluster(machine):
+@pytest.mark.parametrize(("processes", "allowed"), [(40, 391), (103, 767), (500, 1191), (5000, 1191)])
+def test_a_cells_connections_follow_the_api_processes_up_to_a_limit(machine, processes, allowed):
     machine(2)
     servers = [Single(port=5000 + cell, password="") for cell in range(60)]
     plan = Plan(api_urls=[], api_port=1, catalogue=servers[0], cells=servers[1:], directories=[59], roles=[])
-    plan.processes_elsewhere, plan.daemons_per_cell = 500, 7
-    assert [plan.sizing_of(cell).connections for cell in (0, 1, 59)] == [891, 391, 891]
+    plan.processes_elsewhere, plan.daemons_per_cell = processes, 7
+    assert [plan.sizing_of(cell).connections for cell in (0, 1, 59)] == [allowed + 500, allowed, allowed + 500]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="too-few-connections-for-many-api-processes")
 def test_a_cell_allows_the_connections_that_128_api_processes_were_seen_to_use(machine):
     machine(8)
     servers = [Single(port=5000 + cell, password="") for cell in range(17)]
