@@ -32,6 +32,10 @@ def pytest_addoption(parser):
 
 def pytest_configure(config):
     Cluster.cells = config.getoption("cells")
+    if hasattr(config, "workerinput"):
+        # Linux shares the cores out among sessions, and each daemon and each PostgreSQL backend has its own.
+        # All the workers, with their stores and clients, would else get as much together as one of those.
+        os.setsid()
 
 
 def pytest_runtest_setup(item):
