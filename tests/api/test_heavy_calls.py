@@ -62,15 +62,39 @@ def test_a_call_past_a_limit_is_refused_before_any_work_and_in_little_memory(cat
                 assert reply.status_code in (400, 413), name
 
 
+# Lifts the limits on time. It notes the CPU time for which transactions are idle, as a share of what they may be.
+BY_CPU_TIME = """
+import time, asyncpg
+from kestrel.catalogue.db import across, connections, database, directory
+
+connections.SESSION.update((name, "0") for name in connections.SESSION if name.endswith("_timeout"))
+database.CROSSING = across.CROSSING = across.CROSSING.replace("20s", "0")
+database.DEADLINE = database.FENCE_DEADLINE = database.SILENT_AFTER = database.CUT_OFF_AFTER = directory.DEADLINE = 600
+idle_since, longest = {{}}, 0
+
+def timed(send):
+    async def sending(connection, statement, *more, **options):
+        global longest
+        since, limit = idle_since.get(connection, (0, 3)) if connection.is_in_transaction() else (0, 3)
+        if since and (share := (time.thread_time() - since) / limit) > longest:
+            with open({!r}, "a") as notes:
+                print(longest := share, file=notes)
+        try:
+            return await send(connection, statement, *more, **options)
+        finally:
+            idle_since[connection] = time.thread_time(), 20 if across.CROSSING in statement else limit
+    return sending
+
+for name in ("execute", "_execute"):
+    setattr(asyncpg.Connection, name, timed(getattr(asyncpg.Connection, name)))
+"""
+
+
 @pytest.mark.slow
 @pytest.mark.timeout(900)
 def test_a_call_at_the_limit_succeeds(catalogue_url, tmp_path):
-    """A transaction's 20 s are counted in its session's CPU time, which a busy machine does not stretch."""
-    prelude = (
-        "from kestrel.catalogue.db import connections as c, database\n"
-        "c.SESSION['transaction_timeout'] = '0'\n"
-        "database.DEADLINE = 600"
-    )
+    """A transaction's 20 s, and the 3 s for which it may be idle, are counted in CPU time, which no load stretches."""
+    prelude = BY_CPU_TIME.format(str(idle := tmp_path / "idle"))
 
     def used():
         with psycopg.connect(catalogue_url) as connection:
@@ -88,6 +112,7 @@ def test_a_call_at_the_limit_succeeds(catalogue_url, tmp_path):
                 before = used()
                 assert caller.call(heavy, json.dumps(heavy.body)) in (200, 201), name
                 assert max(seconds - before[pid] for pid, seconds in used().items()) < 20, name
+                assert max(map(float, idle.read_text().split())) < 1, name
 
 
 def test_slow_calls_leave_connections_for_others_and_stop_when_their_caller_goes(root, catalogue_url):

@@ -202,9 +202,9 @@ async def test_a_cluster_seals_at_the_one_server_that_was_signed_for(issuer, dri
         store = replace(store, marker=roll.marker, marked_at=roll.shown)
         store = replace(store, **(await driver.abilities(store))._asdict())
         assert seal_of(store) is Seal.MOVE and len(store.moving_servers) == 2
-        newcomer, began = issuer.driver(), time.monotonic()
-        server = await newcomer.server_for_upload(store)
-        assert time.monotonic() - began < 1  # The redirector's delay.
+        newcomer = issuer.driver()
+        newcomer._redirectors._scout = lambda *_: asyncio.Event().wait()  # It must not wait for the redirector's delay.
+        server = await asyncio.wait_for(newcomer.server_for_upload(store), 60)
         await newcomer.close()
         [other] = set(store.moving_servers) - {server}
         url = driver.sign(store, "create", path, time.time() + 60, server)

@@ -3,12 +3,12 @@
 import os
 import subprocess
 import sys
-import time
 
 import pytest
 
 from tests.scenarios.test_payers import finish, put, start
 from tests.support.released import RELEASE_0_2, RELEASE_0_3, RELEASES, ReleasedCluster, released_source
+from tests.support.stopwatch import Stopwatch
 
 pytestmark = pytest.mark.slow
 
@@ -56,10 +56,23 @@ def test_the_client_of_0_3_uploads_in_seconds_and_an_earlier_one_is_told_to_upgr
     cluster = start_cluster(grid=GRID)
     (path := tmp_path / "file").write_bytes(os.urandom(4_000_000))
     environment = cluster.environment | {"PYTHONPATH": str(released_source(tmp_path, commit))}
-    command = [sys.executable, "-m", "kestrel", "upload", path, "--to", "SLOW", "--dataset", "demo:set"]
-    began = time.monotonic()
-    done = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=60)
+    command = [
+        "timeout",
+        "60",
+        sys.executable,
+        "-m",
+        "kestrel",
+        "upload",
+        path,
+        "--to",
+        "SLOW",
+        "--dataset",
+        "demo:set",
+    ]
+    stopwatch = Stopwatch(cluster)
+    with subprocess.Popen(command, env=environment, stderr=subprocess.PIPE, text=True) as done:
+        errors, (_, unhindered) = done.stderr.read(), stopwatch.read()
     if commit == RELEASE_0_3:
-        assert done.returncode == 0 and time.monotonic() - began < 10 and cluster.sql(LISTED, ["file"]), done.stderr
+        assert done.returncode == 0 and unhindered < 10 and cluster.sql(LISTED, ["file"]), errors
     else:
-        assert done.returncode and "needs 0.3.0 or later" in done.stderr
+        assert done.returncode and "needs 0.3.0 or later" in errors

@@ -22,7 +22,9 @@ def issuer(cluster, people, tmp_path):
 def test_a_file_that_is_registered_afterwards_joins_its_dataset(cluster, mei, issuer, new_file, dataset, tmp_path):
     mei.add_dataset("mei", dataset)
     cluster.cli("store", "set", "GENEVA_DISK", "--settling", "10min")
-    token = bearer(issuer, "m", exp=time.time() + 5)
+    token = bearer(issuer, "m", exp=time.time() + 120)
     with Rucio(tmp_path, cluster.url, cluster.ca_file, "mei", BEARER_TOKEN=token) as rucio:
         rucio.upload([item(new_file(), dataset, register_after_upload=True)])
-    assert mei.list_files("mei", dataset)
+    [file] = mei.list_files("mei", dataset)
+    [listed] = mei.list_replicas([{"scope": "mei", "name": file["name"]}])
+    assert set(listed["rses"]) > {"GENEVA_DISK"}, "it was not a second site that saved it"

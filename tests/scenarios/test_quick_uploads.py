@@ -14,6 +14,7 @@ from kestrel.launcher.certificates import Authority
 from kestrel.standin.power import LOSSES, cut_power
 from tests.support.cluster import wait_until
 from tests.support.rucio import Rucio
+from tests.support.stopwatch import Stopwatch
 from tests.support.xrootd import running_xrootd, running_xrootd_cluster, wait_for_marker
 
 STANDINS = "".join(f'[stores.{name}]\nsettling = "10min"\n' for name in ("HOME", "NEAR", "FAR"))
@@ -71,11 +72,11 @@ def timed_upload(cluster, rucio, client, path, store, second_rule):
     rucio.add_dataset("mei", dataset := f"set-{path.name}")
     for where in [store, "FAR"][: 1 + second_rule]:
         rucio.add_replication_rule([{"scope": "mei", "name": dataset}], 1, where)
-    began = time.monotonic()
+    stopwatch = Stopwatch(cluster)
     upload(cluster, rucio, client, path, store, dataset)
-    took = time.monotonic() - began
+    took, unhindered = stopwatch.read()
     print(f"{client} to {store}, {'with' if second_rule else 'without'} a rule for a second copy: {took:.2f} s")
-    assert took < LIMIT
+    assert unhindered < LIMIT
     assert store in listed(rucio, path) and len(listed(rucio, path)) > 1
     assert [one["name"] for one in rucio.list_files("mei", dataset)] == [path.name]
 

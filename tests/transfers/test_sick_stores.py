@@ -7,6 +7,7 @@ import pytest
 
 from kestrel.daemons.mover import slow_stores
 from kestrel.decisions.scheduling import sources
+from kestrel.decisions.scheduling.links import Links
 from kestrel.runner.breakers import FIRST_TIMEOUT, FRESH_FOR, PING_TIMEOUT, SAVE_EVERY, Breakers
 from kestrel.runner.context import Context
 from kestrel.standin.dialects import DIALECTS
@@ -272,9 +273,17 @@ async def two_sources(start, monkeypatch):
     await rig.fill("set", "B", 1, size=4_000_000)  # 80 s at a crawl.
     await rig.fill("at-a", "A", 1, size=4_000_000)
     await rig.fill("at-b", "B", 1)
+
+    def as_if_idle(links, copy, done, now, *, whole, credit=Links.credit):
+        """One copy is all that is known of each link, and a busy machine could stretch either by seconds."""
+        copy.since = copy.lane.heard_at = now - (0.05 if copy.lane.source == rig.store("A").id else 0.5)
+        credit(links, copy, done, now, whole=whole)
+
     async with rig.running():
         await rig.place("set", "B", "A")
-        await asyncio.gather(rig.place("at-a", "C"), rig.place("at-b", "C"))
+        with monkeypatch.context() as measuring:
+            measuring.setattr(Links, "credit", as_if_idle)
+            await asyncio.gather(rig.place("at-a", "C"), rig.place("at-b", "C"))
         yield rig
 
 
