@@ -38,7 +38,7 @@ The last three differ by no more than two runs of one do. That is a cold start, 
 `busiest --files 15000`, in three alternating pairs: the mover used 544, 547 and 482 µs a copy before these mechanisms, and 476, 518 and 463 with them. That is within the noise.
 
 ## A second grid
-An independent tester, a model, drew up `continents --lopsided`. With seed 1 it gave 1.33 times the least bytes and 2.49 times the least recalls. Of 404 needless crossings:
+In an independent test, a model drew up `continents --lopsided`. With seed 1 it gave 1.33 times the least bytes and 2.49 times the least recalls. Of 404 needless crossings:
 
 | Crossings | Cause | Outcome |
 |---|---|---|

@@ -1,6 +1,6 @@
 # An old cluster could delete at a store that awaited its marker in the backup
 
-**Found by** a tester, with two running clusters over the same folders.
+**Found by** an independent test by a model, with two running clusters over the same folders.
 
 **How it showed.** After a restore into a new cluster, an erasure in the old one deleted a last copy that the new one listed. Every XRootD cluster is in that state just after an upgrade.
 

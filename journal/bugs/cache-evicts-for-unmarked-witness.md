@@ -1,6 +1,6 @@
 # A cache gave up copies whose only witness awaited its marker
 
-**Found by** a tester, crossing caches with markers.
+**Found by** an independent test by a model, crossing caches with markers.
 
 **How it showed.** The cache promised room, and marked copies as evicted that the reaper could not delete. They would all go once the marker showed, however much they had been used.
 

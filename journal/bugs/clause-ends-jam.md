@@ -11,4 +11,4 @@
 **Cost.** None.
 
 **Test.** `tests/catalogue/test_twins.py`, `test_a_clause_ends_although_the_rest_is_a_twin_of_the_greatest_length`. It failed without the
-fix. The tester's script no longer shows the bug.
+fix. The reproducing script no longer shows the bug.

@@ -1,6 +1,6 @@
 # A written-off file could not be sent again to its closed dataset
 
-**Found by** a tester, on a running cluster.
+**Found by** an independent test by a model, on a running cluster.
 
 **How it showed.** `kestrel upload FILE --dataset CLOSED` repaired a lost file, but after its write-off was refused: the dataset is closed. So was `kestrel register`.
 

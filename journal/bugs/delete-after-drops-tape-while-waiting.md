@@ -11,4 +11,4 @@
 **Cost.** None.
 
 **Test.** `tests/catalogue/test_tape_for_undo.py`, `test_delete_after_keeps_its_tape_copies_while_it_waits`. It failed without the fix. The
-tester's script no longer shows the bug.
+reproducing script no longer shows the bug.

@@ -14,4 +14,4 @@ is passed to it.
 was let in again, or was given the scope that it rests on, before it was stated.
 
 **Test.** `tests/catalogue/test_standing_orders.py`, `test_delete_after_lapses_with_a_suspension_that_is_lifted`. It failed without the fix.
-The tester's script no longer shows the bug.
+The reproducing script no longer shows the bug.

@@ -11,4 +11,4 @@
 **Cost.** None.
 
 **Test.** `tests/catalogue/test_twins.py`, `test_a_drain_moves_rules_that_become_twins_and_each_stays_the_uploads`. It failed without the
-fix. The tester's script no longer shows the bug.
+fix. The reproducing script no longer shows the bug.

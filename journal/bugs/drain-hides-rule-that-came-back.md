@@ -11,4 +11,4 @@
 **Cost.** None.
 
 **Test.** `tests/catalogue/test_undo_model.py`, `test_a_drain_names_the_rule_that_came_back_and_still_keeps_a_copy`.
-Seen to fail without the fix. The tester's script no longer shows the bug.
+Seen to fail without the fix. The reproducing script no longer shows the bug.

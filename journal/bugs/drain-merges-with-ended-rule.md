@@ -13,4 +13,4 @@ reworded rule, for a flexible one, and file by file.
 an ended rule's copy, as by a live one's. A rule that 0.2 ended [is given a record](drain-merges-with-rule-of-last-release.md).
 
 **Test.** `tests/catalogue/test_undo_model.py`, `test_a_drain_between_an_erasure_and_its_undo_leaves_as_many_tape_copies`.
-Seen to fail without the fix. The tester's script no longer shows the bug.
+Seen to fail without the fix. The reproducing script no longer shows the bug.

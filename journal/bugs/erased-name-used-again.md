@@ -11,4 +11,4 @@
 **Cost.** Erasing an unfinished upload spends its name too.
 
 **Test.** `tests/catalogue/test_tape_for_undo.py`, `test_the_name_of_a_file_that_was_erased_in_a_tape_buffer_is_not_used_again`. It failed
-without the fix. The tester's script no longer shows the bug.
+without the fix. The reproducing script no longer shows the bug.

@@ -12,4 +12,4 @@ also restart the file's own erasure, which was missed if it had no other dataset
 **Cost.** None.
 
 **Test.** `tests/catalogue/test_windows.py`, `test_a_file_gets_a_window_when_another_accounts_dataset_ends_at_the_same_time`. It failed
-without the fix. The tester's script no longer shows the bug.
+without the fix. The reproducing script no longer shows the bug.

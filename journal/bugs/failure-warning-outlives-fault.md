@@ -11,4 +11,4 @@
 **Cost.** None.
 
 **Test.** `tests/catalogue/test_tape_for_undo.py`, `test_a_deletion_that_is_put_off_for_an_undo_no_longer_counts_as_failing`. It failed
-without the fix. The tester's script no longer shows the bug.
+without the fix. The reproducing script no longer shows the bug.

@@ -1,6 +1,6 @@
 # A written-off file could not come back at the path that a drain had forgotten
 
-**Found by** a tester, on a running cluster with a read-only store.
+**Found by** an independent test by a model, on a running cluster with a read-only store.
 
 **How it showed.** An adopted file was lost and written off, and a drain forgot its path. The drain was cancelled, and the site put the bytes back. `kestrel register` said that the path "was handed to deletion", which it never was.
 

@@ -13,4 +13,4 @@ changes in the history, which `tests/launcher/test_old_orders.py` tests.
 history.
 
 **Test.** `tests/catalogue/test_standing_orders.py`, `test_an_order_does_not_end_a_rule_that_its_owner_has_inherited_since`. It failed
-without the fix. The tester's script no longer shows the bug.
+without the fix. The reproducing script no longer shows the bug.

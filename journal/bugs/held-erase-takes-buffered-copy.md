@@ -11,4 +11,4 @@
 **Cost.** None.
 
 **Test.** `tests/catalogue/test_tape_for_undo.py`, `test_a_copy_in_a_tape_buffer_counts_when_held_copies_are_chosen_by_store`. It failed
-without the fix. The tester's script no longer shows the bug.
+without the fix. The reproducing script no longer shows the bug.

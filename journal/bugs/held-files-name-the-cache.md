@@ -1,6 +1,6 @@
 # `kestrel held files` named a cache for a copy that is paid for elsewhere
 
-**Found by** a tester, looking for each place that chooses the copy that stays.
+**Found by** an independent test by a model, looking for each place that chooses the copy that stays.
 
 **How it showed.** `held list` had the file at one store, and `held files` at a cache with a lower id.
 

@@ -13,4 +13,4 @@ when its time is up.
 **Cost.** The reaper reads each kept file from the catalogue once an hour.
 
 **Test.** `tests/catalogue/test_tape_for_undo.py`, `test_they_are_not_billed_as_uploads_and_go_at_once_when_it_is_final`. It failed without
-the fix. The tester's script no longer shows the bug.
+the fix. The reproducing script no longer shows the bug.

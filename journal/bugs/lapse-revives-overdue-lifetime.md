@@ -12,4 +12,4 @@ the last copy.
 **Cost.** None.
 
 **Test.** `tests/catalogue/test_standing_orders.py`, `test_an_upload_also_calls_off_a_displaced_lifetime_that_is_over`. It failed without
-the fix. The tester's script no longer shows the bug.
+the fix. The reproducing script no longer shows the bug.

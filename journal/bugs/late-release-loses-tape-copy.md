@@ -1,6 +1,6 @@
 # Files that were released late lost tape copies
 
-**Found by** an independent test of earlier testers' leads, by a model.
+**Found by** an independent test of earlier tests' leads, by a model.
 
 **How it showed.** Hundreds were deleted at the moment when the dataset's window ended, although those files could still be saved.
 
@@ -11,4 +11,4 @@
 **Cost.** While such a dataset is emptied, the reaper looks at its kept files every 5 s.
 
 **Test.** `tests/catalogue/test_tape_for_undo.py`, `test_they_stay_while_a_final_dataset_has_yet_to_give_the_file_its_own_window`. It failed
-without the fix. The tester's script no longer shows the bug.
+without the fix. The reproducing script no longer shows the bug.

@@ -11,4 +11,4 @@
 **Cost.** None.
 
 **Test.** `tests/catalogue/test_windows.py`, `test_an_open_window_grows_with_the_setting_and_ends_when_it_is_shown_to`. It failed without
-the fix. The tester's script no longer shows the bug.
+the fix. The reproducing script no longer shows the bug.

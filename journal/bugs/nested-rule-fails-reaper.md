@@ -11,4 +11,4 @@
 **Cost.** None.
 
 **Test.** `tests/catalogue/test_twins.py`, `test_clauses_that_are_each_within_the_limits_can_be_read_together`. It failed without the fix.
-The tester's script no longer shows the bug.
+The reproducing script no longer shows the bug.

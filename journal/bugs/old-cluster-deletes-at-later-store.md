@@ -1,6 +1,6 @@
 # An old cluster can delete at a store that its backup had closed to deletion, or lacked
 
-**Found by** a tester, with two running clusters over the same folders.
+**Found by** an independent test by a model, with two running clusters over the same folders.
 
 **How it showed.** A store was closed to deletion in the backup, and opened later. After a restore into a new cluster, an erasure in the old one deleted a last copy there. By reading, the same holds for a store that was added after the backup.
 

@@ -12,4 +12,4 @@ gap.
 **Cost.** `erasures.due` is on that clock in the stage `window`, so SQL that reads it must add `unwatched()`.
 
 **Test.** `tests/catalogue/test_windows.py`, `test_unwatched_time_does_not_count_for_a_file_that_was_released_late`. It failed without the
-fix. The tester's script no longer shows the bug.
+fix. The reproducing script no longer shows the bug.

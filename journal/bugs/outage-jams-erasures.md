@@ -12,4 +12,4 @@ gap.
 **Cost.** `erasures.due` is on that clock in the stage `window`, so SQL that reads it must add `unwatched()`.
 
 **Test.** `tests/catalogue/test_windows.py`, `test_an_outage_changes_no_erasure_so_their_number_does_not_matter`. It failed without the fix.
-The tester's script no longer shows the bug.
+The reproducing script no longer shows the bug.

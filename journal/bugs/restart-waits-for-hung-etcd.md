@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-**Found by** a tester, a model, who paused a member and then tried to restart it.
+**Found by** an independent test by a model, which paused a member and then tried to restart it.
 
 **Cause.** Before it touched a node, the command waited for all three to answer.
 

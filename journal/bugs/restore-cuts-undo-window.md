@@ -11,5 +11,5 @@ given.
 
 **Cost.** Erasures end up to a window later after a restore.
 
-**Test.** `tests/catalogue/test_windows.py`, `test_a_restore_starts_every_window_anew`. It failed without the fix. The tester's script no
+**Test.** `tests/catalogue/test_windows.py`, `test_a_restore_starts_every_window_anew`. It failed without the fix. The reproducing script no
 longer shows the bug.

@@ -11,4 +11,4 @@
 **Cost.** The account's other erasures end up to a window later.
 
 **Test.** `tests/catalogue/test_windows.py`, `test_a_window_starts_anew_when_the_owner_gains_what_held_it_up`. It failed without the fix.
-The tester's script no longer shows the bug.
+The reproducing script no longer shows the bug.

@@ -11,4 +11,4 @@
 **Cost.** A stuck rule may keep a copy more than it needs.
 
 **Test.** `tests/catalogue/test_twins.py`, `test_a_stuck_rule_keeps_a_tape_copy_for_each_of_its_clauses`. It failed without the fix. The
-tester's script no longer shows the bug.
+reproducing script no longer shows the bug.

@@ -13,4 +13,4 @@ A match whose source names no store is refused, shown and tried again.
 
 **Test.** `tests/catalogue/test_leaving_for_good.py`, `test_a_subscriptions_only_source_is_removed_only_once_a_drain_has_widened_it`
 and `test_a_subscription_makes_no_rule_whose_source_matches_no_store`.
-Seen to fail without the fix. The tester's script no longer shows the bug.
+Seen to fail without the fix. The reproducing script no longer shows the bug.

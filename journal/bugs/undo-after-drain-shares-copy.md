@@ -14,4 +14,4 @@ its copy there gets one of its own.
 
 **Test.** `tests/catalogue/test_undo_model.py`, `test_a_drain_between_an_erasure_and_its_undo_leaves_as_many_tape_copies`
 and `test_rules_that_come_back_from_two_drained_stores_keep_apart`.
-Seen to fail without the fix. The tester's script no longer shows the bug.
+Seen to fail without the fix. The reproducing script no longer shows the bug.

@@ -12,5 +12,5 @@
 
 **Test.** `tests/catalogue/test_tape_for_undo.py`, `test_a_copy_on_disk_stays_only_if_its_rule_would_have_no_source_for_it`. It failed
 without the fix.
-The tester's script waited for the disk copy to go, which it no longer does. A copy of it that waits 20 s at most shows the bug
+The reproducing script waited for the disk copy to go, which it no longer does. A copy of it that waits 20 s at most shows the bug
 at 44018e1, and not now.

@@ -11,5 +11,5 @@ stopgap that its owner then removes. A subscription's twin now stands in only if
 
 **Cost.** Both rules use quota until one is removed, and the expression ends in `&*`.
 
-**Test.** `tests/catalogue/test_twins.py`, `test_an_ended_rule_comes_back_beside_a_twin`. It failed without the fix. The tester's script no
+**Test.** `tests/catalogue/test_twins.py`, `test_an_ended_rule_comes_back_beside_a_twin`. It failed without the fix. The reproducing script no
 longer shows the bug.

@@ -12,4 +12,4 @@ erasure now remembers.
 **Cost.** It has no quota reserved, so it may come back stuck.
 
 **Test.** `tests/catalogue/test_twins.py`, `test_an_undo_gives_back_the_rule_of_a_container_that_has_grown_too_wide`. It failed without the
-fix. The tester's script no longer shows the bug.
+fix. The reproducing script no longer shows the bug.

@@ -10,4 +10,4 @@
 and the first fix, which failed.
 
 **Test.** `tests/catalogue/test_tape_for_undo.py`, `test_a_rule_that_was_moving_keeps_its_old_copy_until_it_has_the_new_one`. It failed
-without the fix. The tester's script no longer shows the bug.
+without the fix. The reproducing script no longer shows the bug.

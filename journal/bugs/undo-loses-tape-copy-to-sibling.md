@@ -12,4 +12,4 @@ there. With no such record, as for files that go alone, it takes the copies that
 **Cost.** Up to 100,000 placements are kept for one transaction's erasures. A rule that returns without quota has no reservation.
 
 **Test.** `tests/catalogue/test_tape_for_undo.py`, `test_rules_come_back_to_their_own_copies_and_do_not_share_one`. It failed without the
-fix. The tester's script no longer shows the bug.
+fix. The reproducing script no longer shows the bug.

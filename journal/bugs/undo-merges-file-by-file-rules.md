@@ -12,4 +12,4 @@ siblings' clauses, and leaves them the copies that they can least do without.
 **Cost.** That is only a preference, so three or more overlapping rules that 0.2 ended could still come to share a copy.
 
 **Test.** `tests/catalogue/test_tape_for_undo.py`, `test_rules_that_place_each_file_alone_come_back_to_their_own_copies`. It failed without
-the fix. The tester's script no longer shows the bug.
+the fix. The reproducing script no longer shows the bug.

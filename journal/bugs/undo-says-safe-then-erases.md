@@ -13,4 +13,4 @@ command exits with 1. `erase --list FILE` shows the datasets' erasures, and `hel
 **Cost.** The answer has a new field, `threats`. Listing held files reads the erasures above each.
 
 **Test.** `tests/catalogue/test_standing_orders.py`, `test_an_undo_names_the_rule_that_will_still_erase_it`. It failed without the fix. The
-tester's script no longer shows the bug.
+reproducing script no longer shows the bug.

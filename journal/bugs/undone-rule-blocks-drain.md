@@ -11,4 +11,4 @@
 **Cost.** None.
 
 **Test.** `tests/catalogue/test_tape_for_undo.py`, `test_an_unmet_rule_that_came_back_lets_a_spare_copy_go`. It failed without the fix. The
-tester's script no longer shows the bug.
+reproducing script no longer shows the bug.

@@ -11,4 +11,4 @@
 **Cost.** The upgrade reads the history since the oldest open window of 0.1, if there is one.
 
 **Test.** `tests/launcher/test_old_orders.py`, `test_an_inherited_delete_after_lapses_and_a_file_that_was_released_late_gets_its_window`. It
-failed without the fix. The tester's script no longer shows the bug.
+failed without the fix. The reproducing script no longer shows the bug.

@@ -11,4 +11,4 @@
 **Cost.** None.
 
 **Test.** `tests/catalogue/test_undo_model.py`, `test_a_rule_comes_back_with_the_time_that_it_had_left`.
-Seen to fail without the fix. The tester's script no longer shows the bug.
+Seen to fail without the fix. The reproducing script no longer shows the bug.

@@ -13,4 +13,4 @@ nothing.
 **Cost.** An order from 0.1 lapses if its person has since left the owner's account.
 
 **Test.** `tests/launcher/test_old_orders.py`, `test_an_administrators_old_orders_lapse_with_that_account_and_the_owners_do_not`. It failed
-without the fix. The tester's script no longer shows the bug.
+without the fix. The reproducing script no longer shows the bug.

@@ -12,4 +12,4 @@ trimmed, so it cannot say who the heirs were.
 **Cost.** In such a catalogue, administrators' orders from 0.1, and erasures that a "delete after" began then, must be asked for again.
 
 **Test.** `tests/launcher/test_old_orders.py`, `test_an_inherited_delete_after_lapses_and_a_file_that_was_released_late_gets_its_window`. It
-failed without the fix. The tester's script no longer shows the bug.
+failed without the fix. The reproducing script no longer shows the bug.

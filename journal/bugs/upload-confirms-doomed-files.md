@@ -15,4 +15,4 @@ an upload would cancel it.
 **Cost.** One look-up for each file that is attached or uploaded again. Whoever still wants the file gone must ask again.
 
 **Test.** `tests/catalogue/test_standing_orders.py`, `test_a_file_that_is_confirmed_again_outlives_an_earlier_order`. It failed without the
-fix. The tester's script no longer shows the bug.
+fix. The reproducing script no longer shows the bug.

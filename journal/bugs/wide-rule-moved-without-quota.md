@@ -11,4 +11,4 @@
 **Cost.** Nothing is reserved, and the totals do not tell whether whole datasets can be packed into several tight limits.
 
 **Test.** `tests/catalogue/test_wide_containers.py`, `test_a_drain_redirects_a_large_rule_just_if_it_fits_the_quota`.
-Seen to fail without the fix. The tester's script no longer shows the bug.
+Seen to fail without the fix. The reproducing script no longer shows the bug.

@@ -11,4 +11,4 @@
 **Cost.** None.
 
 **Test.** `tests/catalogue/test_leaving_for_good.py`, `test_a_source_can_be_read_however_often_it_was_widened`.
-Seen to fail without the fix. The tester's script no longer shows the bug.
+Seen to fail without the fix. The reproducing script no longer shows the bug.

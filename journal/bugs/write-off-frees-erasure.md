@@ -1,6 +1,6 @@
 # A write-off let an erasure take bytes that others had kept
 
-**Found by** a tester, crossing write-offs with erasure.
+**Found by** an independent test by a model, crossing write-offs with erasure.
 
 **How it showed.** A file's erasure waited for a locked rule or a monotonic dataset. Its copy was wrongly declared lost, and an administrator wrote it off. A window later the file was erased, and its good bytes could be deleted. A written-off file that had joined a scratch dataset went with that, too.
 
