@@ -1,6 +1,6 @@
 # Abandoned uploads at a throttled stand-in
 
-**Status:** fixed in the stand-in. [The manual](../docs/storage.md#stand-in-stores) says how it now treats an upload whose client has hung up.
+**Status:** fixed in the stand-in. [The manual](../docs/stand-ins.md) says how it now treats an upload whose client has hung up.
 
 A fault run at K = 3 (seed 63007) missed its census by 13 rules and 2 deletions. One store's link of 2 MB/s stayed full for
 6.5 minutes after the load. We first put that down to too much load, and left it. It was a fault in the stand-in.

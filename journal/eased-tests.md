@@ -63,7 +63,7 @@ A second model, which wrote none of these, read each. None hid a fault, and one 
 
 ## Two later changes
 
-- `_failed_on_wrong_reads` in `faults/checker.py` was read by someone who did not write it, and is kept. It excuses only a path whose client heard nothing
+- `_failed_on_wrong_reads` in `faults/checker.py` was read by a model that did not write it, and is kept. It excuses only a path whose client heard nothing
   but `failed`, during a spell of corruption at that store, and that was deleted before the file was ever verified.
 - `audit/test_stale_dumps.py` starts no story while 100 are open, since on a busy machine they piled up until the test timed out. A second model read
   that, and it is kept. With a load of 50 to 77 on 32 cores, one run skipped 38 stories of 791, and its dumps showed 225 unlisted paths where 25 are demanded.

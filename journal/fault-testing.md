@@ -54,7 +54,7 @@ landed before its writer read the catalogue or the daemons. Figures are in `docs
   now take the stories in turn, and go on for 25 s after the last fault.
 
 ## A second reading of the checker
-Its changes after failed runs were read by someone who wrote neither it nor the product, and tried on the saved records.
+Its changes after failed runs were read by a model that wrote neither it nor the product, and tried on the saved records.
 - **Asking for `pending: false` went too far.** The old check was wrong, but nobody asks an upload's own rule for its
   progress, so most locks were never proven. We added 6,198 deletions of locked replicas to one record, and the checker
   found 1,450. Now a look-up also proves a lock if the copy is younger than the rule, or 30 s have passed. It finds 6,160.
@@ -69,7 +69,7 @@ Its changes after failed runs were read by someone who wrote neither it nor the 
   looks for repeats once, after its work. The test's users now number their tries, and are excused less.
 
 ## Large files, power and load
-A later round, by someone who wrote neither the product nor the test, added what the first had left out.
+A later round, by a model that wrote neither the product nor the test, added what the first had left out.
 
 - **Power loss on one machine.** Two more requests for separate machines were refused. So each catalogue machine got an
   ext4 file system on a loop device, which `EXT4_IOC_SHUTDOWN` stops without a flush. That drops unsynced writes as a power
@@ -120,7 +120,7 @@ a task only says where to look. Movers hold their tasks in memory, so they ignor
 Lifetimes and erasure windows are left alone: nobody knows which reading was right, and late is the safe side.
 
 ## On separate machines
-Someone who wrote neither the product nor the test listed the promises again from the design and the manual, before reading
+A model that wrote neither the product nor the test listed the promises again from the design and the manual, before reading
 the checker. Seven checks came of it (`further_checks.py`), and six rows for promises that only single tests check. The test then
 ran on 14 VMs, twice, with 1,265 faults. Over 4,000 faults in namespaces had shown none of these three bugs.
 
@@ -197,7 +197,7 @@ Its rule's second copy had yet to arrive elsewhere, so the check found too few s
 copy at the same store, as it always had for a rule of one copy.
 
 ## A fifth listing
-Release 0.2.0 made new promises and rewrote the mover, the API's gate and the storage of replicas. Someone who wrote none of it compared the manual
+Release 0.2.0 made new promises and rewrote the mover, the API's gate and the storage of replicas. A model that wrote none of it compared the manual
 with the checker. The largest gaps became `side_stories.py`: uploads against a limit, a reservation that a newcomer must not spend, orders that lapse,
 tokens after a suspension, 50 rules on a growing dataset, and a lost file in `kestrel status`. They have their own dice, so a seed draws what it drew,
 under somewhat more load. Each new check fails on a made-up record, and four new planted bugs are found. None has found a breach in a run.

@@ -94,7 +94,7 @@ A store that hides an unfinished upload still gives a slow writer only the fixed
 
 ## The changes made for load and outages
 Skipping held files, back-pressure, batching, the listener, outage refusals, listings, the schema and the reaper were read
-against the promises by someone who had not written them. Nothing was found that breaks P1 to P7. Each row has a test that
+against the promises by a model that had not written them. Nothing was found that breaks P1 to P7. Each row has a test that
 failed first.
 
 | Fault | Harm | Fix |
