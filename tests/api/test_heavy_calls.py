@@ -64,11 +64,10 @@ def test_a_call_past_a_limit_is_refused_before_any_work_and_in_little_memory(cat
 
 # Lifts the limits on time. It notes the CPU time for which transactions are idle, as a share of what they may be.
 BY_CPU_TIME = """
-import time, asyncpg
-from kestrel.catalogue.db import across, connections, database, directory
+import re, time, asyncpg
+from kestrel.catalogue.db import connections, database, directory
 
 connections.SESSION.update((name, "0") for name in connections.SESSION if name.endswith("_timeout"))
-database.CROSSING = across.CROSSING = across.CROSSING.replace("20s", "0")
 database.DEADLINE = database.FENCE_DEADLINE = database.SILENT_AFTER = database.CUT_OFF_AFTER = directory.DEADLINE = 600
 idle_since, longest = {{}}, 0
 
@@ -79,10 +78,12 @@ def timed(send):
         if since and (share := (time.thread_time() - since) / limit) > longest:
             with open({!r}, "a") as notes:
                 print(longest := share, file=notes)
+        if own := re.search("idle_in_transaction_session_timeout[ =,']+([0-9]+)s", statement):
+            statement, limit = statement[: own.start(1)] + "0" + statement[own.end(1) :], int(own[1])
         try:
             return await send(connection, statement, *more, **options)
         finally:
-            idle_since[connection] = time.thread_time(), 20 if across.CROSSING in statement else limit
+            idle_since[connection] = time.thread_time(), limit
     return sending
 
 for name in ("execute", "_execute"):

@@ -1,4 +1,5 @@
 import asyncio
+import itertools
 import time
 from contextlib import AsyncExitStack
 from datetime import UTC, datetime, timedelta
@@ -8,7 +9,7 @@ import pytest
 from kestrel.daemons.mover import slow_stores
 from kestrel.decisions.scheduling import sources
 from kestrel.decisions.scheduling.links import Links
-from kestrel.runner.breakers import FIRST_TIMEOUT, FRESH_FOR, PING_TIMEOUT, SAVE_EVERY, Breakers
+from kestrel.runner.breakers import FRESH_FOR, PING_TIMEOUT, SAVE_EVERY, Breakers
 from kestrel.runner.context import Context
 from kestrel.standin.dialects import DIALECTS
 from kestrel.standin.faults import unanswered
@@ -338,20 +339,35 @@ async def test_verdicts_that_come_one_after_another_are_saved_together(start):
     assert 0 < saves <= 2 + (time.monotonic() - began) / SAVE_EVERY
 
 
-@pytest.mark.parametrize("cut_after", [0, 2], ids=["before the first ping", "during the second"])
-async def test_a_process_that_was_cut_off_does_not_blame_the_stores(start, cut_after):
+@pytest.mark.parametrize("cut_at", [1, 2], ids=["before the first ping", "during the second"])
+async def test_a_process_that_was_cut_off_does_not_blame_the_stores(start, cut_at):
     """It reaches neither the store nor the catalogue, and then both again."""
     rig = await start()
     cut_off = Context("mover", rig.context.config)
     await cut_off.db.refresh_grid()
     breakers, store = Breakers(cut_off), rig.store("B").id
     rig.fault("B", "hang")
+    ping, pings = breakers._ping, itertools.count(1)
+    reached, cut, failed = (asyncio.Event() for _ in range(3))
+
+    async def cutting(*arguments):
+        if next(pings) != cut_at:
+            return await ping(*arguments)
+        reached.set()
+        await cut.wait()
+        problem = await ping(*arguments)
+        failed.set()
+        return problem
+
+    breakers._ping = cutting
     async with AsyncExitStack() as connections:
         breakers.doubt(store)
-        await asyncio.sleep(cut_after)
+        await reached.wait()
         for _ in range(10):
             await connections.enter_async_context(cut_off.db.pool.borrow(60))
-        await asyncio.sleep(FIRST_TIMEOUT + PING_TIMEOUT + FRESH_FOR)
+        cut.set()
+        await failed.wait()
+        await asyncio.sleep(PING_TIMEOUT + FRESH_FOR)
         rig.fault("B", "ok")
     while breakers._charts[store].visit and not await rig.value(TRIPPED):
         await asyncio.sleep(0.05)
