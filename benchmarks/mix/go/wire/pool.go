@@ -12,6 +12,7 @@ import (
 const (
 	handshakes, connectTimeout = 4, 10 * time.Second
 	inVain, probeEvery         = 100, time.Second / 2
+	stale                      = time.Second
 )
 
 // Pools holds connections to any number of hosts.
@@ -51,6 +52,7 @@ type waiter struct {
 	err    error
 	served chan struct{}
 	left   bool
+	since  time.Time
 }
 
 // Take gives an idle connection, or else the first that is new or has become free.
@@ -64,7 +66,7 @@ func (p *Pool) Take(deadline time.Time) (*Conn, error) {
 		}
 		conn.Abort()
 	}
-	w := &waiter{err: os.ErrDeadlineExceeded, served: make(chan struct{})}
+	w := &waiter{err: os.ErrDeadlineExceeded, served: make(chan struct{}), since: time.Now()}
 	p.waiting = append(p.waiting, w)
 	if p.opening < handshakes {
 		p.opening++
@@ -98,12 +100,19 @@ func (p *Pool) Prepare(count int) error {
 	return nil
 }
 
+// serve goes by turns, but takes the newest once the line is stale. The oldest would run out of time on the connection
+// and so close it, and a pool that had once fallen behind would never again bring an answer.
 func (p *Pool) serve(conn *Conn, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for len(p.waiting) > 0 {
 		w := p.waiting[0]
-		if p.waiting = p.waiting[1:]; !w.left {
+		if last := len(p.waiting) - 1; !w.left && time.Since(w.since) > stale {
+			w, p.waiting = p.waiting[last], p.waiting[:last]
+		} else {
+			p.waiting = p.waiting[1:]
+		}
+		if !w.left {
 			w.conn, w.err = conn, err
 			close(w.served)
 			return
