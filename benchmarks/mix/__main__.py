@@ -20,6 +20,7 @@ FULL = Shape()
 QUICK = {"duration": 30, "lifetime": 12, "big": 500_000, "files": 100_000}
 FOLDER = click.Path(file_okay=False, resolve_path=True, path_type=Path)
 EXISTING = click.Path(exists=True, file_okay=False, resolve_path=True, path_type=Path)
+VICTIMS = ("api", "registrar", "primary")
 PRECISION = 1.1  # Of the search.
 
 
@@ -41,11 +42,14 @@ def _size(name, least, meaning, most=None):
 @_size("lifetime", 6, "Seconds that a rule lives. The warm-up is half as long again.")
 @_size("seed", 0, "Of the traffic. Names are new in every run.")
 @click.option("--large", is_flag=True, help="K for large files: every file is over verify.read_directly.")
+@click.option("--fresh-sums", is_flag=True, help="Declare that the stores do not cache their checksums.")
 @click.option("--settling", is_flag=True, help="Stores settle for ten minutes, so a second site must save each upload.")
 @click.option("--borrowing", is_flag=True, help="A third of the rules are on datasets with other cells' files.")
 @click.option("--sudden", is_flag=True, help="The load begins while only one of the cells is in use.")
 @click.option("--without", type=click.Choice(PARTS), multiple=True, help="Leave a part out, to see what it costs.")
 @click.option("--set", "settings", type=PAIR, multiple=True, help="KEY=VALUE, for `kestrel up`.")
+@click.option("--cores", type=click.IntRange(1), help="Let `kestrel up` size itself for so many.  [default: by K]")
+@click.option("--kill", type=click.Choice(VICTIMS), multiple=True, help="Kill one in the measured time, each in turn.")
 @click.option("--ha", is_flag=True, help="Use the three-node catalogue.")
 @click.option("--cells", type=click.IntRange(1, 256), default=1, help="Of the catalogue. With several, 0 has no files.")
 @click.option("--catalogue-cores", type=click.IntRange(1), help="Confine each cell to so many, to see it overloaded.")
@@ -58,27 +62,28 @@ def _size(name, least, meaning, most=None):
 def main(
     context, search, quick, settings, ha, catalogue_cores, loads, folder, stores_folder, existing, timeline, **given
 ):
-    cells, sudden = given.pop("cells"), given.pop("sudden")
+    cells, sudden, cores, victims = map(given.pop, ("cells", "sudden", "cores", "kill"))
     shape = Shape(**(QUICK if quick else {}) | {name: value for name, value in given.items() if value is not None})
     context.obj = shape, existing, timeline
     if context.invoked_subcommand:
         return
-    if existing and (settings or shape.large or shape.settling or ha or cells > 1 or folder or stores_folder or search):
+    habits = shape.large or shape.fresh_sums or shape.settling
+    if existing and (settings or habits or cores or ha or cells > 1 or folder or stores_folder or search):
         raise click.UsageError(
-            "--set, --large, --settling, --ha, --cells, --folder, --stores-folder and --search need new clusters: "
-            "leave out --dir."
+            "--set, --large, --fresh-sums, --settling, --cores, --ha, --cells, --folder, --stores-folder and --search "
+            "need new clusters: leave out --dir."
         )
 
     def holds(k):
         sized = replace(shape, k=k)
-        own = clusters.own_cluster(sized, dict(settings), folder, stores_folder, ha, cells=cells)
+        own = clusters.own_cluster(sized, dict(settings), folder, stores_folder, ha, cells=cells, cores=cores)
         with nullcontext(Cluster(existing)) if existing else own as cluster, tempfile.TemporaryDirectory() as shared:
             run = _prepare(cluster, sized, run_file := Path(shared, "run"))
             if sudden and cells > 1:
                 cluster.cli("restart", "steward")  # They forget the bulk load's births.
             if catalogue_cores:
                 clusters.confine_catalogue(cluster, catalogue_cores)
-            return _play(cluster, run, run_file, loads or clusters.load_parts(sized), timeline)
+            return _play(cluster, run, run_file, loads or clusters.load_parts(sized), timeline, victims)
 
     if not search:
         context.exit(not holds(shape.k))
@@ -97,11 +102,12 @@ def highest(holds, k):
             return held
 
 
-def _play(cluster, run, run_file, loads, timeline):
+def _play(cluster, run, run_file, loads, timeline, victims):
     shape = run.scenario.shape
     print(f"The load, in {loads} parts, warms up for {shape.window.start} s, then {shape.duration} s are measured.\n")
     start = time.time() + 7 + len(run.scenario.fresh) / 100_000  # They have to start and read the run.
-    played = machine.play(run_file, start, cluster.directory, range(loads), loads)
+    with clusters.killing(cluster, victims, start + shape.window.start, shape.duration):
+        played = machine.play(run_file, start, cluster.directory, range(loads), loads)
     return judge_run(cluster, run.scenario, [played], timeline)
 
 

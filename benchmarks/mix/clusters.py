@@ -4,6 +4,9 @@ import math
 import os
 import shutil
 import tempfile
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from unittest.mock import patch
@@ -44,7 +47,8 @@ def layout(shape):
     for rank in (0, 1, 3):
         counts[rank] += shape.k > K_A_STANDIN  # For the big rule's copies.
     tables = (store_table(rank, IN_FLIGHT, f"processes = {count}") for rank, count in enumerate(counts, 1))
-    grid = "".join(table + 'settling = "10min"\n' * shape.settling for table in tables)
+    habits = 'settling = "10min"\n' * shape.settling + "fresh_sums = true\n" * shape.fresh_sums
+    grid = "".join(table + habits for table in tables)
     memory = min(max(2000 * (shape.files + shape.big), 2**30), psutil.virtual_memory().total // 4)
     settings = {f"processes.{role}": fitting.processes(role, _cores(shape)) for role in fitting.CORES_A_PROCESS} | {
         "catalogue.memory": f"{memory >> 20}MiB",
@@ -58,13 +62,16 @@ def layout(shape):
 
 
 @contextmanager
-def own_cluster(shape, given, folder, stores_folder, ha, python_stores=False, cells=1):
+def own_cluster(shape, given, folder, stores_folder, ha, python_stores=False, cells=1, cores=None):
     """Unless it is given a `folder`, nothing is left afterwards. If it is, the logs are."""
     settings, grid = layout(shape)
     if cells > 1:
         daemons = {key for key in settings if key.startswith("processes.")} - {"processes.api", "processes.registrar"}
         settings |= {key: math.ceil(settings[key] / (cells - 1)) for key in daemons} | {"cells.births": "together"}
     with ExitStack() as stack:
+        if cores:
+            settings = {key: settings[key] for key in settings if not key.startswith(("processes.", "catalogue."))}
+            stack.enter_context(patch.dict(os.environ, {fitting.CEILING: str(cores)}))
         if not python_stores:
             stack.enter_context(patch.dict(os.environ, {programs.HOOK: str(programs.program("store"))}))
         folder = folder or _scratch(stack, None)
@@ -93,6 +100,28 @@ def confine_catalogue(cluster, cores):
             with suppress(psutil.NoSuchProcess, ProcessLookupError):
                 for thread in process.threads():
                     os.sched_setaffinity(thread.id, allowed)
+
+
+@contextmanager
+def killing(cluster, victims, begin, seconds):
+    """They share the seconds, and each dies a tenth of the way into its share. The supervisor starts it again."""
+
+    def kill():
+        for turn, victim in enumerate(victims):
+            if over.wait(begin + (turn + 0.1) * seconds / len(victims) - time.time()):
+                return
+            name = cluster.primary() if victim == "primary" else cluster.processes(victim)[0]["name"]
+            cluster.kill(*(cluster.node(name) if victim == "primary" else [name]))
+            print(f"Killed {name}, {time.time() - begin:.1f} s into the measured time.", flush=True)
+
+    over = threading.Event()
+    with ThreadPoolExecutor(1) as thread:
+        killer = thread.submit(kill)
+        try:
+            yield
+        finally:
+            over.set()
+    killer.result()
 
 
 def _scratch(stack, inside):

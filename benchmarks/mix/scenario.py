@@ -45,6 +45,7 @@ class Shape(Struct, frozen=True):
     large: bool = False  # Kestrel treats every file as it does one of real size.
     settling: bool = False  # Stores settle for ten minutes, as real ones do. So no spare copy can go during a run.
     borrowing: bool = False  # A third of the datasets that get rules have their files from other cells.
+    fresh_sums: bool = False  # The stores are declared to read a file for each checksum that they give.
     encore: int = 0  # Seconds more of the same load, for a fault. They are reported apart.
     without: tuple[str, ...] = ()
 
