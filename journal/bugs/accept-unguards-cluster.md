@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/audit/test_write_offs.py`, `test_accepting_a_cluster_forgets_its_servers_and_no_late_roll_call_brings_them_back`. Seen to fail without the fix. The find's script is clean.
+**Test.** `tests/audit/test_write_offs.py`, `test_accepting_a_cluster_forgets_its_servers_and_no_late_roll_call_brings_them_back`. Seen to fail without the fix. The reproducing script is clean.

@@ -11,4 +11,4 @@
 **Cost:** None.
 
 **Test:** `tests/catalogue/test_what_is_paid.py`, `test_a_rule_that_is_handed_to_an_account_must_fit_beside_what_that_holds`. It
-failed without the fix. The find's script passes.
+failed without the fix. The reproducing script passes.

@@ -11,6 +11,6 @@ once. A batch that still overruns is [set aside](work-set-aside.md).
 
 **Cost:** One more index on pending work.
 
-**Test:** `tests/catalogue/test_wide_containers.py`, `test_the_rules_of_a_container_do_not_each_walk_it`. The find's script no
+**Test:** `tests/catalogue/test_wide_containers.py`, `test_the_rules_of_a_container_do_not_each_walk_it`. The reproducing script no
 longer shows the bug.
 The test that is named was seen to fail with the fix taken out.

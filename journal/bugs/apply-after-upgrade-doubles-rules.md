@@ -10,4 +10,4 @@
 
 **Cost.** If such a rule's subscription has since got a longer lifetime for the same copies, `apply` does not give it that.
 
-**Test.** `tests/catalogue/test_nothing_missed.py`, `test_a_rule_of_the_last_release_that_was_moved_since_is_not_made_again`. Seen to fail without the fix. The find's script is clean.
+**Test.** `tests/catalogue/test_nothing_missed.py`, `test_a_rule_of_the_last_release_that_was_moved_since_is_not_made_again`. Seen to fail without the fix. The reproducing script is clean.

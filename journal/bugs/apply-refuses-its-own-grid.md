@@ -11,4 +11,4 @@
 **Cost:** None.
 
 **Test:** `tests/api/test_operators_changes.py`, `test_a_grid_file_with_a_stand_ins_table_can_be_applied_again`. It failed without
-the fix. The find's script now exits with 0.
+the fix. The reproducing script now exits with 0.

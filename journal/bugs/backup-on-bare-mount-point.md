@@ -12,4 +12,4 @@ status says so.
 **Cost:** A folder that is meant to be empty, as on a replacement machine with its own, needs one `mkdir`.
 
 **Test:** `tests/launcher/test_backup_faults.py`, `test_a_missing_mount_is_not_taken_for_a_new_folder`. It failed without the fix.
-The find's script is clean afterwards.
+The reproducing script is clean afterwards.

@@ -11,4 +11,4 @@
 **Cost:** None.
 
 **Test:** `tests/launcher/test_backup_faults.py`, `test_a_backup_is_watched_after_a_restore_over_a_dropped_catalogue`. It failed
-without the fixes, at an earlier step than this bug's. The find's script is clean afterwards.
+without the fixes, at an earlier step than this bug's. The reproducing script is clean afterwards.

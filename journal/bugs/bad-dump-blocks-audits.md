@@ -12,4 +12,4 @@ the store's or the auditor's disk's. The migration refuses stored dumps from bef
 **Cost:** None.
 
 **Test:** `tests/audit/test_dark_evidence.py`, `test_an_unfit_dump_is_refused_and_holds_up_no_other`,
-`test_a_dump_that_keeps_failing_is_shown_and_then_refused`. Seen to fail without the fix. The find's script is clean.
+`test_a_dump_that_keeps_failing_is_shown_and_then_refused`. Seen to fail without the fix. The reproducing script is clean.

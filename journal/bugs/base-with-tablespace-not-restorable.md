@@ -12,4 +12,4 @@ has them all.
 **Cost:** None.
 
 **Test:** `tests/launcher/test_backup_faults.py`, `test_a_restore_never_enters_a_tablespace_and_a_base_with_one_restores`. It
-failed without the fixes, at an earlier step than this bug's. The find's script is clean afterwards.
+failed without the fixes, at an earlier step than this bug's. The reproducing script is clean afterwards.

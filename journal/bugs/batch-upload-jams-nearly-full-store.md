@@ -21,6 +21,6 @@ which nobody has asked or has quota. That was not tried. A true `capacity` preve
 way is to list a path that a client can still write.
 
 **Test:** `tests/transfers/test_upload_troubles.py`,
-`test_an_upload_with_no_room_for_its_copy_fails_and_goes_unless_it_is_pending`. It failed without the fix. The find's script asks
+`test_an_upload_with_no_room_for_its_copy_fails_and_goes_unless_it_is_pending`. It failed without the fix. The reproducing script asks
 for all four files, which would need 5 MB. A copy that asks for a clear failure, nothing pending and the room back passes.
 `test_unbooked_bytes.py` shows the wait, and the second copy at a `--no-delete` store, as expected failures.

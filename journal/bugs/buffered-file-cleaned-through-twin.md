@@ -11,5 +11,5 @@
 **Cost:** None.
 
 **Test:** `tests/audit/test_dark_evidence.py`, `test_an_upload_in_a_tape_buffer_is_no_dark_file_of_the_store_around_it`. Seen to
-fail without the fix. The find's script is clean. Its store is quiet, so the fix of `known-N9-one-list-twice` alone would now hold
+fail without the fix. The reproducing script is clean. Its store is quiet, so the fix of `known-N9-one-list-twice` alone would now hold
 the file. A copy in which the operator approves all that is held is clean too.

@@ -11,4 +11,4 @@
 **Cost:** Copies to a full cache wait for the resume.
 
 **Test:** `tests/transfers/test_space.py`, `test_a_cache_evicts_nothing_while_deletion_is_paused`. Seen to fail without the fix.
-The find's script is clean.
+The reproducing script is clean.

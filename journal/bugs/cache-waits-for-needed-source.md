@@ -11,4 +11,4 @@
 **Cost:** The same.
 
 **Test:** `tests/transfers/test_cache_room.py`, `test_a_cache_keeps_the_source_of_a_waiting_copy_and_gives_up_others`. It failed without the
-fix, and the find's script no longer shows the bug.
+fix, and the reproducing script no longer shows the bug.

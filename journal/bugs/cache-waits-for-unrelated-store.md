@@ -12,4 +12,4 @@ count as room.
 **Cost:** Each eviction reads up to 500 files. Replicas that went to the back are kept longer than their use warrants.
 
 **Test:** `tests/transfers/test_space.py`, `test_a_cache_passes_over_replicas_whose_witness_is_away`. It failed without the fix, and
-the find's script no longer shows the bug.
+the reproducing script no longer shows the bug.

@@ -12,5 +12,5 @@ the end of a timeline.
 **Cost:** A sender that is paused in another state is ended after 60 s.
 
 **Test:** `tests/launcher/test_stuck_processes.py`,
-`test_a_sender_that_is_idle_until_its_standby_has_replayed_a_timeline_is_not_watched`. It failed without the fix. The find's
+`test_a_sender_that_is_idle_until_its_standby_has_replayed_a_timeline_is_not_watched`. It failed without the fix. The reproducing
 script now exits with 0.

@@ -13,4 +13,4 @@ leads.
 begin.
 
 **Test.** `tests/launcher/test_returning_disks.py`, `test_a_data_folder_that_is_a_link_is_cloned_and_set_aside_where_that_leads`.
-Seen to fail without the fix. The find's script is clean.
+Seen to fail without the fix. The reproducing script is clean.

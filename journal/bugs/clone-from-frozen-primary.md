@@ -12,5 +12,5 @@ Their connections have keepalives, which find a source that has restarted.
 **Cost.** A rewind that is ended costs a clone.
 
 **Test.** `tests/launcher/test_stuck_processes.py`, `test_a_clone_from_a_primary_that_freezes_begins_again_from_the_next`. Seen to
-fail without the fix. The find's script looked for the clone in the data folder. A copy that looks in the draft, and is otherwise
+fail without the fix. The reproducing script looked for the clone in the data folder. A copy that looks in the draft, and is otherwise
 the same, is clean. Writes resumed after 20 s. No test covers the rewind or the 15 minutes.

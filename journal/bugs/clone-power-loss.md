@@ -13,5 +13,5 @@ last, but synced in any order.
 
 **Test.** `tests/launcher/test_clone.py`,
 `test_a_clone_is_the_data_folder_only_when_it_is_whole_and_one_left_behind_harms_no_other`. Seen to fail without the fix. The
-find's script looked for the clone in the data folder. A copy that looks in the draft, and is otherwise the same, is clean. Only
+reproducing script looked for the clone in the data folder. A copy that looks in the draft, and is otherwise the same, is clean. Only
 that script cuts the power.

@@ -12,5 +12,5 @@
 
 **Test:** `tests/api/test_holding_room.py`, `test_a_closed_connection_does_not_keep_its_largest_answer`. It failed without the
 fix.
-The find's script made its large answer of 10,000 like reports, which are now recorded once. A copy that makes it of changes to a
+The reproducing script made its large answer of 10,000 like reports, which are now recorded once. A copy that makes it of changes to a
 setting exits with 0.

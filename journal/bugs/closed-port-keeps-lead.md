@@ -13,7 +13,7 @@
 **Cost.** The change to the other standby waits for one reply, which a sound one gives within about 0.2 s. Writes stopped for 10.5 s in the first form, and 15.6 s in the second.
 
 **Test.** `test_a_primary_whose_port_is_closed_to_and_from_both_others_hands_over` in `tests/launcher/test_sick_node.py`, `test_a_standby_keeps_its_name_until_the_other_has_been_heard_from` in `test_confirming.py`, and the two on complaints in `tests/unit/test_fitness.py`.
-The find's script showed both forms before, and neither after. Writes also went on, and none was lost, with 20 s between the two closings, and with the third node cut off first. A standby whose own port was closed caused no failover.
+The reproducing script showed both forms before, and neither after. Writes also went on, and none was lost, with 20 s between the two closings, and with the third node cut off first. A standby whose own port was closed caused no failover.
 
 **Not chosen.** Never to take back a lease that the standby has ended. If the standby's own port is closed, that would promote the one node which nobody can follow.
 

@@ -12,7 +12,7 @@ the last commit that it met. Otherwise that moment is named.
 **Cost:** A second replay, in this case only.
 
 **Test:** `tests/launcher/test_backup_faults.py`,
-`test_a_folder_whose_last_cut_is_newer_than_its_wal_restores_as_far_as_it_is_whole`. It failed without the fix. The find's script
+`test_a_folder_whose_last_cut_is_newer_than_its_wal_restores_as_far_as_it_is_whole`. It failed without the fix. The reproducing script
 is clean afterwards.
 
 **Not built:** A checksum in each cut was considered. It would not help folders of version 0.2.

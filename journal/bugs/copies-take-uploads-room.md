@@ -14,4 +14,4 @@ gate on a store's room, and need room even where a lock pays their quota.
 
 **Test:** `tests/transfers/test_upload_troubles.py`, `test_an_upload_takes_its_size_twice_at_every_stage`,
 `test_uploads_that_start_at_once_take_no_more_room_than_there_is` and `test_an_upload_that_a_lock_pays_for_still_needs_room`. They
-failed without the fix. The find's script passes.
+failed without the fix. The reproducing script passes.

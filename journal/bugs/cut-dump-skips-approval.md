@@ -11,5 +11,5 @@
 **Cost:** A probe for each.
 
 **Test:** `tests/audit/test_dark_evidence.py`, `test_what_a_cut_dump_lacks_still_counts_and_must_be_seen_twice_afresh`. Seen to
-fail without the fix. The find's script is clean. Its store is quiet, so the fix of `known-N9-one-list-twice` alone would now hold
+fail without the fix. The reproducing script is clean. Its store is quiet, so the fix of `known-N9-one-list-twice` alone would now hold
 the file. A copy in which each dump shows a new replica is clean too.

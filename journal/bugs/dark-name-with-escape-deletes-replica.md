@@ -12,5 +12,5 @@ held, and goes only once the store tells the two apart.
 **Cost:** Such a dark file needs an approval.
 
 **Test:** `tests/drivers/test_odd_names.py`, `test_a_redirect_leads_to_the_file_that_was_asked_for`. Seen to fail without the fix.
-The find's script is clean. Its store is quiet, so the fix of `known-N9-one-list-twice` alone would now hold the file. A copy in
+The reproducing script is clean. Its store is quiet, so the fix of `known-N9-one-list-twice` alone would now hold the file. A copy in
 which the operator approves all that is held is clean too.

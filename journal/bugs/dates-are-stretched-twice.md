@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_a_date_is_not_stretched` and `test_an_undo_gives_a_rule_the_time_that_it_had_left` in `tests/catalogue/test_slow_clock.py`. Only the find's script covers a rule that is stated through the API.
+**Test.** `test_a_date_is_not_stretched` and `test_an_undo_gives_a_rule_the_time_that_it_had_left` in `tests/catalogue/test_slow_clock.py`. Only the reproducing script covers a rule that is stated through the API.

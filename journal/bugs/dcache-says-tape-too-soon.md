@@ -12,5 +12,5 @@ An adopted file is listed at its word, but is no witness until it has been seen 
 **Cost:** One recall for a file that left the buffer before the verifier looked. One for each adopted file whose last other copy is deleted.
 
 **Test:** `tests/audit/test_write_offs.py`, `test_a_dcache_that_says_tape_is_believed_only_of_a_file_that_is_online_too`. Seen to
-fail without the fix. The find's script is clean.
+fail without the fix. The reproducing script is clean.
 For adopted files, `test_a_file_adopted_at_a_dcache_is_no_witness_until_it_was_seen_online_and_on_tape`, which failed without that part.

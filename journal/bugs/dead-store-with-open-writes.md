@@ -11,5 +11,5 @@ show as blocked.
 
 **Cost:** Such lost files need a write-off.
 
-**Test:** `tests/audit/test_write_offs.py`, `test_a_dead_stores_unfinished_writes_end`. Seen to fail without the fix. The find's
+**Test:** `tests/audit/test_write_offs.py`, `test_a_dead_stores_unfinished_writes_end`. Seen to fail without the fix. The reproducing
 script is clean.

@@ -12,4 +12,4 @@ sign in again once the suspended account was deleted.
 **Cost:** A person who has the name of a deleted account needs a new identity.
 
 **Test:** `tests/api/test_taking_access_away.py`, `test_the_identity_with_an_accounts_name_is_its_own_even_if_it_is_no_member`. It
-failed without the fix. The find's script now exits with 0.
+failed without the fix. The reproducing script now exits with 0.

@@ -11,4 +11,4 @@
 **Cost:** None.
 
 **Test:** `tests/unit/test_sentence_meanings.py`, `test_a_sentence_with_no_one_meaning_is_refused`. Its new sentences were
-accepted without the fix. The find's script now exits with 0.
+accepted without the fix. The reproducing script now exits with 0.

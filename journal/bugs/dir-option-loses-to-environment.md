@@ -12,4 +12,4 @@ was named.
 **Cost.** None.
 
 **Test.** `tests/launcher/test_operators_slips.py`, `test_a_folder_that_is_named_outweighs_the_environments_catalogue`. Seen to
-fail without the fix. The find's script is clean.
+fail without the fix. The reproducing script is clean.

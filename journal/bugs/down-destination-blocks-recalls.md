@@ -11,4 +11,4 @@
 **Cost:** Files that arrive during the outage are recalled twice.
 
 **Test:** `tests/transfers/test_pins.py`, `test_a_destination_that_is_down_keeps_neither_the_buffer_nor_the_turn_of_others`. It failed
-without the fix, and the find's script no longer shows the bug.
+without the fix, and the reproducing script no longer shows the bug.

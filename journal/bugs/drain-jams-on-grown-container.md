@@ -14,5 +14,5 @@ aside](work-set-aside.md): the sweep goes on, but that rule is not OK and the dr
 **Cost:** Such a rule reserves no quota for its move, and is walked even if nothing of it moves.
 
 **Test:** `tests/catalogue/test_wide_containers.py`, `test_a_large_rule_leaves_a_store_in_parts_and_keeps_apart_from_others` and
-the three beside it. The find's script no longer shows the bug.
+the three beside it. The reproducing script no longer shows the bug.
 The test that is named was seen to fail with the fix taken out.

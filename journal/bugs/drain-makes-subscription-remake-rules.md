@@ -10,4 +10,4 @@
 
 **Cost.** A column.
 
-**Test.** `tests/catalogue/test_leaving_for_good.py`, `test_a_rule_whose_source_a_drain_has_widened_is_not_new_to_its_subscription`. Seen to fail without the fix. The find's script is clean.
+**Test.** `tests/catalogue/test_leaving_for_good.py`, `test_a_rule_whose_source_a_drain_has_widened_is_not_new_to_its_subscription`. Seen to fail without the fix. The reproducing script is clean.

@@ -10,4 +10,4 @@
 
 **Cost.** Its bug is open again.
 
-**Test.** `test_a_rule_is_not_drained_onto_an_empty_rule_that_has_yet_to_choose` in `tests/catalogue/test_later_data_stays_apart.py`, seen to fail before. The find's script passes.
+**Test.** `test_a_rule_is_not_drained_onto_an_empty_rule_that_has_yet_to_choose` in `tests/catalogue/test_later_data_stays_apart.py`, seen to fail before. The reproducing script passes.

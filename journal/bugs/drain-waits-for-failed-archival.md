@@ -12,4 +12,4 @@ drain, and shows as an obstacle.
 **Cost:** A sole copy leaves only once it has reached tape.
 
 **Test:** `tests/audit/test_write_offs.py`, `test_a_drain_does_not_wait_for_ever_for_what_failed_to_reach_tape`. Seen to fail
-without the fix. The find's script is clean.
+without the fix. The reproducing script is clean.

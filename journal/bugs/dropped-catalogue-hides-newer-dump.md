@@ -10,4 +10,4 @@
 
 **Cost.** A row for each dump.
 
-**Test.** `tests/launcher/test_restoring_further.py`, `test_dropping_a_replaced_catalogue_makes_no_dump_seen_or_unseen`. Seen to fail without the fix. The find's script is clean.
+**Test.** `tests/launcher/test_restoring_further.py`, `test_dropping_a_replaced_catalogue_makes_no_dump_seen_or_unseen`. Seen to fail without the fix. The reproducing script is clean.

@@ -11,4 +11,4 @@
 **Cost:** With more such files at a store, their paths are left to the site. Up to 300 requests for a deletion.
 
 **Test:** `tests/audit/test_sites_files.py`, `test_a_path_stays_if_not_all_its_possible_twins_are_known`. Seen to fail without the
-fix. The find's script is clean.
+fix. The reproducing script is clean.

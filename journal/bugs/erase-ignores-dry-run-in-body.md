@@ -12,4 +12,4 @@ with two values, of which the first was taken, is refused too.
 **Cost:** A program that sends needless fields to such a route now gets 400.
 
 **Test:** `tests/scenarios/test_late_tries.py`, `test_a_dry_run_that_would_be_overlooked_is_refused`. It failed without the fix.
-The find's script now exits with 0.
+The reproducing script now exits with 0.

@@ -11,4 +11,4 @@
 **Cost:** None.
 
 **Test:** `tests/api/test_true_answers.py`, `test_a_page_of_erasures_is_full_although_one_ends_while_it_is_read`. It failed
-without the fix. The find's script now exits with 0.
+without the fix. The reproducing script now exits with 0.

@@ -11,4 +11,4 @@
 **Cost:** None.
 
 **Test:** `tests/dashboard/test_true_pages.py`, `test_a_file_that_another_dataset_keeps_is_not_shown_as_being_erased`, in
-Chromium. It failed without the fix. The find has no script.
+Chromium. It failed without the fix. No script reproduces it.

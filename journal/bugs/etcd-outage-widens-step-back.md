@@ -11,5 +11,5 @@
 **Cost.** The same.
 
 **Test.** `tests/launcher/test_returning_disks.py`,
-`test_a_disk_that_stepped_back_unnoticed_does_not_lead_while_the_other_holder_is_down`. Seen to fail without the fix. The find's
+`test_a_disk_that_stepped_back_unnoticed_does_not_lead_while_the_other_holder_is_down`. Seen to fail without the fix. The reproducing
 script is clean.

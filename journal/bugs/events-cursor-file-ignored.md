@@ -12,4 +12,4 @@
 **Cost:** None.
 
 **Test:** `tests/operations/test_feed.py`, `test_a_follower_that_is_started_again_goes_on_from_its_file`. It failed without the
-fix. The find's script now exits with 0.
+fix. The reproducing script now exits with 0.

@@ -15,4 +15,4 @@ each about four times as far as the last. No deletion goes without a witness.
 hour. Where they cannot be deleted, a copy may wait up to an hour after its source is mended. Bytes that land late are not counted until the
 sweeper finds them.
 
-**Test:** `tests/transfers/test_failed_copies.py`. They failed without the fix, and the find's script no longer shows the bug.
+**Test:** `tests/transfers/test_failed_copies.py`. They failed without the fix, and the reproducing script no longer shows the bug.

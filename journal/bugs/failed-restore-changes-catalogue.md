@@ -12,4 +12,4 @@ databases.
 **Cost:** Room for both dumps at once.
 
 **Test:** `tests/launcher/test_backup_faults.py`, `test_a_restore_that_cannot_reach_its_moment_changes_nothing_in_a_new_cluster`.
-It failed without the fix. The find's script is clean afterwards.
+It failed without the fix. The reproducing script is clean afterwards.

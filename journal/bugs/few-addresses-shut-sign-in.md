@@ -12,4 +12,4 @@ of callers with no token; connections are for a firewall to limit.
 **Cost:** None.
 
 **Test:** `tests/api/test_holding_room.py`, `test_a_sign_in_takes_its_room_only_once_it_has_come`. It failed without the fix. The
-find's script now exits with 0.
+reproducing script now exits with 0.

@@ -13,4 +13,4 @@ with, and for those of workers that are gone.
 10 s, even if no successor has made its own yet.
 
 **Test:** `tests/transfers/test_pins.py`, `test_the_request_of_a_rule_that_was_removed_meanwhile_is_ended` and
-`test_a_mover_ends_the_request_of_a_verifier_that_is_gone`. It failed without the fix, and the find's script no longer shows the bug.
+`test_a_mover_ends_the_request_of_a_verifier_that_is_gone`. It failed without the fix, and the reproducing script no longer shows the bug.

@@ -11,4 +11,4 @@
 **Cost:** None.
 
 **Test:** `tests/cli/test_transport.py`, `test_a_process_does_not_use_a_connection_that_it_has_inherited`. It failed without the
-fix. The find's script exits with 0, but often did so before.
+fix. The reproducing script exits with 0, but often did so before.

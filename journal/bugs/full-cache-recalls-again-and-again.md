@@ -13,4 +13,4 @@ while a cache makes room or a store is busy.
 a store's free room.
 
 **Test:** `tests/transfers/test_cache_room.py`, `test_files_are_recalled_once_for_a_full_cache` and
-`test_nothing_is_recalled_for_a_store_that_has_no_room`. They failed without the fix, and the find's script no longer shows the bug.
+`test_nothing_is_recalled_for_a_store_that_has_no_room`. They failed without the fix, and the reproducing script no longer shows the bug.

@@ -12,4 +12,4 @@ then answers 503; Rucio's answers 503 at once.
 **Cost:** Such a call takes up to 5 s.
 
 **Test:** `tests/operations/test_caches.py`, `test_a_full_cache_makes_room_for_an_upload_and_refuses_what_cannot_fit`. It failed
-without the fix, and the find's script no longer shows the bug.
+without the fix, and the reproducing script no longer shows the bug.

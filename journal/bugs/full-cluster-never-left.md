@@ -19,4 +19,4 @@ over for a minute, and the store is full only if the redirector names no other.
 **Not built.** A `MKCOL` scout, which needs no room. The redirector checks its token first, so it would need one that can write.
 
 **Test.** `tests/drivers/test_full_cluster.py`. The redirector is real. The single server's refusal is injected.
-They failed without the fix, and the find's script is clean. With one real disk of two full, 40 copies and 10 uploads arrived.
+They failed without the fix, and the reproducing script is clean. With one real disk of two full, 40 copies and 10 uploads arrived.

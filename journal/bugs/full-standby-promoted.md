@@ -12,5 +12,5 @@ If that is full too and the third node is not, its watchdog has Patroni restart 
 **Cost.** A restart of the full standby.
 
 **Test.** `tests/launcher/test_full_disk.py`, `test_a_node_that_was_short_of_room_before_it_became_the_primary_hands_over`. Seen
-to fail without the fix. The find's script is clean. `test_the_lead_goes_to_the_third_node_if_both_others_are_short_of_room` was seen to fail
+to fail without the fix. The reproducing script is clean. `test_the_lead_goes_to_the_third_node_if_both_others_are_short_of_room` was seen to fail
 without the restart.

@@ -11,4 +11,4 @@
 **Cost:** None.
 
 **Test:** `tests/unit/test_sentence_meanings.py`, `test_a_sentence_with_no_one_meaning_is_refused`. It failed without the fix. The
-find's script now exits with 0.
+reproducing script now exits with 0.

@@ -15,7 +15,7 @@
 
 **Cost:** A stall of both WAL streams for about 3 s is now a failover. A node that returns while both standbys are away may wait up to 10 s for its old name to go.
 
-**Test:** `test_a_primary_whose_wal_reaches_neither_standby_hands_over` in `tests/launcher/test_sick_node.py`, and the last two of `tests/unit/test_fitness.py`. The find's script is clean in its three forms.
+**Test:** `test_a_primary_whose_wal_reaches_neither_standby_hands_over` in `tests/launcher/test_sick_node.py`, and the last two of `tests/unit/test_fitness.py`. The reproducing script is clean in its three forms.
 
 **If the name was dropped:** A standby that returns with all that it confirmed is now [named again](../replacing-a-standby.md), although it is not fed, and one that runs keeps its name. The primary then steps out as above.
 The test is `test_a_primary_that_feeds_neither_standby_is_replaced_although_none_was_named`. It does not help if the primary's Patroni was restarted meanwhile, since that forgets the position,

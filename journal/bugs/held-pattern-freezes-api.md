@@ -10,5 +10,5 @@
 
 **Cost:** None.
 
-**Test:** `tests/api/test_true_answers.py`, `test_a_long_pattern_is_refused`. It failed without the fix. The find's script now
+**Test:** `tests/api/test_true_answers.py`, `test_a_long_pattern_is_refused`. It failed without the fix. The reproducing script now
 exits with 0.

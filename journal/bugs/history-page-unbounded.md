@@ -12,4 +12,4 @@
 **Cost:** Later reports are counted and acted on, but their reasons are not kept.
 
 **Test:** `tests/api/test_true_answers.py`, `test_the_history_of_a_datasets_files_comes_in_pages_of_bounded_size`. It failed
-without the fix. The find's script now exits with 0.
+without the fix. The reproducing script now exits with 0.

@@ -12,4 +12,4 @@
 time-outs.
 
 **Test:** `tests/drivers/test_redirector_limits.py`, `test_a_cluster_answers_pings_while_any_of_its_servers_does`. It failed without
-the fix, and the find's script no longer shows the bug.
+the fix, and the reproducing script no longer shows the bug.

@@ -12,4 +12,4 @@ the twin is left alone.
 **Cost:** None.
 
 **Test:** `tests/audit/test_import_again.py`, `test_a_rule_that_was_stated_anew_is_imported_beside_the_old_one`. It failed without
-the fix. The find's script now exits with 0.
+the fix. The reproducing script now exits with 0.

@@ -11,4 +11,4 @@
 **Cost:** An operator must remove it afterwards.
 
 **Test:** `tests/audit/test_import_again.py`, `test_a_rule_that_rucio_is_moving_is_kept_and_reported`. It failed without the fix.
-The find's script now exits with 0.
+The reproducing script now exits with 0.

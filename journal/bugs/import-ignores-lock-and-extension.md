@@ -10,5 +10,5 @@
 
 **Cost:** The import holds all of Kestrel's rules in memory, and not only their dates.
 
-**Test:** `tests/audit/test_import_again.py`, `test_locks_and_extensions_are_followed`. It failed without the fix. The find's
+**Test:** `tests/audit/test_import_again.py`, `test_locks_and_extensions_are_followed`. It failed without the fix. The reproducing
 script now exits with 0.

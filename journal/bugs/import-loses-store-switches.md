@@ -11,4 +11,4 @@
 **Cost:** None.
 
 **Test:** `tests/audit/test_import_again.py`, `test_a_store_has_its_switches_as_soon_as_it_has_an_address`. It failed without the
-fix. The find's script now exits with 0.
+fix. The reproducing script now exits with 0.

@@ -11,4 +11,4 @@
 **Cost:** One look-up for each batch.
 
 **Test:** `tests/audit/test_import_again.py`, `test_a_copy_that_both_have_made_is_no_problem`. It failed without the fix. The
-find's script now exits with 0.
+reproducing script now exits with 0.

@@ -11,4 +11,4 @@ reported, then and later. Accounts and stores that the run itself adds are fille
 
 **Cost:** What really changed in Rucio across the upgrade must be copied by hand. The only lasting trace of an import is `deletion.restored_at`, so a catalogue that was restored before the upgrade is marked too.
 
-**Test:** `audit/test_import_again.py`, `test_nothing_is_undone_after_an_import_that_kept_no_values`, which failed without the fix. The find's script, which uses 0.2 itself, is clean.
+**Test:** `audit/test_import_again.py`, `test_nothing_is_undone_after_an_import_that_kept_no_values`, which failed without the fix. The reproducing script, which uses 0.2 itself, is clean.

@@ -11,4 +11,4 @@
 **Cost:** A resumed run reads Rucio's catalogue again. `--progress-file` is gone.
 
 **Test:** `tests/audit/test_import_again.py`, `test_a_resumed_import_sees_members_that_joined_meanwhile`. It failed without the
-fix. The find's script now exits with 0.
+fix. The reproducing script now exits with 0.

@@ -12,4 +12,4 @@ That call has met only a mock.
 **Cost:** One call to Rucio for each such replica.
 
 **Test:** `tests/audit/test_import_again.py`, `test_a_replica_is_taken_however_rucio_lets_users_read_it`. It failed without the
-fix. The find's script now exits with 0.
+fix. The reproducing script now exits with 0.

@@ -11,4 +11,4 @@
 **Cost:** Up to three calls and a row for each account, and a row for each attribute. An account that is suspended only in Kestrel keeps the import from exiting with 0.
 
 **Test:** `audit/test_import_again.py`, `test_a_suspension_is_taken_once_and_never_lifted` and `test_an_accounts_attribute_that_was_changed_here_is_reported`.
-Both failed without the fix. The find's script is clean.
+Both failed without the fix. The reproducing script is clean.

@@ -11,4 +11,4 @@
 **Cost:** A hand-over in Rucio must be repeated by hand.
 
 **Test:** `tests/audit/test_import_again.py`, `test_a_repeat_takes_back_no_hand_over_and_lets_nobody_in_again`. It failed without
-the fix. The find's script now exits with 0.
+the fix. The reproducing script now exits with 0.

@@ -11,4 +11,4 @@
 **Cost:** A limit that is lowered in Rucio between runs is not followed.
 
 **Test:** `tests/audit/test_import_again.py`, `test_a_repeat_undoes_nothing_that_an_operator_has_done`. It failed without the fix.
-The find's script now exits with 0.
+The reproducing script now exits with 0.

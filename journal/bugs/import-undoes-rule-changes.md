@@ -13,4 +13,4 @@ has not made is reported.
 
 **Test:** `audit/test_import_again.py`, `test_a_repeat_reports_a_rule_that_was_shortened_or_unlocked_here`, which failed without
 the fix.
-The find's script is clean.
+The reproducing script is clean.

@@ -11,4 +11,4 @@
 **Cost:** None.
 
 **Test:** `tests/api/test_true_answers.py`, `test_false_as_text_does_not_offer_a_dataset_to_the_subscriptions_anew`. It failed
-without the fix. The find's script now exits with 0.
+without the fix. The reproducing script now exits with 0.

@@ -11,7 +11,7 @@ The order of the notes still decides alone, so two nodes never both take themsel
 
 **Cost.** The primary or its standby, if stopped alone, takes 2 s longer, or 15 s if the third node lags or has just died. The catalogue serves meanwhile.
 
-**Test.** `test_a_named_node_leaves_the_first_turn_to_the_third_and_for_longer_if_that_lags` in `tests/unit/test_stopping_in_turn.py`. The find's script was clean twice in each form, and as often with 6 s between the stops. They took 12 to 22 s.
+**Test.** `test_a_named_node_leaves_the_first_turn_to_the_third_and_for_longer_if_that_lags` in `tests/unit/test_stopping_in_turn.py`. The reproducing script was clean twice in each form, and as often with 6 s between the stops. They took 12 to 22 s.
 
 **Tried, and failed.** To wait only while the third node's etcd member answers. With 6 s between the stops, the primary went after 2 s all the same, probably because the busy link lost that question. Patroni's keys in etcd are asked now.
 

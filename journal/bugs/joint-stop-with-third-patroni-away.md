@@ -10,5 +10,5 @@
 
 **Cost.** The primary or its standby, if stopped alone, takes 15 s longer while the third node's etcd member runs without its Patroni. The catalogue serves meanwhile.
 
-**Test.** `test_a_third_node_whose_patroni_is_away_gets_the_first_turn_if_it_still_votes` in `tests/unit/test_stopping_in_turn.py`. The find's script was clean twice, with stops of 19 and 20 s.
+**Test.** `test_a_third_node_whose_patroni_is_away_gets_the_first_turn_if_it_still_votes` in `tests/unit/test_stopping_in_turn.py`. The reproducing script was clean twice, with stops of 19 and 20 s.
 A third node that has stepped out, or waits in its disk check, also votes without the key. Neither was run.

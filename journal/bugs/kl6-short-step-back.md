@@ -17,7 +17,7 @@ node that was stopped in good order does not ask: its disk has a seal that match
 primary with no named standby needs both others. The question takes a second or two.
 
 **Test.** `tests/launcher/test_returning_disks.py`,
-`test_a_disk_that_stepped_back_unnoticed_does_not_lead_while_the_other_holder_is_down`. Seen to fail without the fix. The find's
+`test_a_disk_that_stepped_back_unnoticed_does_not_lead_while_the_other_holder_is_down`. Seen to fail without the fix. The reproducing
 script is clean.
 
 **Tried and failed.** Not built: comparing inside Patroni. Its crash recovery first adds a checkpoint to the old timeline, which

@@ -14,7 +14,7 @@ could prove it.
 **Cost:** A copy within a store for each deletion of a large file, also where several others remain.
 
 **Test:** `tests/audit/test_lone_witness.py`, `test_two_that_rotted_behind_their_checksums_are_no_witnesses`. Seen to fail without
-the fix. The find's script is clean.
+the fix. The reproducing script is clean.
 
 **Tried and undone, for tape:** The reaper took a tape witness for a good copy only on a fresh reading, and the verifier recalled and read
 it. The expected failure in `tests/audit/test_write_offs.py` then passed. But it bred a stall in plain use. A full cache must evict before a

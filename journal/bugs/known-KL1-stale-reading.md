@@ -14,4 +14,4 @@ another. Rot after the reading cannot be ruled out: a look at one store and a DE
 DELETE that keeps being refused is tried up to an hour apart, with a reading each time.
 
 **Test:** `tests/audit/test_lone_witness.py`, `test_a_good_copy_does_not_go_on_a_reading_of_an_hour_ago`,
-`test_no_reading_is_made_for_a_deletion_that_is_put_off`. Seen to fail without the fix. The find's script is clean.
+`test_no_reading_is_made_for_a_deletion_that_is_put_off`. Seen to fail without the fix. The reproducing script is clean.

@@ -14,4 +14,4 @@ done after the patience, since nobody can tell "away" from "gone". That leaves o
 
 **Test:** `tests/audit/test_looks.py`, `test_no_upload_is_given_up_in_a_downtime`,
 `test_a_pending_upload_that_outlasts_the_patience_is_lost_and_found_again`,
-`test_hours_in_which_nobody_looked_do_not_use_up_the_patience`. Seen to fail without the fix. The find's script is clean.
+`test_hours_in_which_nobody_looked_do_not_use_up_the_patience`. Seen to fail without the fix. The reproducing script is clean.

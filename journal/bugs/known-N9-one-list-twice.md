@@ -13,4 +13,4 @@ their senders' word. The migration treats files that were confirmed before it as
 **Cost:** A store that gets no new data needs an approval for each clean-up. One more join for each dump.
 
 **Test:** `tests/audit/test_dark_evidence.py`, `test_one_list_under_a_later_time_deletes_nothing_unasked`. Seen to fail without
-the fix. The find's script is clean.
+the fix. The reproducing script is clean.

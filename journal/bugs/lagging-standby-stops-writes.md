@@ -12,6 +12,6 @@ so Patroni changes to the other by its usual steps, which empty `/sync` first.
 
 **Cost:** `kestrel restart`, and `kestrel up --ha`, wait for a standby that lags. Each change leaves about 2 s in which nothing can fail over. A stall of under 5 s causes no change.
 
-**Test:** `tests/unit/test_in_step.py`, and `test_a_synchronous_standby_that_lags_loses_its_precedence` in `tests/launcher/test_confirming.py`. The find's script is clean.
+**Test:** `tests/unit/test_in_step.py`, and `test_a_synchronous_standby_that_lags_loses_its_precedence` in `tests/launcher/test_confirming.py`. The reproducing script is clean.
 
 **Not chosen:** `maximum_lag_on_syncnode`. It counts bytes, which one large commit exceeds on a quick link, and a slow link's stalls do not.

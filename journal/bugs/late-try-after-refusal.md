@@ -13,4 +13,4 @@ committed it.
 **Cost:** One more transaction for a repeat that is refused.
 
 **Test:** `tests/scenarios/test_late_tries.py`, `test_a_late_try_does_nothing_after_the_try_that_replaced_it_was_refused`. It
-failed without the fix. The find's script now exits with 0.
+failed without the fix. The reproducing script now exits with 0.

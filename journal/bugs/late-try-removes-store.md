@@ -11,4 +11,4 @@
 **Cost:** None.
 
 **Test:** `tests/api/test_operators_changes.py`, `test_a_late_try_does_not_remove_a_store_that_was_added_again`. It failed without
-the fix. The find's script now exits with 0.
+the fix. The reproducing script now exits with 0.

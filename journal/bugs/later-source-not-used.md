@@ -13,4 +13,4 @@ destination reopens, too. Any other flow is swept once a sampled task has change
 some time to lose its old tasks, 500 files at a time.
 
 **Test:** `tests/unit/test_waiting_work.py`, `test_all_the_tasks_of_a_flow_that_has_lost_its_source_are_reviewed_before_it_rests`. It
-failed without the fix, and the find's script no longer shows the bug. The test before it is for a closed destination.
+failed without the fix, and the reproducing script no longer shows the bug. The test before it is for a closed destination.

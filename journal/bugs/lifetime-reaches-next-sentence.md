@@ -13,4 +13,4 @@ of a list with semicolons, or says to delete "the data".
 **Cost:** "one on tape; and another anywhere, keep for 7d", which a test accepted, is now refused.
 
 **Test:** `tests/unit/test_sentence_meanings.py`, `test_a_sentence_with_no_one_meaning_is_refused`. Its new sentences were
-accepted without the fix. The find's script now exits with 0.
+accepted without the fix. The reproducing script now exits with 0.

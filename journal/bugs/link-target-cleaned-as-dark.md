@@ -13,5 +13,5 @@
 at its store is never deleted.
 
 **Test:** `tests/audit/test_dark_evidence.py`, `test_the_target_of_a_registered_link_stays_and_a_true_copy_goes_on_approval`. Seen
-to fail without the fix. The find's script is clean. Its store is quiet, so the fix of `known-N9-one-list-twice` alone would now
+to fail without the fix. The reproducing script is clean. Its store is quiet, so the fix of `known-N9-one-list-twice` alone would now
 hold the file. A copy in which the operator approves all that is held is clean too.

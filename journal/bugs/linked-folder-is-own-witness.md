@@ -13,6 +13,6 @@ where the file has an adopted path, and leaves a doubtful one to the audit.
 **Cost:** A true copy with the same date, to the second, must be removed by the site.
 
 **Test:** `tests/audit/test_dark_evidence.py`, `test_a_replica_that_shows_through_a_linked_folder_stays`,
-`test_the_reaper_deletes_no_leftover_that_may_be_its_own_witness`. Seen to fail without the fix. The find's script is clean. Its
+`test_the_reaper_deletes_no_leftover_that_may_be_its_own_witness`. Seen to fail without the fix. The reproducing script is clean. Its
 store is quiet, so the fix of `known-N9-one-list-twice` alone would now hold the file. A copy in which the operator approves all
 that is held is clean too.

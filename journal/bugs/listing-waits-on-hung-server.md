@@ -12,4 +12,4 @@ a check is still running.
 **Cost:** None.
 
 **Test:** `tests/cli/test_transport.py`, `test_a_listing_does_not_wait_for_its_head_as_long_as_for_its_body`. It failed without
-the fix. The find's script now exits with 0.
+the fix. The reproducing script now exits with 0.

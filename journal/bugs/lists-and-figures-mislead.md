@@ -14,4 +14,4 @@ command and the 0% have a test.
 **Cost:** None.
 
 **Test:** `tests/dashboard/test_true_pages.py`, `test_a_searchs_command_finds_what_the_page_did_and_an_empty_rule_is_complete`, in
-Chromium. It failed without the fix. The find has no script.
+Chromium. It failed without the fix. No script reproduces it.

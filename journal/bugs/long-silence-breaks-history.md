@@ -11,4 +11,4 @@
 **Cost:** Readers must pass over empty lines, as Rucio's client and Kestrel's do.
 
 **Test:** `tests/api/test_true_answers.py`, `test_a_listing_that_has_long_had_nothing_to_say_shows_that_it_is_alive`. It failed
-without the fix. The find's script now exits with 0.
+without the fix. The reproducing script now exits with 0.

@@ -11,4 +11,4 @@
 **Cost:** None.
 
 **Test:** `tests/api/test_true_answers.py`, `test_a_long_text_is_not_worked_on_once_for_each_item`. It failed without the fix. The
-find's script now exits with 0.
+reproducing script now exits with 0.

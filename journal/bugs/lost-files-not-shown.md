@@ -11,4 +11,4 @@
 **Cost:** Each view of a collection reads the list of open losses.
 
 **Test:** `tests/dashboard/test_true_pages.py`, `test_a_dataset_at_several_stores_and_its_container_say_that_a_file_is_lost`, in
-Chromium. It failed without the fix. The find has no script.
+Chromium. It failed without the fix. No script reproduces it.

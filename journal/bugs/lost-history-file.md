@@ -10,5 +10,5 @@
 
 **Cost:** None.
 
-**Test:** `tests/launcher/test_backup_of_three.py`, which now removes them. It failed without the fix. The find's script is clean
+**Test:** `tests/launcher/test_backup_of_three.py`, which now removes them. It failed without the fix. The reproducing script is clean
 afterwards.

@@ -7,7 +7,7 @@
 **Cause:** The tape API can neither list requests nor take an id from its caller, and pins were long.
 
 **First fix:** Pins began at 2 minutes, and the whole request was replaced by one that pinned four times as long before they could run out. A lost answer still cost one pin
-for each bufferful: 747 s for the find's 60 files. A lost renewal cost up to 6 hours for each, since it named the files that were still on tape too.
+for each bufferful: 747 s for the example's 60 files. A lost renewal cost up to 6 hours for each, since it named the files that were still on tape too.
 
 **Fix:** A recall is two requests (`daemons/mover/pins.py`). One queues the files at the drives, and pins for 15 s. The other names only files that are in the buffer and
 still wait for their copies, and pins for 2 minutes, never longer. So the first delays each bufferful by less than a library takes to read one, and the second holds one bufferful once.

@@ -15,5 +15,5 @@ still fails is [set aside](work-set-aside.md).
 others, for as long as those values take to read once.
 
 **Test:** `tests/catalogue/test_wide_containers.py`, `test_matching_reads_only_the_keys_that_filters_name_and_stops_in_time`. The
-find's script no longer shows the bug.
+reproducing script no longer shows the bug.
 The test that is named was seen to fail with the fix taken out.

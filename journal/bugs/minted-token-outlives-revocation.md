@@ -13,7 +13,7 @@ on a second connection, and other writes do so if the process cannot vouch for t
 
 **Test:** `tests/api/test_taking_access_away.py`, `test_an_issuers_token_mints_nothing_just_after_its_revocation` and
 `test_an_administrator_cannot_lift_a_suspension_that_she_waited_behind`, which force the race. Both failed without the fix. The
-find's script now exits with 0.
+reproducing script now exits with 0.
 
 **Tried and failed:** Asking on the write's own connection cannot work: a sign-out or a password change would see its own
 revocation.

@@ -14,5 +14,5 @@ one that was dropped, or an empty one at `--database-url`, is refused before any
 restoring. A machine with a new folder [asks the server](new-folder-founds-over-dropped-database.md).
 
 **Test.** `tests/launcher/test_belonging.py`, `test_a_single_server_starts_only_on_its_own_folder_until_that_is_given_up`, seen to
-fail without the comparison of identifiers. `test_last_release.py` covers old folders. The find's script is clean.
+fail without the comparison of identifiers. `test_last_release.py` covers old folders. The reproducing script is clean.
 `test_a_database_that_was_dropped_is_not_founded_anew_unasked` and `test_an_empty_database_at_another_url_is_not_founded` were both seen to fail without the record.

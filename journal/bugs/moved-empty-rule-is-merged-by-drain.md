@@ -10,4 +10,4 @@
 
 **Cost.** Its bug is open again.
 
-**Test.** `test_an_empty_rule_that_its_owner_moved_during_a_drain_keeps_its_own_store` in `tests/catalogue/test_later_data_stays_apart.py`, seen to fail before. The find's script passes.
+**Test.** `test_an_empty_rule_that_its_owner_moved_during_a_drain_keeps_its_own_store` in `tests/catalogue/test_later_data_stays_apart.py`, seen to fail before. The reproducing script passes.

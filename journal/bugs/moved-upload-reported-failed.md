@@ -14,7 +14,7 @@ since then. If so, and it is now available elsewhere, the answer is `available`.
 **Cost:** A read more for each `failed`. An attempt that version 0.2 gave out has no time, and is judged as before.
 
 **Test:** `tests/scenarios/test_moved_uploads.py`, and `tests/transfers/test_upload_safety.py`,
-`test_rucios_wait_succeeds_for_a_file_that_has_moved_on_between_two_looks`. Both failed without the fix. The find's script exits 0, with `--drain` too.
+`test_rucios_wait_succeeds_for_a_file_that_has_moved_on_between_two_looks`. Both failed without the fix. The reproducing script exits 0, with `--drain` too.
 
 **Rucio's claim** had the mistake too, as a lead of the same check suggested. One that came late, or was repeated after a 503, got "No upload is open".
 It now succeeds if the file was listed at that store in the last hour, or while its open upload was checked, and is available elsewhere. A later claim is

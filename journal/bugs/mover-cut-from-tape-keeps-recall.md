@@ -12,4 +12,4 @@ treat that as blindness, so the lease does not come back while the cut lasts.
 **Cost:** A new word in heartbeats.
 
 **Test:** `tests/transfers/test_other_sources.py`, `test_a_mover_that_is_cut_from_a_tape_store_gives_up_the_stores_that_need_it`. It
-failed without the fix, and the find's script no longer shows the bug.
+failed without the fix, and the reproducing script no longer shows the bug.

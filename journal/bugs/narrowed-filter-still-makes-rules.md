@@ -10,4 +10,4 @@
 
 **Cost.** Two columns. A transaction that had already read the old filter can still make its rules.
 
-**Test.** `tests/catalogue/test_nothing_missed.py`, `test_a_waiting_match_is_dropped_if_the_filter_no_longer_takes_it`. Seen to fail without the fix. The find's script is clean.
+**Test.** `tests/catalogue/test_nothing_missed.py`, `test_a_waiting_match_is_dropped_if_the_filter_no_longer_takes_it`. Seen to fail without the fix. The reproducing script is clean.

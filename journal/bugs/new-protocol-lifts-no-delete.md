@@ -11,4 +11,4 @@
 **Cost:** None.
 
 **Test:** `tests/api/test_operators_changes.py`, `test_a_new_address_does_not_switch_on_what_an_operator_has_switched_off`. It
-failed without the fix. The find's script now exits with 0.
+failed without the fix. The reproducing script now exits with 0.

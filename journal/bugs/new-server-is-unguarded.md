@@ -21,4 +21,4 @@ Two processes that mark at once leave a spare empty folder. A server with files 
 **Not built.** Marking each server before its first file. That would also mark a bare one.
 
 **Test.** `tests/drivers/test_new_data_server.py`, on a real cluster. Three of them were seen to fail with the checks taken out.
-The find's script loses nothing, once it is changed to make the new server's marker as a site would.
+The reproducing script loses nothing, once it is changed to make the new server's marker as a site would.

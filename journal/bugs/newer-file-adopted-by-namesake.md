@@ -12,4 +12,4 @@ store and the last restore, import or refusal. All else takes the way of two dum
 **Cost:** A lost file whose copy has another name is recovered later.
 
 **Test:** `tests/audit/test_dark_evidence.py`, `test_a_lost_file_does_not_take_a_namesake_that_is_newer_than_the_backup`. Seen to
-fail without the fix. The find's script is clean.
+fail without the fix. The reproducing script is clean.

@@ -14,4 +14,4 @@ number is refused, as is any time before 2000.
 **Cost:** Such a dump needs `--taken-at`. A lone number that happens to be a recent time is still believed.
 
 **Test:** `tests/audit/test_dark_evidence.py`, `test_a_job_number_in_a_dumps_name_does_not_age_it`. Seen to fail without the fix.
-The find's script is clean.
+The reproducing script is clean.

@@ -12,4 +12,4 @@ yet a problem in the status.
 **Cost:** None.
 
 **Test:** `tests/drivers/test_odd_names.py`, `test_one_odd_name_hides_no_other_in_a_listing`. Seen to fail without the fix. The
-find's script is clean.
+reproducing script is clean.

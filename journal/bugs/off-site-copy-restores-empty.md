@@ -12,4 +12,4 @@ takes a series' own folder.
 **Cost:** The operator names the series.
 
 **Test:** `tests/launcher/test_backup_faults.py`, `test_a_copy_put_beside_a_new_clusters_own_series_is_reported_and_can_be_named`.
-It failed without the fix. The find's script is clean afterwards.
+It failed without the fix. The reproducing script is clean afterwards.

@@ -19,4 +19,4 @@ error that says that no data server of an XRootD cluster could be chosen.
 **Not taken:** The open attempt's URL cannot be given again: a cut write may lie there, and a second writer could spoil the first's. A 503 fails the call's other files.
 
 **Test:** `transfers/test_upload_copies.py`, `test_a_program_gets_urls_at_a_store_that_is_down_but_cannot_use_up_its_attempts`, which failed without the fix.
-An expected failure follows it. The find's script gave 75 three times.
+An expected failure follows it. The reproducing script gave 75 three times.

@@ -10,4 +10,4 @@
 
 **Cost.** Its bug is open again.
 
-**Test.** The find's script passes. It has no test in the project: the one that we wrote passed with the bug, and was dropped.
+**Test.** The reproducing script passes. It has no test in the project: the one that we wrote passed with the bug, and was dropped.

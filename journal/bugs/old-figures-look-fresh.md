@@ -12,4 +12,4 @@ test.
 **Cost:** A search's results are dimmed after 30 s.
 
 **Test:** `tests/dashboard/test_true_pages.py`, `test_figures_that_are_not_renewed_while_someone_types_are_marked_as_old`, in
-Chromium. It failed without the fix. The find has no script.
+Chromium. It failed without the fix. No script reproduces it.

@@ -16,4 +16,4 @@ are looked for in every catalogue that was replaced since.
 as wary as in a new cluster. Dumps have no cuts, but [marks](newer-dump-passes-for-seen.md).
 
 **Test.** `tests/launcher/test_restoring_further.py`, `test_an_older_copy_that_was_restored_first_hides_nothing` and
-`test_a_newer_dump_than_any_catalogue_here_revives_no_account`. Both seen to fail without the fix. The find's script is clean.
+`test_a_newer_dump_than_any_catalogue_here_revives_no_account`. Both seen to fail without the fix. The reproducing script is clean.

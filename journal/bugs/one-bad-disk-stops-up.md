@@ -12,4 +12,4 @@ Meanwhile it counts as lost, so a successor can lead. Once a node has joined, it
 **Cost.** None.
 
 **Test.** `tests/launcher/test_returning_disks.py`, `test_the_catalogue_starts_although_one_disk_cannot_be_read`. Seen to fail
-without the fix. The find's script is clean.
+without the fix. The reproducing script is clean.

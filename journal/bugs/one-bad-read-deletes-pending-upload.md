@@ -15,5 +15,5 @@ as pending.
 off. One more write for a slow claim.
 
 **Test:** `tests/transfers/test_upload_copies.py`, `test_a_garbled_read_does_not_end_a_pending_upload` and
-`test_a_claim_by_rucios_client_that_the_store_leaves_open_counts_as_pending`. Both failed without the fix. The find's script passes, with either
+`test_a_claim_by_rucios_client_that_the_store_leaves_open_counts_as_pending`. Both failed without the fix. The reproducing script passes, with either
 client.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/cli/test_single_failures.py`, `test_a_file_that_ends_after_it_was_listed_stops_no_other`. Seen to fail without the fix. The find's script is clean.
+**Test.** `tests/cli/test_single_failures.py`, `test_a_file_that_ends_after_it_was_listed_stops_no_other`. Seen to fail without the fix. The reproducing script is clean.

@@ -11,4 +11,4 @@
 **Cost.** One failover.
 
 **Test.** `tests/launcher/test_stuck_processes.py`, `test_a_stuck_wal_sender_costs_one_failover`. Seen to fail without the fix.
-The find's script is clean.
+The reproducing script is clean.

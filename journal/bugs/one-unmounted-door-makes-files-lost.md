@@ -14,4 +14,4 @@ over one connection that nothing else uses meanwhile.
 requests of one connection, or a server that closes it after each, defeats this.
 
 **Test:** `tests/audit/test_looks.py`, `test_a_door_that_has_lost_its_mount_makes_no_file_lost`,
-`test_a_door_that_has_lost_its_mount_deletes_nothing`. Seen to fail without the fix. The find's script is clean.
+`test_a_door_that_has_lost_its_mount_deletes_nothing`. Seen to fail without the fix. The reproducing script is clean.

@@ -10,6 +10,6 @@
 
 **Cost:** Going upwards now reads the table too. The migration builds the index again.
 
-**Test:** `tests/catalogue/test_wide_containers.py`, `test_the_only_container_is_not_walked_by_the_index_of_children`. The find's
+**Test:** `tests/catalogue/test_wide_containers.py`, `test_the_only_container_is_not_walked_by_the_index_of_children`. The reproducing
 script no longer shows the bug.
 The test that is named was seen to fail with the fix taken out.

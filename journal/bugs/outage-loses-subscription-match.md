@@ -10,4 +10,4 @@
 
 **Cost.** Each change of metadata writes all of the collection's into the queue. A filter for a key that is not set now always takes a collection that is made bare and described by a later call; before, that was a race.
 
-**Test.** `tests/catalogue/test_nothing_missed.py`, `test_metadata_that_moved_on_while_no_evaluator_ran_is_matched`. Seen to fail without the fix. The find's script is clean.
+**Test.** `tests/catalogue/test_nothing_missed.py`, `test_metadata_that_moved_on_while_no_evaluator_ran_is_matched`. Seen to fail without the fix. The reproducing script is clean.

@@ -12,4 +12,4 @@ that it can start a copy.
 **Cost:** A column. The slot stands empty for up to a second at each change of hands.
 
 **Test:** `tests/unit/test_waiting_work.py`, `test_a_single_outbound_slot_goes_round_all_movers`. It failed with the earlier rule put
-in its place, and the find's script no longer shows the bug.
+in its place, and the reproducing script no longer shows the bug.

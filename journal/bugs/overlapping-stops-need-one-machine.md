@@ -13,7 +13,7 @@ A note holds until the node's next start. The wait ends early only if fewer than
 
 **Cost.** Machines that are stopped at the same moment now stop in turn, [the third node first](joint-stop-needs-one-machine.md). A stop while no standby can be named takes up to 60 s.
 
-**Test.** `test_any_two_machines_are_enough_after_stops_that_overlap` in `tests/launcher/test_deploy.py`, and `tests/unit/test_stopping_in_turn.py`. The find's script showed the bug at its first gap before, and at none of its four after.
+**Test.** `test_any_two_machines_are_enough_after_stops_that_overlap` in `tests/launcher/test_deploy.py`, and `tests/unit/test_stopping_in_turn.py`. The reproducing script showed the bug at its first gap before, and at none of its four after.
 
 **Not chosen.** Only to look later. A member may vote for 2 s after it is asked to stop, and the first machine's failover fits into those.
 

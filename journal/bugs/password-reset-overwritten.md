@@ -11,4 +11,4 @@
 **Cost:** None.
 
 **Test:** `tests/api/test_taking_access_away.py`, `test_a_reset_is_not_overwritten_by_a_change_that_proved_the_old_password`. It
-failed without the fix. The find's script now exits with 0.
+failed without the fix. The reproducing script now exits with 0.

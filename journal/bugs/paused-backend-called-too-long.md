@@ -15,6 +15,6 @@ refused there and then: the patience for retries is over by that time, and its 5
 
 **Left open then.** A session that goes on between the 20th and the 25th second ends itself as one that was at work does, and the call gets 422. Nothing is changed
 by such a call. Giving those a second try too would run every transaction that is too long twice, with its locks.
-A call whose second session is paused as well gets 422 too. The find's script does that at times, since it pauses the next session as it lets one go.
+A call whose second session is paused as well gets 422 too. The reproducing script does that at times, since it pauses the next session as it lets one go.
 
 **Test.** `tests/api/test_stalled_sessions.py`.

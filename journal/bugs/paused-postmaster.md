@@ -12,7 +12,7 @@ its children run.
 **Cost.** One failover.
 
 **Test.** `tests/launcher/test_stuck_processes.py`,
-`test_a_server_is_ended_if_one_of_its_processes_stays_paused_and_not_otherwise`. Seen to fail without the fix. The find's script ends by resuming that process, and fails there.
+`test_a_server_is_ended_if_one_of_its_processes_stays_paused_and_not_otherwise`. Seen to fail without the fix. The reproducing script ends by resuming that process, and fails there.
 A copy that allows for its being gone is clean.
 
 **Tried and failed.** Not built: counting a new connection that fails as silence. Under overload that would depose a sound

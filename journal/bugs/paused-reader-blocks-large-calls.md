@@ -11,5 +11,5 @@
 **Cost:** None.
 
 **Test:** `tests/api/test_holding_room.py`, `test_a_reader_that_is_paused_does_not_keep_its_turn`. It failed without the fix.
-The find's script waits for a second call that is sent ahead, which now waits until the first answer has been read. A copy that
+The reproducing script waits for a second call that is sent ahead, which now waits until the first answer has been read. A copy that
 waits for the first exits with 0.

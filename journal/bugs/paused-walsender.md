@@ -13,6 +13,6 @@ cause that, since a working sender then ends after 5 s. Any other process of a s
 **Cost.** One failover.
 
 **Test.** `tests/launcher/test_stuck_processes.py`, `test_a_stuck_wal_sender_costs_one_failover`. Seen to fail without the fix.
-The find's script is clean.
+The reproducing script is clean.
 
 **Tried and failed.** Not built: a probe that commits. It would depose a sound primary for its standby's fault.

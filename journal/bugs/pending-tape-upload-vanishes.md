@@ -13,4 +13,4 @@ never seen whole is given up as before.
 **Cost:** None. For one that is lost before any try, see [upload-lost-before-any-copy](upload-lost-before-any-copy.md).
 
 **Test:** `tests/transfers/test_upload_copies.py`, `test_a_pending_upload_that_is_missing_is_lost_if_it_was_once_whole`. It failed without the fix.
-The find's script passes.
+The reproducing script passes.

@@ -12,4 +12,4 @@ was never answered can still be replaced by its owner at once.
 **Cost:** One write for each upload that is answered `pending`.
 
 **Test:** `tests/audit/test_looks.py`, `test_other_bytes_do_not_displace_a_pending_upload`. Seen to fail without the fix. The
-find's script is clean.
+reproducing script is clean.

@@ -12,4 +12,4 @@ a refusal is then no failure. Only a cache with nothing to evict is marked as fu
 **Cost:** Each copy to such a cache is refused once and waits 2 s. A cache whose disk is filled by others is emptied bit by bit.
 
 **Test:** `tests/transfers/test_cache_room.py`, `test_a_cache_whose_disk_is_full_before_its_books_evicts`. It failed without the fix, and
-the find's script no longer shows the bug.
+the reproducing script no longer shows the bug.

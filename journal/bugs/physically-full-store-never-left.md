@@ -12,4 +12,4 @@ and placement passes it over. Its capacity is not lowered, which would make a ca
 **Cost:** A column. New rules prefer other stores for up to 10 minutes after room was made.
 
 **Test:** `tests/transfers/test_full_stores.py`, `test_a_rule_leaves_a_store_that_says_it_has_no_room_and_new_rules_pass_it_over`. It
-failed without the fix, and the find's script no longer shows the bug.
+failed without the fix, and the reproducing script no longer shows the bug.

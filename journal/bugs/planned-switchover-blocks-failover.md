@@ -11,6 +11,6 @@
 
 **Cost:** None.
 
-**Test:** `tests/launcher/test_failover.py`, `test_a_request_to_hand_over_to_the_spare_stops_neither_the_primary_nor_a_failover`. The find's script is clean both ways.
+**Test:** `tests/launcher/test_failover.py`, `test_a_request_to_hand_over_to_the_spare_stops_neither_the_primary_nor_a_failover`. The reproducing script is clean both ways.
 
-**What failed:** `Cluster._replace`, since Patroni's class gives `len` another meaning. The find's script showed that the bug was still there.
+**What failed:** `Cluster._replace`, since Patroni's class gives `len` another meaning. The reproducing script showed that the bug was still there.

@@ -12,4 +12,4 @@ own.
 **Cost:** One more question for each upload to tape.
 
 **Test:** `tests/transfers/test_upload_troubles.py`, `test_a_claim_makes_no_try_at_an_upload_that_has_left_a_tapes_buffer`. It
-failed without the fix. The find's script passes.
+failed without the fix. The reproducing script passes.

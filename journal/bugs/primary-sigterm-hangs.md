@@ -11,4 +11,4 @@
 **Cost.** None.
 
 **Test.** `tests/launcher/test_stuck_processes.py`, `test_a_node_that_is_sent_sigterm_does_not_stay_half_open`. Seen to fail
-without the fix. The next test but one covers a single server. The find's script is clean.
+without the fix. The next test but one covers a single server. The reproducing script is clean.

@@ -13,4 +13,4 @@ them.
 **Cost.** None.
 
 **Test.** `tests/launcher/test_stuck_processes.py`, `test_a_node_promoted_with_a_busy_checkpointer_waits_for_a_standby`. Seen to
-fail without the fix. The find's script is clean.
+fail without the fix. The reproducing script is clean.

@@ -11,4 +11,4 @@
 **Cost:** One more statement in such transactions.
 
 **Test:** `tests/operations/test_caches.py`, `test_a_purging_rule_that_moves_away_leaves_nothing_at_the_cache`. It failed without the
-fix, and the find's script no longer shows the bug.
+fix, and the reproducing script no longer shows the bug.

@@ -11,4 +11,4 @@
 **Cost:** Each lane still keeps its oldest, so a source with no more slots than it has queueing destinations can be filled by them.
 
 **Test:** `tests/unit/test_waiting_work.py`, `test_copies_in_a_queue_give_back_a_loan_that_is_called_in_for_another_mover`. It failed
-without the fix, and the find's script no longer shows the bug.
+without the fix, and the reproducing script no longer shows the bug.

@@ -13,4 +13,4 @@ moves. If no slot is left for a lane with none, the newest such copy is stopped.
 destinations can still be filled by them.
 
 **Test:** `tests/unit/test_waiting_work.py`, `test_copies_in_their_destinations_queues_leave_slots_at_the_source_for_others`. It failed
-without the fix, and the find's script no longer shows the bug.
+without the fix, and the reproducing script no longer shows the bug.

@@ -13,4 +13,4 @@ taken for an outage, for ever.
 
 **Test:** `drivers/test_real_storage.py`, `test_a_link_is_seen_under_any_name_and_a_refusal_to_say_leaves_it_open`, which failed
 without the fix.
-The find's script is clean.
+The reproducing script is clean.

@@ -10,4 +10,4 @@
 
 **Cost.** Its dumps are told from older ones only by a new name or account, as those of 0.2 are.
 
-**Test.** `tests/launcher/test_restoring_further.py`, `test_a_user_that_may_only_read_can_make_a_dump`. Seen to fail without the fix. The find's script is clean.
+**Test.** `tests/launcher/test_restoring_further.py`, `test_a_user_that_may_only_read_can_make_a_dump`. Seen to fail without the fix. The reproducing script is clean.

@@ -12,4 +12,4 @@ roster counts only if it was written since the boot.
 **Cost.** None.
 
 **Test.** `tests/launcher/test_belonging.py`, `test_what_was_left_is_ended_only_if_it_is_of_this_boot`. Seen to fail without the
-fix. The find's script is clean.
+fix. The reproducing script is clean.

@@ -12,4 +12,4 @@ count.
 **Cost:** The same.
 
 **Test:** `tests/transfers/test_pins.py`, `test_a_destination_that_spoils_its_copies_leaves_its_accounts_other_recalls_their_turn`. It
-failed without the fix, and the find's script gave 7 s.
+failed without the fix, and the reproducing script gave 7 s.

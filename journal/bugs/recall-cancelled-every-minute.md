@@ -12,4 +12,4 @@ still takes over when it returns.
 **Cost:** Files whose recall has begun wait for it, even if the failing disk is really mended.
 
 **Test:** `tests/transfers/test_other_sources.py`, `test_a_recall_outlasts_the_breaker_of_the_disk_for_which_it_stands_in`. It failed
-without the fix, and the find's script no longer shows the bug.
+without the fix, and the reproducing script no longer shows the bug.

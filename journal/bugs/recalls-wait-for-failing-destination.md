@@ -15,4 +15,4 @@ patience then grows to twice what the trial waited, by at most four times, for 6
 
 **Test:** `tests/transfers/test_pins.py`, `test_a_destination_that_takes_no_copies_keeps_neither_the_buffer_nor_the_turn_of_others`. It
 failed without the fix.
-The find's script gave 17 s, for a queue and for 429s.
+The reproducing script gave 17 s, for a queue and for 429s.

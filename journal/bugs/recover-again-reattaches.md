@@ -13,6 +13,6 @@ joins `spared.*` in the same transaction, and only then.
 **Cost:** A row for each recovered membership. A file in two datasets that are both to be erased is also spared.
 
 **Test:** `tests/launcher/test_restoring_again.py`, `test_recover_takes_back_nothing_that_owners_have_done_since`. It failed
-without the fix. The find's script is clean afterwards.
+without the fix. The reproducing script is clean afterwards.
 
 **Not built:** A cursor was considered. It would pass over files that are registered only by a later run.

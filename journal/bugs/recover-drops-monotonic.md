@@ -12,4 +12,4 @@
 
 **Test:** `launcher/test_restore_keeps.py`, `test_a_newer_dataset_is_recovered_as_monotonic_as_it_was`, which failed without the
 fix.
-The find's script is clean.
+The reproducing script is clean.

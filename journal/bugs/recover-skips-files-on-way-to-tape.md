@@ -12,4 +12,4 @@ upload URL is still valid, is reported, and a repeat takes it. A path that anoth
 **Cost:** None.
 
 **Test:** `tests/launcher/test_restoring_again.py`, `test_uploads_that_were_not_yet_safe_are_listed_and_recovered`. It failed
-without the fix. The find's script is clean afterwards.
+without the fix. The reproducing script is clean afterwards.

@@ -8,7 +8,7 @@
 
 **Cause.** `recover` only prints such a path, so the write-off did not know to ask for it.
 
-**Fix.** That of [write-off-after-restore](write-off-after-restore.md): a write-off waits for a dump of each store, and then for a dark file of the same name. The find's script passed in an independent test of that fix.
+**Fix.** That of [write-off-after-restore](write-off-after-restore.md): a write-off waits for a dump of each store, and then for a dark file of the same name. The reproducing script passed in an independent test of that fix.
 
 **Cost.** See that page.
 

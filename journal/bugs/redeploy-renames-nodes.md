@@ -11,4 +11,4 @@
 **Cost.** None.
 
 **Test.** `tests/launcher/test_deploy.py`, `test_deploying_again_keeps_each_nodes_name_whatever_the_order`. Seen to fail without
-the fix. Also `test_a_machine_does_not_start_as_another_node_than_it_has_been`. The find's script is clean.
+the fix. Also `test_a_machine_does_not_start_as_another_node_than_it_has_been`. The reproducing script is clean.

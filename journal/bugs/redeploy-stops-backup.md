@@ -12,4 +12,4 @@ backup whose setting is merely dropped, as one set under version 0.2 would be, s
 **Cost:** Ending a backup takes `backup.to = ""`.
 
 **Test:** `tests/launcher/test_backup_faults.py`, `test_a_new_deployment_ends_no_backup_unnoticed`. It failed without the fix. The
-find's script is clean afterwards.
+reproducing script is clean afterwards.

@@ -11,4 +11,4 @@
 **Cost:** None.
 
 **Test:** `tests/drivers/test_odd_names.py`, `test_a_redirect_leads_to_the_file_that_was_asked_for`. Seen to fail without the fix.
-The find's script is clean.
+The reproducing script is clean.

@@ -11,7 +11,7 @@ while all was said to be well.
 once. When the cache itself has refused a copy, only replicas that were once verified count, since a leftover may hold next to nothing.
 
 **Cost:** Those files are read at each request for room, until they add up to what is wanted. A cache whose disk is full may give up more than
-it needs, as leftovers take some of the room that it makes. In the find's script it gave up just the 60 replicas that were needed.
+it needs, as leftovers take some of the room that it makes. In the reproducing script it gave up just the 60 replicas that were needed.
 
 **Test:** `tests/transfers/test_cache_room.py`, `test_what_failed_copies_left_counts_for_no_more_room_than_it_takes`. Both cases failed without
 the fix: the same tasks also passed for room in the books.

@@ -12,5 +12,5 @@ short, by the new field `refused`.
 **Cost:** More dark files wait for an operator. A command that cannot reach the server notes nothing.
 
 **Test:** `tests/audit/test_adoption.py`, `test_a_refusal_that_comes_before_the_check_keeps_dark_files_too`. Seen to fail without
-the fix. The find's script is clean. Its store is quiet, so the fix of `known-N9-one-list-twice` alone would now hold the file. A
+the fix. The reproducing script is clean. Its store is quiet, so the fix of `known-N9-one-list-twice` alone would now hold the file. A
 copy in which each dump shows a new replica is clean too.

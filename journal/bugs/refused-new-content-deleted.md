@@ -13,4 +13,4 @@ file like any other.
 new bytes must be moved before they can be registered.
 
 **Test:** `tests/audit/test_sites_files.py`, `test_an_adopted_path_is_deleted_only_while_it_has_its_files_bytes`. Seen to fail
-without the fix. The find's script is clean.
+without the fix. The reproducing script is clean.

@@ -11,4 +11,4 @@
 **Cost:** As for [an upload](upload-confirms-doomed-files.md).
 
 **Test:** `tests/catalogue/test_standing_orders.py`, `test_a_file_that_is_registered_again_outlives_an_earlier_order`. It failed
-without the fix. The find's script passes.
+without the fix. The reproducing script passes.

@@ -10,4 +10,4 @@
 
 **Cost:** A whole row that was commented out is now read, or refused.
 
-**Test:** `tests/unit/test_manifest.py`. It failed without the fix. The find's script now exits with 0.
+**Test:** `tests/unit/test_manifest.py`. It failed without the fix. The reproducing script now exits with 0.

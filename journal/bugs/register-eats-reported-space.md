@@ -13,4 +13,4 @@ stores and files lie on different sides of the catalogue's seam.
 the next report.
 
 **Test:** `tests/transfers/test_space_reports.py`, `test_files_that_are_registered_where_they_lie_take_no_reported_space`. It failed
-without the fix, and the find's script no longer shows the bug.
+without the fix, and the reproducing script no longer shows the bug.

@@ -11,4 +11,4 @@
 **Cost:** The store opens each file.
 
 **Test:** `tests/audit/test_sites_files.py`, `test_a_file_on_a_dead_disk_is_not_registered`. Seen to fail without the fix. The
-find's script is clean.
+reproducing script is clean.

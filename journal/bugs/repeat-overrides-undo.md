@@ -18,5 +18,5 @@ in the second history, so it does in the first. Refusing it for a while after an
 **Cost:** A row in `tries` for each numbered attachment and creation, whose first tries wrote none.
 
 **Test:** `tests/scenarios/test_late_tries.py`, the tests that begin `test_a_repeat_`. They failed without the fix. The
-find's script now exits with 0.
+reproducing script now exits with 0.
 What is left is an expected failure in `tests/rucio/test_lost_answers.py`, with Rucio's own client.

@@ -10,4 +10,4 @@
 
 **Cost.** Those answers stay in the catalogue for a week.
 
-**Test.** `tests/api/test_operators_changes.py`, `test_a_repeated_apply_gives_no_right_back` and `test_a_repeat_brings_back_no_downtime_or_pause`. Seen to fail without the fix. The find's script is clean. No test repeats `declare-lost` or a write-off.
+**Test.** `tests/api/test_operators_changes.py`, `test_a_repeated_apply_gives_no_right_back` and `test_a_repeat_brings_back_no_downtime_or_pause`. Seen to fail without the fix. The reproducing script is clean. No test repeats `declare-lost` or a write-off.

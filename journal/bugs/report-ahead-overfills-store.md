@@ -12,4 +12,4 @@ ahead.
 **Cost:** A column.
 
 **Test:** `tests/transfers/test_space_reports.py`, `test_a_report_that_is_dated_ahead_is_taken_once_and_shown`. It failed without the
-fix, and the find's script no longer shows the bug.
+fix, and the reproducing script no longer shows the bug.

@@ -11,4 +11,4 @@
 **Cost:** Good remains are read twice.
 
 **Test:** `tests/audit/test_write_offs.py`, `test_a_rescue_from_deletion_does_not_fill_the_store`. Seen to fail without the fix.
-The find's script is clean.
+The reproducing script is clean.

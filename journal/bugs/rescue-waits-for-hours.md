@@ -11,4 +11,4 @@
 **Cost:** None.
 
 **Test:** `tests/transfers/test_upload_troubles.py`, `test_a_rescue_does_not_rest_for_the_tries_of_the_upload`. It failed without
-the fix. The find's script passes.
+the fix. The reproducing script passes.

@@ -11,4 +11,4 @@
 **Cost:** Such a file is unreadable until the store is opened, or it is uploaded elsewhere.
 
 **Test:** `tests/transfers/test_upload_troubles.py`, `test_a_pending_upload_waits_for_as_long_as_its_store_is_closed_for_writing` and
-`test_a_rescue_writes_nothing_while_its_store_is_closed_for_writing`. Both failed without the fix. The find's script exited 0 afterwards.
+`test_a_rescue_writes_nothing_while_its_store_is_closed_for_writing`. Both failed without the fix. The reproducing script exited 0 afterwards.

@@ -28,4 +28,4 @@ finishes the upload. So the claim always waits.
 may be another file's.
 
 **Test:** `tests/launcher/test_upkeep.py`, `test_the_port_stays_open_while_the_only_api_process_restarts`. It failed without the fix.
-The find's script exited 0 afterwards. For what is left: `tests/known/uploads/restart-orphans-rucio-upload.py` and the last test of `tests/rucio/test_repeats.py`, both expected failures.
+The reproducing script exited 0 afterwards. For what is left: `tests/known/uploads/restart-orphans-rucio-upload.py` and the last test of `tests/rucio/test_repeats.py`, both expected failures.

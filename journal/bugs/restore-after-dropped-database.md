@@ -11,4 +11,4 @@
 **Cost:** None.
 
 **Test:** `tests/launcher/test_restoring_blind.py`, `test_what_no_catalogue_can_confirm_does_not_come_back[database]`. It failed
-without the fix. The find's script is clean afterwards.
+without the fix. The reproducing script is clean afterwards.

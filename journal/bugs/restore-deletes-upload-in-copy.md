@@ -14,4 +14,4 @@ is gone and it has a try, that is judged at once, and the rescue lists the copy.
 **Cost:** An upload that was open then and never arrived needs a write-off, or another upload, unless [the replaced catalogue shows that](restore-calls-unsent-upload-lost.md).
 
 **Test:** `tests/transfers/test_upload_troubles.py`, `test_an_upload_that_was_open_at_a_restore_is_never_given_up`. It failed
-without the fix. The find's script passes.
+without the fix. The reproducing script passes.

@@ -11,4 +11,4 @@
 **Cost:** As there.
 
 **Test:** `tests/transfers/test_upload_troubles.py`, `test_an_upload_that_was_open_at_a_restore_is_never_given_up`. It failed without the fix.
-The find's script passes.
+The reproducing script passes.

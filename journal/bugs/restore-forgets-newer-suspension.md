@@ -14,4 +14,4 @@ knows. Neither grants anything.
 
 **Test:** `launcher/test_restore_keeps.py`, `test_someone_who_came_and_was_shut_out_since_stays_out`, which failed without the
 fix.
-The find's script is clean.
+The reproducing script is clean.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_a_failover_ends_the_comparison_too` in `tests/launcher/test_one_primary.py`. Only the find's script covers the migration.
+**Test.** `test_a_failover_ends_the_comparison_too` in `tests/launcher/test_one_primary.py`. Only the reproducing script covers the migration.

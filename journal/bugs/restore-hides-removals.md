@@ -11,4 +11,4 @@
 **Cost:** One more pass over the rules.
 
 **Test:** `launcher/test_restore_keeps.py`, `test_what_was_removed_since_and_comes_back_is_listed`, which failed without the fix.
-The find's script is clean.
+The reproducing script is clean.

@@ -12,4 +12,4 @@
 
 **Test:** `launcher/test_restore_keeps.py`, `test_an_upload_that_was_open_at_the_backup_and_confirmed_since_is_listed`, which
 failed without the fix.
-The find's script is clean.
+The reproducing script is clean.

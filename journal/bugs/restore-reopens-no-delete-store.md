@@ -13,4 +13,4 @@ must still fill those datasets.
 **Cost:** Three more passes over the collections and names.
 
 **Test:** `launcher/test_restore_keeps.py`, `test_protections_stay_and_other_changes_are_listed`, which failed without the fix.
-The find's script is clean.
+The reproducing script is clean.

@@ -12,4 +12,4 @@ cluster folder's, and otherwise the plan's is used. A change is noted.
 **Cost:** None.
 
 **Test:** `tests/launcher/test_restoring_again.py`, `test_a_lock_and_the_issuer_are_kept_and_all_other_changes_are_listed`. It
-failed without the fixes, at an earlier step than this bug's. The find's script is clean afterwards.
+failed without the fixes, at an earlier step than this bug's. The reproducing script is clean afterwards.

@@ -11,4 +11,4 @@
 **Cost:** None.
 
 **Test:** `tests/launcher/test_restoring_again.py`, `test_a_lock_and_the_issuer_are_kept_and_all_other_changes_are_listed`. It
-failed without the fix. The find's script is clean afterwards.
+failed without the fix. The reproducing script is clean afterwards.

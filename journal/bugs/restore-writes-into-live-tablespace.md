@@ -14,6 +14,6 @@ that is made and dropped within ten seconds causes no new base, so that gap last
 show it.
 
 **Test:** `tests/launcher/test_backup_faults.py`, `test_a_restore_never_enters_a_tablespace_and_a_base_with_one_restores`. It
-failed without the fixes, at an earlier step than this bug's. The find's script is clean afterwards.
+failed without the fixes, at an earlier step than this bug's. The reproducing script is clean afterwards.
 
 **Not built:** A mount namespace was considered. Containers forbid it.

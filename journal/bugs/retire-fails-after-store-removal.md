@@ -11,4 +11,4 @@
 **Cost:** None.
 
 **Test:** `tests/api/test_operators_changes.py`, `test_a_limit_that_names_a_removed_store_does_not_stop_a_retirement`. It failed
-without the fix. The find's script now exits with 0.
+without the fix. The reproducing script now exits with 0.

@@ -10,4 +10,4 @@
 
 **Cost:** Bytes that such an attempt does write are not in the books until it ends.
 
-**Test:** `tests/transfers/test_upload_troubles.py`, `test_an_attempt_that_is_open_beside_a_verified_copy_takes_no_room`. It failed without the fix. The find's script exited 0 afterwards.
+**Test:** `tests/transfers/test_upload_troubles.py`, `test_an_attempt_that_is_open_beside_a_verified_copy_takes_no_room`. It failed without the fix. The reproducing script exited 0 afterwards.

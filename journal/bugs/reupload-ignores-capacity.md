@@ -10,4 +10,4 @@
 
 **Cost:** At a full store some are refused, and must be repeated when the first have settled and the bad bytes have gone.
 
-**Test:** `tests/transfers/test_upload_troubles.py`, `test_uploads_that_replace_bad_replicas_overdraw_by_one_file_at_most`. It failed without the fix. The find's script exited 0 afterwards.
+**Test:** `tests/transfers/test_upload_troubles.py`, `test_uploads_that_replace_bad_replicas_overdraw_by_one_file_at_most`. It failed without the fix. The reproducing script exited 0 afterwards.

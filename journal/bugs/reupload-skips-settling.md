@@ -12,4 +12,4 @@ settling there.
 **Cost:** None.
 
 **Test:** `tests/transfers/test_upload_troubles.py`, `test_a_rescued_copy_settles_before_it_is_listed`. It failed without the fix.
-The find's script passes.
+The reproducing script passes.

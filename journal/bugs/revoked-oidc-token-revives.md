@@ -11,4 +11,4 @@
 **Cost:** At the upgrade, a membership's time counts for the whole person, so a few tokens must be fetched again.
 
 **Test:** `tests/api/test_taking_access_away.py`, `test_joining_another_account_revives_no_issuers_token`. It failed without the
-fix. The find's script now exits with 0.
+fix. The reproducing script now exits with 0.

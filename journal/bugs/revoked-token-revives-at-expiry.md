@@ -12,4 +12,4 @@ suspension.
 **Cost:** Expired tokens' rows stay for a day, and a listing is cut off a day after its token's expiry.
 
 **Test:** `tests/api/test_taking_access_away.py`, `test_a_revoked_token_stays_so_for_a_call_that_outlasts_it`. It failed without
-the fix. The find's script now exits with 0.
+the fix. The reproducing script now exits with 0.

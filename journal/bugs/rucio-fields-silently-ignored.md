@@ -13,4 +13,4 @@ no `expired_at`.
 **Cost:** One more read for an attachment that gives sizes or checksums.
 
 **Test:** `tests/api/test_true_answers.py`, `test_a_file_is_not_attached_as_one_of_another_size_or_checksum`. It failed without
-the fix. The find's script now exits with 0.
+the fix. The reproducing script now exits with 0.

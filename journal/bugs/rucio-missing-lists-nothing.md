@@ -12,4 +12,4 @@
 **Cost:** One more statement for each page of a look-up with `all_states`.
 
 **Test:** `rucio/test_daily_work.py`, `test_a_copy_that_is_wanted_and_not_begun_is_listed_as_missing`, which failed without the
-fix. The find's script is clean.
+fix. The reproducing script is clean.

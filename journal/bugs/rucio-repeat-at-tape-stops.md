@@ -10,4 +10,4 @@
 
 **Cost:** As without the option, the repeat writes the file again.
 
-**Test:** `tests/rucio/test_daily_work.py`, `test_repeating_an_upload_to_tape_sends_the_rest`. It failed without the fix. The find's script exited 0 afterwards.
+**Test:** `tests/rucio/test_daily_work.py`, `test_repeating_an_upload_to_tape_sends_the_rest`. It failed without the fix. The reproducing script exited 0 afterwards.

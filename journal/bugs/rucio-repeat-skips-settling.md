@@ -10,4 +10,4 @@
 
 **Cost:** `all_states` shows such a copy's state and no URL.
 
-**Test:** `tests/rucio/test_daily_work.py`, `test_a_copy_that_is_settling_has_no_url_so_that_a_repeat_claims_it_again`. It failed without the fix. The find's script exited 0 afterwards.
+**Test:** `tests/rucio/test_daily_work.py`, `test_a_copy_that_is_settling_has_no_url_so_that_a_repeat_claims_it_again`. It failed without the fix. The reproducing script exited 0 afterwards.

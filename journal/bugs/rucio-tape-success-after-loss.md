@@ -14,4 +14,4 @@ A rescue then took the spoilt copy back when it reached tape, on the store's che
 see [early-tape-upload-never-read](early-tape-upload-never-read.md).
 
 **Test:** `tests/transfers/test_upload_troubles.py`, `test_an_upload_in_a_tapes_buffer_is_safe_only_once_it_has_been_read_after_its_settling`. And
-`test_an_upload_that_failed_in_the_buffer_is_rescued_from_tape_only_once_it_is_read`. Both failed without the fix. The find's script exited 0 afterwards.
+`test_an_upload_that_failed_in_the_buffer_is_rescued_from_tape_only_once_it_is_read`. Both failed without the fix. The reproducing script exited 0 afterwards.

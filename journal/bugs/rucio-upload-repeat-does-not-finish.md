@@ -26,4 +26,4 @@ from every caller would break programs that register a file and then ask for it.
 connections the listing [may be another client's](pooled-metadata-not-found.md).
 
 **Test:** `tests/rucio/test_daily_work.py`, `test_repeating_an_upload_of_a_file_that_another_dataset_has_attaches_it`, and `tests/rucio/test_repeats.py`.
-They failed without the fix, and the find's script exits 0. For what is left: `tests/known/clients/rucio-upload-repeat-does-not-finish.py`.
+They failed without the fix, and the reproducing script exits 0. For what is left: `tests/known/clients/rucio-upload-repeat-does-not-finish.py`.

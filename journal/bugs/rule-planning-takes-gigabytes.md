@@ -12,5 +12,5 @@ the rules beyond that.
 **Cost:** One more round trip for a rule on a container.
 
 **Test:** `tests/catalogue/test_wide_containers.py`, `test_the_units_of_containers_are_read_by_themselves_and_only_so_many`. The
-find's script no longer shows the bug.
+reproducing script no longer shows the bug.
 The test that is named was seen to fail with the fix taken out.

@@ -11,4 +11,4 @@
 **Cost:** None.
 
 **Test:** `tests/dashboard/test_true_pages.py`, `test_a_file_whose_good_copy_is_in_a_downtime_is_not_called_lost`, in Chromium. It
-failed without the fix. The find has no script.
+failed without the fix. No script reproduces it.

@@ -11,4 +11,4 @@
 **Cost:** The upgrade rewrites the table of metadata.
 
 **Test:** `tests/api/test_true_answers.py`, `test_a_number_may_have_been_set_with_a_sign_or_a_bare_point`. It failed without the
-fix. The find's script now exits with 0.
+fix. The reproducing script now exits with 0.

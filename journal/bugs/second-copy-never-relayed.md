@@ -11,4 +11,4 @@
 **Cost:** A pull that fails by chance sends that file through Kestrel.
 
 **Test:** `tests/transfers/test_upload_copies.py`, `test_a_second_copy_is_relayed_without_counting_on_the_failed_try`. It failed without the fix. The
-find's script passes.
+reproducing script passes.

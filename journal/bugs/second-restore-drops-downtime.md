@@ -10,4 +10,4 @@
 
 **Cost.** None. If that catalogue has been dropped, the downtime is still lost.
 
-**Test.** `tests/launcher/test_restoring_further.py`, `test_a_store_keeps_its_downtime_through_a_restore_to_before_it_was_added`. Seen to fail without the fix. The find's script is clean.
+**Test.** `tests/launcher/test_restoring_further.py`, `test_a_store_keeps_its_downtime_through_a_restore_to_before_it_was_added`. Seen to fail without the fix. The reproducing script is clean.

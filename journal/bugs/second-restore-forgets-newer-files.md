@@ -12,4 +12,4 @@ not taken from an earlier one.
 **Cost:** `recover` reads each until it is dropped.
 
 **Test:** `tests/launcher/test_restoring_again.py`, `test_a_second_restore_knows_all_that_the_first_replaced`. It failed without
-the fixes, at an earlier step than this bug's. The find's script is clean afterwards.
+the fixes, at an earlier step than this bug's. The reproducing script is clean afterwards.

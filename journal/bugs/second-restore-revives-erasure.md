@@ -13,5 +13,5 @@ name has ended only if its row says so. If any spared it, or none knows it, it i
 **Cost:** The comparison runs once for each such catalogue.
 
 **Test:** `tests/launcher/test_restoring_again.py`, `test_a_second_restore_knows_all_that_the_first_replaced` and
-`test_an_order_that_only_a_dropped_catalogue_knew_is_called_off`. It failed without the fix. The find's script is clean
+`test_an_order_that_only_a_dropped_catalogue_knew_is_called_off`. It failed without the fix. The reproducing script is clean
 afterwards.

@@ -12,4 +12,4 @@ source fails again, the next round begins.
 **Cost:** The turn comes after some 30 s. A new mover does not know what was shunned, and needs one more failure at each source.
 
 **Test:** `tests/transfers/test_other_sources.py`, `test_a_recall_that_one_tape_store_fails_is_asked_of_the_other`. It failed without
-the fix, and the find's script no longer shows the bug.
+the fix, and the reproducing script no longer shows the bug.

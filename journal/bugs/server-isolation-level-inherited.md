@@ -11,5 +11,5 @@
 **Cost:** None.
 
 **Test:** `tests/catalogue/test_database.py`,
-`test_a_statement_sees_what_was_committed_before_it_whatever_the_servers_default_isolation`. It failed without the fix. The find's
+`test_a_statement_sees_what_was_committed_before_it_whatever_the_servers_default_isolation`. It failed without the fix. The reproducing
 script now exits with 0.

@@ -10,4 +10,4 @@
 
 **Cost.** One item that waits for a lock holds up the others of its own call.
 
-**Test.** `tests/api/test_heavy_calls.py`, `test_a_call_whose_batch_was_broken_up_is_done_in_one_transaction`. Seen to fail without the fix. The find's script is clean.
+**Test.** `tests/api/test_heavy_calls.py`, `test_a_call_whose_batch_was_broken_up_is_done_in_one_transaction`. Seen to fail without the fix. The reproducing script is clean.

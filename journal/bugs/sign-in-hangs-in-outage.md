@@ -11,4 +11,4 @@
 **Cost:** None.
 
 **Test:** `tests/api/test_holding_room.py`, `test_a_sign_in_is_refused_at_once_while_the_catalogue_cannot_commit`. It failed
-without the fix. The find's script now exits with 0.
+without the fix. The reproducing script now exits with 0.

@@ -11,4 +11,4 @@
 **Cost:** After a large answer, the close comes a round trip or so later.
 
 **Test:** `tests/api/test_holding_room.py`, `test_a_slow_reader_gets_the_whole_answer_on_a_connection_that_then_closes`. It failed
-without the fix. The find's script now exits with 0.
+without the fix. The reproducing script now exits with 0.

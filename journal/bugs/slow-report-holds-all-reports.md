@@ -11,4 +11,4 @@
 **Cost:** A slow report delays its round by that much, and is not used.
 
 **Test:** `tests/transfers/test_space_reports.py`, `test_a_report_that_trickles_in_holds_up_no_other_for_long`. It failed without the
-fix, and the find's script no longer shows the bug.
+fix, and the reproducing script no longer shows the bug.

@@ -13,7 +13,7 @@ for good. The backup also begins a new series if the folder has a timeline whose
 
 **Test:** `tests/launcher/test_continuous_backup.py`, `test_a_disk_that_was_put_back_does_not_spoil_the_backup`, and
 `tests/launcher/test_backup_faults.py`, `test_a_timelines_number_that_is_given_again_begins_a_new_series`. It failed without the
-fix. The find's script is clean afterwards.
+fix. The reproducing script is clean afterwards.
 
 **Not built:** A random name for each series was considered. Machines with folders of their own would still need to agree on it,
 or count apart.

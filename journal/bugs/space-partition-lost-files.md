@@ -18,7 +18,7 @@ like any other that its store drops.
 declared lost.
 
 **Test:** `drivers/test_real_storage.py`, `test_a_link_to_a_partition_that_is_away_is_told_from_a_lost_file`, at a real XRootD,
-which failed without the fix. The find's script is clean.
+which failed without the fix. The reproducing script is clean.
 
 **Tried and failed:** Giving one XRootD a cluster's patience in everything, and then in all but unlisting. The fault test failed
 with both: real losses stayed listed for a day, and a dead upload kept its dataset's rules from being OK.

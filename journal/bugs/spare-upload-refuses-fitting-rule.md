@@ -13,4 +13,4 @@ and against no rule. `left` takes off the other held bytes.
 **Cost:** One more counter, and migration 0172, which rewrites the counters' table.
 
 **Test:** `tests/catalogue/test_what_is_paid.py`, `test_an_upload_that_a_rule_keeps_elsewhere_counts_against_uploads_and_no_rule`.
-It failed without the fix. The find's script passes.
+It failed without the fix. The reproducing script passes.

@@ -14,4 +14,4 @@ from whichever file is listed first, and gives up if that is the spare one. Its 
 
 **Test:** `launcher/test_disk_check.py`, `test_segments_that_were_made_ahead_and_hold_only_zeros_change_nothing`, which failed
 without the fix. It did so on tmpfs and on ext4.
-The find's script is clean.
+The reproducing script is clean.

@@ -12,4 +12,4 @@ have been read.
 **Cost:** One more request for an unclaimed upload. Kestrel reads an upload whose checksum really is wrong.
 
 **Test:** `tests/audit/test_looks.py`, `test_no_checksum_is_asked_for_while_an_upload_is_short`,
-`test_a_stale_checksum_fails_no_upload`. Seen to fail without the fix. The find's script is clean.
+`test_a_stale_checksum_fails_no_upload`. Seen to fail without the fix. The reproducing script is clean.

@@ -12,4 +12,4 @@ single server too.
 
 **Cost.** None.
 
-**Test.** `tests/launcher/test_broken_standby.py`, the case `early`. Seen to fail without the fix. The find's script is clean.
+**Test.** `tests/launcher/test_broken_standby.py`, the case `early`. Seen to fail without the fix. The reproducing script is clean.

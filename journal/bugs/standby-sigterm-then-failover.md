@@ -11,4 +11,4 @@
 **Cost.** None.
 
 **Test.** `tests/launcher/test_stuck_processes.py`, `test_a_node_that_is_sent_sigterm_does_not_stay_half_open`, of which the
-primary's case was seen to fail without the fix. The find's script is clean.
+primary's case was seen to fail without the fix. The reproducing script is clean.

@@ -11,6 +11,6 @@ Neither changes who may be promoted.
 
 **Cost.** A primary that is out of reach keeps the lead while the third node cannot reach the standby, and writes wait, as they would after a failover. A sick node returns after 10 s if the third node takes longer than that to follow the new primary.
 
-**Test.** `test_a_standby_complains_only_if_the_fault_is_not_its_own` in `tests/unit/test_fitness.py`, and `tests/unit/test_stepping_in.py`. With the find's script, writes resume within 0.6 s of the fault's end in both forms, with no failover. The closed port's script is still clean in both of its forms.
+**Test.** `test_a_standby_complains_only_if_the_fault_is_not_its_own` in `tests/unit/test_fitness.py`, and `tests/unit/test_stepping_in.py`. With the reproducing script, writes resume within 0.6 s of the fault's end in both forms, with no failover. The closed port's script is still clean in both of its forms.
 
 **Not chosen.** To count the pair as not managing at every beat in which one is not fed. A report from just before the failover could then settle it, and the third node's change of primary would end the rest at once.

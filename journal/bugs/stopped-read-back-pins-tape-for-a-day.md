@@ -10,7 +10,7 @@
 [the movers'](lost-stage-answer-hangs-recall.md): 2 minutes and the time to read the file slowly, and four times as long after each that ran out unused.
 
 **What is left:** Such a request keeps its file's room in the buffer for one pin, as [any whose answer is lost](lost-stage-answer-hangs-recall.md).
-In the find's script, whose buffer holds one file, recalls stood still for the length of two pins after SIGTERM, four minutes, and then went on.
+In the reproducing script, whose buffer holds one file, recalls stood still for the length of two pins after SIGTERM, four minutes, and then went on.
 We did not find out whose the second was. A request may begin while the stop is cancelling the one before it.
 
 **Cost:** A store gets one request for each round trip. A file that is not read within its pin is recalled again.

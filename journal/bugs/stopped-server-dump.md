@@ -12,6 +12,6 @@
 
 **Cost.** In a restored catalogue, a server or a folder that is gone for good keeps dumps from counting until `kestrel audit accept`. A store that is closed for writing cannot be accepted.
 
-**Test.** `test_a_dump_counts_only_if_every_data_server_answers` in `tests/audit/test_write_offs_after_restore.py`, with a mocked roll, seen to fail without the fix. The find's script passes on real XRootD.
+**Test.** `test_a_dump_counts_only_if_every_data_server_answers` in `tests/audit/test_write_offs_after_restore.py`, with a mocked roll, seen to fail without the fix. The reproducing script passes on real XRootD.
 
 **Left.** A server that is back by the time the dump arrives, as in [dump-of-bare-mount-lifts-refusal](dump-of-bare-mount-lifts-refusal.md).

@@ -11,4 +11,4 @@
 **Cost:** None.
 
 **Test:** `tests/operations/test_store_settings.py`, `test_attributes_that_are_set_at_once_all_stay`. It failed without the fix.
-The find's script now exits with 0.
+The reproducing script now exits with 0.

@@ -11,5 +11,5 @@
 **Cost:** Others' announcements still wait their turn behind such a storm.
 
 **Test:** `tests/catalogue/test_wide_containers.py`, `test_rules_that_are_stirred_at_once_are_announced_in_bounded_batches`. The
-find's script no longer shows the bug.
+reproducing script no longer shows the bug.
 The test that is named was seen to fail with the fix taken out.

@@ -12,4 +12,4 @@ may be a whole file that was written past StoRM.
 **Cost:** Kestrel reads those files.
 
 **Test:** `tests/drivers/test_dialects.py`, `test_a_broken_upload_at_storm_has_a_size_and_no_checksum`. The check that was added
-calls the new method, so it shows nothing without the fix. The find's script is clean.
+calls the new method, so it shows nothing without the fix. The reproducing script is clean.

@@ -11,4 +11,4 @@
 **Cost:** One look at each hindered rule when a mover takes a store on.
 
 **Test:** `tests/transfers/test_other_sources.py`, `test_a_rule_that_was_hindered_while_no_mover_ran_is_listed_as_stuck`. It failed
-without the fix, and the find's script no longer shows the bug.
+without the fix, and the reproducing script no longer shows the bug.

@@ -10,4 +10,4 @@
 
 **Cost.** Eight bytes for each rule of a match. If the history of a 0.2 match has been trimmed, `apply` makes its removed rule again, which is the side that keeps data.
 
-**Test.** `tests/catalogue/test_nothing_missed.py`, `test_applying_a_changed_subscription_gives_its_old_matches_the_new_rules_only`. Seen to fail without the fix. The find's script is clean.
+**Test.** `tests/catalogue/test_nothing_missed.py`, `test_applying_a_changed_subscription_gives_its_old_matches_the_new_rules_only`. Seen to fail without the fix. The reproducing script is clean.

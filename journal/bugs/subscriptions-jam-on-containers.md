@@ -12,5 +12,5 @@ where each of its rules has a transaction.
 **Cost:** Such rules begin up to a second later, and each evaluator makes one at a time.
 
 **Test:** `tests/catalogue/test_wide_containers.py`,
-`test_each_subscribed_rule_on_a_large_container_has_a_transaction_of_its_own`. The find's script no longer shows the bug.
+`test_each_subscribed_rule_on_a_large_container_has_a_transaction_of_its_own`. The reproducing script no longer shows the bug.
 The test that is named was seen to fail with the fix taken out.

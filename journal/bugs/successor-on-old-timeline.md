@@ -14,4 +14,4 @@ came back, as with a late mount, PostgreSQL would take its history for the succe
 
 **Test.** `tests/launcher/test_returning_disks.py`,
 `test_the_old_primary_leads_again_if_the_new_one_loses_its_disk_before_any_standby_follows`. Seen to fail without the fix. The
-find's script is clean.
+reproducing script is clean.

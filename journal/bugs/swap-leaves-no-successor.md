@@ -9,6 +9,6 @@ None of 978 writes that were acknowledged around those five kills was lost.
 
 **Cause.** Patroni takes the old name out of `/sync`, lets the other standby confirm, sleeps for 2 s, and only then names that one. Meanwhile neither is known to hold every write, so waiting is right.
 
-**Fix.** Commits wait for both for a moment, and [the name moves in one step](../replacing-a-standby.md). The find's script, which kills the primary as the other begins to confirm, then had writes again.
+**Fix.** Commits wait for both for a moment, and [the name moves in one step](../replacing-a-standby.md). The reproducing script, which kills the primary as the other begins to confirm, then had writes again.
 
 **Test.** `tests/launcher/test_confirming.py` and `test_replacing_a_standby.py`.

@@ -13,4 +13,4 @@ source.
 **Cost:** A disk that fails a file for 30 s now causes a recall.
 
 **Test:** `tests/transfers/test_other_sources.py`, `test_tape_stands_in_for_a_disk_that_fails_too_few_files_to_be_sick`. It failed
-without the fix, and the find's script no longer shows the bug.
+without the fix, and the reproducing script no longer shows the bug.

@@ -12,4 +12,4 @@ and 1" and "1.000 days" are refused as well.
 **Cost:** None.
 
 **Test:** `tests/unit/test_sentence_meanings.py`, `test_a_sentence_with_no_one_meaning_is_refused`. Its new sentences were
-accepted without the fix. The find's script now exits with 0.
+accepted without the fix. The reproducing script now exits with 0.

@@ -10,4 +10,4 @@
 
 **Cost:** As there.
 
-**Test:** As there. The find's script exited with 0 afterwards, in one run.
+**Test:** As there. The reproducing script exited with 0 afterwards, in one run.

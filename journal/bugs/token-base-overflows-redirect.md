@@ -11,4 +11,4 @@
 **Cost:** More tokens at such stores.
 
 **Test:** `tests/drivers/test_redirector_limits.py`, `test_a_shared_token_is_no_longer_for_a_store_deep_beneath_its_token_base`. It
-failed without the fix, and the find's script no longer shows the bug.
+failed without the fix, and the reproducing script no longer shows the bug.

@@ -18,4 +18,4 @@ under 20 s of the token are left. The file joins its dataset, the client reports
 for a file that has a dataset or a rule already, or if the token expires before the claim. Without `--legacy` the command exits with 0 whatever the server answers.
 
 **Test:** `transfers/test_upload_troubles.py`, `test_rucios_wait_ends_while_an_issuers_token_can_still_attach`, and `cli/test_single_failures.py`,
-`test_a_login_that_ends_during_the_settling_asks_for_a_repeat`. Both failed without the fix. The find's script is clean. `rucio/test_token_expiry.py` is an expected failure.
+`test_a_login_that_ends_during_the_settling_asks_for_a_repeat`. Both failed without the fix. The reproducing script is clean. `rucio/test_token_expiry.py` is an expected failure.

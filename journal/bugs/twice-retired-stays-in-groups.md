@@ -11,4 +11,4 @@
 **Cost:** None.
 
 **Test:** `tests/api/test_operators_changes.py`, `test_someone_whose_two_accounts_are_retired_leaves_their_groups`. It failed
-without the fix. The find's script now exits with 0.
+without the fix. The reproducing script now exits with 0.

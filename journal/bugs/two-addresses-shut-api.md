@@ -14,4 +14,4 @@ half of the room.
 still hold up sign-ins.
 
 **Test:** `tests/api/test_holding_room.py`, `test_bodies_that_are_announced_and_never_sent_keep_nobody_out`. It failed without the
-fix. The find's script now exits with 0.
+fix. The reproducing script now exits with 0.

@@ -15,5 +15,5 @@ intervals. The last disk source of a waiting copy is evicted last, and then tape
 A busy witness still holds a cache up for the 2 minutes in which one request is repeated.
 
 **Test:** `tests/transfers/test_cache_room.py`, `test_two_full_caches_can_swap_what_is_also_on_tape` and
-`test_a_witness_that_answers_and_fails_neither_stops_a_cache_nor_empties_it`. They failed without the fix, and the find's script no longer
+`test_a_witness_that_answers_and_fails_neither_stops_a_cache_nor_empties_it`. They failed without the fix, and the reproducing script no longer
 shows the bug.

@@ -12,5 +12,5 @@ what to do.
 
 **Cost.** None. Kestrel does not found a catalogue beside a disk that may hold more than the backup.
 
-**Test.** The find's script, with the survivor's folder moved aside as the manual now says, restores every rule. It has no test in
+**Test.** The reproducing script, with the survivor's folder moved aside as the manual now says, restores every rule. It has no test in
 the suite.

@@ -16,4 +16,4 @@ identifier, and its processes refuse another.
 connection.
 
 **Test.** `tests/launcher/test_deploy.py`, `test_two_replacements_found_no_catalogue_and_the_third_does_not_guess`. Seen to fail
-without the fix. Also `test_belonging.py`. The find's script is clean.
+without the fix. Also `test_belonging.py`. The reproducing script is clean.

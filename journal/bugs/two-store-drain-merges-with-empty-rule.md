@@ -10,4 +10,4 @@
 
 **Cost.** Its bug is open again.
 
-**Test.** `test_draining_two_stores_does_not_merge_a_rule_with_an_empty_one_at_the_other` in `tests/catalogue/test_later_data_stays_apart.py`, seen to fail before. The find's script passes.
+**Test.** `test_draining_two_stores_does_not_merge_a_rule_with_an_empty_one_at_the_other` in `tests/catalogue/test_later_data_stays_apart.py`, seen to fail before. The reproducing script passes.

@@ -12,4 +12,4 @@ over a tenth of its bytes is tried with more replicas only at growing intervals.
 **Cost:** A cache that fails all deletions for a while gives up a tenth of its replicas that it could have kept, and then a few every 5 minutes.
 
 **Test:** `tests/transfers/test_cache_room.py`, `test_replicas_that_a_cache_cannot_delete_neither_stop_it_nor_empty_it`. It failed without
-the fix, and the find's script no longer shows the bug.
+the fix, and the reproducing script no longer shows the bug.

@@ -11,4 +11,4 @@
 **Cost:** The memory of unread answers is bounded for each account, and not in all.
 
 **Test:** `tests/api/test_holding_room.py`, `test_unread_answers_count_only_against_their_own_account`. It failed without the fix.
-The find's script now exits with 0.
+The reproducing script now exits with 0.

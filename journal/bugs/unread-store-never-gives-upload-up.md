@@ -11,4 +11,4 @@
 **Cost:** None.
 
 **Test:** `tests/audit/test_looks.py`, `test_a_store_that_is_closed_to_readers_ends_only_uploads_that_were_never_answered`. Seen
-to fail without the fix. The find's script is clean.
+to fail without the fix. The reproducing script is clean.

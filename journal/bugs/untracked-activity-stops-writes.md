@@ -10,4 +10,4 @@
 
 **Cost:** They cannot be turned off on a replicated catalogue.
 
-**Test:** `tests/launcher/test_failover.py`, `test_alter_system_cannot_hide_what_the_nodes_are_doing`. The find's script is clean.
+**Test:** `tests/launcher/test_failover.py`, `test_alter_system_cannot_hide_what_the_nodes_are_doing`. The reproducing script is clean.

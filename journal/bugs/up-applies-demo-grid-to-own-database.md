@@ -12,4 +12,4 @@ is not the catalogue's.
 **Cost:** None.
 
 **Test:** `tests/launcher/test_up.py`, `test_a_new_folder_applies_no_grid_to_a_catalogue_that_exists`. It failed without the fix.
-The find's script now exits with 0.
+The reproducing script now exits with 0.

@@ -12,6 +12,6 @@ did. No code for the old grammar is kept.
 **Cost:** A match that was half served at the upgrade may make its rule once more. A catalogue that has run under 0.2 keeps
 that release's reading.
 
-**Test:** `tests/catalogue/test_old_sentences.py`. It failed without the fix. The find's script now exits with 0.
+**Test:** `tests/catalogue/test_old_sentences.py`. It failed without the fix. The reproducing script now exits with 0.
 
 **Tried and failed:** Rewording every subscription that was older than 0.2 changed what some had meant throughout that release.

@@ -11,6 +11,6 @@
 **Cost:** A table with those rows.
 
 **Test:** `tests/transfers/test_upload_troubles.py`, `test_an_attempt_that_was_open_at_the_upgrade_keeps_its_store`, which tests the new
-look-up and so cannot run without the fix. The find's script passes.
+look-up and so cannot run without the fix. The reproducing script passes.
 
 **Tried and failed:** Finding the store from the loose path that the upload left. That record ends with the upload's token.

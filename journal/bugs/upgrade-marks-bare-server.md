@@ -11,4 +11,4 @@ Files on those are found but not beside the marker, which is never a sign of a l
 
 **Cost.** A `mkdir` at the site for a sound server that 0.2 never marked. A marker that 0.2 itself put on a bare mount point cannot be told from a right one, so the changelog has the site look for those.
 
-**Test.** `tests/drivers/test_new_data_server.py`, `test_a_cluster_of_the_last_release_gets_no_more_markers`, seen to fail without the fix. It replaces a test that demanded the marking. The find's script loses nothing.
+**Test.** `tests/drivers/test_new_data_server.py`, `test_a_cluster_of_the_last_release_gets_no_more_markers`, seen to fail without the fix. It replaces a test that demanded the marking. The reproducing script loses nothing.

@@ -14,7 +14,7 @@ Before that it waits, for a limited time, until `/sync` names two nodes that run
 
 **Cost:** The second machine's stop takes some seconds longer, while its Patroni tries to reach etcd.
 
-**Test:** `tests/launcher/test_deploy.py`, `test_any_two_machines_are_enough_after_one_was_stopped_after_another`. It failed without the fix. The find's script is clean when this version does the stopping.
+**Test:** `tests/launcher/test_deploy.py`, `test_any_two_machines_are_enough_after_one_was_stopped_after_another`. It failed without the fix. The reproducing script is clean when this version does the stopping.
 
 **What is left:** Version 0.2 stops in its own order. The two that return cannot tell that state from one in which the third acknowledged writes and the disk that confirmed them
 stepped back, so we let them wait. The steps for the upgrade say which machine is needed.

@@ -11,4 +11,4 @@
 **Cost.** For that one start, a disk is checked only against etcd's marks, as under 0.2.
 
 **Test.** `tests/launcher/test_returning_disks.py`, `test_two_nodes_that_the_last_release_stopped_need_no_third`. Seen to fail
-without the fix. The find's script is clean.
+without the fix. The reproducing script is clean.

@@ -12,6 +12,6 @@
 **Cost:** Attempts are longer.
 
 **Test:** `tests/transfers/test_upload_troubles.py`, `test_an_attempt_is_not_confirmed_by_another_file_with_its_id`, which uses
-the new form and so cannot run without the fix. The find's script passes.
+the new form and so cannot run without the fix. The reproducing script passes.
 
 So does `tests/launcher/test_restore_keeps.py`, `test_an_attempt_is_not_confirmed_by_a_file_that_has_got_its_id`, which failed before.

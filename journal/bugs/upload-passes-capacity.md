@@ -13,4 +13,4 @@ bytes are read directly.
 **Cost:** Failed tries at the copy count too, until the file is listed and they go. Migration 0170.
 
 **Test:** `tests/transfers/test_upload_troubles.py`, `test_an_upload_takes_its_size_twice_at_every_stage`. It failed without the
-fix. The find's script passes.
+fix. The reproducing script passes.

@@ -11,4 +11,4 @@
 **Cost:** Those bytes pass through Kestrel.
 
 **Test:** `tests/audit/test_lone_witness.py`, `test_a_witness_at_a_store_that_never_deletes_is_read_without_a_copy`. Seen to fail
-without the fix. The find's script is clean.
+without the fix. The reproducing script is clean.

@@ -11,4 +11,4 @@
 **Cost:** None.
 
 **Test:** `tests/unit/test_dooming.py`, `test_a_witness_whose_store_has_closed_since_its_check_is_none`. Seen to fail without the
-fix. The find's script is clean.
+fix. The reproducing script is clean.

@@ -14,4 +14,4 @@ An upload there was confirmed.
 `one-unmounted-door-makes-files-lost`. The effect on throughput was not measured.
 
 **Test:** `tests/audit/test_looks.py`, `test_a_bare_mount_point_confirms_no_upload`, `test_a_bare_mount_point_takes_no_copy`,
-`test_a_bare_mount_point_bears_no_witness`. Seen to fail without the fix. The find's script is clean.
+`test_a_bare_mount_point_bears_no_witness`. Seen to fail without the fix. The reproducing script is clean.

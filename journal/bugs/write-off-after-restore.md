@@ -19,7 +19,7 @@ The other ways to end a file are its owner's orders, which do not rest on its be
 
 **Cost.** No write-off for at least `audit.grace` after a restore, so a drain that needs one waits as long. It holds for files that are newer than the restore too, since `recover` makes such files. A store that is added later needs a first dump before the next write-off.
 
-**Test.** `tests/audit/test_write_offs_after_restore.py`, and `test_a_write_off_waits_for_dumps_and_for_a_store_that_the_backup_lacks` in `tests/launcher/test_restore_keeps.py`. All failed without the fix. The find's script passes.
+**Test.** `tests/audit/test_write_offs_after_restore.py`, and `test_a_write_off_waits_for_dumps_and_for_a_store_that_the_backup_lacks` in `tests/launcher/test_restore_keeps.py`. All failed without the fix. The reproducing script passes.
 
 **Tried, or left.** Nothing that was tried failed. A clean `recover` does not lift the refusal, since it can pass a copy over: see [recover-skips-remade-replica](recover-skips-remade-replica.md).
 A later test found [late-dump-lifts-refusal](late-dump-lifts-refusal.md), [dump-of-bare-mount-lifts-refusal](dump-of-bare-mount-lifts-refusal.md), [empty-dump-way-out](empty-dump-way-out.md) and [restore-by-01-not-guarded](restore-by-01-not-guarded.md).

@@ -12,4 +12,4 @@
 
 **Cost.** Such a file cannot be written off or listed again until the site has made the marker, which the status asks for.
 
-**Test.** `tests/audit/test_write_offs.py`, `test_a_file_on_a_server_without_its_marker_is_never_written_off`. Seen to fail without the fix. The find's script is clean.
+**Test.** `tests/audit/test_write_offs.py`, `test_a_file_on_a_server_without_its_marker_is_never_written_off`. Seen to fail without the fix. The reproducing script is clean.

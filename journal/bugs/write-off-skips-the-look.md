@@ -15,4 +15,4 @@ the write-off, whatever the age of the loss.
 **Cost:** Such a call must be repeated.
 
 **Test:** `tests/audit/test_write_offs.py`, `test_a_file_that_is_unlisted_after_the_look_is_not_written_off`. Seen to fail without
-the fix. The find's script is clean.
+the fix. The reproducing script is clean.

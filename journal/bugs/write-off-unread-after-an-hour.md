@@ -15,4 +15,4 @@ store gave. A write-off needs such a record of the last day, and the same descri
 and date is not noticed until the next reading, within an hour.
 
 **Test:** `tests/audit/test_write_offs.py`, `test_a_tape_file_that_its_store_vouches_for_is_not_written_off`,
-`test_a_large_file_is_written_off_only_once_these_bytes_have_been_read`. Seen to fail without the fix. The find's script is clean.
+`test_a_large_file_is_written_off_only_once_these_bytes_have_been_read`. Seen to fail without the fix. The reproducing script is clean.

@@ -15,4 +15,4 @@ keeps up the spell of absence.
 **Cost:** At such a store a write-off waits for `verify.patience` after the loss, unless the store is drained as dead.
 
 **Test:** `tests/audit/test_write_offs.py`, `test_not_found_at_a_cluster_permits_a_write_off_only_once_it_has_lasted`. Seen to
-fail without the fix. The find's script is clean.
+fail without the fix. The reproducing script is clean.

@@ -13,4 +13,4 @@ any witness is.
 longer fresh, since the verifier reads nothing there.
 
 **Test:** `tests/transfers/test_upload_copies.py`, `test_the_clients_path_goes_at_a_store_that_is_closed_to_readers`. It failed without the fix. The
-find's script passes.
+reproducing script passes.
