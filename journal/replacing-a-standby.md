@@ -54,7 +54,7 @@ A promotion replaces `/sync` by compare-and-swap, and only the named standby may
 
 `tests/launcher/test_confirming.py` stops at each step, on a real server.
 
-**The price.** A standby that is cut off is left behind after half a second, not six. If the other two are destroyed a few seconds after such a cut, they have worked on, and `take-over` needs `--ran-on`.
+**The price.** A standby that is cut off is left behind after half a second, not six. If the other two are destroyed a few seconds after such a cut, they have worked on, so `take-over` [doubts every survivor](bugs/cut-off-survivor-called-complete.md).
 
 ## What else took a second
 

@@ -27,6 +27,14 @@ command names the time for the operator to judge. Two guesses at what evidence w
 
 So only a loss that the watchdog saw happen counts. A cut in the backup that is later than the survivor's last commit overrules it.
 
+We first called such a survivor complete, and left it to the operator to add `--ran-on`. That [took unknown for safe](bugs/cut-off-survivor-called-complete.md).
+
+| Option | Outcome |
+|---|---|
+| Take refused connections, or the last commit that the API saw, as proof | Not built. A firewall refuses too, and the lost site may have had an API of its own |
+| Always protect, and delete the watchdog's record | Not built, though simplest. After a plain power cut it too would void the feed's cursors, report abandoned uploads as lost, and keep a cell closed until all answer. The fault test would have had to excuse the first two |
+| Protect, unless the operator says `--stopped-first` and the record bears that out | Chosen. The record can now only speak against a survivor |
+
 ## Several cells
 
 At first each cell's take-over paused deletion through cell 0 before it served. But a lost site takes two nodes of every cell. So each now changes only its own cell, one that may lack writes

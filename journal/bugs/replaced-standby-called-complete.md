@@ -11,6 +11,6 @@ Its role was also read from its own etcd member alone, which may be behind altho
 
 **Fix.** The watchdog notices its own pauses. One that was long enough for a replacement, since it last heard from the others, makes the survivor doubtful. Of the two words on its role, the later counts.
 
-A survivor that ran, but was cut off first, still cannot know whether the others worked on: it receives the same either way. That needs `--ran-on`.
+A survivor that ran, but was cut off first, still cannot know whether the others worked on: it receives the same either way. So it is [doubted too](cut-off-survivor-called-complete.md).
 
 **Test.** `tests/launcher/test_last_contact.py`.

@@ -22,5 +22,5 @@ with (
     with nodes.down(primary, spare):
         cluster.kill(standby)  # What its socket holds would not have arrived.
         cluster.wait_until((cluster.dir / f"{standby}.last-contact").exists)
-        complete = cluster.json("take-over", "--yes", "--node", standby)["complete"]
+        complete = cluster.json("take-over", "--yes", "--stopped-first", "--node", standby)["complete"]
         print(f"Called complete: {complete}. Acknowledged writes lost: {len(probe.lost())}.")

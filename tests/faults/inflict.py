@@ -230,7 +230,7 @@ class Inflicter:
     @contextmanager
     def _taking_over(self):
         wait_until((self._machine.dir / f"{self._node}.last-contact").exists)
-        assert self._machine.json("take-over", "--yes", timeout=60)["complete"]
+        assert self._machine.json("take-over", "--yes", "--stopped-first", timeout=60)["complete"]
         yield
         wait_until(lambda: not self._machine.cli("deletion", "resume", check=False).returncode, REJOIN_SECONDS, every=3)
 

@@ -34,6 +34,7 @@ hosts = ["127.0.0.21"]
 runs = ["api", "daemons", "stores"]
 """
 ADA = '[accounts.ada]\nscopes = ["ada"]\n'
+VOUCHED = ("take-over", "--yes", "--stopped-first")
 
 
 class Site:
@@ -102,10 +103,7 @@ def markers_at(site, store):
 
 
 def lose_all_but(site, survivor):
-    nodes = Nodes(machine := site.nodes[survivor])
-    nodes.forget(f"disks/{survivor}")
-    nodes.note("disks/question", b"?")
-    wait_until(lambda: f"disks/{survivor}" in nodes.view().values, what="its watchdog has seen the roles")
+    Nodes(machine := site.nodes[survivor]).show_roles_to(survivor)
     site.lose(*set(NODE_NAMES) - {survivor})
     wait_until((machine.dir / f"{survivor}.last-contact").exists)
     return machine
@@ -123,7 +121,7 @@ def test_a_named_survivor_loses_nothing_and_the_group_becomes_whole_again(site, 
     upload(site.admin.client, tmp_path, "demo:set", "last")
     machine = lose_all_but(site, survivor)
 
-    assert machine.json("take-over", "--yes")["complete"]
+    assert machine.json(*VOUCHED)["complete"]
     site.admin.client.download("demo:last", to=tmp_path / "back")
     assert [one["did"] for one in site.admin.json("erase", "--list")] == ["demo:doomed"]
     wait_until(lambda: "standby_missing" in site.problems())
@@ -159,7 +157,7 @@ def test_a_survivor_that_was_left_behind_says_so_and_assumes_the_worst(site, tmp
     site.lose(primary, third)
     site.boot(survivor)
 
-    done = site.nodes[survivor].json("take-over", "--yes")
+    done = site.nodes[survivor].json(*VOUCHED)
     assert not done["complete"] and "may lack what was acknowledged after" in done["notes"][0]
     assert site.admin.json("erase", "--list") == []
     assert site.app.sql("SELECT status FROM accounts WHERE name = 'ada'") == [{"status": "suspended"}]
@@ -249,7 +247,7 @@ def test_the_machine_that_took_over_can_be_replaced_and_another_take_over(site, 
     site.replace(first)
     site.nodes[first].start()
 
-    assert lose_all_but(site, site.roles()[0]).json("take-over", "--yes")["complete"]
+    assert lose_all_but(site, site.roles()[0]).json(*VOUCHED)["complete"]
     site.admin.client.download("demo:set", to=tmp_path / "back")
     assert {path.name for path in (tmp_path / "back").rglob("*") if path.is_file()} == {"alone", "failed-over"}
 
@@ -261,7 +259,7 @@ def test_one_cell_of_several_is_taken_over(start_cluster):
     cluster.sql("CREATE TABLE acknowledged ()", cell=1)
     others = {f"cell1-{name}" for name in NODE_NAMES} - {survivor}
     with cluster.held(*others):
-        done = cluster.json("take-over", "--yes", "--node", survivor.removeprefix("cell1-"))
+        done = cluster.json(*VOUCHED, "--node", survivor.removeprefix("cell1-"))
         assert (done["cells"], done["complete"]) == ([1], True)
         cluster.sql("INSERT INTO acknowledged DEFAULT VALUES", cell=1)
         assert cluster.sql("SELECT value FROM settings WHERE key = 'deletion.paused'", cell=1) == [{"value": "true"}]
@@ -287,7 +285,7 @@ def test_all_cells_are_taken_over_one_by_one_from_nodes_that_are_behind(start_cl
             cluster.cli("erase", "demo:set", "--undo")
             cluster.cli("settings", "set", "history.keep=9d")
             lost.enter_context(cluster.held(*{row["name"] for row in cluster.processes("catalogue")} - set(kept)))
-        done = [cluster.json("take-over", "--yes", f"--cell={cell}", "--node", survivors[cell]) for cell in (1, 0, 2)]
+        done = [cluster.json(*VOUCHED, f"--cell={cell}", "--node", survivors[cell]) for cell in (1, 0, 2)]
         assert [one["complete"] for one in done] == [False, False, True]
         assert cluster.json("erase", "--list") == []
         assert cluster.sql("SELECT value FROM settings WHERE key = 'history.keep'") == [{"value": "9d"}]

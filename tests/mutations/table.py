@@ -1013,6 +1013,12 @@ MUTATIONS = {
         "elif False:",
         "launcher/test_last_contact.py::test_a_standby_that_stood_still_while_it_was_replaced_is_not_called_complete",
     ),
+    "cut-off-survivor-is-complete": Mutation(
+        "launcher/take_over.py",
+        "elif not stopped_first:",
+        "elif False:",
+        "launcher/test_last_contact.py::test_a_survivor_that_was_cut_off_first_erases_nothing_that_the_others_spared",
+    ),
     "stranger-confirms": Mutation(
         "launcher/ha/naming.py",
         "a.application_name IN {NODE_NAMES} AND ",

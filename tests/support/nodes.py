@@ -62,6 +62,11 @@ class Nodes:
     def view(self):
         return self._in_etcd(lambda group: group.view())
 
+    def show_roles_to(self, name):
+        self.forget(f"disks/{name}")
+        self.note("disks/question", b"?")
+        wait_until(lambda: f"disks/{name}" in self.view().values, what="its watchdog has seen the roles")
+
     def forget_marks(self):
         """As if no position had been recorded since the disks' copies were made."""
         self._in_etcd(lambda group: group.note("status", b"{}"))
@@ -92,8 +97,8 @@ class Nodes:
     def down(self, *names):
         return self._cluster.held(*(part for name in names for part in self._parts(name)))
 
-    def frozen(self, name):
-        return self._cluster.paused(*self._parts(name))
+    def frozen(self, *names):
+        return self._cluster.paused(*(part for name in names for part in self._parts(name)))
 
     def _parts(self, name):
         return self._cluster.node(self._directory.program(name))

@@ -43,8 +43,12 @@ class Survivor(NamedTuple):
     finding: str  # What it holds, and how that is known.
 
 
-def examine(group: Group, node: Node, backups: Path | None, *, ran_on: bool) -> Survivor:
-    """Changes nothing."""
+def examine(group: Group, node: Node, backups: Path | None, *, stopped_first: bool) -> Survivor:
+    """Changes nothing.
+
+    Nothing here can show that a survivor is complete: it receives the same whether the others stop, or are cut off and
+    work on. That takes the operator's word that they `stopped_first`, which all that the survivor knows must bear out.
+    """
     name = node.directory.program(node.name)
     found, end = data_folder.control(node.data), data_folder.end_of_wal(node.data)
     if not found or not end or found.system != belonging.recorded(node.directory) or half_rewound.is_spoilt(node.data):
@@ -67,11 +71,13 @@ def examine(group: Group, node: Node, backups: Path | None, *, ran_on: bool) -> 
         doubt = "its disk lacks writes that it once held"
     elif contact.paused:
         doubt = f"it was {contact.role} {when}, but then stood still for long enough to be replaced"
-    elif ran_on:
+    elif not stopped_first:
         doubt = f"it was {contact.role} {when}, but they may have worked on without it"
     else:
-        holds = "So it has every acknowledged write, unless they worked on after that: if they may have, give --ran-on"
+        holds = "By your word they stopped then, so it has every acknowledged write"
         return Survivor(group, node, True, f"{name} was {contact.role} {when}. {holds}.")
+    if reached and contact:  # A primary goes on making commits that nobody confirms, also after it was deposed.
+        reached = min(reached, datetime.fromtimestamp(contact.at, UTC))
     lacks = f"what was acknowledged after {reached:%F %T} UTC" if reached else "the last acknowledged writes"
     return Survivor(group, node, False, f"{name} may lack {lacks}: {doubt}.")
 

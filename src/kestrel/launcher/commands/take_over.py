@@ -13,13 +13,22 @@ from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
 
 _RUNBOOK = "The page docs/lost-site.md has all the steps."
+_PRICE = (
+    "So erasures will be called off, and if cell 0 may lack writes, only root can sign in. "
+    "If you know better, see --stopped-first and --trust-survivor."
+)
 
 
 @click.command("take-over", cls=ServerCommand)
 @directory_option
 @click.option("--cell", type=click.IntRange(0), metavar="N", help="Default: each cell whose other nodes are silent.")
 @click.option("--node", "name", metavar="NAME", help="The survivor, if this machine has all three nodes.")
-@click.option("--ran-on", is_flag=True, help="The lost nodes may have worked on after this one was cut off from them.")
+@click.option(
+    "--stopped-first",
+    is_flag=True,
+    help="You know that the other two stopped while this one was in touch with them, and have not run since. If it was "
+    "the primary or the synchronous standby, it then lacks nothing.",
+)
 @click.option(
     "--trust-survivor",
     is_flag=True,
@@ -28,12 +37,12 @@ _RUNBOOK = "The page docs/lost-site.md has all the steps."
 )
 @click.option("--yes", is_flag=True, help="Confirm the action without prompting.")
 def take_over(
-    directory: Directory, cell: int | None, name: str | None, ran_on: bool, trust_survivor: bool, yes: bool
+    directory: Directory, cell: int | None, name: str | None, stopped_first: bool, trust_survivor: bool, yes: bool
 ) -> None:
     """Go on from this machine's catalogue node, when the other two are lost for good.
 
-    It serves alone until they have been replaced, and all deletion is paused. It first says whether anything that was
-    acknowledged may be missing.
+    It serves alone until they have been replaced, and all deletion is paused. They may have worked on without it, so
+    it first says what may be missing, and protects the data as a restore does.
     """
     from kestrel.launcher import take_over as steps
     from kestrel.launcher.ha import eras
@@ -55,7 +64,7 @@ def take_over(
         if rivals := [key for key, one in words.items() if one.era >= era.number and (one.managed or key == one.heir)]:
             answering += map(group.directory.program, rivals)
         else:
-            survivors.append(steps.examine(group, node, plan.options["backup.to"], ran_on=ran_on))
+            survivors.append(steps.examine(group, node, plan.options["backup.to"], stopped_first=stopped_first))
     if not survivors:
         raise LaunchError(
             f"Nothing was changed, since another node still answers: {', '.join(answering)}. "
@@ -64,6 +73,8 @@ def take_over(
     for survivor in survivors:
         output.warn(survivor.finding)
     if not yes:
+        if not (trust_survivor or all(survivor.complete for survivor in survivors)):
+            output.warn(_PRICE)
         click.confirm("Whatever only the other two nodes hold will be given up. Go on?", abort=True, err=True)
     for survivor in survivors:
         steps.begin(survivor, trusted=trust_survivor)

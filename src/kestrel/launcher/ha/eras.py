@@ -35,7 +35,7 @@ class Era(msgspec.Struct, frozen=True):
     number: int = 0
     heir: str = ""  # The node that took over.
     stage: Stage = Stage.WHOLE
-    complete: bool = True  # The heir has all that was acknowledged. Only its own record says so,
+    complete: bool = False  # The heir has all that was acknowledged. Only its own record says so,
     trusted: bool = False  # and whether the operator vouched that nothing was undone or revoked in what it lacks.
     heard: bool = False  # From another node. So this machine is not the heir, even if it has the heir's name.
 

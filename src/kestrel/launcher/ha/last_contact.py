@@ -1,6 +1,6 @@
 """What a node was when it lost the other two. Afterwards etcd can no longer say.
 
-Only a loss that its watchdog saw happen is recorded. A node that was down or paused cannot know what they did then.
+Only a loss that its watchdog lived through is recorded. It says nothing of what they did afterwards.
 An answer from etcd is no contact by itself: two empty replacements may have made a majority for what this node knew.
 """
 
@@ -16,9 +16,9 @@ from kestrel.client.private_files import write_private
 from kestrel.launcher.ha.consensus import Consensus, Unanswered, View
 from kestrel.launcher.ha.node import Node
 
-_LATELY = 10.0  # Seconds. A look at etcd that fails takes three.
+_LATELY = 10.0  # Seconds, from one look at etcd to the next.
 _TICK = 0.05
-_UNREAD = 1.0  # Seconds after a pause in which an answer may still be from before it.
+_UNDER_WAY = 1.0  # Seconds after a pause in which etcd may not yet show the replacement that it caused.
 
 
 class Patience(NamedTuple):
@@ -56,9 +56,9 @@ class Recorder:
         self._looks: asyncio.Queue[tuple[View | None, float]] = asyncio.Queue()
         self._woke_at: dict[float, float] = {}  # From the last pause of at least so many seconds.
 
-    def note(self, view: View | None) -> None:
+    def note(self, view: View | None, began: float) -> None:
         """After each look at etcd. It does not wait for the disk."""
-        self._looks.put_nowait((view if view and view.system else None, time.time()))
+        self._looks.put_nowait((view if view and view.system else None, began))
 
     async def run(self, answering: Collection[str], patience: Patience) -> None:
         """`answering` has the nodes whose servers do, at any time."""
@@ -78,16 +78,16 @@ class Recorder:
             view, at = await self._looks.get()
             in_touch = view and any(other.name in answering for other in node.others)
             with suppress(OSError, Unanswered):
-                if heard and not in_touch and abs(at - heard_at) < _LATELY:
-                    await self._record(heard, heard_at, patience)
+                if heard and not in_touch:
+                    await self._record(heard, heard_at, at, patience)
                 elif view and not heard and (in_touch or not _in_view(node, view, at).role):
                     await asyncio.to_thread(forget, node)
             heard, heard_at = view if in_touch else None, at
 
-    async def _record(self, heard: View, at: float, patience: Patience) -> None:
+    async def _record(self, heard: View, at: float, missed_at: float, patience: Patience) -> None:
         """Its own member may know more than was last heard. But what stalls a standby often stalls that too."""
         view = max(await self._own_member.view(stale=True), heard, key=lambda each: each.revisions.get("sync", 0))
         enough = patience.primary if view.last_primary == self._node.name else patience.standby
-        paused = self._woke_at.get(enough, 0) > at - _UNREAD
+        paused = self._woke_at.get(enough, 0) > at - _UNDER_WAY or not 0 <= missed_at - at < _LATELY
         contact = msgspec.structs.replace(_in_view(self._node, view, at), paused=paused)
         await asyncio.to_thread(write_private, self._node.file("last-contact"), msgspec.json.encode(contact))

@@ -10,6 +10,7 @@ It speaks for its node's disk, sees to the succession, and takes its own node ou
 import asyncio
 import logging
 import subprocess
+import time
 from contextlib import suppress
 from datetime import timedelta
 from typing import Any
@@ -77,6 +78,7 @@ class _Watchdog:
     async def follow_etcd(self) -> None:
         listening: asyncio.Task[None] | None = None
         while True:
+            began = time.time()
             try:
                 before, self.view = self.view, await self._consensus.view()
             except Unanswered:
@@ -88,7 +90,7 @@ class _Watchdog:
                         listening.cancel()
                     self._silent_beats = self._refusals = 0
                     listening = asyncio.create_task(self._listen(leader)) if (leader := self._leader()) else None
-            self.contact.note(self.view if self._view_is_fresh else None)
+            self.contact.note(self.view if self._view_is_fresh else None, began)
             await asyncio.sleep(1)
 
     async def speak_for_disk(self) -> None:
