@@ -42,9 +42,10 @@ def memory(f):
         yield "A dataset lists its files once", right, call
     for call in f.done["progress"]:
         for rule in map(f.rules.get, {*call.body["ids"], *call.answer}):
-            if rule.accepted == inf or rule.removed <= call.began or rule.id not in call.body["ids"]:
+            ended = rule.removed <= call.began and call.ended < rule.undo_began
+            if rule.accepted == inf or ended or rule.id not in call.body["ids"]:
                 yield "A removed or refused rule is not shown", rule.id not in call.answer, (call.began, rule)
-            elif call.ended < rule.removal_began:
+            elif call.ended < rule.removal_began or rule.back <= call.began:
                 yield "An acknowledged rule is shown", rule.id in call.answer, (call.began, rule)
 
 
@@ -58,7 +59,7 @@ def states(f):
             dids = f.confirmed_in(rule.dataset, call.began)
             yield "OK counts every file", state["ok"] >= len(dids) * rule.copies, (call.began, call.ended, state, rule)
             for did in dids:
-                stores = {copy.store for copy in f.held(did, call.began, call.ended)} & {*rule.stores}
+                stores = {copy.store for copy in f.held(did, call.began, call.ended)} & rule.allowed(call.began)
                 yield "OK means that the copies exist", len(stores) >= rule.copies, (call.began, did, rule)
 
 
@@ -67,14 +68,40 @@ def deletions(f):
     met = defaultdict(dict)
     for call, rule, state in f.states():
         if state["complete"]:
-            met[rule.dataset].setdefault(rule.id, call.ended)
+            met[rule.dataset].setdefault((rule.id, inf if rule.back <= call.began else rule.removal_began), call.ended)
     for dataset, did in ((dataset, did) for dataset, dids in f.members.items() for did in dids):
         for gone in (c for c in f.held(did, 0, inf) if f.confirmed.get(did, inf) < c.deleted < inf == c.damaged):
             left = {c.store for c in f.held(did, gone.deleted, gone.until) if c != gone and c.damaged > gone.deleted}
-            yield "The last copy stays", left, gone
-            for rule in (f.rules[id_] for id_, since in met[dataset].items() if since < gone.deleted):
-                if gone.store in rule.stores and gone.until < rule.removal_began:
-                    yield "A locked replica stays", len(left & {*rule.stores}) >= rule.copies, (gone, rule)
+            yield "The last copy stays", left or f.doomed.get(did, inf) <= gone.until, gone
+            for (id_, end), since in met[dataset].items():
+                stores = (rule := f.rules[id_]).allowed(0)
+                if gone.store in stores and since < gone.deleted and gone.until < end:
+                    yield "A locked replica stays", len(left & stores) >= rule.copies, (gone, rule)
+
+
+def erasures(f):
+    due = {call.dataset: call.began + call.window for call in f.done["erase"]}
+    for call in (call for call in f.all["undo"] if call.ended < due[call.dataset]):
+        yield "An undo within the window works", call.status == 200 and call.answer["cancelled"], call
+    found = {did_at(one.path) for one in f.all["found"] if one.path not in f.clients_paths}
+    for did in f.doomed:
+        yield "An erased file's bytes go", did not in found, did
+
+
+def audits(f):
+    """A dump that took a listed file for dark would show among the deletions."""
+    deleted = {(one.store, one.path): one.ended for one in f.all["deleted"]}
+    for dark in f.all["planted"]:
+        gone = deleted.get((dark.store, dark.path), inf)
+        yield "A dark file goes", gone < inf, dark
+        dumps = [
+            d for d in f.all["dump"] if d.store == dark.store and dark.path in d.paths and d.taken + d.grace < gone
+        ]
+        apart = any(first.taken + first.grace <= second.taken for first in dumps for second in dumps)
+        yield "A dark file needs two dumps, past their grace", apart or gone == inf, (gone, dark)
+    damaged = {(one.store, did_at(one.path)) for one in f.all["damaged"]}
+    for loss in (loss for call in f.done["losses"] for loss in call.answer):
+        yield "Only a damaged replica is called lost", (loss["store"], loss["did"]) in damaged, loss
 
 
 def pauses(f):
@@ -107,14 +134,15 @@ def quota(f):
 
 
 def the_end(f):
-    found = {(one.store, one.path) for one in f.all["found"] if one.adler32 == f.files[did_at(one.path)][1]}
+    sums = {did: adler32 for did, (_, adler32) in f.files.items()}
+    found = {(one.store, one.path) for one in f.all["found"] if one.adler32 == sums.get(did_at(one.path))}
     for call in f.final("progress"):
         yield from (("Every rule ends OK", state["state"] == "OK", (id_, state)) for id_, state in call.answer.items())
     for call in f.final("look up"):
         listed = {row["did"]: {(s["store"], path_in(s["url"])) for s in row["sources"]} for row in call.answer}
         for dataset in f.members:
             rules = [rule for rule in f.lasting if rule.dataset == dataset]  # No two allow the same store.
-            for did in f.confirmed_in(dataset, call.began):
+            for did in f.confirmed_in(dataset, call.began) - f.doomed.keys():
                 places = listed.get(did, set())
                 enough = all(len({store for store, _ in places} & {*rule.stores}) >= rule.copies for rule in rules)
                 yield "Every file ends with its bytes", places and places <= found and enough, (did, places, rules)
@@ -133,8 +161,9 @@ def events(f):
     heard = Counter((event["kind"], event["rule"]) for event in f.events)
     closed = {call.dataset for call in f.done["close"]}
     for rule in f.rules.values():
-        added, removed, complete = (heard[f"rule.{kind}", rule.id] for kind in ("added", "removed", "complete"))
-        right = (added, removed) == (rule.accepted < inf, rule.removed < inf)
+        added, complete = heard["rule.added", rule.id], heard["rule.complete", rule.id]
+        removed = sum(heard[f"rule.{kind}", rule.id] for kind in ("removed", "expired", "erased"))
+        right = (added, removed) == ((rule.accepted < inf) + (rule.back < inf), rule.removed < inf)
         yield "A rule's adding and removal are told once", right, (added, removed, rule)
         due = rule.accepted < inf == rule.removal_began and rule.dataset in closed
         yield "rule.complete comes once", due <= complete <= 1, (complete, rule)
@@ -144,7 +173,7 @@ def events(f):
             rule = f.rules[event["rule"]]
             since = closing.get(rule.dataset, inf)
             stores = ({c.store for c in f.held(did, since, page.ended)} for did in f.members[rule.dataset])
-            right = since < page.ended and all(len(each & {*rule.stores}) >= rule.copies for each in stores)
+            right = since < page.ended and all(len(each & rule.allowed(since)) >= rule.copies for each in stores)
             yield "rule.complete is true, and has its meta", right and event["meta"] == {"of": rule.id}, event
 
 
@@ -186,7 +215,7 @@ def accounting(f):
 
 def answers(f):
     for call in f.calls:
-        may_be_refused = call.op in ("rebalance", "rebalanced") and call.status in (404, 409)
+        may_be_refused = call.op in ("rebalance", "rebalanced", "undo", "approve") and call.status in (404, 409)
         yield "A sound call succeeds", 200 <= call.status < 300 or may_be_refused, (call.op, call.answer, call)
     for command in f.all["command"]:
         yield "A command succeeds", not command.exit, command
@@ -194,10 +223,13 @@ def answers(f):
     yield "The run reaches its end", whole, f.all["crash"] + f.all["calm"]
 
 
+CHECKS = replicas, memory, states, deletions, erasures, audits, pauses, quota, the_end, events, accounting, answers
+
+
 def judge(record):
     """Returns, for each promise that was met, its number of cases and the evidence of its breaches."""
     facts, cases, breaches = Facts(record), Counter(), defaultdict(list)
-    for check in replicas, memory, states, deletions, pauses, quota, the_end, events, accounting, answers:
+    for check in CHECKS:
         for promise, held, evidence in check(facts):
             cases[promise] += 1
             if not held:

@@ -31,6 +31,13 @@ class Rule:
     accepted: float
     removal_began: float = inf
     removed: float = inf
+    undo_began: float = inf  # Of the erasure that ended it.
+    back: float = inf
+    moved: float = 0
+    former: tuple[str, ...] = ()  # Its stores until then.
+
+    def allowed(self, moment):
+        return {*self.stores, *(self.former if moment < self.moved else ())}
 
 
 class Facts:
@@ -49,6 +56,9 @@ class Facts:
             self.files |= {file["did"]: (file["bytes"], file["adler32"]) for file in call.body["files"]}
             self.members[call.dataset] |= {file["did"] for file in call.body["files"]}
         self._read_rules()
+        self._read_lifetimes()
+        self._read_erasures()
+        self.lasting = [r for r in self.rules.values() if r.accepted < inf == r.removal_began or r.back < inf]
         self._read_copies()
 
     def _read_rules(self):
@@ -60,7 +70,32 @@ class Facts:
             self.rules[call.rule].removal_began = call.began
         for call in self.done["remove rule"]:
             self.rules[call.rule].removed = call.ended
-        self.lasting = [rule for rule in self.rules.values() if rule.accepted < inf == rule.removal_began]
+        for call in self.done["move"]:
+            rule = self.rules[call.rule]
+            rule.moved, rule.former, rule.stores = call.ended, tuple(rule.stores), call.stores
+
+    def _read_lifetimes(self):
+        """Such a rule has ended once an answer lacks it, and by the census at the latest."""
+        for added in (call for call in self.done["add rule"] if hasattr(call, "lifetime")):
+            rule = self.rules[added.rule]
+            lacking = [c.ended for c in self.done["progress"] if rule.id in c.body["ids"] and rule.id not in c.answer]
+            rule.removal_began = added.began + added.lifetime
+            rule.removed = min(lacking + [call.began for call in self.final("progress")], default=inf)
+            rule.removed = max(rule.removed, rule.removal_began)
+
+    def _read_erasures(self):
+        self.doomed = {}  # The files that must go, each with the earliest moment at which it may.
+        undos = {call.dataset: call for call in self.done["undo"] if call.answer["cancelled"]}
+        shared = {call.did for call in self.done["share"]}
+        for call in self.done["erase"]:
+            rules = [rule for rule in self.rules.values() if rule.dataset == call.dataset and rule.accepted < inf]
+            undo = undos.get(call.dataset)
+            for rule in (rule for rule in rules if rule.account == call.account):
+                rule.removal_began, rule.removed = call.began, call.ended
+                if undo:
+                    rule.undo_began, rule.back = undo.began, undo.ended
+            if not undo and all(rule.account == call.account for rule in rules):
+                self.doomed |= dict.fromkeys(self.members[call.dataset] - shared, call.began + call.window)
 
     def _read_copies(self):
         self.copies = defaultdict(list)

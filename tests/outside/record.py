@@ -57,8 +57,9 @@ class Caller(threading.local):
         return answer
 
     def _try(self, method, path, body, headers):
+        content = {"data" if isinstance(body, str) else "json": body}
         try:
-            reply = self._http.request(method, self._url + path, json=body, headers=headers, timeout=8)
+            reply = self._http.request(method, self._url + path, headers=headers, timeout=8, **content)
         except requests.RequestException as error:
             return 0, type(error).__name__
         if reply.headers.get("Content-Type") == "application/x-json-stream":

@@ -6,6 +6,7 @@ import traceback
 from contextlib import ExitStack, suppress
 
 from tests.launcher.test_take_over import Site, lose_all_but
+from tests.outside import endings
 from tests.outside.faults import SETTLING, Faults
 from tests.outside.record import Caller, Record, Refused
 from tests.outside.stores import REAL, Stores
@@ -16,6 +17,7 @@ SETTINGS = {"processes.api": 2, "processes.registrar": 1, "deletion.token_life":
 SETTINGS |= {"upload.keep": "10s"}  # A rule may go before it has locked an upload.
 ACCOUNTS = f"""
 accounts.ann = {{ scopes = ["ann"], quotas = {{ "*" = "1TB" }} }}
+accounts.bob.quotas = {{ "*" = "1TB" }}
 accounts.tight.quotas = {{ "*" = "{LIMIT}B" }}
 """
 MACHINES = """
@@ -34,12 +36,14 @@ CALM = 150  # Seconds after the faults, by which all must be done.
 
 def run(options):
     options.folder.mkdir(parents=True)
-    record, stopping, over = Record(options.folder / "record.jsonl"), threading.Event(), threading.Event()
+    record = Record(options.folder / "record.jsonl")
+    stopping, settled, over = threading.Event(), threading.Event(), threading.Event()
     grid = ACCOUNTS + "".join(f'stores.{s}.site = "at-{s}"\n' for s in STORES if not (options.real and s in REAL))
     if options.power_cuts:
         grid += f'stores.A.settling = "{SETTLING}s"\n'
         record.add("settles", time.time(), store="A")
     settings = SETTINGS | ({"standin.stores_per_process": 1} if options.power_cuts else {})
+    settings |= endings.SETTINGS if options.endings else {}
 
     def repeat(step, until=stopping):
         def loop():
@@ -76,12 +80,16 @@ def run(options):
         command("fault", "FAR", "cut", "--from", "A", on=cluster)
         command("settings", "set", "cells.births=random")
         tokens = {"root": admin.client.token()}
-        tokens |= admin.client.post("/v1/tokens", {"accounts": ["ann", "tight"]})["tokens"]
+        tokens |= admin.client.post("/v1/tokens", {"accounts": ["ann", "bob", "tight"]})["tokens"]
         users = Users(Caller(record, admin.url, admin.ca_file, tokens), stopping)
+        enders = endings.Endings(users, stores, stopping)
 
         faults = [Faults(cluster, record, stopping, f"{options.seed}/{n}", options.spare) for n in range(4)]
         steps = [users.produce] * options.users + [users.browse] * 3 + [users.follow, users.rebalance]
         steps += [faults[0].hit_a_process, faults[1].hit_a_process, faults[2].hit_a_store]
+        if options.endings:
+            steps += [enders.produce] * (options.users // 2)
+            repeat(enders.dump, settled)
         threads = [repeat(step) for step in steps + [faults[3].cut_the_power] * options.power_cuts]
         time.sleep(options.seconds / 3)
         if options.add_cell:
@@ -95,8 +103,10 @@ def run(options):
         for thread in threads:
             thread.join(max(0, deadline - time.time()))
         record.add("calm", time.time(), unfinished=sum(thread.is_alive() for thread in threads), limit=LIMIT)
-        while not _is_settled(users, stores) and time.time() < deadline:
+        while not (_is_settled(users, stores) and enders.is_settled()) and time.time() < deadline:
             time.sleep(3)
+        settled.set()
+        users.files += enders.kept()
         _census(users, stores)
         command("check")
 
@@ -124,6 +134,8 @@ def _census(users, stores):
     for store in POOL:
         with suppress(Refused):
             users.call("rebalanced", "GET", f"/v1/stores/{store}/rebalance", account="root")
+    for store in STORES:
+        users.call("losses", "GET", f"/v1/audit/{store}/losses")
     users.look_up(users.files, final=True)
     stores.read_all()
     while users.follow():

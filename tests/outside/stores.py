@@ -3,10 +3,12 @@
 import time
 import zlib
 from contextlib import suppress
+from uuid import uuid4
 
 import requests
 
 from kestrel.launcher.certificates import Authority
+from tests.outside.facts import did_at
 from tests.outside.users import STORES
 from tests.support.seaweed import Seaweed
 from tests.support.xrootd import running_xrootd
@@ -34,6 +36,22 @@ class Stores:
     def paths(self, store):
         root = self._roots[store]
         return {getattr(file, "path", None) or str(file.relative_to(root)) for file in root.glob(_FILES)}
+
+    def dids(self, store):
+        return {*map(did_at, self.paths(store))}
+
+    def plant(self, store):
+        """Puts a dark file at a stand-in."""
+        file = self._roots[store] / (path := f"ann/stray/file-{uuid4().hex[:12]}")
+        file.parent.mkdir(parents=True, exist_ok=True)
+        file.write_text(path)
+        self._record.add("planted", time.time(), store=store, path=path)
+        return did_at(path)
+
+    def lose(self, store, did):
+        for path in (path for path in self.paths(store) if did_at(path) == did):
+            self._record.add("damaged", time.time(), store=store, path=path)
+            (self._roots[store] / path).unlink(missing_ok=True)
 
     def watch(self):
         """A real server has no log of ours. So a change there is dated between two listings, and has no checksum."""

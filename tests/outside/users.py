@@ -18,14 +18,12 @@ def path_in(url):
 class Users:
     def __init__(self, call, stopping):
         self.call, self._stopping = call, stopping
-        self.files, self.datasets, self.rules, self._cursor = [], [], [], "start"
+        self.files, self.rules, self._cursor = [], [], "start"
 
     def produce(self):
         """One dataset's life."""
-        name, home = f"set-{uuid4().hex[:10]}", random.choice(HOMES)
+        name, home = self._create(), random.choice(HOMES)
         kind = random.choice(["pool", "pool", "hop", "pause", "quota"])
-        self.call("create", "POST", f"/dids/ann/{name}", {"type": "DATASET"}, dataset=name)
-        self.datasets.append(name)
         rules = [self._add_rule(name, [home])]
         if kind == "pause":
             rules.append(self._add_rule(name, ["P3"]))
@@ -44,17 +42,28 @@ class Users:
         self.call("close", "PUT", f"/dids/ann/{name}/status", {"open": False}, dataset=name)
         if kind == "quota":
             self._add_rule(name, ["P1"], account="tight")
-        deadline = time.time() + random.choice([0.5, 30, 30, 30])
-        while not all(one["complete"] for one in self.progress(rules).values()) and time.time() < deadline:
-            time.sleep(0.3)
+        self._await(rules, random.choice([0.5, 30, 30, 30]))
         for rule in random.sample(rules, random.randint(0, len(rules))):
             self.call("remove rule", "DELETE", f"/rules/{rule}", rule=rule)
         self.progress(rules)
 
-    def _add_rule(self, dataset, stores, copies=1, account="ann"):
+    def _create(self):
+        name = f"set-{uuid4().hex[:10]}"
+        self.call("create", "POST", f"/dids/ann/{name}", {"type": "DATASET"}, dataset=name)
+        return name
+
+    def _await(self, rules, seconds):
+        deadline = time.time() + seconds
+        while not (met := all(one["complete"] for one in self.progress(rules).values())) and time.time() < deadline:
+            time.sleep(0.3)
+        return met
+
+    def _add_rule(self, dataset, stores, copies=1, account="ann", lifetime=None):
         rule = uuid4().hex
         terms = {"id": rule, "did": f"ann:{dataset}", "where": "|".join(stores), "copies": copies, "meta": {"of": rule}}
         about = {"rule": rule, "dataset": dataset, "stores": stores, "copies": copies}
+        if lifetime:
+            terms["lifetime"], about["lifetime"] = f"{lifetime}s", lifetime
         self.call("add rule", "POST", "/v1/rules", {"rules": [terms]}, account=account, **about)
         self.rules.append(rule)
         return rule
@@ -62,6 +71,7 @@ class Users:
     def _upload(self, dataset, store):
         sizes = [1_200_000 if random.random() < 0.02 else random.randint(1, 20_000) for _ in range(3)]
         left = {f"ann:file-{uuid4().hex[:12]}": random.randbytes(size) for size in sizes}
+        dids = list(left)
         while left:
             files = [{"did": did, "bytes": len(b), "adler32": f"{zlib.adler32(b):08x}"} for did, b in left.items()]
             body, attempts = {"store": store, "dataset": f"ann:{dataset}", "files": files}, {}
@@ -80,6 +90,7 @@ class Users:
                         del attempts[one["attempt"]]
                 time.sleep(0.2 * bool(attempts))
             time.sleep(bool(left))
+        return dids
 
     def _put(self, upload, store, data):
         began, (status, _) = time.time(), self.call.at_store("PUT", upload["url"], data)
