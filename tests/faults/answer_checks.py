@@ -24,16 +24,21 @@ def _client(call):
 
 
 def no_call_is_passed_over(h):
-    """To be given up after a minute is a breach if, in half of those seconds, the client's writes met no delay."""
-    prompt = defaultdict(dict)
+    """To be given up after a minute is a breach if, in half of those seconds, the client's writes met no delay.
+
+    A second does not count if the call was refused in it for a cell that was then lost, since the others work on.
+    """
+    prompt, loss = defaultdict(dict), Loss.of(h)
     for call in (call for op in WRITES for call in h.calls[op]):
         seconds, second = prompt[_client(call)], int(call.sent)
         seconds[second] = seconds.get(second, True) and call.answered - call.sent < TRY_SECONDS
     served = {client: sorted(filter(seconds.get, seconds)) for client, seconds in prompt.items()}
     for call in (call for calls in h.calls.values() for call in calls if call.failed_tries):
         seconds = served.get(_client(call), []) if call.given_up < NEVER else []
-        meanwhile = bisect(seconds, call.given_up) - bisect(seconds, call.sent)
-        yield "Calls are answered while others are", meanwhile >= PASSED_OVER_SECONDS and f"{call}"
+        meanwhile = {*seconds[bisect(seconds, call.sent) : bisect(seconds, call.given_up)]}
+        if loss:
+            meanwhile -= {at for at, cell in call.blamed if cell == loss.cell and loss.began <= at <= loss.restored}
+        yield "Calls are answered while others are", len(meanwhile) >= PASSED_OVER_SECONDS and f"{call}"
 
 
 def writes_go_on(h):

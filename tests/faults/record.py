@@ -26,6 +26,7 @@ class Call(msgspec.Struct, tag="call", omit_defaults=True):
     answer: Any = None
     failed_tries: list[str] = []  # Each of them may have taken effect, even after the answer.
     given_up: float = NEVER  # When its client had tried for long enough.
+    blamed: list[tuple[int, int]] = []  # (second, cell) of each failed try whose answer named a cell.
 
     @property
     def done(self):

@@ -181,6 +181,8 @@ class Session:
                     call.answered, call.status, call.answer = time.time(), response.status, _decode(response, content)
                     return call
                 call.failed_tries.append(str(response.status))
+                if (cell := ((_decode(response, content) or {}).get("details") or {}).get("cell")) is not None:
+                    call.blamed.append((int(time.time()), cell))
             except (aiohttp.ClientError, OSError) as error:
                 call.failed_tries.append(type(error).__name__)
             if call.op in (ONCE, PROBE):

@@ -9,6 +9,7 @@ from tests.faults.history import History
 from tests.faults.record import Call, Directories, Fault, OnDisk, StoreEvent
 from tests.faults.schedule import CELL_LOST
 from tests.faults.session import PROBE
+from tests.faults.test_wide_checks import served, unanswered
 
 ROW = {"name": "f", "bytes": 1, "adler32": "00000001"}
 
@@ -173,3 +174,14 @@ def test_the_others_must_work_on_unless_it_was_cell_0_or_the_directory(lines):
 @pytest.mark.parametrize("lines", [lost(2, at=65), lost(2)[:1], lost(2)[:2]])
 def test_a_backup_that_lags_or_a_restore_that_does_not_end_is_found(lines):
     assert judge(History(lines)).breaches
+
+
+@pytest.mark.parametrize(
+    ("cell", "seconds", "restored", "breach"),
+    [(2, 60, 160, False), (1, 60, 160, True), (2, 0, 160, True), (2, 30, 160, True), (2, 60, 129, True)],
+)
+def test_a_call_may_be_passed_over_only_while_it_is_refused_for_the_lost_cell(cell, seconds, restored, breach):
+    fault, restore, _ = lost(2)
+    refused = replace(unanswered(), blamed=[(100 + second, cell) for second in range(seconds)])
+    lines = [fault, replace(restore, answered=restored), refused, *served(range(60))]
+    assert ("Calls are answered while others are" in judge(History(lines)).breaches) == breach
