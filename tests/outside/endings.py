@@ -69,7 +69,8 @@ class Endings(Users):
         self._erase(name, files[1:], rule)
 
     def dump(self):
-        self._dark.add(self._stores.plant(random.choice(["P1", LOSER, "FAR"])))
+        if not self._stopping.is_set():
+            self._dark.add(self._stores.plant(random.choice(["P1", LOSER, "FAR"])))
         lists = [(store, time.time(), sorted(self._stores.paths(store))) for store in STORES]
         time.sleep(random.uniform(2, 15))
         for store, taken, paths in lists:
