@@ -363,6 +363,8 @@ def nothing_is_forgotten(h):
     before, finally_ = set(), set()
     for call, _, file, store, path in h.listings():
         (finally_ if call.about.get("final") or file.name in h.postponed else before).add((store, path))
+    for call in h.calls["after the loss"]:  # The census asks by name too, since a restore may keep a file alone.
+        finally_ |= {(s, p) for row in (call.answer if call.done else []) for s, ps in row["rses"].items() for p in ps}
     for copy in (h.copies[key] for key in before - finally_ if key in h.copies and h.calls["check"]):
         dark, fact = copy.on_disk and copy.deleted == NEVER, ("written", copy.store, copy.path)
         yield "An unlisted replica is gone from its store", dark and Contradiction(copy, THE_END, fact)

@@ -185,3 +185,10 @@ def test_a_call_may_be_passed_over_only_while_it_is_refused_for_the_lost_cell(ce
     refused = replace(unanswered(), blamed=[(100 + second, cell) for second in range(seconds)])
     lines = [fault, replace(restore, answered=restored), refused, *served(range(60))]
     assert ("Calls are answered while others are" in judge(History(lines)).breaches) == breach
+
+
+@pytest.mark.parametrize(("path", "breach"), [(path_in(2), False), (f"{path_in(2)}b", True)])
+def test_a_replica_that_outlives_its_dataset_must_be_listed_by_name(path, breach):
+    census = [listing(200, path, op="after the loss"), call("check", 201, {"breaches": []})]
+    lines = [*lost(2), *upload(2, 11), listing(12, path_in(2)), *census]
+    assert ("An unlisted replica is gone from its store" in judge(History(lines)).breaches) == breach
