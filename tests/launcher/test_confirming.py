@@ -144,7 +144,7 @@ def is_lost(standby):
 
 def begin_to_move(primary):
     """Up to the request to etcd, which stays on its way."""
-    asked = []
+    asked, primary.naming = [], Naming(primary, 60)  # Or a starved receiver would make it call the move off.
     primary.follow(NEW)
     primary.members = [SimpleNamespace(name=NEW, is_running=True, nosync=False)]
     primary.dcs.before_write = lambda standby: is_lost(asked.append(standby))

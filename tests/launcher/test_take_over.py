@@ -258,8 +258,10 @@ def test_one_cell_of_several_is_taken_over(start_cluster):
     [survivor] = [row["name"] for row in cluster.processes("catalogue") if row["primary"] and row["cell"]]
     cluster.sql("CREATE TABLE acknowledged ()", cell=1)
     others = {f"cell1-{name}" for name in NODE_NAMES} - {survivor}
+    Nodes(cluster, 1).show_roles_to(name := survivor.removeprefix("cell1-"))
     with cluster.held(*others):
-        done = cluster.json(*VOUCHED, "--node", survivor.removeprefix("cell1-"))
+        wait_until((cluster.dir / f"cells/1/{name}.last-contact").exists)
+        done = cluster.json(*VOUCHED, "--node", name)
         assert (done["cells"], done["complete"]) == ([1], True)
         cluster.sql("INSERT INTO acknowledged DEFAULT VALUES", cell=1)
         assert cluster.sql("SELECT value FROM settings WHERE key = 'deletion.paused'", cell=1) == [{"value": "true"}]
