@@ -34,11 +34,18 @@ async def slow(call: Call) -> AsyncIterator[list[int]]:
         await asyncio.sleep(0.1)
         yield [number]
 """
+# With several cells a change leaves a lock's queue after 200 ms and tries again, so no test could order two calls.
+IN_ORDER = """
+from contextlib import nullcontext
+from kestrel.catalogue.db.transaction import Tx
+
+Tx.impatient = lambda tx: nullcontext()
+"""
 
 
 @pytest.fixture(scope="module")
 def root(catalogue_url, folder):
-    with running_api(catalogue_url, folder, SLOW_LISTING) as http:
+    with running_api(catalogue_url, folder, SLOW_LISTING + IN_ORDER) as http:
         yield http
 
 

@@ -72,7 +72,8 @@ def urls(postgres_server):
 
 @pytest.fixture(scope="module")
 def root(urls, tmp_path_factory):
-    with running_api(urls[0], tmp_path_factory.mktemp("api"), ROUTES) as http:
+    narrow = "from kestrel.api import lines\nlines._GAIN = 0"  # Or an earlier test's crowd may have widened a line.
+    with running_api(urls[0], tmp_path_factory.mktemp("api"), ROUTES + narrow) as http:
         for url in urls:
             sql(url, "CREATE TABLE notes (name text)")
         yield http

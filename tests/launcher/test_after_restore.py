@@ -179,6 +179,7 @@ def test_renumbering_a_long_history_has_no_time_limit(cluster, tmp_path, monkeyp
     monkeypatch.setattr(feed, "renumber", slowly)
     monkeypatch.setattr(database, "LONG_DEADLINE", 5)
     restore_here(cluster, tmp_path / "backup")
+    cluster.wait_until(lambda: cluster.cli("deletion", "status", check=False).returncode != 75)  # The API restarts.
     assert cluster.json("deletion", "status")["paused"]
 
 

@@ -1,11 +1,13 @@
 """Paths are committed before their copies have slots. Those that get none leave nothing behind."""
 
 from kestrel.daemons import evaluator, mover
+from kestrel.decisions.scheduling import links
 
 AT_B = "SELECT count(*) FROM replicas WHERE store = $1 AND state::text = ANY($2::text[])"
 
 
-async def test_paths_that_wait_when_their_store_closes_are_forgotten(start):
+async def test_paths_that_wait_when_their_store_closes_are_forgotten(start, monkeypatch):
+    monkeypatch.setattr(links, "LEAD", 60)  # Paths wait only if copies are quicker than this.
     rig = await start(B={"delay": 0.02})
     await rig.fill("set", "A", 300)
     await rig.change("B", max_inbound=4)

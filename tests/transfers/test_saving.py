@@ -250,6 +250,7 @@ async def test_a_power_cut_after_the_confirmation_loses_nothing(grid, store, los
         await settle(rig)
         await asyncio.sleep(next(pauses))
         file = await rig.file("f")
+        assert not file.lost  # So a loss is never taken for a slow repair.
         copies = [rig.sites["A"].root / file.path(one) for one in file.replicas]
         return len(copies) == 1 and copies[0].exists() and copies[0].read_bytes() == data
 

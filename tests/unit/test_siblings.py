@@ -54,6 +54,7 @@ class Pair:
 async def pair(monkeypatch):
     for name, value in {"BEAT": 0.01, "GIVEN_UP_AFTER": 10**9, "AWAKE_FOR": 1e9, "STALE_AFTER": 1000}.items():
         monkeypatch.setattr(siblings, name, value)
+    monkeypatch.setattr(siblings, "SHUNNED_AFTER", 10**9)  # So short a beat may pass with each turn of a slow loop.
     async with AsyncExitStack() as stack:
         pair, [port] = Pair(), free_ports(1)
         for one in (pair.front, pair.back):
@@ -99,6 +100,7 @@ async def test_a_silent_sibling_is_shunned_and_then_loses_its_clients(pair, monk
     request = await pair.call()
     [asker] = pair.back._askers
     asker.send = lambda message: None
+    monkeypatch.setattr(siblings, "SHUNNED_AFTER", 4)
     asyncio.get_running_loop().remove_reader(asker.channel._connection.fileno())
     await until(lambda: pair.front.alone)
     assert not request.hung_up and pair.aside.is_set()
@@ -148,6 +150,7 @@ async def test_an_errand_comes_back_undone_if_the_sibling(pair, monkeypatch, fat
     if fate == "dies":
         pair.back._askers[0].channel.close()
     elif fate == "is silent":
+        monkeypatch.setattr(siblings, "SHUNNED_AFTER", 4)
         monkeypatch.setattr(pair.back._askers[0], "send", lambda message: None)
     elif fate == "has other code":
         pair.helper.errands.hear(b"cno_such_module\nName\n.")
@@ -162,8 +165,7 @@ async def test_an_errand_comes_back_undone_if_the_sibling_has_died_since_the_las
     assert await asyncio.wait_for(helper.errands.ask("question"), 60) is None
 
 
-async def test_registrars_get_the_requests_and_fronts_the_errands(pair, monkeypatch):
-    monkeypatch.setattr(siblings, "SHUNNED_AFTER", 10**9)
+async def test_registrars_get_the_requests_and_fronts_the_errands(pair):
     other_front, pair.front._woken_at = pair.helper, -1e10
     registrar = Siblings("", None, None, registrar=True)
     registrar._name = pair.front._name
