@@ -19,7 +19,7 @@ from kestrel.catalogue.queues import workers
 from kestrel.catalogue.views import machines
 from kestrel.decisions import births
 from kestrel.model.cells import home_of
-from kestrel.model.errors import Conflict
+from kestrel.model.errors import Conflict, ServiceUnavailable
 from kestrel.model.measures import Disk, Machine
 from tests.support.cells import change_grid
 from tests.support.rig import did
@@ -49,12 +49,44 @@ async def fill(world, *names):
     return {home_of(world.ids[name]) for name in names}
 
 
-async def test_a_busy_dataset_spreads_until_it_is_calm(world, report, monkeypatch):
+@pytest.fixture
+async def busy(world, report, monkeypatch):
     monkeypatch.setattr(births, "BUSY_CELL", 0.2)
     monkeypatch.setattr(births, "BUSY_PART", 1)
     monkeypatch.setattr(loads, "BUSY_PART", 1)
     assert await fill(world, *"efghij") == {1}
     await report()
+
+
+async def widened():
+    await asyncio.gather(*spread_uploads._widening.values())
+
+
+async def test_no_upload_waits_for_a_busy_datasets_new_part_or_fails_with_it(world, busy, monkeypatch):
+    give, tried, may_fail = spread_uploads._give_part, [], asyncio.Event()
+
+    async def start(names):
+        wanted = [uploads.Upload(did(name), 1, 1, "A", world.author, did("d")) for name in names]
+        return {home_of((await spread_uploads.start(world.db, [one]))[0].file.id) for one in wanted}
+
+    async def failing(db, id_, cell):
+        assert asyncio.current_task() in spread_uploads._widening.values()
+        tried.append(cell)
+        await may_fail.wait()
+        raise ServiceUnavailable("Cell 2 is not answering.")
+
+    monkeypatch.setattr(spread_uploads, "_give_part", failing)
+    assert await start("qrstuv") == {1}
+    may_fail.set()
+    await widened()
+    monkeypatch.setattr(spread_uploads, "_give_part", give)
+    assert (tried, await start("w")) == ([2], {1})
+    await widened()
+    monkeypatch.delattr(spread_uploads, "_give_part")
+    assert await start("klmnop") == {1, 2}
+
+
+async def test_a_busy_dataset_spreads_until_it_is_calm(world, report, busy, monkeypatch):
     assert await fill(world, *"klmnop") == {await world.claim(name, None) for name in "ABCDEF"} == {1, 2}
     monkeypatch.setattr(loads, "FALLING", 1)
     for _ in range(30):

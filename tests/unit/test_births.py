@@ -63,6 +63,16 @@ def test_a_busy_dataset_gets_as_many_cells_as_it_needs_and_only_if_one_cell_is_t
     assert {4} == cells_at(90, {}) == cells_at(40) < cells_at(90) < cells_at(1000) == {2, 3, 4}
 
 
+def test_an_upload_goes_to_the_parts_that_its_busy_dataset_has():
+    loads, given = BUSY | {4: Load(100, parts={"t:set": Part(1000)})}, set()
+    outlook, uploads = Outlook(CELLS, loads, given), [Birth(file, SET, file, prompt=True) for file in FILES]
+    assert set(choose(uploads, {SET: 4}, outlook).values()) == {4}
+    loads[2] = Load(100, parts={"t:set": Part(5)})
+    assert set(choose(uploads, {SET: 4}, outlook).values()) == {2, 4} and outlook.next_part(SET, 4) == 3
+    given.add((SET, 3))
+    assert set(choose(uploads, {SET: 4}, outlook).values()) == {2, 3, 4} and outlook.next_part(SET, 4) is None
+
+
 def test_a_large_dataset_fills_one_cell_after_another():
     sizes, order = dict.fromkeys((2, 3, 4), 0), []
     for _ in range(4):

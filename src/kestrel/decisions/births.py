@@ -1,7 +1,7 @@
 """In which cell a new name is born. What is made together stays together, so that little has to cross."""
 
 import math
-from collections.abc import Collection, Hashable, Mapping, Sequence
+from collections.abc import Collection, Container, Hashable, Mapping, Sequence
 from functools import lru_cache, partial
 from hashlib import blake2b
 from random import Random
@@ -42,6 +42,7 @@ class Birth(NamedTuple):
     did: Did
     beside: Did | None = None  # A file's dataset, or a collection's first member.
     call: Hashable = None  # Tells apart the calls of one batch.
+    prompt: bool = False  # It goes to a part that its busy dataset has already, rather than wait for a new one.
 
 
 def open_cells(cells: Collection[Cell]) -> list[int]:
@@ -65,12 +66,27 @@ def needed(open_: Sequence[int], loads: Mapping[int, Load]) -> list[int]:
 
 
 class Outlook:
-    """What follows from one reading of the cells' loads."""
+    """What follows from one reading of the cells' loads. `given` has parts that they may not show yet."""
 
-    def __init__(self, cells: Collection[Cell], loads: Mapping[int, Load]) -> None:
+    def __init__(
+        self, cells: Collection[Cell], loads: Mapping[int, Load], given: Container[tuple[Did, int]] = ()
+    ) -> None:
+        self._loads, self._given = loads, given
         self.few = few = needed(open_ := with_room(cells, loads), loads)
         self.in_use = sorted(few)
         self.beside = lru_cache(10_000)(partial(_beside, open_=open_, few=few, loads=loads))
+
+    def ready(self, did: Did, home: int) -> list[int]:
+        """Those of the cells `beside` it that have it. Failing all, the best one."""
+        if len(wanted := self.beside(did, home)) == 1:
+            return wanted
+        name, loads = str(did), self._loads
+        have = [at for at in wanted if at == home or name in loads.get(at, _UNKNOWN).parts or (did, at) in self._given]
+        return have or wanted[-1:]
+
+    def next_part(self, did: Did, home: int) -> int | None:
+        ready = self.ready(did, home)
+        return next((cell for cell in reversed(self.beside(did, home)) if cell not in ready), None)
 
 
 def choose(births: Sequence[Birth], homes: Mapping[Did, int], outlook: Outlook) -> dict[Did, int]:
@@ -86,7 +102,8 @@ def choose(births: Sequence[Birth], homes: Mapping[Did, int], outlook: Outlook) 
             line[did] = None
             did = first[did].beside or leaders.setdefault(first[did].call, did)
         if line and did not in chosen and (did, birth.call) not in beside:
-            some = outlook.beside(did, homes[did]) if did in homes else [_drawn_by(did, outlook.few)]
+            among = outlook.ready if birth.prompt else outlook.beside
+            some = among(did, homes[did]) if did in homes else [_drawn_by(did, outlook.few)]
             beside[did, birth.call] = _drawn_by(birth.did, some)
         if line:
             chosen |= dict.fromkeys(line, chosen[did] if did in chosen else beside[did, birth.call])

@@ -3,6 +3,7 @@
 import asyncio
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
+from contextvars import Context
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import count
@@ -12,11 +13,13 @@ from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.catalogue.lifecycle import spread_collections, uploads
 from kestrel.catalogue.lifecycle.uploads import Opening, Upload
-from kestrel.catalogue.names import dids, homes
+from kestrel.catalogue.names import dids, homes, loads
 from kestrel.catalogue.names.dids import Entries
 from kestrel.catalogue.parts import spreading
 from kestrel.decisions.births import Birth
 from kestrel.model.errors import DataIdentifierNotFound, KestrelError, ServiceUnavailable
+from kestrel.model.names import Did
+from kestrel.model.settings import BIRTHS
 
 Make = Callable[[Sequence[Upload]], Awaitable[list[Opening | KestrelError]]]
 
@@ -29,6 +32,7 @@ class _Spreading:
 
 
 _under_way: WeakValueDictionary[tuple[Database, int, int], _Spreading] = WeakValueDictionary()
+_widening: dict[tuple[Database, Did], asyncio.Task[None]] = {}
 
 
 async def start(db: Database, wanted: Sequence[Upload], make: Make | None = None) -> list[Opening | KestrelError]:
@@ -38,8 +42,12 @@ async def start(db: Database, wanted: Sequence[Upload], make: Make | None = None
     """
     make = make or partial(homes.make, db, birth_of=birth, work=uploads.start)
     outcomes = await make(wanted)
+    if not db.grid.cells:
+        return outcomes
+    pairs = zip(wanted, outcomes, strict=True)
+    await _widen(db, {one.dataset for one, outcome in pairs if one.dataset and isinstance(outcome, Opening)})
     missed = {n: wanted[n] for n, outcome in enumerate(outcomes) if isinstance(outcome, DataIdentifierNotFound)}
-    if not (db.grid.cells and missed):
+    if not missed:
         return outcomes
     datasets = Entries(await homes.read(db, {one.dataset for one in missed.values() if one.dataset}, dids.find_part))
     cells = await homes.claim(db, list(map(birth, missed.values())))
@@ -63,6 +71,26 @@ async def start(db: Database, wanted: Sequence[Upload], make: Make | None = None
     for index, outcome in zip(again, second, strict=True):
         outcomes[index] = outcome
     return outcomes
+
+
+async def _widen(db: Database, grown: set[Did]) -> None:
+    """Begins to give each busy one its next part. No upload waits for that, since the parts come one at a time."""
+    if not grown or db.grid[BIRTHS] == "random":
+        return
+
+    async def give(dataset: Did, cell: int) -> None:
+        try:
+            await _give_part(db, Entries(await homes.read(db, [dataset], dids.find_part))[dataset].id, cell)
+            loads.note_part(db, dataset, cell)
+        except KestrelError:  # A later upload begins it again.
+            await asyncio.sleep(loads.EVERY)
+        finally:
+            del _widening[db, dataset]
+
+    outlook = await loads.outlook(db)
+    for dataset, home in db.directory.hints(grown).items():
+        if (db, dataset) not in _widening and (cell := outlook.next_part(dataset, home)) is not None:
+            _widening[db, dataset] = asyncio.create_task(give(dataset, cell), context=Context())  # No one caller's.
 
 
 async def _give_part(db: Database, id_: int, cell: int) -> None:
@@ -97,4 +125,4 @@ async def _spread_once(tx: Tx, id_: int, cell: int) -> None:
 
 
 def birth(upload: Upload) -> Birth:
-    return Birth(upload.did, upload.dataset)
+    return Birth(upload.did, upload.dataset, prompt=True)

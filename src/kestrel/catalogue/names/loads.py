@@ -4,6 +4,7 @@ import asyncio
 import heapq
 import math
 import time
+from collections import OrderedDict
 from contextlib import suppress
 from weakref import WeakKeyDictionary
 
@@ -14,6 +15,7 @@ from kestrel.catalogue.db.directory import DEADLINE
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.decisions.births import BUSY_PART, LARGE_PART, Load, Outlook, Part
+from kestrel.model.names import Did
 
 SQL = statements_beside(__file__)
 
@@ -23,9 +25,11 @@ RISING, FALLING = 4.0, 120.0  # Seconds in which a cell's rate follows. So cells
 PART_SPAN = 1.0
 MOST_COUNTED = 10_000  # Ids in a round.
 MOST_PARTS = 50  # Of the busy ones, and again of the large ones.
+MOST_GIVEN = 1000  # Parts that a process remembers, until their cells report them.
 _LOAD = msgspec.json.Decoder(Load)
 _known: WeakKeyDictionary[Database, tuple[float, dict[int, Load]]] = WeakKeyDictionary()
 _outlooks: WeakKeyDictionary[Database, tuple[object, Outlook]] = WeakKeyDictionary()  # Each with its grid's cells.
+_given: WeakKeyDictionary[Database, OrderedDict[tuple[Did, int], None]] = WeakKeyDictionary()
 
 
 async def of_cells(db: Database) -> dict[int, Load]:
@@ -44,8 +48,15 @@ async def of_cells(db: Database) -> dict[int, Load]:
 async def outlook(db: Database) -> Outlook:
     loads, cells = await of_cells(db), db.grid.cells
     if not (known := _outlooks.get(db)) or known[0] is not cells:
-        known = _outlooks[db] = cells, Outlook(cells.values(), loads)
+        known = _outlooks[db] = cells, Outlook(cells.values(), loads, _given.setdefault(db, OrderedDict()))
     return known[1]
+
+
+def note_part(db: Database, dataset: Did, cell: int) -> None:
+    given = _given.setdefault(db, OrderedDict())
+    given[dataset, cell] = None
+    if len(given) > MOST_GIVEN:
+        given.popitem(last=False)
 
 
 class Meter:
