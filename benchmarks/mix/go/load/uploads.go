@@ -16,6 +16,7 @@ func (w *work) openDataset(r *rule) {
 	body := object{"type": "DATASET", "rules": []object{{"copies": 1, "rse_expression": r.Source}}}
 	creation := w.toAPI(r.Account, "/dids/"+r.Scope+"/"+r.Dataset, body)
 	if w.call("/dids", w.measures(w.due) && !r.NeedsHung, creation, accepting(nil)) {
+		w.made[r] = true
 		w.addRule(r)
 	}
 }
@@ -29,8 +30,11 @@ func (w *work) upload() {
 	data, sum := synthetic.File(name)
 	file := object{"did": r.Scope + ":" + name, "bytes": len(data), "adler32": fmt.Sprintf("%08x", sum)}
 	body := object{"store": r.Source, "dataset": r.Scope + ":" + r.Dataset, "files": []object{file}}
+	made := w.made[r]
 	started, ok := w.postOne(r.Account, "/v1/uploads", body, counted)
-	if ok && (started.URL == "" || started.Attempt == nil) {
+	if made && started.Error != nil && started.Error.ExceptionClass == "DataIdentifierNotFound" {
+		w.breach("P2: the dataset %s was acknowledged, and an upload did not find it", r.Dataset)
+	} else if ok && (started.URL == "" || started.Attempt == nil) {
 		w.nonsense("the start of an upload", started)
 	} else if ok && w.call("PUT", counted, toStore("PUT", started.URL, data), accepting(nil)) && w.finish(r, started, counted) {
 		w.seen.Uploads[number][3] = w.now()
