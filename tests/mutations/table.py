@@ -1722,6 +1722,12 @@ MUTATIONS = {
         "",
         "transfers/test_steering_crossed.py::test_two_rebalances_at_once_do_not_merge_two_copies",
     ),
+    "reservation-outlives-its-walk": Mutation(
+        "catalogue/policy/revision.py",
+        "if any(plan.cost.values()):",
+        "if False:",
+        "catalogue/test_refunds.py::test_a_reservation_that_is_carried_over_during_its_refund_is_refunded",
+    ),
     "stop-is-unlocked-early": Mutation(
         "decisions/consequences.py",
         "return bool(there and wanted.difference(file.holders))",

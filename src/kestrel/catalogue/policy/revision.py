@@ -273,6 +273,8 @@ async def _place_again(
     plan = await planning.plan(tx, snapshot, old.did, new, None if forced else Holdings(new.account))
     walks = await _write(tx, old, new, plan, placed, following=following)
     await quotas.reserve(tx, old.id, new.account, plan, alone=grouping is Grouping.NONE, earlier=reserved)
+    if any(plan.cost.values()):  # With no walk, nothing else would bring its refund.
+        tx.stirred.add(old.id)
     charged = [(new.account, store) for store, size in plan.cost.items() if size > snapshot.reserved.get(store, 0)]
     await quotas.confirm(tx, {new.account: plan.budget}, charged, beside_held=not forced)
     return plan if walks else None
