@@ -77,15 +77,22 @@ def test_an_attempt_is_not_confirmed_by_a_file_that_has_got_its_id(cluster, tmp_
     assert (finish(cluster, second), finish(cluster, first)) == ("available", "failed")
 
 
-def test_an_upload_that_was_open_at_the_backup_and_confirmed_since_is_listed(cluster, tmp_path):  # noqa: F811
+@pytest.mark.parametrize("first", ["recover", "verifier"])
+def test_an_upload_that_was_open_at_the_backup_and_confirmed_since_is_listed(cluster, tmp_path, first):  # noqa: F811
     ticket = start_upload(cluster, "late", b"late")
     start_upload(cluster, "never", b"never")
     cluster.cli("backup", tmp_path / "backup")
     assert requests.put(ticket["url"], b"late", verify=cluster.ca_file).ok
     assert finish(cluster, ticket) == "available"
     cluster.store_root("A")  # Until the client's path has gone.
-    assert restore(cluster, tmp_path / "backup").keys() == {("file", "demo:late")}
-    cluster.cli("recover")
+    with cluster.held("verifier"):  # Once it has found the bytes, the file is no loss.
+        assert restore(cluster, tmp_path / "backup").keys() == {("file", "demo:late")}
+        if first == "recover":
+            assert cluster.json("recover")["replicas"] == 1
+            assert next(cluster.client.replicas("demo:late")).states == {"A": "AVAILABLE"}
+    cluster.sql("UPDATE tasks SET due = catalogue_now() WHERE job = 'upload'")
+    wait_until(lambda: cluster.sql("SELECT FROM replicas WHERE state = 'available'"), 120)
+    assert cluster.json("recover")["replicas"] == 0
     assert next(cluster.client.replicas("demo:late")).states == {"A": "AVAILABLE"}
 
 

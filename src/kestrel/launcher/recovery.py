@@ -5,7 +5,8 @@ from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Container, Iterable
 from contextlib import AsyncExitStack, suppress
 from dataclasses import dataclass, field
-from functools import partial
+from functools import cache, partial
+from itertools import compress
 from uuid import UUID
 
 from asyncpg import InvalidCatalogNameError
@@ -33,12 +34,14 @@ from kestrel.model.files import File, ReplicaState
 from kestrel.model.names import Did, incarnation_of, replica_path
 from kestrel.model.node import NodeConfig
 from kestrel.model.stores import Store
+from kestrel.model.tasks import Later
 from kestrel.model.units import format_duration
 from kestrel.runner.context import Context
 from kestrel.storage.errors import StorageError
 from kestrel.verification.adoption import adopt
 from kestrel.verification.checks import fault_of
 from kestrel.verification.looks import MAY_BE_AWAY
+from kestrel.verification.sealing import Sealer
 
 Pairs = list[tuple[int, int]]  # Files and stores.
 _ONLY_DARK = "so only dark files come back"
@@ -83,9 +86,17 @@ async def recover(config: NodeConfig, say: Callable[[str], None]) -> Recovered:
         await context.close()
 
 
+def _does_no_harm(refusal: KestrelError, file: File, path: str) -> bool:
+    """For a path that is accounted for. An open upload stands for it only if the bytes are there."""
+    if isinstance(refusal, ReplicaNotFound):
+        return bool(file.available or path in map(file.path, file.replicas))
+    return isinstance(refusal, Duplicate)
+
+
 class _Recovery:
     def __init__(self, context: Context, accounts: dict[str, int]) -> None:
         self._context, self._db, self._accounts = context, context.db, accounts
+        self._sealer = cache(lambda cell: Sealer(context.at(cell)))
         self.result = Recovered()
         self._ownerless: set[Did] = set()
         self._writable: set[str] = set()  # Paths that a client can still change.
@@ -206,6 +217,7 @@ class _Recovery:
             by_store[one.upload.store].append(one)
         for name, some in by_store.items():
             steady = [one for one in some if one.path not in self._writable]
+            await self._finish_uploads([one for one in steady if one.path not in unchecked])
             outcome_of = await self._adopt(name, steady)
             twice = [one for one in steady if isinstance(outcome_of[one.path], Duplicate)]
             if in_their_place := await self._unlist_stale(name, twice):
@@ -219,7 +231,7 @@ class _Recovery:
                     self.result.bytes += upload.bytes
                 elif not outcome:
                     continue
-                elif path in safe and isinstance(outcome, Duplicate | ReplicaNotFound):
+                elif path in safe and _does_no_harm(outcome, safe[path], path):
                     passed_over.append((safe[path], path))
                 elif path in unchecked and isinstance(outcome, ReplicaNotFound | FileConsistencyMismatch):
                     self._unfinished += path not in safe
@@ -228,6 +240,20 @@ class _Recovery:
             await asyncio.gather(*(self._note_if_unshown(file, path, name) for file, path in passed_over))
             await self._in_their_cells(self._unshown, replicas.suspect)
             self._unshown = []
+
+    async def _finish_uploads(self, confirmed: list[Existing]) -> None:
+        """Those that the backup has as open hold their paths, so cannot be adopted. A verifier may be at them too."""
+
+        async def finish(file: File, path: str) -> bool:
+            if upload := file.bound_for(path):
+                with suppress(StorageError, Later):  # It stays the verifier's, and adoption reports the store's error.
+                    return await self._sealer(home_of(file.id)).finish_if_sealed(file, upload)
+            return False
+
+        known = await newer.accounted_for(self._db, confirmed) if confirmed else {}
+        finished = await asyncio.gather(*(finish(file, path) for path, file in known.items()))
+        self.result.replicas += sum(finished)
+        self.result.bytes += sum(file.bytes for file in compress(known.values(), finished))
 
     async def _in_their_cells(self, pairs: Pairs, work: Callable[[Tx, Pairs], Awaitable[object]]) -> None:
         async def for_some(some: Pairs, tx: Tx) -> None:
@@ -266,7 +292,7 @@ class _Recovery:
 
     async def _note_if_unshown(self, file: File, path: str, store: str) -> None:
         """The replicas that the backup lists may have been deleted since. The verifier is asked to judge that."""
-        if path in map(file.path, file.replicas):
+        if path in map(file.path, file.replicas) or file.bound_for(path):
             return
         for replica in file.available:
             with suppress(StorageError):

@@ -145,6 +145,11 @@ class File(Struct, array_like=True, gc=False):
         assert upload.attempt
         return self.beside(upload, upload.attempt.final)
 
+    def bound_for(self, path: str) -> Replica | None:
+        """The open upload whose final path that is."""
+        uploads = (replica for replica in self.replicas if replica.state is ReplicaState.UPLOADING)
+        return next((upload for upload in uploads if self.path(self.sealed(upload)) == path), None)
+
     def paths_in_use(self, store: int) -> set[str]:
         """Those of its replicas there, and the final paths of its open uploads."""
         sealed = map(self.sealed, self.at(store, ReplicaState.UPLOADING))

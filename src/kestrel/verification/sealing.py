@@ -82,6 +82,13 @@ class Sealer:
         await self._context.driver.seal(store, file.path(upload), final, Seal.MOVE, server, sums=sums)
         return await self._check_final(file, upload, md5, by_verifier)
 
+    async def finish_if_sealed(self, file: File, upload: Replica) -> bool:
+        """Whether its final path passes the check and is listed. It neither writes at the store nor condemns."""
+        md5 = await self._md5_to_check(file, upload)
+        outcome = await self._check_final(file, upload, md5, by_verifier=not self._store(upload).tape)
+        after = await self.advance(Step(file.id, upload, outcome)) if isinstance(outcome, Verified) else None
+        return bool(after and file.path(file.sealed(upload)) in map(after.path, after.verified(upload.store)))
+
     async def _check_final(self, file: File, upload: Replica, md5: bytes | None, by_verifier: bool) -> Outcome | None:
         """For bytes whose way there is not on record, so that they must be taken for the client's own."""
         store, final = self._store(upload), file.sealed(upload)

@@ -89,14 +89,14 @@ async def made_again(tx: Tx, dataset: Did, owner: int) -> int:
 
 
 async def accounted_for(db: Database, wanted: Collection[Existing]) -> dict[str, File]:
-    """The paths whose own file has them as a replica, or is listed elsewhere. That may be the backup's stale word."""
+    """The paths whose own file has them in use, or is listed elsewhere. That may be the backup's stale word."""
     found = await homes.read(db, {one.upload.did for one in wanted}, _files)
     return {
         path: file
         for upload, path in wanted
         if (file := found.get(upload.did))
         and (file.bytes, file.adler32) == (upload.bytes, upload.adler32)
-        and (file.available or path in map(file.path, file.replicas))
+        and (file.available or path in map(file.path, file.replicas) or file.bound_for(path))
     }
 
 
