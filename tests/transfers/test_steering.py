@@ -180,7 +180,11 @@ def test_a_paused_rule_makes_only_the_copy_that_saves_an_upload(site, tmp_path):
 
 def test_activities_show_their_weights_pauses_and_shares(site):
     site.put("act", "HOME", 4)
-    site.cli("activity", "set", "T0 Export", "--weight", 4)
+    site.cli("activity", "set", "T0 Export", "--weight", 4, "--account", "root")
+    assert (
+        "nobody" in site.cli("activity", "set", "T0 Export", "--weight", 9, "--account", "nobody", check=False).stderr
+    )
+    assert [one["accounts"] for one in site.client.get("/v1/activities") if one["weight"] == 4] == [["root"]]
     with site.held("mover"):
         site.cli("activity", "pause", "Tidying")
     rule = site.ask("act", "ACT3", activity="Tidying")

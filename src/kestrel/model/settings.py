@@ -4,7 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
-from kestrel.model.activities import parse_names, parse_weights
+from kestrel.model.activities import parse_accounts, parse_names, parse_weights
 from kestrel.model.errors import InvalidObject
 from kestrel.model.expressions import StoreIndex
 from kestrel.model.groups import parse_groups
@@ -124,6 +124,12 @@ LINKS = _define(
 )
 ACTIVITY_WEIGHTS = _define(
     "transfer.activities", "{}", parse_weights, 'Activities\' weights, as JSON such as `{"Export": 4}`. Others have 1.'
+)
+ACTIVITY_ACCOUNTS = _define(
+    "transfer.activity_accounts",
+    "{}",
+    parse_accounts,
+    'Who gets a weight above 1 besides administrators, as JSON such as `{"Export": ["production"]}`.',
 )
 PAUSED_ACTIVITIES = _define(
     "transfer.paused_activities", "[]", parse_names, "Those that `kestrel activity pause` has paused, as JSON."

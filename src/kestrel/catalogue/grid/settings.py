@@ -14,6 +14,7 @@ from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.links import LinkTerms
 from kestrel.model.settings import (
+    ACTIVITY_ACCOUNTS,
     ACTIVITY_WEIGHTS,
     DELETE_TOKEN_LIFE,
     DELETION_PAUSED,
@@ -74,12 +75,17 @@ async def change_link(tx: Tx, ends: tuple[str, str], anew: Callable[[LinkTerms |
     await change(tx, {LINKS.key: msgspec.json.encode(list(stated.values())).decode()})
 
 
-async def change_activity(tx: Tx, name: str, weight: float | None, paused: bool | None) -> None:
+async def change_activity(
+    tx: Tx, name: str, weight: float | None, paused: bool | None, accounts: list[str] | None
+) -> None:
     await stores.hold(tx)
     values: dict[str, object] = {}
     if weight is not None:
         weights = await _stored(tx, ACTIVITY_WEIGHTS) | {name: weight}
         values[ACTIVITY_WEIGHTS.key] = {one: its for one, its in weights.items() if its != 1}
+    if accounts is not None:
+        entitled = await _stored(tx, ACTIVITY_ACCOUNTS) | {name: sorted(set(accounts))}
+        values[ACTIVITY_ACCOUNTS.key] = {one: its for one, its in entitled.items() if its}
     if paused is not None:
         others = await _stored(tx, PAUSED_ACTIVITIES) - {name}
         values[PAUSED_ACTIVITIES.key] = sorted(others | {name} if paused else others)

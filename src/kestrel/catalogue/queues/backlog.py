@@ -7,7 +7,7 @@ import msgspec
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.model.settings import ACTIVITY_WEIGHTS, PAUSED_ACTIVITIES
+from kestrel.model.settings import ACTIVITY_ACCOUNTS, ACTIVITY_WEIGHTS, PAUSED_ACTIVITIES
 from kestrel.model.transfers import Standing, Ticket
 
 SQL = statements_beside(__file__)
@@ -45,8 +45,10 @@ async def standings(tx: Tx, rules: Collection[int]) -> dict[int, Standing]:
     """Rules that have ended and released all their locks are left out."""
     rows: list[asyncpg.Record] = await tx.last_rows(SQL.standings, list(rules)) if rules else []
     weights, resting, found = tx.grid[ACTIVITY_WEIGHTS], tx.grid[PAUSED_ACTIVITIES], {}
-    for id_, account, share, activity, priority, sources, ended, since, paused in rows:
+    for id_, account, share, activity, priority, sources, ended, since, paused, name, admin in rows:
         weight = weights.get(activity, 1)
+        if weight > 1 and not (admin or name in tx.grid[ACTIVITY_ACCOUNTS].get(activity, ())):
+            weight = 1  # Anyone may use the label.
         since += id_ % 1000 * 1e-6  # Rules that were stated together differ in age too.
         paused, party = paused or activity in resting, "" if weight == 1 else activity
         found[id_] = Standing(account, share * weight, activity, priority, sources, ended, since, paused, party)

@@ -14,9 +14,9 @@ ORDER BY store, written, id LIMIT $5;
 SELECT id, files FROM tasks WHERE id = ANY($1::bigint[]);
 
 -- name: standings
-SELECT id, account, (SELECT share FROM accounts WHERE id = r.account), activity, priority, source_expression, ended,
-    date_part('epoch', created_at), paused
-FROM rules r WHERE id = ANY($1::bigint[])
+SELECT id, account, a.share, activity, priority, source_expression, ended,
+    date_part('epoch', created_at), paused, a.name, a.admin
+FROM rules r, LATERAL (SELECT share, name, admin FROM accounts WHERE id = r.account OFFSET 0) a WHERE id = ANY($1::bigint[])
 UNION ALL  -- See `guard_rule`.
-SELECT -id, id, share, 'Guard copies', 3, NULL, false, 0, false FROM accounts
+SELECT -id, id, share, 'Guard copies', 3, NULL, false, 0, false, name, true FROM accounts
 WHERE id = ANY(ARRAY(SELECT -rule FROM unnest($1) rule WHERE rule < 0));

@@ -24,18 +24,27 @@ def _print(found: list[dict[str, Any]]) -> None:
         [
             *(one["name"], f"{one['weight']:g}", f"{one['share']:.0%}"),
             *(one["files"], output.size(one["bytes"]), "paused" if one["paused"] else None),
+            ", ".join(one["accounts"]) or None,
         ]
         for one in found
     )
-    output.table(["activity", "weight", "share", "files", "size", "state"], rows, empty="No weights, and no copies.")
+    columns = ["activity", "weight", "share", "files", "size", "state", "accounts"]
+    output.table(columns, rows, empty="No weights, and no copies.")
 
 
 @activity.command("set")
 @click.argument("name", metavar="ACTIVITY")
 @click.option("--weight", required=True, type=click.FloatRange(LEAST_WEIGHT, MOST_WEIGHT), help="Usually 1.")
-def set_activity(name: str, weight: float) -> None:
-    """Give an activity so many times the usual share of the stores, in every account."""
-    _change({"name": name, "weight": weight}, f"{name} has the weight {weight:g}.")
+@click.option(
+    "--account", "accounts", multiple=True, help="One that gets a weight above 1. Give all of them each time."
+)
+def set_activity(name: str, weight: float, accounts: tuple[str, ...]) -> None:
+    """Give an activity so many times the usual share of the stores.
+
+    A weight above 1 counts only for administrators and the accounts that are given.
+    """
+    whom = f" for {', '.join(('administrators', *accounts))}" if weight > 1 else ""
+    _change({"name": name, "weight": weight, "accounts": accounts}, f"{name} has the weight {weight:g}{whom}.")
 
 
 @activity.command()

@@ -7,12 +7,14 @@ import msgspec
 
 from kestrel.api.call import Call
 from kestrel.api.table import Input, Who, route
+from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import settings
+from kestrel.catalogue.people import accounts
 from kestrel.catalogue.queues import traffic
 from kestrel.catalogue.views import activities
-from kestrel.model.activities import Name, Weight
+from kestrel.model.activities import Name, Names, Weight
 from kestrel.model.errors import InvalidObject
-from kestrel.model.settings import ACTIVITY_WEIGHTS, PAUSED_ACTIVITIES
+from kestrel.model.settings import ACTIVITY_ACCOUNTS, ACTIVITY_WEIGHTS, PAUSED_ACTIVITIES
 from kestrel.model.units import parse_duration
 
 
@@ -20,6 +22,7 @@ class ActivityChange(Input):
     name: Name
     weight: Weight | None = None
     paused: bool | None = None
+    accounts: Names | None = None
 
 
 class Span(Input):
@@ -34,6 +37,7 @@ class ActivityShare(msgspec.Struct):
     files: int
     bytes: int
     share: float  # Of the bytes that were copied, from 0 to 1.
+    accounts: list[str]  # That get a weight above 1, besides administrators.
 
 
 @route("GET", "/v1/activities", Who.USER)
@@ -49,7 +53,15 @@ async def list_activities(call: Call, query: Span) -> list[ActivityShare]:
             sizes[name] += size
     weights, paused, total = grid[ACTIVITY_WEIGHTS], grid[PAUSED_ACTIVITIES], sizes.total() or 1
     return [
-        ActivityShare(name, weights.get(name, 1), name in paused, files[name], sizes[name], sizes[name] / total)
+        ActivityShare(
+            name,
+            weights.get(name, 1),
+            name in paused,
+            files[name],
+            sizes[name],
+            sizes[name] / total,
+            grid[ACTIVITY_ACCOUNTS].get(name, []),
+        )
         for name in sorted({*weights, *paused, *+files}, key=lambda name: (-sizes[name], name))
     ]
 
@@ -57,6 +69,11 @@ async def list_activities(call: Call, query: Span) -> list[ActivityShare]:
 @route("PUT", "/v1/activities", Who.ADMIN)
 async def set_activity(call: Call, body: ActivityChange) -> None:
     """What is not given stays as it is."""
-    if body.weight is None and body.paused is None:
-        raise InvalidObject("Give a weight, or say whether the activity is paused.")
-    await call.change_grid(lambda tx: settings.change_activity(tx, body.name, body.weight, body.paused))
+    if body.weight is None and body.paused is None and body.accounts is None:
+        raise InvalidObject("Give a weight or accounts, or say whether the activity is paused.")
+
+    async def change(tx: Tx) -> None:
+        await accounts.require(tx, body.accounts or [])
+        await settings.change_activity(tx, body.name, body.weight, body.paused, body.accounts)
+
+    await call.change_grid(change)
