@@ -125,6 +125,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [The promises, and a second check of them](outside-check.md)
 - [Halving the time of CI](halving-ci.md)
 - [Did any eased test hide a fault?](eased-tests.md)
+- [Tests that a busy machine starved](starved-tests.md)
 - [What became of the bugs that version 0.2 admitted or suspected?](admitted-bugs.md)
 - [What a reading of the safety core found](review.md)
 - [An import that drops nothing in silence](import.md)
