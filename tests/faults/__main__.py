@@ -5,6 +5,7 @@ import os
 import shutil
 import sys
 from functools import partial
+from itertools import chain
 from pathlib import Path
 
 import click
@@ -14,7 +15,7 @@ from tests.faults.checker import judge
 from tests.faults.deployment import read_layout, store_names, write_cluster_file
 from tests.faults.history import History
 from tests.faults.inflict import Inflicter
-from tests.faults.layout import RUNS
+from tests.faults.layout import RUNS, groups_of
 from tests.faults.local import named_if_it_fails, run_here, whereabouts
 from tests.faults.record import Fault, Recorder, read_record
 from tests.support.cluster import Cluster
@@ -85,11 +86,13 @@ def run(folder, **options):
 @click.option("--services", required=True)
 @click.option("--lookups", required=True, help="One host, whose API is only asked questions.")
 @click.option("--stores", required=True)
+@click.option("--cell", "cells", nargs=2, multiple=True, help="One more cell: its three hosts, then its daemons'.")
 @SETTINGS
 @TIMED
-def describe(folder, settings, timed, **groups):
+def describe(folder, cells, settings, timed, **groups):
     """Write the cluster file for `kestrel deploy`."""
-    layout = {group: groups[group].split(",") for group in RUNS}
+    hosts = chain((groups[group] for group in RUNS), *cells)
+    layout = {group: each.split(",") for group, each in zip(groups_of(1 + len(cells)), hosts, strict=True)}
     print(write_cluster_file(folder, layout, settings, {"postgres": 5433}, timed=timed))
 
 
