@@ -325,6 +325,15 @@ async def test_a_program_gets_one_path_at_a_store_that_is_down_however_often_it_
     assert len({one.url.partition("?")[0] for one in tickets}) == len((await rig.file("f")).replicas) == 1
 
 
+async def test_a_look_from_before_a_path_was_given_out_again_does_not_end_its_upload(start):
+    rig = await start()
+    file, seen = await rig.start_upload("f", "A", b"a")
+    await repeated_while_down(rig, 1)
+    await rig.fail_upload(file, seen)
+    assert (reopened := (await rig.file("f")).still(seen))
+    assert not (await rig.fail_upload(file, reopened)).still(seen)
+
+
 async def test_a_program_may_ask_for_no_further_url_at_a_store_that_is_down(start):
     first, second = await repeated_while_down(await start(), 2, unless_down=True)
     assert first.url and second.error.details["store_silent"]
