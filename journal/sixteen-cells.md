@@ -28,7 +28,7 @@ When that one gave up, they all went on to the dataset's gate. They still shared
 | Turns at the dataset's gate after a wait of over a second, and the longest wait | 405, 8.0 s | 80, 3.5 s |
 | Such waits for another process's part | 581, 7.4 s | 1,419, 3.7 s |
 
-Parts are still given one at a time, each by a crossing of its own. Two ways on are untried: to give all the parts in one crossing, or to give a part before any birth is sent there.
+Parts are still given one at a time, but [uploads no longer wait for them](slow-starts.md). That page also follows up the open leads below.
 
 ## The leads
 | Lead | Found | State |
