@@ -79,8 +79,10 @@ async def recover(config: NodeConfig, say: Callable[[str], None]) -> Recovered:
         for old in cells:
             for one, error in old.unreadable.items():
                 dropped = isinstance(error.__cause__, InvalidCatalogNameError)  # As the manual says, once recovered.
-                if one is old.restore or not (dropped or one.replaced.endswith(ledger.MISSING)):
-                    say(f"The replaced catalogue {one.replaced} cannot be read ({error}), {_ONLY_DARK}.")
+                missing = one.replaced.endswith(ledger.MISSING)
+                if one is old.restore or not (dropped or missing):
+                    fate = "is gone" if missing else f"{one.replaced} cannot be read ({error})"
+                    say(f"The replaced catalogue {fate}, {_ONLY_DARK}.")
         return recovery.result
     finally:
         await context.close()
