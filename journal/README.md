@@ -151,6 +151,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Checking cells against the directory](checking-cells.md)
 - [900 million files, on separate machines](nine-hundred-million.md)
 - [Sixteen cells](sixteen-cells.md)
+- [Earlier figures from separate machines](earlier-scale.md)
 - [Slow starts on many cells](slow-starts.md)
 - [Full batches: registrars and pooled reads](full-batches.md)
 - [A thousand stores, and separate machines](thousand-stores.md)

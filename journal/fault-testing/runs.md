@@ -430,3 +430,22 @@ No VM was destroyed. Three more runs of the same commit had no breach either:
 
 The mover's rate for bulk copies changed after these runs. At `c84e8ae`, which has that change, seeds 7300 and 7301 ran in namespaces for 120 s at K = 2,
 with 69 and 65 faults and no breach.
+
+## On 40 VMs, at version 0.2
+
+Five deployments ran at once on 40 VMs, by [these steps](../../docs/promises.md#on-separate-machines), with about 335 s of faults. Three had `backup.to` set.
+Partitions and power losses came from outside the VMs. Each seed was new, and was run once.
+
+| Commit | Seeds | Faults | Calls | Result |
+|---|---|---|---|---|
+| `d137d51` | 91000 to 91004 | 1,046 | 1,462,414 | No breach |
+| `85bff00` | 92000 to 92004 | 1,009 | 1,399,787 | Kestrel broke no promise, but two runs failed |
+
+- Under 92000 a standby never started again, and two deployments ended with the primary's connections used up by dead sessions.
+  [Both are fixed](../failover.md#two-faults-that-cost-no-data), but the fixes have not run on separate machines.
+- Under 92002, power losses interrupted the test's own faults. That left a store corrupting three reads, and a copied catalogue disk with an empty
+  `pg_control`. The version that was tested did not clone such a disk again by itself. [On one machine](#wider-faults) that seed has since had no wrong read.
+- Four restores to the latest moment gave the same files, rules and counters.
+
+Faults overlap in these runs, so they show that the promises hold, but not that the service stays usable meanwhile. In
+[a longer round](#five-deployments-at-c06ab7c), up to 5% of calls were never answered, and writes stopped for up to 43 s. No VM was destroyed.
