@@ -62,6 +62,23 @@ One cell's p99 was 33 ms in one run and 97 in another with a sixth more load, on
 - Sixteen cells were tried at K = 400 and 300, and never at a K that they might have held.
 - We took a stall of the load for the VMs' first touches of memory. Touching it beforehand made no clear difference.
 
+## The fifth run
+The question was whether K = 100 holds once no upload waits for a part, a cell's connections follow the API processes, and only a pool's first connection asks about types. A failover had also never met the whole load.
+These changes ran together, on other VMs and with eight API machines in place of twelve, so the gain of each is not known.
+
+| Five minutes | The second run | The fifth |
+|---|---|---|
+| Look-ups: median, p99 | 23, 108 ms | 18, 68 ms |
+| Uploads: median, p99 | 0.45, 1.65 s | 0.69, 1.33 s |
+| The oldest unfinished copy | 347 s | 2.3 s |
+| Failed calls | 691 | 168 |
+| The big rule's copies a second | 2,632, with a window of 16 | 1,421, with one of 5 |
+
+- The look-ups' p99 was 47 to 91 ms in every measured ten seconds, so no single stall makes it. The median VM lost 3% of its time to its host, and three of the directory's six lost 9 to 14%. We did not choose the VMs by that.
+- **The start is no better.** Over 1% of uploads and rules never finished in each of the first five ten seconds, against the first two in the second run. It is not traced.
+- All 168 failures were uploads that got `DataIdentifierNotFound`. The load reports a breach if their dataset had been acknowledged, and reported none.
+- Why the uploads' median rose is not known.
+
 ## The runs' code
 | Runs | Commit |
 |---|---|
@@ -71,3 +88,4 @@ One cell's p99 was 33 ms in one run and 97 in another with a sixth more load, on
 | `1-cell-k70`, `4-cells-k140` | `1d235ae1` |
 | `16-cells-k400`, `900-million-3` | `e33dc983` |
 | `16-cells-k300`, `900-million-4` | `29ae61f5` |
+| `900-million-5` | `b8f0fc96` |
