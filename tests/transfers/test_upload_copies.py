@@ -325,6 +325,12 @@ async def test_a_program_gets_one_path_at_a_store_that_is_down_however_often_it_
     assert len({one.url.partition("?")[0] for one in tickets}) == len((await rig.file("f")).replicas) == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="repeated-upload-gets-its-path-again")
+async def test_a_repeated_upload_gets_a_new_path_at_a_store_that_is_down(start):
+    tickets = await repeated_while_down(await start(), 2)
+    assert len({one.url.partition("?")[0] for one in tickets}) == 2
+
+
 async def test_a_look_from_before_a_path_was_given_out_again_does_not_end_its_upload(start):
     rig = await start()
     file, seen = await rig.start_upload("f", "A", b"a")
