@@ -1,7 +1,7 @@
 # A tenth less CPU, and why not half
 
 **Status:** seven small changes are built. The goals are missed: K = 250 on 32 cores, and 45% of 0.3's CPU at K = 60.
-[Today's figures](../docs/performance.md#todays-code) are K = 80 to 90 in short runs, and 77 to 95%.
+They gave K = 80 to 90 in short runs, and 77 to 95%. [Later runs](five-minutes.md) have more.
 
 ## Each change
 Four variants ran side by side, on 8 cores each of an idle 32-core AMD EPYC VM, and changed cores between runs. One of the four was always `f742c52a`, which took 192 to 206 ms for K = 1.

@@ -144,3 +144,71 @@ These are single runs of 0.2 on such a VM, with the same settings. The first two
 In the five-minute run, 98.8% of look-ups are in time, and the VM's cores waited 209 s for its host's.
 The goal for a look-up's median at K = 10 is 3 ms, and is missed. On the path of large files, a deletion costs the stores 3.6 calls, and
 0.6 of the file's size written and read again.
+
+## The second round's figures, as the manual gave them
+
+**On one 32-core VM, version 0.2 holds K = 110 with 20 million files.** A K counts if it meets every condition of [the mix](../docs/performance/mix.md) for five
+minutes. This one was run once, and held. The goals of K = 300, and of 200 for large files, are missed.
+
+```sh
+make bench PYTHON=python3.14 ARGS="-k 110 --files 17000000 --stores-folder /dev/shm"
+options="-k 110 --duration 20 --files 200000 --big 1000000 --without check --stores-folder /dev/shm"    # a short run
+make bench PYTHON=python3.14 ARGS="$options"
+git worktree add ../old 0c053eb && .venv/bin/python -m benchmarks.mix.other ../old $options
+```
+
+The VM is an otherwise idle AMD EPYC with Python 3.14.8. The stores and the load share its cores, and the stores' files are in memory.
+The benchmark sets the numbers of processes, gives PostgreSQL 31 GiB for the 20 million files, and lets a store have 1,000 copies in flight.
+In the short runs, whose K does not count, the two versions take turns with the same stores and load. Version 0.2 is `45d5765`.
+
+| K = 110 | Limit | 0.2, five minutes | 0.2, three short runs | 0.1 (`0c053eb`), three short runs |
+|---|---|---|---|---|
+| Look-ups, p99, ms | 50 | 29 | 27, 26, 29 | 30, 30, **64** |
+| Look-ups, median, ms | | 14 | 14, 14, 14 | 12, 13, 13 |
+| Small rules OK, p99, s | 5 | 0.91 | 0.88, 0.89, 0.98 | 0.64, 0.61, 0.64 |
+| Small rules OK, median, s | | 0.62 | 0.61, 0.63, 0.63 | 0.32, 0.33, 0.33 |
+| Uploads available, p99, s | 2 | 0.66 | 0.64, 0.64, 0.65 | 0.35, 0.34, 0.41 |
+| Uploads available, median, s | | 0.39 | 0.38, 0.38, 0.38 | 0.18, 0.18, 0.19 |
+| Failed calls, and breaches | 0.1%, 0 | None | None | None |
+| The big rule's copies a second | a tenth more | 1,261 | 1,399, 1,368, 1,335 | 769, 745, 711 |
+| CPU for K = 1, of Kestrel and its catalogue, ms | | 122 | 119, 121, 124 | 162, 162, 162 |
+
+Version 0.2 takes a quarter less CPU, and its small rules and uploads take twice as long. Part of the saving is the benchmark's:
+each version brings its own tracing trigger, and that of 0.2 is cheaper.
+
+At K = 130, one five-minute run of `ed18be9` with 4 million files met the twelve conditions that were recorded, with no failed call and a look-up p99 of 38 ms.
+It does not count: a time limit cut `kestrel check` off, and the verdict on the load's own lag was not kept.
+
+These are single runs of a slightly earlier commit, `44fbfd6`.
+
+| Run | Result | Look-ups: median, p99 |
+|---|---|---|
+| `-k 130`, five minutes, 4 million files | Misses one condition: 98.99% of the small rules with the big rule's account and store are in time. 0.05% of calls fail | 16, 42 ms |
+| `-k 145`, short, on a busy host | Out of CPU, and misses most conditions | 546, 1,390 ms |
+| `-k 110 --large`, short | Holds | 15, 33 ms |
+| `-k 10`, short | Holds, but misses the goal of 3 ms for the median | 4.4, 10 ms |
+
+On the path of large files, a deletion costs the stores 3.7 calls, and 5.7 kB written and read again.
+
+### Past the limit
+
+```sh
+make bench ARGS="-k 110 --catalogue-cores 3 --duration 45 --lifetime 20 --big 500000 --files 200000 \
+    --set catalogue.memory=4GiB --without check --stores-folder /dev/shm"
+```
+
+With too few cores for its catalogue, the cluster [slows the busiest accounts](../docs/access.md#overload) and levels off. In three runs of
+version 0.1 (`bb95b4f`), not repeated since, it completed 39 to 42% of the uploads in time, made 1,530 to 1,660 copies a second, and answered every look-up, with a median
+of 44 to 48 ms. The small rules' median was 2.5 to 8.4 s, and no promise was broken.
+
+### CPU for each operation
+
+These are 15 measured seconds of one part of the mix, `-k 100 --quick` and `--without` the others. They count Kestrel and its
+catalogue, on such a VM with a quiet host. They are of version 0.1, and have not been measured since.
+
+| | CPU |
+|---|---|
+| A look-up | 0.22 ms |
+| A verified copy for a large rule | 0.21 ms |
+| A file of a small rule: its share of the rule, its copy, its expiry and its deletion | 2.0 ms |
+| An upload, with the copy and the deletion that follow | 3.1 ms |
