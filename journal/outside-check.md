@@ -91,6 +91,19 @@ but the check read only its look-ups by dataset. It now reads both, and requires
 **[A lost site](../docs/lost-site.md), step by step.** The third node took over with the default protection, and both machines were replaced under their old names. Every command succeeded, and the five files came back whole.
 Just after the nodes had joined, the status said that the backup was failing. In a second walk we waited, and it listed no problem within a minute. New host names were not tried.
 
+### After the last fix
+
+Each ran once on `b8f0fc96`, beside the whole test suite, and each passed.
+
+| Check | Seed | Options | Confirmed files, or calls | Faults |
+|---|---|---|---|---|
+| From outside | 6 | `--real --power-cuts` | 504 files | 50 |
+| | 8 | `--ha --seconds 75` | 786 | 23 |
+| | 11 | `--endings --add-cell` | 588 | 48 |
+| | 5 | `--take-over --seconds 60` | 1,056 | 39 |
+| The fault test | 3411 | `--seconds 140 --cells 3 --lost-cell 2` | 10,883 calls, 14% never answered | 51 |
+| | 3902 | `--seconds 180`, one cell | 57,089 calls, 5% never answered | 110 |
+
 ## A second reading of the fault test's excuses
 
 The two new excuses after a lost cell follow from `backup.md`: an erasure is called off, and with cell 0 any may lapse. But they excused more than it admits.
