@@ -142,3 +142,47 @@ One mover holds that store, and in the runs on the first VM the movers used 0.94
 Looked at and left:
 - **1,000 copies in flight at a store**, as in the mix: 3,811 copies a second for 100 rules against 3,642, one run each on shared cores. The cap is not the limit.
 - **Profiles of the mover, the reapers and the stand-ins** are flat. Past the event loop, socket writes and the database driver, no line has over about 3%.
+
+## Versions 0.1 and 0.4
+[The manual](../docs/performance/rucio.md) now has 0.4. Beside Rucio, registering with 8 clients fell from 2.6 times to 1.2, and with one from 5.1 to 2.9. We have not profiled that.
+Three partial runs of 0.4 on another VM, without Rucio, registered 2,512, 3,136 and 2,953 files a second with 8 clients, and deleted 3,733, 4,096 and 3,843 at ten stores. One on a third VM deleted 4,804.
+
+This was the manual's table for 0.1 (`7e1c297`), on Python 3.14.8, with the goals of that time. The two systems took turns on the same 8 cores.
+
+| Measurement | Rucio | Kestrel's three runs | Times better | Goal | |
+|---|---|---|---|---|---|
+| Register 8,000 files, 1 client, files/s | 493 | 2,505 / 2,177 / 2,546 | 5.1 | 2 | met |
+| The same, 8 clients | 3,171 | 10,702 / 7,254 / 8,246 | 2.6 | 2 | met |
+| 10,000 into one dataset, 8 clients | 2,383 | 8,916 / 7,452 / 6,560 | 3.1 | 2 | met |
+| Make 100 locks, locks/s | 341 | 2,305 / 2,307 / 2,523 | 6.8 | 50 | **missed** |
+| Make 10,000 locks, locks/s | 875 | 62,810 / 62,995 / 63,010 | 72 | 50 | met |
+| One rule on 10,000 files to OK, copies/s | 66.9 | 2,221 / 1,688 / 1,649 | 25 | 20 | met |
+| 100 rules of 100 files to OK, copies/s | 236 | 3,572 / 2,651 / 3,109 | 13.2 | 20 | **missed** |
+| 10-file rule, idle, median s | 6.0 | 0.072 / 0.097 / 0.078 | 76 | 20 | met |
+| Behind 10,000 files, same store | 34.1 | 0.23 / 0.29 / 0.28 | 124 | 20 | met |
+| Behind 10,000 files, other store | 34.1 | 0.21 / 0.33 / 0.28 | 121 | 20 | met |
+| The same, in its own activity | 41.8 | 0.26 / 0.38 / 0.33 | 128 | 20 | met |
+| Expire one rule of 10,000, locks/s | 518 | 55,411 / 49,204 / 63,128 | 107 | 50 | met |
+| Expire 100 rules of 100, locks/s | 2,071 | 62,099 / 41,753 / 54,171 | 26 | 50 | **missed** |
+| Reap 10,000 at one store, deletions/s | 676 | 5,073 / 4,548 / 5,677 | 7.5 | 2 | met |
+| Reap 10,000 at ten stores, deletions/s | 3,491 | 6,822 / 4,866 / 5,757 | 1.6 | 2 | **missed** |
+| Look up one file, 32 at once, calls/s | 243 | 14,101 / 10,740 / 10,053 | 44 | 50 | **missed** |
+| Look up one file, one at a time, calls/s | 21.6 | 1,113 / 1,003 / 957 | 46 | 50 | **missed** |
+| List 10,000 files with replicas, median s | 4.3 | 0.18 / 0.24 / 0.13 | 24 | 50 | **missed** |
+| The same, not decoded by the client | 4.3 | 0.18 / 0.18 / 0.18 | 24 | 50 | **missed** |
+| Check a dump of 2 million lines, s | 17.8 | 3.8 / 3.6 / 3.7 | 4.8 | 5 | **missed** |
+| Bytes a file with two replicas and two locks | 2,779 | 1,313 / 1,331 / 1,318 | 2.1 | 3 | **missed** |
+| The same, compacted | 1,970 | 858 / 858 / 858 | 2.3 | 3 | **missed** |
+| The same, whole database | 4,933 | 1,892 / 1,929 / 1,897 | 2.6 | 3 | **missed** |
+| `rucio whoami` and `kestrel status`, median s | 0.58 | 0.20 / 0.19 / 0.17 | 3.1 | 0.25 s | met |
+
+| Row | Cause |
+|---|---|
+| 100 locks | The goal is 6 ms, and it takes 40 to 43: two durable commits, a wake-up, a poll and some 25 statements. Each is planned afresh, since the benchmark has just run `ANALYZE` |
+| 100 rules to OK | The goal is 2.1 s. A real, verified copy costs 1.5 to 2.1 ms of CPU, two fifths of it at the stand-ins, so even 8 full cores would need 1.8 to 2.6 s. Five or six are busy on average, partly because new links start slowly |
+| Expiry of 100 rules | The goal is 0.1 s. It takes 1.0 to 1.4 s of CPU, over half of it in the catalogue, as each file is held and read |
+| Reaping at ten stores | Each deletion reads a witness and deletes a real file, for 0.7 to 1.0 ms of CPU. Rucio has ten reapers that touch no storage |
+| Look-ups | Each has TLS and a fence. At 32 at once a call costs 0.4 to 0.5 ms of CPU, and one run of three met the goal. One at a time, a fence is shared with no other call |
+| Listing | The goal allows 9 µs a file. One API process spends 13 to 28 on each, while the catalogue spends 9 to 17 on the next page |
+| Dump | The goal is 3.6 s. The comparison ends after 2.7 s, and asking the store about the findings takes 1 s more. That, and reading 2 million replicas out of the catalogue, are timed only for Kestrel |
+| Bytes | In version 0.1 a file was six rows and nine index entries, whose fixed costs outweighed their data. Version 0.2 [packs them](../../journal/one-row.md) |
