@@ -30,7 +30,8 @@ async def test_someone_who_was_entered_by_hand_goes_on_acting_as_that_account(ri
 async def test_the_same_subject_and_name_at_another_issuer_is_another_person(rig):
     other = MEI._replace(identity=oidc_identity("17", "https://127.0.0.1/other"))
     assert await rig.db.run(lambda tx: signs_in_as(tx, MEI)) == "mei"
-    assert (await rig.db.run(lambda tx: signs_in_as(tx, other))).startswith("mei-")
+    assert await rig.db.run(lambda tx: signs_in_as(tx, other)) is None  # It may be hers, so it gets no second account.
+    assert await rig.db.run(lambda tx: signs_in_as(tx, other._replace(name="mei.li"))) == "mei.li"
     assert await rig.db.run(lambda tx: signs_in_as(tx, other, "mei")) is None
 
 

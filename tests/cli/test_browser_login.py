@@ -108,7 +108,7 @@ def test_the_stock_client_signs_in_by_browser(cluster, provider, tmp_path, polli
     assert "higgs" in out and not command.returncode
     assert (tmp_path / "token").read_text().startswith("kestrel_")
     held = "SELECT FROM tokens JOIN accounts a ON a.id = account WHERE name = 'higgs'"
-    assert cluster.sql(held)
+    assert cluster.sql(held) and not cluster.sql(f"{held} AND expires_at > now() + '1h'")  # The issuer's token's end.
     set_groups(cluster, "1000MB")
     assert not cluster.sql(held)
     set_groups(cluster)

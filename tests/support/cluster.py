@@ -35,7 +35,7 @@ from tests.support import clocks
 os.environ["KESTREL_CORES"] = "1"
 
 _SCHEMA = "".join(path.read_text() for path in Path(catalogue.__file__).with_name("schema").glob("*.sql"))
-_VIEWS_OF_THE_GRID = {"own_accounts", "shut_out_people", "usable_memberships", "live_subscriptions"}
+_VIEWS_OF_THE_GRID = {"own_accounts", "usable_memberships", "live_subscriptions"}
 _VIEWS = set(re.findall(r"CREATE VIEW (\w+)", _SCHEMA)) - _VIEWS_OF_THE_GRID
 _CLIENTS_PATHS = """
     SELECT FROM replicas r JOIN replicas copy USING (file, store) JOIN stores s ON s.id = store

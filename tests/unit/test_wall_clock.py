@@ -11,6 +11,7 @@ BUILT_IN = re.compile(
 MAY_READ_IT = {
     "db/transaction.py": "Tx.wall",
     "grid/signing_keys.py": "stores judge tokens by it",
+    "migrations/1360_revocations.sql": "issuers date their sign-ins by it",
     "people/access.sql": "tokens expire, and issuers date theirs, by it",
     "people/revocations.sql": "a departure is compared with the time at which an issuer gave out a token",
     "policy/counting.sql": "how long this transaction has run",

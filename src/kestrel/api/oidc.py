@@ -30,6 +30,11 @@ def issuers_of(grid: Grid) -> list[str]:
     return [url for url in grid[OIDC_ISSUER].split() if url.startswith("https://")]
 
 
+def _earliest(date: object) -> float | None:
+    """By our clock. The issuer's may be ahead."""
+    return date - CLOCK_SKEW if date and isinstance(date, int | float) else None
+
+
 class Issuer:
     def __init__(self, context: Context) -> None:
         self._db = context.db
@@ -54,30 +59,35 @@ class Issuer:
             raise CannotAuthenticate("The bearer token has expired.")
         self._require_meant_for_us(claims)
         identity = oidc_identity(claims["sub"], claims["iss"])
-        by_group = await self._accounts_by_group(identity, claims)
+        person = self._person(identity, claims)
+        by_group = await self._accounts_by_group(person) if person.groups else []
         login = await self._db.read(lambda tx: access.find_login(tx, identity, account, by_group))
         if login is None:
-            raise CannotAuthenticate(f"The identity {identity!r} may not act as {account or 'any account'}.")
-        if login.refuses(issued_at := float(claims.get("iat", 0)) - CLOCK_SKEW):  # The issuer's clock may be ahead.
-            raise CannotAuthenticate(
-                "The bearer token was revoked here. Get a new one from its issuer, a minute after that."
-            )
-        return access.Session(login.caller, seconds_left, issued_at), key_good_until
+            words = f"The identity {identity!r} may not act as {account or 'any account'}."
+            if person.groups and not by_group:
+                words += f" {await self._db.read(partial(enrolment.obstacle, person=person)) or ''}"
+            raise CannotAuthenticate(words.rstrip())
+        dates = access.Dates(_earliest(claims.get("iat")) or 0, _earliest(claims.get("auth_time")))
+        if refusal := login.refusal(dates):
+            raise CannotAuthenticate(refusal)
+        return access.Session(login.caller, seconds_left, dates), key_good_until
 
-    async def _accounts_by_group(self, identity: str, claims: dict[str, Any]) -> list[str]:
-        """They are made and joined if need be."""
+    def _person(self, identity: str, claims: dict[str, Any]) -> enrolment.Person:
         grid = self._db.grid
         listed = (claims.get(name) for name in grid[OIDC_GROUPS_CLAIM].split())
         has = [group for one in listed for group in (one if isinstance(one, list) else [one])]
         first = next(iter(issuers_of(grid)), None)
         groups = [one for one in grid[OIDC_GROUPS] if one.group in has and (one.issuer or first) == claims["iss"]]
-        if not groups:
-            return []
-        person = enrolment.Person(identity, str(claims.get("preferred_username") or claims["sub"]), groups)
+        name, email = claims.get("preferred_username") or claims["sub"], claims.get("email")
+        return enrolment.Person(identity, str(name), groups, str(email) if email else None)
+
+    async def _accounts_by_group(self, person: enrolment.Person) -> list[str]:
+        """They are made and joined if need be."""
         seats = await self._db.read(partial(enrolment.seats, person=person))
         if not all(seat.ready for seat in seats):
             async with self._enrolling:  # They would queue in the catalogue anyway, each with a connection.
-                seats = await grid_changes.make(self._db, partial(enrolment.enrol, person=person), actor=identity)
+                enrol = partial(enrolment.enrol, person=person)
+                seats = await grid_changes.make(self._db, enrol, actor=person.identity)
         return [seat.account for seat in seats]
 
     def _require_meant_for_us(self, claims: dict[str, Any]) -> None:

@@ -33,6 +33,7 @@ async def apply(tx: Tx, grid: GridFile, *, dry_run: bool = False) -> list[Differ
             f"{retired[0]} has been retired, and this grid file would give back their rights. Take them out of it, "
             "or make their account active first. Nothing was changed."
         )
+    await _refuse_chance_sharing(tx, grid)
     await access.add_members(tx, _memberships(grid), dry_run=dry_run)
     await access.remove_members(tx, await _unlisted_members(tx, grid))
     await scopes.assign(tx, dict.fromkeys(await _unlisted_scopes(tx, grid), ROOT) | _scope_owners(grid))
@@ -87,7 +88,21 @@ def _memberships(grid: GridFile) -> list[Membership]:
 async def _unlisted_members(tx: Tx, grid: GridFile) -> list[tuple[str, str]]:
     """The person who has the account's name need not be listed."""
     listed = {name: {name, *entry.members} for name, entry in grid.accounts.items() if entry.members is not None}
-    return [(who, name) for who, name in await access.memberships_of(tx, list(listed)) if who not in listed[name]]
+    present = await access.memberships_of(tx, list(listed))
+    return [(one.identity, one.account) for one in present if one.identity not in listed[one.account]]
+
+
+async def _refuse_chance_sharing(tx: Tx, grid: GridFile) -> None:
+    """People choose the names of the accounts that groups give them. The file may mean someone else by that name."""
+    names = [name for name, entry in grid.accounts.items() if entry.password is not None and entry.members is None]
+    present = await access.memberships_of(tx, names)
+    entered = {one.account for one in present if one.identity == one.account}
+    for one in present:
+        if one.by_group and one.account not in entered:
+            raise InvalidObject(
+                f"A group has given the account {one.account} to {one.identity}. If that is the same person, list "
+                "them in its `members`. If not, choose another name, or say `members = []`. Nothing was changed."
+            )
 
 
 async def _unlisted_scopes(tx: Tx, grid: GridFile) -> list[str]:

@@ -34,6 +34,7 @@ class Person(NamedTuple):
     identity: str
     name: str  # As they call themselves, so it proves nothing.
     groups: Sequence[GroupTerms]
+    email: str | None = None
 
 
 class Seat(NamedTuple):
@@ -52,12 +53,13 @@ async def seats(tx: Tx, person: Person) -> list[Seat]:
     """Invariant: no group leads into another person's account, or back into Kestrel for someone who was put out."""
     joined = await tx.rows(SQL.memberships, person.identity)
     own = [(name, by_group) for name, kind, by_group in joined if kind == "user"]
-    if await handover.retired_among(tx, [person.identity]) or (not own and await _was_put_out(tx, person)):
+    if await handover.retired_among(tx, [person.identity]) or (not own and await obstacle(tx, person)):
         return []
+    removed = await tx.column(SQL.removals, person.identity)
     wanted: dict[str, tuple[Kind, Quotas]] = {
         name: ("group", _largest(one for one in tx.grid[OIDC_GROUPS] if one.account == name))
         for terms in person.groups
-        if (name := terms.account)
+        if (name := terms.account) and name not in removed
     }
     if personal := [one for one in person.groups if not one.account]:
         names = [name for name, by_group in own if by_group] if own else await _free_names(tx, person)
@@ -117,7 +119,18 @@ async def _free_names(tx: Tx, person: Person) -> list[str]:
     return [name for name in _names(person) if name not in reserved and not await tx.value(SQL.is_taken, name)]
 
 
-async def _was_put_out(tx: Tx, person: Person) -> bool:
-    """The name counts too, for someone who signed in with a password until they were put out."""
-    namesakes = (await accounts.find(tx, _names(person))).values()
-    return any(one.status != "active" for one in namesakes) or bool(await tx.value(SQL.has_left, person.identity))
+async def obstacle(tx: Tx, person: Person) -> str | None:
+    """Why groups give nothing to someone who has no account of their own.
+
+    A name links nobody to an account. But with a second account, they would go on when the first is suspended.
+    """
+    for name, kind in await tx.rows(SQL.removals, person.identity):
+        if kind == "user":
+            return f"It was taken out of {name}, so an administrator must enter it by hand."
+    for name, active in await tx.rows(SQL.lookalike, person.identity, _names(person), person.email):
+        if not active or any(not one.account for one in person.groups):
+            return (
+                f"The account {name} has its name or email. If that is yours, an administrator can link them: "
+                f"kestrel account member {name} IDENTITY --oidc. If not, they can add an account for you."
+            )
+    return None

@@ -2,8 +2,16 @@
 SELECT a.name, a.kind, m.by_group FROM identities i JOIN memberships m ON m.identity = i.id JOIN accounts a ON a.id = m.account
 WHERE i.name = $1 ORDER BY a.id;
 
--- name: has_left
-SELECT EXISTS (SELECT FROM departures d JOIN accounts a ON a.id = d.account WHERE d.identity = $1 AND a.kind = 'user');
+-- name: removals
+SELECT a.name, a.kind FROM revocations r JOIN accounts a ON a.id = r.account WHERE r.identity = $1 AND r.stands;
+
+-- name: lookalike
+-- An account that may be the person's. One that belongs to another subject of their issuer is not.
+SELECT a.name, a.status = 'active' FROM accounts a
+WHERE (a.name = ANY($2::text[]) AND (a.kind = 'user' OR a.status <> 'active') OR a.kind = 'user' AND lower(a.email) = lower($3))
+    AND NOT EXISTS (SELECT FROM own_accounts o JOIN identities i ON i.id = o.identity
+                    WHERE o.account = a.id AND o.claim > 0 AND issuer_of(i.name) = issuer_of($1))
+ORDER BY 2, 1 LIMIT 1;
 
 -- name: is_taken
 SELECT EXISTS (SELECT FROM accounts WHERE name = $1) OR EXISTS (SELECT FROM identities WHERE name = $1)

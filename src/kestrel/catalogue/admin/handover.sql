@@ -1,9 +1,6 @@
 -- name: people
--- The identities that are the leaver's own: named as the account, or with no other active account that is plainly theirs.
 SELECT i.name FROM memberships m JOIN identities i ON i.id = m.identity JOIN accounts own ON own.id = m.account
-WHERE m.account = $1 AND own.kind = 'user' AND (i.name = own.name OR NOT EXISTS (
-    SELECT FROM memberships o JOIN accounts a ON a.id = o.account
-    WHERE o.identity = i.id AND a.id <> $1 AND a.status = 'active' AND (a.kind = 'user' OR a.name = i.name))) ORDER BY 1;
+WHERE m.account = $1 AND own.kind = 'user' AND is_shut_out(i.id, $1) ORDER BY 1;
 
 -- name: note_leavers
 INSERT INTO leavers SELECT unnest($2::text[]), $1 ON CONFLICT DO NOTHING;

@@ -19,6 +19,9 @@ from kestrel.model.settings import (
     DELETE_TOKEN_LIFE,
     DELETION_PAUSED,
     LINKS,
+    OIDC_AUDIENCE,
+    OIDC_ISSUER,
+    OIDC_SCOPE,
     OIDC_TRUST,
     PAUSED_ACTIVITIES,
     RESTORED_AT,
@@ -34,7 +37,10 @@ NOTE_TOKEN_LIFE = """
     WITH over AS (DELETE FROM former_token_lives WHERE until < catalogue_now())
     INSERT INTO former_token_lives SELECT $1, catalogue_now() + $2
     WHERE EXISTS (SELECT FROM dids) OR EXISTS (SELECT FROM cells)"""
-REVOKE_EXCHANGED = "DELETE FROM tokens WHERE identity = ANY(ARRAY(SELECT id FROM identities WHERE name LIKE 'SUB=%'))"
+DROP_ISSUERS = "SELECT revoke_sign_ins(issuer, 0, false) FROM unnest($1::text[]) issuer"
+REVOKE_ON_THEIR_WORD = """
+    DELETE FROM tokens WHERE identity = ANY(ARRAY(SELECT id FROM identities WHERE name LIKE 'SUB=%')) OR minter = ANY(
+        ARRAY(SELECT id FROM identities WHERE name LIKE 'SUB=%' AND ($2 OR issuer_of(name) = ANY($1::text[]))))"""
 RESUME_WEBHOOKS = "UPDATE webhooks SET paused = false WHERE paused"
 FORMER_TOKEN_LIFE = "SELECT max(life) FROM former_token_lives WHERE until > catalogue_now()"
 
@@ -57,13 +63,24 @@ async def change(tx: Tx, values: Mapping[str, str]) -> None:
     if resuming:
         await tx.execute(RESUME_WEBHOOKS)  # The restore was no trial.
     await note_token_life(tx, values)
-    if any(values.get(one.key, old := tx.grid.settings[one.key]) != old for one in OIDC_TRUST):
-        await tx.execute(REVOKE_EXCHANGED)  # They were given on the word of an issuer.
+    await _revoke_distrusted(tx, values)
     await tx.for_all(
         "INSERT INTO settings SELECT * FROM unnest($1::text[], $2::text[]) "
         "ON CONFLICT (key) DO UPDATE SET value = excluded.value",
         values.items(),
     )
+
+
+async def _revoke_distrusted(tx: Tx, values: Mapping[str, str]) -> None:
+    """The tokens that were given on an issuer's word. Minted ones do not rest on groups, nor on another issuer."""
+    changed = {one.key for one in OIDC_TRUST if values.get(one.key, old := tx.grid.settings[one.key]) != old}
+    if not changed:
+        return
+    trusted = values.get(OIDC_ISSUER.key, tx.grid[OIDC_ISSUER]).split()
+    dropped = [f"ISS={url}" for url in tx.grid[OIDC_ISSUER].split() if url not in trusted]
+    await tx.execute("SELECT revoke_lapsed_tokens()")  # It waits for whoever is giving one out.
+    await tx.execute(DROP_ISSUERS, dropped)
+    await tx.execute(REVOKE_ON_THEIR_WORD, dropped, bool(changed & {OIDC_AUDIENCE.key, OIDC_SCOPE.key}))
 
 
 async def change_link(tx: Tx, ends: tuple[str, str], anew: Callable[[LinkTerms | None], LinkTerms | None]) -> None:

@@ -21,20 +21,42 @@ SQL = statements_beside(__file__)
 REFUSAL = "The token is unknown, has expired or was revoked. Sign in again."
 
 
+class Dates(NamedTuple):
+    """Of an issuer's token, in seconds."""
+
+    issued: float = 0.0
+    signed_in: float | None = None  # If its issuer says. Renewing does not change it.
+
+
 class Login(NamedTuple):
     identity: int
     password_hash: str | None
-    revoked_at: datetime | None  # An issuer's tokens from before then are refused.
+    by_group: bool
+    tokens_revoked: datetime | None
+    sign_ins_revoked: datetime | None
+    revocation_stands: bool
     caller: Caller
 
-    def refuses(self, issued_at: float) -> bool:
-        return self.revoked_at is not None and issued_at <= self.revoked_at.timestamp()
+    def refusal(self, dates: Dates) -> str | None:
+        """Of an issuer's token."""
+        if dates.signed_in is None:
+            if self.revocation_stands:
+                return (
+                    "Earlier sign-ins were revoked here, and this token has no auth_time to tell it from theirs. "
+                    "Once they are revoked at the issuer too, an administrator can let you in again: "
+                    "kestrel account suspend ACCOUNT --undo"
+                )
+        elif self.sign_ins_revoked and dates.signed_in <= self.sign_ins_revoked.timestamp():
+            return "This sign-in was revoked here. A minute after that, sign out at its issuer and sign in again."
+        if self.tokens_revoked and dates.issued <= self.tokens_revoked.timestamp():
+            return "The bearer token was revoked here. Get a new one from its issuer, a minute after that."
+        return None
 
 
 class Session(NamedTuple):
     caller: Caller
     seconds_left: float
-    issued_at: float = 0.0  # Of an issuer's token.
+    dates: Dates = Dates()
 
 
 async def version(tx: Tx) -> UUID:
@@ -52,7 +74,7 @@ async def sessions(tx: Tx, tokens: list[str]) -> list[Session | Exception]:
 async def find_login(tx: Tx, identity: str, account: str | None, by_group: Sequence[str] | None = None) -> Login | None:
     """If `by_group` is given, a membership that a group gave counts only in those accounts."""
     row = await tx.row(SQL.login, identity, account, by_group)
-    return Login(row[0], row[1], row[2], Caller(*row[3:])) if row else None
+    return Login._make((*row[:6], Caller(*row[6:]))) if row else None
 
 
 async def unrevoked(tx: Tx, token: str, session: Session) -> bool:
@@ -60,7 +82,7 @@ async def unrevoked(tx: Tx, token: str, session: Session) -> bool:
     caller = session.caller
     if is_bearer(token):
         login = await find_login(tx, caller.person, caller.account)
-        admin = login.caller.admin if login and not login.refuses(session.issued_at) else None
+        admin = login.caller.admin if login and not login.refusal(session.dates) else None
     else:
         admin = await tx.value(SQL.unrevoked, _digest(token))
     return admin is not None and admin >= caller.admin
@@ -117,12 +139,19 @@ async def revoke_account(tx: Tx, name: str) -> None:
     account = await accounts.named(tx, name)
     await tx.execute(SQL.begin_revoking)
     await tx.execute(SQL.revoke_account, account.id)
-    await tx.execute(SQL.revoke_people, await tx.column(SQL.own_people, account.id))
+    await tx.execute(SQL.revoke_sign_ins, account.id, True)
+    await tx.execute(SQL.revoke_people, await tx.column(SQL.own_people, account.id), True)
     tx.events.append(Event("token.revoked", detail=f"all of {name}"))
+
+
+async def lift_revocation(tx: Tx, name: str) -> None:
+    """Lets in again those whom `revoke_account` keeps out since their issuer does not date sign-ins."""
+    await tx.execute(SQL.lift, (await accounts.named(tx, name)).id)
 
 
 async def revoke_all(tx: Tx) -> None:
     await tx.execute(SQL.begin_revoking)
+    await tx.execute(SQL.revoke_sign_ins, 0, False)
     await tx.execute(SQL.revoke_all)
 
 
@@ -134,7 +163,7 @@ async def set_password(tx: Tx, identity: str, password_hash: str, replacing: str
     id_ = None if is_oidc(identity) else await tx.value(SQL.set_passwords, [identity], [password_hash])
     if id_ is None:
         raise NotFound(f"Nobody signs in with the user name {identity!r}.")
-    await tx.execute(SQL.revoke_people, [id_])
+    await tx.execute(SQL.revoke_people, [id_], False)
     tx.events.append(Event("password.set", detail=identity))
 
 
@@ -149,6 +178,7 @@ async def add_members(tx: Tx, wanted: Sequence[Membership], *, dry_run: bool = F
     await tx.execute(SQL.add_identities, sorted({member.identity for member in wanted}))
     rows = [(member.identity, known[member.account].id, member.preferred, member.by_group) for member in wanted]
     added = await tx.for_all(SQL.add_memberships, rows)
+    await tx.for_all(SQL.note_alone, [(identity, known[account].id) for identity, account in added])
     tx.events += [Event("member.added", detail=f"{identity} to {account}") for identity, account in added]
     if any(known[account].status != "active" for _, account in added):
         await tx.execute(SQL.revoke_lapsed)  # Joining a suspended account can shut someone out.
@@ -209,9 +239,10 @@ async def members(tx: Tx, account: int) -> list[str]:
     return await tx.column(SQL.members, account)
 
 
-async def memberships_of(tx: Tx, names: Sequence[str]) -> list[tuple[str, str]]:
-    """Each identity and account, for the named accounts."""
-    return [(identity, name) for identity, name in await tx.rows(SQL.memberships_of_accounts, names)]
+async def memberships_of(tx: Tx, names: Sequence[str]) -> list[Membership]:
+    """Of the named accounts, but for those that an issuer keeps the list of: its groups' in a shared account."""
+    rows = await tx.rows(SQL.memberships_of_accounts, names)
+    return [Membership(identity, name, by_group=by_group) for identity, name, by_group in rows]
 
 
 async def accounts_of(tx: Tx, identity: str) -> list[int]:

@@ -9,9 +9,11 @@ FROM tokens t JOIN accounts a ON a.id = t.account LEFT JOIN identities i ON i.id
 WHERE t.digest = ANY($1::bytea[]) AND t.expires_at > wall_now() AND a.status = 'active';
 
 -- name: login
-SELECT i.id, i.password_hash, greatest(m.revoked_at, (SELECT max(at) FROM revoked_people WHERE identity IN (i.name, ''))),
-    a.id, a.name, a.admin AND NOT m.by_group, i.name
-FROM identities i JOIN usable_memberships m ON m.identity = i.id JOIN accounts a ON a.id = m.account
+-- A restore's revocation is of tokens, and not of sign-ins: it names neither a person nor an account.
+SELECT i.id, i.password_hash, m.by_group, r.*, a.id, a.name, a.admin AND NOT m.by_group, i.name
+FROM identities i JOIN usable_memberships m ON m.identity = i.id JOIN accounts a ON a.id = m.account,
+    LATERAL (SELECT max(at), max(at) FILTER (WHERE (identity, account) <> ('', 0)), bool_or(stands) IS TRUE
+             FROM revocations WHERE identity = ANY(ARRAY[i.name, issuer_of(i.name), '']) AND account = ANY(ARRAY[a.id, 0])) r
 WHERE i.name = $1 AND a.name = coalesce($2, a.name) AND (NOT m.by_group OR coalesce(a.name = ANY($3::text[]), true))
 ORDER BY m.preferred DESC, a.name = i.name DESC, m.by_group, a.id LIMIT 1;
 
@@ -57,19 +59,24 @@ DELETE FROM tokens WHERE digest = ANY(ARRAY(
     SELECT digest FROM tokens WHERE expires_at < wall_now() - interval '1 day' ORDER BY expires_at LIMIT 100 FOR UPDATE SKIP LOCKED));
 
 -- name: revoke
-DELETE FROM tokens WHERE digest = $1;
+WITH RECURSIVE family AS (SELECT $1::bytea AS digest UNION ALL SELECT t.digest FROM family f JOIN tokens t ON t.parent = f.digest)
+DELETE FROM tokens WHERE digest = ANY(ARRAY(TABLE family));
 
 -- name: revoke_all
-WITH bearers AS (
-    INSERT INTO revoked_people VALUES ('', wall_clock()) ON CONFLICT (identity) DO UPDATE SET at = excluded.at)
 DELETE FROM tokens;
 
+-- name: revoke_sign_ins
+SELECT revoke_sign_ins('', $1, $2);
+
 -- name: revoke_people
-SELECT revoke_people($1::int[]);
+SELECT revoke_people($1::int[], $2);
 
 -- name: revoke_account
-WITH bearers AS (UPDATE memberships SET revoked_at = wall_clock() WHERE account = $1)
 DELETE FROM tokens WHERE account = $1 OR (admins IS NOT NULL AND $1 = ANY(admins));
+
+-- name: lift
+UPDATE revocations SET stands = false WHERE stands AND (identity, account) IN (
+    SELECT '', $1::int UNION ALL SELECT i.name, 0 FROM own_accounts o JOIN identities i ON i.id = o.identity WHERE o.account = $1);
 
 -- name: revoke_lapsed
 SELECT revoke_lapsed_tokens();
@@ -78,15 +85,15 @@ SELECT revoke_lapsed_tokens();
 SELECT DISTINCT identity FROM own_accounts WHERE account = $1;
 
 -- name: shut_out
-SELECT i.name FROM identities i JOIN shut_out_people s ON s.identity = i.id WHERE i.name = ANY($1::text[]);
+SELECT name FROM identities WHERE name = ANY($1::text[]) AND is_shut_out(id);
 
 -- name: with_a_way_in
 SELECT i.name, a.name FROM identities i JOIN usable_memberships m ON m.identity = i.id JOIN accounts a ON a.id = m.account
 WHERE i.name = ANY($1::text[]) ORDER BY 1, 2 LIMIT 1;
 
 -- name: memberships_of_accounts
-SELECT i.name, a.name FROM accounts a JOIN memberships m ON m.account = a.id JOIN identities i ON i.id = m.identity
-WHERE a.name = ANY($1::text[]) AND NOT m.by_group ORDER BY 2, 1;
+SELECT i.name, a.name, m.by_group FROM accounts a JOIN memberships m ON m.account = a.id JOIN identities i ON i.id = m.identity
+WHERE a.name = ANY($1::text[]) AND (a.kind = 'user' OR NOT m.by_group) ORDER BY 2, 1;
 
 -- name: add_identities
 INSERT INTO identities (name) SELECT unnest($1::text[]) ON CONFLICT DO NOTHING;
@@ -103,14 +110,20 @@ WHERE i.name = n.name RETURNING i.id;
 
 -- name: add_memberships
 WITH added AS (
-    INSERT INTO memberships AS m (identity, account, preferred, by_group, revoked_at)
-    SELECT DISTINCT ON (1, 2) i.id, n.account, n.preferred, n.by_group,
-        (SELECT at FROM departures d WHERE (d.identity, d.account) = (n.name, n.account))
+    INSERT INTO memberships AS m (identity, account, preferred, by_group)
+    SELECT DISTINCT ON (1, 2) i.id, n.account, n.preferred, n.by_group
     FROM unnest($1::text[], $2::int[], $3::bool[], $4::bool[]) n (name, account, preferred, by_group)
     JOIN identities i ON i.name = n.name
     ON CONFLICT (identity, account) DO UPDATE SET by_group = false WHERE m.by_group AND NOT excluded.by_group
-    RETURNING identity, account)
+    RETURNING identity, account),
+lifted AS (UPDATE revocations SET stands = false WHERE stands AND (identity, account) IN (SELECT * FROM unnest($1, $2)))
 SELECT i.name, a.name FROM added JOIN identities i ON i.id = added.identity JOIN accounts a ON a.id = added.account;
+
+-- name: note_alone
+UPDATE memberships m SET alone = true FROM unnest($1::text[], $2::int[]) n (name, account) JOIN identities i USING (name)
+WHERE (m.identity, m.account) = (i.id, n.account) AND NOT EXISTS (
+    SELECT FROM memberships o WHERE o.account = m.account AND o.identity <> i.id
+        AND (SELECT issuer_of(name) FROM identities WHERE id = o.identity) = issuer_of(i.name) OFFSET 0);
 
 -- name: remove_memberships
 DELETE FROM memberships m USING (

@@ -48,7 +48,7 @@ JOIN accounts a ON a.name = n.account ON CONFLICT DO NOTHING;
 
 -- name: note_put_out
 -- The backup may lack the membership that shuts them out, and a group would then give them a new account.
-INSERT INTO departures SELECT n.identity, a.id, wall_clock() FROM unnest($1::text[], $2::text[]) n (identity, account)
+INSERT INTO revocations SELECT n.identity, wall_clock(), a.id, true FROM unnest($1::text[], $2::text[]) n (identity, account)
 JOIN accounts a ON a.name = n.account WHERE n.identity LIKE 'SUB=%' ON CONFLICT DO NOTHING;
 
 -- name: shut_out

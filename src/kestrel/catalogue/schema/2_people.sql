@@ -41,13 +41,14 @@ CREATE TABLE memberships (
     identity   integer NOT NULL REFERENCES identities ON DELETE CASCADE,
     account    integer NOT NULL REFERENCES accounts,
     preferred  boolean NOT NULL DEFAULT false,  -- Used when a login names no account.
-    revoked_at timestamptz,  -- An issuer's tokens cannot be deleted, so those that it gave out before this moment are refused.
     by_group   boolean NOT NULL DEFAULT false,  -- It counts only for a token that has the group, and never as an administrator.
+    alone      boolean NOT NULL DEFAULT false,  -- When it joined, the account had nobody else of its issuer, or with a password.
     PRIMARY KEY (identity, account)
 );
 CREATE INDEX ON memberships (account);
 
--- The names of a retired account and of its people. No grid file may name them unless the account is active again.
+-- The names of a retired account and of its people. No grid file may name them, and no group lets them in, unless the
+-- account is active again. Someone whom 0.4 gave a second account is listed with the first.
 CREATE TABLE leavers (name text NOT NULL, account integer NOT NULL REFERENCES accounts, PRIMARY KEY (name, account));
 
 CREATE TABLE tokens (
@@ -55,7 +56,7 @@ CREATE TABLE tokens (
     account        integer NOT NULL REFERENCES accounts,
     identity       integer,  -- NULL if an administrator minted it.
     expires_at     timestamptz NOT NULL,
-    parent         bytea REFERENCES tokens(digest) ON DELETE CASCADE,  -- The sign-in that a dashboard link was made from.
+    parent         bytea,  -- The sign-in that a dashboard link was made from. Both have the same account, person and end.
     minter         integer,  -- The person who minted it, and the account that they were signed in as.
     minter_account integer,
     admins         integer[],  -- The accounts whose right minted it. There are several if a minted token minted it.
@@ -80,19 +81,14 @@ CREATE TABLE account_labels (
     PRIMARY KEY (account, key)
 );
 
--- An issuer's tokens cannot be deleted. So when its identity leaves an account, the time is kept, and the tokens from
--- before then stay refused if it joins again.
-CREATE TABLE departures (
-    identity text NOT NULL,  -- By name, since one that has left every account is forgotten.
-    account  integer NOT NULL,
+-- An issuer's tokens cannot be deleted, and it renews them. So those of a sign-in from before this moment are refused.
+CREATE TABLE revocations (
+    identity text NOT NULL,  -- By name, since one that has left every account is forgotten. Or ISS=URL, or empty for anybody.
     at       timestamptz NOT NULL,
+    account  integer NOT NULL DEFAULT 0,  -- 0 for any.
+    -- Until an administrator lifts it: no group gives that person that account, and a sign-in with no date is refused.
+    stands   boolean NOT NULL DEFAULT false,
     PRIMARY KEY (identity, account)
-);
-
--- An issuer's tokens from before this moment are refused, whichever accounts their person joins later.
-CREATE TABLE revoked_people (
-    identity text PRIMARY KEY,  -- By name, since one that has left every account is forgotten. Empty means everybody.
-    at       timestamptz NOT NULL
 );
 
 -- An order rests only on rights that its giver has had ever since. Otherwise a suspension that was lifted before the
@@ -140,31 +136,40 @@ CREATE FUNCTION review_orders(integer) RETURNS void LANGUAGE sql AS $$
     INSERT INTO order_reviews (account, due) VALUES ($1, catalogue_now()), ($1, catalogue_now() + '1 minute')
 $$;
 
--- The account that has a person's name is theirs, member or not. So is any user account that they belong to.
+-- As `revocations` names it. Empty for a user name.
+CREATE FUNCTION issuer_of(identity text) RETURNS text LANGUAGE sql IMMUTABLE
+RETURN coalesce(substring(identity FROM '^SUB=.*, (ISS=.*)$'), '');
+
+-- The accounts that may be a person's. Those with the highest `claim` are. The one with their name counts, member or not.
 -- OFFSET 0 keeps each look-up a probe by key, even while the statistics say that the tables are empty.
 CREATE VIEW own_accounts AS
-SELECT i.id AS identity, a.id AS account, a.status, true AS namesake FROM identities i JOIN accounts a ON a.name = i.name
+SELECT i.id AS identity, a.id AS account, a.status, 2 AS claim FROM identities i JOIN accounts a ON a.name = i.name
 UNION ALL
-SELECT m.identity, m.account, a.status, false
+SELECT m.identity, m.account, a.status, CASE WHEN m.by_group THEN 2 ELSE m.alone::integer END
 FROM memberships m, LATERAL (SELECT status FROM accounts WHERE id = m.account AND kind = 'user' OFFSET 0) a;
 
--- The people whose own account is not active, and who therefore may not act as their groups either. The account that
--- has a person's name is theirs. So is any user account that they belong to, unless they have another that is active.
--- OFFSET 0 keeps each look-up a probe by key, even while the statistics say that the tables are empty.
-CREATE VIEW shut_out_people AS
-SELECT i.id AS identity FROM identities i
-WHERE (SELECT bool_or(namesake AND status <> 'active') OR bool_and(status <> 'active') FROM own_accounts WHERE identity = i.id);
+-- Whether an own account of theirs is not active, or is `closing`. They may then not act as their groups either.
+-- A user name that has only joined others' accounts, as a robot does, goes on while one of those is active.
+CREATE FUNCTION is_shut_out(person integer, closing integer DEFAULT 0) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (SELECT CASE WHEN claim > 0 OR (SELECT name LIKE 'SUB=%' FROM identities WHERE id = person)
+                        THEN bool_or(closed) ELSE bool_and(closed) END
+            FROM (SELECT claim, status <> 'active' OR account = closing AS closed FROM own_accounts WHERE identity = person) own
+            GROUP BY claim ORDER BY claim DESC LIMIT 1) IS TRUE;
+END $$;
 
 CREATE VIEW usable_memberships AS
-SELECT m.* FROM memberships m
-WHERE (SELECT status FROM accounts WHERE id = m.account) = 'active'
-    AND NOT EXISTS (SELECT FROM shut_out_people s WHERE s.identity = m.identity OFFSET 0);
+SELECT m.* FROM memberships m WHERE (SELECT status FROM accounts WHERE id = m.account) = 'active' AND NOT is_shut_out(m.identity);
 
-CREATE FUNCTION revoke_people(people integer[]) RETURNS void LANGUAGE sql AS $$
+CREATE FUNCTION revoke_sign_ins(whose text, as_account integer, standing boolean) RETURNS void LANGUAGE sql AS $$
+    INSERT INTO revocations AS r VALUES (whose, wall_clock(), as_account, standing)
+    ON CONFLICT (identity, account) DO UPDATE SET at = excluded.at, stands = r.stands OR excluded.stands;
+$$;
+
+CREATE FUNCTION revoke_people(people integer[], standing boolean) RETURNS void LANGUAGE sql AS $$
     DELETE FROM tokens WHERE identity = ANY(people);
     DELETE FROM tokens WHERE minter = ANY(people);
-    INSERT INTO revoked_people SELECT name, clock_timestamp() FROM identities WHERE id = ANY(people) AND name LIKE 'SUB=%'
-    ON CONFLICT (identity) DO UPDATE SET at = excluded.at;
+    SELECT count(revoke_sign_ins(name, 0, standing)) FROM identities WHERE id = ANY(people) AND name LIKE 'SUB=%';
 $$;
 
 -- Tokens are deleted, and not merely refused, so that giving a right back revives none of them.
@@ -179,9 +184,7 @@ BEGIN
     administrators := ARRAY(SELECT id FROM accounts WHERE status = 'active' AND admin);
     DELETE FROM tokens WHERE account = ANY(closed);
     DELETE FROM tokens WHERE admins IS NOT NULL AND NOT admins <@ administrators;
-    UPDATE memberships m SET revoked_at = clock_timestamp()
-    WHERE account = ANY(closed) AND (SELECT name LIKE 'SUB=%' FROM identities WHERE id = m.identity);
-    PERFORM revoke_people(ARRAY(SELECT identity FROM shut_out_people));
+    PERFORM revoke_people(ARRAY(SELECT identity FROM own_accounts WHERE account = ANY(closed) AND is_shut_out(identity)), false);
 END $$;
 
 -- Locks the accounts, and fails unless each of these limits still exists and holds. `stores` is NULL for all, and
@@ -269,11 +272,18 @@ EXECUTE FUNCTION doubt_keepers_in_scope();
 
 CREATE TRIGGER revoked AFTER DELETE ON memberships EXECUTE FUNCTION after_loss_of_rights();
 
+CREATE FUNCTION note_closing() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM revoke_sign_ins('', OLD.id, false) FROM this_cell WHERE id = 0;
+    RETURN NULL;
+END $$;
+
+CREATE TRIGGER closed AFTER UPDATE ON accounts FOR EACH ROW WHEN (OLD.status = 'active' AND NEW.status <> 'active')
+EXECUTE FUNCTION note_closing();
+
 CREATE FUNCTION note_departure() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
-    INSERT INTO departures SELECT name, OLD.account, clock_timestamp() FROM identities
-    WHERE id = OLD.identity AND name LIKE 'SUB=%'
-    ON CONFLICT (identity, account) DO UPDATE SET at = excluded.at;
+    PERFORM revoke_sign_ins(name, OLD.account, true) FROM identities WHERE id = OLD.identity AND name LIKE 'SUB=%';
     RETURN NULL;
 END $$;
 
@@ -281,12 +291,13 @@ CREATE TRIGGER departed AFTER DELETE ON memberships FOR EACH ROW EXECUTE FUNCTIO
 
 CREATE FUNCTION change_access_version() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
-    UPDATE access_version SET version = gen_random_uuid();
+    IF EXISTS (SELECT FROM deleted WHERE expires_at > wall_now()) THEN
+        UPDATE access_version SET version = gen_random_uuid();
+    END IF;
     RETURN NULL;
 END $$;
 
-CREATE TRIGGER revoked AFTER DELETE ON tokens FOR EACH ROW WHEN (OLD.expires_at > now())
-EXECUTE FUNCTION change_access_version();
+CREATE TRIGGER revoked AFTER DELETE ON tokens REFERENCING OLD TABLE AS deleted EXECUTE FUNCTION change_access_version();
 
 CREATE FUNCTION date_right() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN

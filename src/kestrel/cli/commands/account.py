@@ -75,9 +75,10 @@ def password(username: str | None, password_stdin: bool) -> None:
 @click.argument("identity")
 @click.option("--oidc", is_flag=True, help="IDENTITY is 'SUB=subject, ISS=issuer' and not a user name.")
 @click.option("--remove", is_flag=True, help="Take the right away.")
-def member(name: str, identity: str, oidc: bool, remove: bool) -> None:
+@click.option("--by-group", is_flag=True, help="Only while their issuer lists them in its group. It lifts a removal.")
+def member(name: str, identity: str, oidc: bool, remove: bool, by_group: bool) -> None:
     """Let someone act as an account."""
-    body = {"identity": identity, "authtype": "OIDC" if oidc else "USERPASS"}
+    body = {"identity": identity, "authtype": "OIDC" if oidc else "USERPASS", "by_group": by_group}
     connect().call("DELETE" if remove else "POST", route("accounts", name, "identities"), body)
     result = {"account": name, "identity": identity, "member": not remove}
     output.show(result, f"{identity} may {'no longer' if remove else 'now'} act as {name}.")
@@ -101,4 +102,8 @@ def suspend(name: str, undo: bool) -> None:
 def revoke(name: str) -> None:
     """Revoke every token of an account, minted ones too. Its people may sign in again."""
     connect().delete(route("v1", "tokens", name))
-    output.show({"account": name, "revoked": True}, f"The tokens of {name} are revoked.")
+    output.show(
+        {"account": name, "revoked": True},
+        f"The tokens of {name} are revoked.\nAnyone whose OpenID Connect tokens have no auth_time stays out. "
+        f"Revoke theirs at the issuer, and then: kestrel account suspend {name} --undo",
+    )

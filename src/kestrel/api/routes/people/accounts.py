@@ -60,6 +60,7 @@ class Identity(Input):
     authtype: str = "USERPASS"
     password: str | None = None
     default: bool = False
+    by_group: bool = False  # It counts only for an issuer's token that has the account's group.
     email: str | None = None  # Rucio's client always sends one. Kestrel keeps only the account's.
 
 
@@ -105,8 +106,15 @@ async def add_account(call: Call, account: str, body: NewAccount) -> None:
 
 @route("PUT", "/accounts/{account}", Who.ADMIN)
 async def change_account(call: Call, account: str, body: AccountChange) -> None:
+    """The status ACTIVE also lets in those whom a revocation keeps out, since their issuer gives no `auth_time`."""
     fields = msgspec.to_builtins(body) | ({"status": body.status.lower()} if body.status else {})
-    await call.change_grid(lambda tx: accounts.change(tx, account, **fields))
+
+    async def work(tx: Tx) -> None:
+        await accounts.change(tx, account, **fields)
+        if body.status == "ACTIVE":
+            await access.lift_revocation(tx, account)
+
+    await call.change_grid(work)
 
 
 @route("DELETE", "/accounts/{account}", Who.ADMIN)
@@ -153,7 +161,9 @@ async def add_identity(call: Call, account: str, body: Identity) -> None:
         raise UnsupportedOperation(f"Kestrel does not support {body.authtype} identities, only USERPASS and OIDC.")
     if body.authtype.upper() != _type_of(body.identity) or (is_oidc(body.identity) and body.password):
         raise InvalidObject("An OIDC identity, and no other, is written 'SUB=subject, ISS=issuer' and has no password.")
-    member = Membership(body.identity, account, body.password, body.default)
+    if body.by_group and not is_oidc(body.identity):
+        raise InvalidObject("Only an OIDC identity has groups.")
+    member = Membership(body.identity, account, body.password, body.default, body.by_group)
 
     async def work(tx: Tx) -> None:
         if not await access.add_members(tx, [member]):
