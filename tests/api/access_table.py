@@ -20,7 +20,7 @@ def lost(w):
 
 
 def lying(w):
-    w.cluster.client.put("/v1/grants", {"scope": "mei", "account": "mei", "store": "A"})
+    w.cluster.client.put("/v1/grants", {"scope": "mei", "account": "mei", "store": "A", "under": ["/"]})
     (w.cluster.store_root("A") / w.unused).write_bytes(b"a")
     return {"did": f"mei:{w.unused}", "path": w.unused, "bytes": 1, "adler32": "00620062"}
 

@@ -49,8 +49,10 @@ def failing(cluster):
     return [one for one in cluster.client.get("/v1/status")["problems"] if one["kind"] == "webhook_failing"]
 
 
-def lying(cluster, did, store="A"):
-    (cluster.store_root(store) / (path := did.replace(":", "-"))).write_bytes(data := did.encode())
+def lying(cluster, did, store="A", path=None):
+    file = cluster.store_root(store) / (path := path or did.replace(":", "/"))
+    file.parent.mkdir(parents=True, exist_ok=True)
+    file.write_bytes(data := did.encode())
     return {"did": did, "path": path, "bytes": len(data), "adler32": f"{zlib.adler32(data):08x}"}
 
 
@@ -125,7 +127,7 @@ def test_an_account_registers_only_where_it_has_been_given_the_right(cluster):
     with pytest.raises(AccessDenied, match="scope grant"):
         register("prod:own")
     cluster.cli("scope", "grant", "demo", "prod", "--at", "A")
-    assert cluster.json("scope", "grants") == [{"scope": "demo", "account": "prod", "store": "A"}]
+    assert cluster.json("scope", "grants") == [{"scope": "demo", "account": "prod", "store": "A", "under": ["demo/"]}]
     names = [f"demo:out{n}" for n in range(9)]
     assert register("prod:own", *names) == ["AccessDenied"] + [None] * 9
     for options in {"store": "B"}, {"account": "root"}, {"imported": True}:
@@ -142,6 +144,18 @@ def test_an_account_registers_only_where_it_has_been_given_the_right(cluster):
         register("demo:late")
     assert sorted(str(file.did) for file in prod.files("prod:out")) == names
     cluster.check()
+
+
+@pytest.mark.parametrize(("options", "folder"), [([], "demo"), (["--under", "/old/reco"], "old/reco")])
+def test_a_grant_reaches_only_its_folders(cluster, options, folder):
+    prod, did = cluster.client_as("prod", "prod-secret"), f"demo:taken{len(options)}"
+    cluster.cli("scope", "grant", "demo", "prod", "--at", "A", *options)
+    others = [lying(cluster, did, path=path) for path in ("old/higgs/1", f"{folder}2/1", f"{folder}/../1")]
+    files = [*others, others[-1] | {"path": f"{folder}/%2e%2e/1"}, lying(cluster, did, path=f"{folder}/run/1")]
+    answers = prod.post("/v1/registrations", {"store": "A", "files": files})
+    cluster.cli("scope", "revoke", "demo", "prod", "--at", "A")
+    errors = [one["error"] and one["error"]["ExceptionClass"] for one in answers]
+    assert errors == ["AccessDenied", "AccessDenied", "InvalidObject", "ReplicaNotFound", None]
 
 
 def test_a_grant_gives_no_hold_on_anothers_file(cluster):

@@ -12,11 +12,11 @@ from kestrel.model.stores import Store
 
 class Registrar(NamedTuple):
     store: Store
-    scopes: set[str] | None  # None for an administrator.
+    scopes: registrars.Granted | None  # None for an administrator.
 
     def existing(self, upload: Upload, path: str) -> Existing:
         if self.scopes is not None:
-            registrars.check(self.scopes, upload.did.scope, self.store)
+            registrars.check(self.scopes, upload.did.scope, self.store, path)
         return Existing(replace(upload, by_grant=self.scopes is not None), path)
 
 

@@ -128,7 +128,7 @@ async def register(
         for index, (upload, path) in enumerate(checked):
             try:
                 if upload.by_grant:
-                    registrars.check(granted[upload.author.account], upload.did.scope, store)
+                    registrars.check(granted[upload.author.account], upload.did.scope, store, path)
                     if upload.did in known:
                         _check_own(upload, known[upload.did].owner, owners[upload.did.scope])
                 else:

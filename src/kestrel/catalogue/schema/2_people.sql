@@ -19,6 +19,7 @@ CREATE TABLE registrars (
     account integer NOT NULL REFERENCES accounts,
     store   integer NOT NULL,
     scope   text NOT NULL,
+    under   text[],  -- How their paths must begin. NULL for the scope's own folder.
     PRIMARY KEY (account, store, scope)
 );
 

@@ -29,13 +29,16 @@ def add(name: str, owner: str | None) -> None:
 @click.argument("name", metavar="SCOPE")
 @click.argument("account")
 @click.option("--at", "store", metavar="STORE", required=True)
-def grant(name: str, account: str, store: str) -> None:
-    """Let an account register files in this scope that already lie at a store.
+@click.option(
+    "--under", metavar="FOLDER", multiple=True, help="Below the store's root, or / for all of it. The default is SCOPE."
+)
+def grant(name: str, account: str, store: str, under: tuple[str, ...]) -> None:
+    """Let an account register files in this scope that already lie in some folders of a store.
 
-    It can then take any file there that Kestrel does not list, and erase it as its own.
+    It can then take any file in them that Kestrel does not list, and erase it as its own.
     """
-    connect().put("/v1/grants", right := {"scope": name, "account": account, "store": store})
-    output.show(right, f"{account} may register files of {name} at {store}.")
+    right = connect().put("/v1/grants", {"scope": name, "account": account, "store": store, "under": under})
+    output.show(right, f"{account} may register files of {name} at {store}, under {', '.join(right['under'])}.")
 
 
 @scope.command()
@@ -51,5 +54,9 @@ def revoke(name: str, account: str, store: str) -> None:
 @scope.command()
 def grants() -> None:
     """List who may register files, besides administrators."""
-    headings = ["scope", "account", "store"]
-    output.listing(connect().get("/v1/grants"), headings, lambda one: [one[key] for key in headings], empty="Nobody.")
+    output.listing(
+        connect().get("/v1/grants"),
+        ["scope", "account", "store", "under"],
+        lambda one: [one["scope"], one["account"], one["store"], ", ".join(one["under"])],
+        empty="Nobody.",
+    )

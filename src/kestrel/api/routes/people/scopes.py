@@ -1,5 +1,7 @@
 """Scopes."""
 
+from typing import Annotated
+
 import msgspec
 
 from kestrel.api.call import Call
@@ -20,6 +22,12 @@ class Grant(Input):
     scope: str
     account: str
     store: str
+
+
+class GrantUnder(Grant):
+    """Only in these folders under the store's root. By default in the one that has the scope's name."""
+
+    under: Annotated[list[str], msgspec.Meta(max_length=20)] = msgspec.field(default_factory=list)
 
 
 @route("GET", "/scopes", Who.USER)
@@ -56,13 +64,14 @@ async def hand_over_scope(call: Call, account: str, scope: str) -> None:
 
 
 @route("GET", "/v1/grants", Who.USER)
-async def list_grants(call: Call) -> list[Grant]:
-    return [Grant(*one) for one in await call.read(registrars.everything)]
+async def list_grants(call: Call) -> list[GrantUnder]:
+    return [GrantUnder(*one) for one in await call.read(registrars.everything)]
 
 
 @route("PUT", "/v1/grants", Who.ADMIN)
-async def grant_registering(call: Call, body: Grant) -> None:
-    await call.change_grid(lambda tx: registrars.grant(tx, body.scope, body.account, body.store))
+async def grant_registering(call: Call, body: GrantUnder) -> GrantUnder:
+    under = await call.change_grid(lambda tx: registrars.grant(tx, body.scope, body.account, body.store, body.under))
+    return msgspec.structs.replace(body, under=under)
 
 
 @route("DELETE", "/v1/grants", Who.ADMIN)
