@@ -135,3 +135,19 @@ async def test_a_subscription_gives_its_rule_until_both_clocks_have_reached_its_
     await expire(rig)
     await rig.db.run(revision.end_clauses)
     assert await sql(rig, "SELECT FROM rules WHERE NOT ended AND clauses::text LIKE '%B%'")
+
+
+@pytest.mark.parametrize("words", ["one copy at B until {}", "one copy at B until {}, one at C forever"])
+async def test_a_rule_that_comes_back_still_waits_for_its_date(rig, words):
+    date = datetime.now(UTC) + HOUR
+    await subscribe(rig, rules=[Template(words.format(f"{date:%FT%TZ}"))])
+    await rig.create("raw1")
+    await ruled(rig)
+    await erase(rig, "raw1")
+    await rig.advance(5 * HOUR)
+    await undo(rig, "raw1")
+    await rig.advance(2 * HOUR)
+    await expire(rig)
+    ends = "SELECT coalesce(expires_at, clause_ends[1]) + wall_ahead FROM rules WHERE NOT ended"
+    [(end,)] = await sql(rig, f"{ends} AND clauses::text LIKE '%B%'")
+    assert abs(end - date) < NEARLY

@@ -1,7 +1,7 @@
 """The stages of an erasure, what it keeps for an undo, and what it takes with it."""
 
 from collections.abc import Mapping
-from datetime import datetime
+from datetime import datetime, timedelta
 from typing import Literal, NamedTuple
 from uuid import UUID
 
@@ -28,13 +28,14 @@ class EndedRule(msgspec.Struct):
     worded_at: datetime | None = None
     completed: bool = False
     paused: bool = False
+    wall_ahead: timedelta | None = None  # As in `RuleRequest`.
 
     @classmethod
-    def of(cls, rule: Rule, now: datetime, *, by_upload: bool) -> "EndedRule":
+    def of(cls, rule: Rule, now: datetime, *, by_upload: bool, wall_ahead: timedelta | None = None) -> "EndedRule":
         kept = rule.expires_at, rule.subscription, by_upload, rule.clause_ends, rule.stores, now
         unrecorded = bool(rule.came_back and rule.came_back.unrecorded)
         moves = tuple(move for move in rule.moves if move.reason in (Reason.DRAIN, Reason.DIVIDED))
-        marks = rule.worded_at, rule.completed, rule.paused
+        marks = rule.worded_at, rule.completed, rule.paused, wall_ahead
         return cls(rule.uuid, rule.account, rule.terms, *kept, unrecorded, moves, *marks)
 
 

@@ -216,6 +216,7 @@ class RuleRequest:
     wall_ahead: timedelta | None = None
     completed: bool = False  # It comes back, and was announced as complete before.
     paused: bool = False
+    awaits_upload: bool = False  # It counts as `by_upload` only once an upload to its store has joined the dataset.
 
 
 @dataclass(frozen=True, slots=True)

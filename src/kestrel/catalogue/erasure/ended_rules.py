@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Collection, Sequence
+from dataclasses import replace
 from datetime import datetime, timedelta
 
 import asyncpg
@@ -43,16 +44,19 @@ async def remember(tx: Tx, taken: Collection[asyncpg.Record]) -> dict[int, list[
         await former_locks.keep(tx, [row["id"] for row in taken])
         now = await tx.now()
         for row in taken:
-            ended[row["did"]].append(EndedRule.of(rules.from_row(row), now, by_upload=row["by_upload"]))
+            rule, by_upload = rules.from_row(row), row["by_upload"] and not row["awaits_upload"]
+            ended[rule.did].append(EndedRule.of(rule, now, by_upload=by_upload, wall_ahead=row["wall_ahead"]))
     return ended
 
 
 async def restate(tx: Tx, cancelled: Sequence[asyncpg.Record], person: str | None) -> tuple[list[str], list[str]]:
     """Returns the ids of those that are back, and why each other one is not."""
+    if not cancelled:
+        return [], []
     placed: dict[object, Placements] = defaultdict(dict)
     for rule, dataset, stores in await tx.for_all(SQL.take_placements, ((row["did"],) for row in cancelled)):
         placed[rule][dataset] = tuple(stores)
-    wanted = []
+    wanted, now = [], await tx.value("SELECT catalogue_now()")
     for id_, stored, began, name, _ in cancelled:
         ended = msgspec.convert(stored, list[EndedRule])
         due = [one for one in ended if not one.expires_at or one.expires_at > (one.ended_at or began)]
@@ -62,7 +66,10 @@ async def restate(tx: Tx, cancelled: Sequence[asyncpg.Record], person: str | Non
             unknown = (other for other in due if other is not one and not chosen[other.uuid])
             rivals = tuple(clause for other in unknown for clause in other.terms.clauses)
             came_back = CameBack(one.unrecorded, tuple(sorted(taken)), rivals)
-            wanted.append((id_, _request(Did(*name), one, one.ended_at or began, person, came_back, placed[one.uuid])))
+            request = _request(Did(*name), one, then := one.ended_at or began, person, came_back, placed[one.uuid])
+            if one.wall_ahead is not None:  # Its ends have moved, and their dates stay.
+                request = replace(request, wall_ahead=one.wall_ahead - (now - then))
+            wanted.append((id_, request))
     restored, refused = [], []
     requests = [request for _, request in wanted]
     await tx.for_all(SQL.free_rule_ids, ((request.uuid,) for request in requests))

@@ -15,7 +15,8 @@ SELECT d.id, d.scope || ':' || d.name, d.kind, ARRAY(SELECT owners(d.id)), c.mon
 FROM names d JOIN collections c USING (id) WHERE d.id = ANY($1::bigint[]);
 
 -- name: covers
-SELECT up.did, r.id, r.uuid, r.did, d.scope || ':' || d.name, r.account, a.name, r.locked, r.by_upload,
+SELECT up.did, r.id, r.uuid, r.did, d.scope || ':' || d.name, r.account, a.name, r.locked,
+    r.by_upload AND NOT r.awaits_upload,
     EXISTS (SELECT FROM drain_moves m WHERE (m.file, m.rule) = (r.did, r.id)), coalesce(r.gained, 0)
 FROM above($1::bigint[]) up JOIN rules r ON r.did = up.ancestor AND NOT r.ended
 JOIN accounts a ON a.id = r.account JOIN dids d ON d.id = r.did;

@@ -169,6 +169,7 @@ async def register(
     confirmed = (index for index in fit if checked[index].upload.afresh and isinstance(outcomes[index], bool))
     windows.note_wanted(tx, again := {fit[index].id for index in confirmed} - held.new)
     windows.note_release(tx, again)
+    await rules.note_uploads(tx, ((dataset, store.name) for dataset in added))
     await pending.add_files(tx, added)
     await quotas.confirm(tx, room.budgets, room.charged, with_held=True)
     return [outcomes[index] for index in range(len(checked))]

@@ -10,7 +10,7 @@ from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.catalogue.names import claims, dids, parts
 from kestrel.catalogue.names.dids import Author, Entries, Entry
 from kestrel.catalogue.parts import spreading
-from kestrel.catalogue.policy import keepers, pending, progress, windows
+from kestrel.catalogue.policy import keepers, pending, progress, rules, windows
 from kestrel.model.errors import (
     DataIdentifierAlreadyExists,
     DataIdentifierNotFound,
@@ -143,6 +143,7 @@ async def attach(tx: Tx, requests: list[Attachment]) -> list[KestrelError | None
                 outcomes.append(None)
             except KestrelError as refusal:
                 outcomes.append(refusal)
+    await rules.note_attached(tx, [held[id_] for ids in added.values() for id_ in ids])
     await pending.add_files(tx, added)
     return outcomes
 

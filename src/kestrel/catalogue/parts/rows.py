@@ -50,7 +50,7 @@ RULES = Table(
     of="did = ANY($1) AND NOT ended",
     copied="""uuid did account clauses grouping stores weight source_expression activity priority locked purge comment
         subscription ended erases by_upload order_giver order_person order_serial gained wall_ahead notify meta
-        paused""",
+        paused awaits_upload""",
     moments="expires_at created_at updated_at clause_ends moves worded_at",
     local="shortfall announced stuck_since was completed",
 )

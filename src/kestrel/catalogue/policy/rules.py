@@ -1,7 +1,7 @@
 """Stating, changing and ending rules. Each takes one short transaction; the evaluator makes the locks."""
 
 from collections import defaultdict
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from datetime import datetime, timedelta
@@ -323,6 +323,7 @@ async def _store(tx: Tx, accepted: Sequence[tuple[RuleRequest, Entry, Plan]]) ->
             request.by_upload,
             rule_ids.digest(request),
             *((request.giver or request.account, request.actor) if request.erases else (None, None)),
+            request.awaits_upload,
         )
         for request, target, plan in accepted
     ]
@@ -369,6 +370,26 @@ async def count_as_stated(tx: Tx, uploads: Collection[Rule]) -> None:
     if uploads:
         await confirm_unchanged(tx, uploads)
         await tx.execute(SQL.count_as_stated, [rule.id for rule in uploads])
+
+
+async def note_uploads(tx: Tx, places: Iterable[tuple[int, str]]) -> None:
+    """Files are being uploaded or registered into these datasets, at these stores."""
+    await _stop_awaiting(tx, {(dataset, None, store) for dataset, store in places})
+
+
+async def note_attached(tx: Tx, joined: Iterable[File]) -> None:
+    """Rucio's client makes a dataset with a rule, uploads a file that has none, and attaches it."""
+    fresh, stores = (file for file in joined if len(file.datasets) == 1 and not file.locks), tx.grid.stores
+    at = ((file, stores[one.store]) for file in fresh for one in file.replicas if one.store in stores)
+    await _stop_awaiting(tx, {(min(file.datasets), file.id, store.name) for file, store in at})
+
+
+async def _stop_awaiting(tx: Tx, places: Iterable[tuple[int, int | None, str]]) -> None:
+    awaiting = [id_ for (id_,) in await tx.for_all(SQL.awaiting, places)]
+    with suppress(Away):  # A later upload does it.
+        for home, ids in (await parts.by_home(tx, awaiting, int)).items():
+            home.expect_parts()
+            await home.execute(SQL.note_upload, ids)
 
 
 async def get(tx: Tx, uuids: Collection[UUID]) -> dict[UUID, Rule]:

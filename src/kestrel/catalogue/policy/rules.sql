@@ -25,15 +25,15 @@ WITH stated AS (
     INSERT INTO stated_rules SELECT * FROM unnest($1::uuid[], $2::bigint[], $20::bigint[]) ON CONFLICT DO NOTHING RETURNING uuid)
 INSERT INTO rules (uuid, did, account, clauses, grouping, weight, source_expression, activity, priority, locked, purge,
                    comment, notify, meta, stores, subscription, expires_at, erases, by_upload,
-                   order_giver, order_person, order_serial)
+                   awaits_upload, order_giver, order_person, order_serial)
 SELECT uuid, did, account, clauses::jsonb, grouping, weight, source_expression, activity, priority, locked, purge,
-    comment, notify, meta, stores::int[], subscription, catalogue_now() + lifetime, erases, by_upload, giver, person,
-    CASE WHEN erases THEN next_serial() END
+    comment, notify, meta, stores::int[], subscription, catalogue_now() + lifetime, erases, by_upload, awaits_upload,
+    giver, person, CASE WHEN erases THEN next_serial() END
 FROM unnest($1::uuid[], $2::bigint[], $3::int[], $4::text[], $5::text[], $6::text[], $7::text[], $8::text[],
             $9::smallint[], $10::boolean[], $11::boolean[], $12::text[], $13::text[], $14::text[], $15::text[],
-            $16::bigint[], $17::interval[], $18::boolean[], $19::boolean[], $21::int[], $22::text[])
+            $16::bigint[], $17::interval[], $18::boolean[], $19::boolean[], $21::int[], $22::text[], $23::boolean[])
     new (uuid, did, account, clauses, grouping, weight, source_expression, activity, priority, locked, purge,
-         comment, notify, meta, stores, subscription, lifetime, erases, by_upload, giver, person)
+         comment, notify, meta, stores, subscription, lifetime, erases, by_upload, giver, person, awaits_upload)
 WHERE uuid = ANY(ARRAY(SELECT uuid FROM stated))
 ON CONFLICT DO NOTHING RETURNING id, uuid;
 
@@ -58,6 +58,16 @@ ORDER BY id FOR NO KEY UPDATE OF rules;
 
 -- name: count_as_stated
 UPDATE rules SET by_upload = false WHERE id = ANY($1::bigint[]);
+
+-- name: awaiting
+-- The rules of the datasets $1 that await an upload to the stores $3, and are older than the files $2, if given.
+SELECT DISTINCT r.id FROM unnest($1::bigint[], $2::bigint[], $3::text[]) joined (dataset, file, store),
+    LATERAL (SELECT id, created_at FROM rules WHERE did = joined.dataset AND NOT ended AND awaits_upload
+                 AND clauses -> 0 ->> 'expression' = joined.store OFFSET 0) r
+WHERE joined.file IS NULL OR r.created_at <= (SELECT created_at FROM dids WHERE id = joined.file);
+
+-- name: note_upload
+UPDATE rules SET awaits_upload = false WHERE id = ANY($1::bigint[]) AND awaits_upload;
 
 -- name: get
 SELECT * FROM rules WHERE uuid = ANY($1::uuid[]) AND ended IS NOT TRUE;

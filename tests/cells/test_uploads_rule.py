@@ -1,0 +1,41 @@
+"""A "delete after" ends an upload's rule, and no rule that is its owner's own word."""
+
+import pytest
+
+from tests.support.rig import did
+
+ADAS = {"account": "ada"}
+
+
+async def is_ended_by_a_delete_after(api):
+    said = " ".join((await api.state("d", None, sentence="one copy at C, delete after 1 day"))["understood"])
+    assert ("which the upload made" in said) != ("The erasure waits for" in said), said
+    return "which the upload made" in said
+
+
+@pytest.mark.parametrize(
+    "change",
+    [{"sentence": "one permanent copy at A"}, {"lifetime": None}, {"lifetime": "10y"}, {"where": "A"}, {"priority": 4}],
+    ids=str,
+)
+async def test_an_uploads_rule_that_is_said_again_is_its_owners(world, api, change):
+    await world.create("d", cell=1)
+    await world.upload("f", "A", dataset="d", cell=2)
+    rule = await api.state("d", "A", by_upload=True)
+    await api("PUT", f"/v1/rules/{rule['id']}", change)
+    assert await is_ended_by_a_delete_after(api) == ("priority" in change)
+
+
+@pytest.mark.parametrize("joins", ["an upload there", "an upload elsewhere", "an older file", "nothing"])
+@pytest.mark.parametrize("client", ["kestrel", "rucio"])
+async def test_a_rule_that_comes_with_its_dataset_is_an_uploads_only_if_one_follows(world, api, joins, client):
+    await world.upload("older", "A", cell=2)
+    await world.claim("d", 1)
+    rule = {"copies": 1, "rse_expression": "A", "grouping": "DATASET"} | ADAS
+    await api("POST", "/dids", [did("d")._asdict() | {"type": "DATASET", "rules": [rule]} | ADAS])
+    world.ids["d"] = await world.id_of("d")
+    into = "d" if client == "kestrel" and "upload" in joins else None
+    await world.upload("newer", "A" if joins == "an upload there" else "B", dataset=into, cell=2)
+    if joins != "nothing" and not into:
+        await world.attach("d", "older" if joins == "an older file" else "newer")
+    assert await is_ended_by_a_delete_after(api) == (joins == "an upload there")
