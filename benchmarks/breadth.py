@@ -191,7 +191,7 @@ def erase(bench, dataset, interface):
     """Until the last copy has been deleted, with an undo window of 1 s. The stock command only sets a later date."""
     did = f"demo:{dataset.name}"
     arguments = {
-        "ours": ("erase", did),
+        "ours": ("erase", did, "--yes"),
         "stock": ("did", "remove", did),
         "http": (f"/v1/erasures/demo/{dataset.name}", None, "POST"),
     }[interface]

@@ -201,7 +201,7 @@ def test_a_grid_file_lifts_no_pause_of_an_import_or_a_restore(rucio, tmp_path):
     before = stated()
     lines = ["paused = false", 'restored_at = "never"', 'resume_after = "never"']
     (tmp_path / "grid.toml").write_text("\n".join(['[settings]\naudit.every = "9d"\n[settings.deletion]', *lines]))
-    said = rucio.cluster.cli("apply", tmp_path / "grid.toml").stdout
+    said = rucio.cluster.cli("apply", tmp_path / "grid.toml", "--yes").stdout
     assert stated() == before | {"audit.every": "9d"}
     assert "kestrel deletion resume" in said and "Made 1 change." in said
 

@@ -63,7 +63,7 @@ def test_a_dataset_shows_its_erasure_and_its_name_stays_taken(cluster, uploaded,
     cluster.cli("dataset", "lifetime", did, "1d")
     assert "It is to be erased" in cluster.cli("dataset", "show", did).stdout
     cluster.cli("settings", "set", "erasure.window=1s")
-    cluster.cli("erase", did)
+    cluster.cli("erase", did, "--yes")
     cluster.wait_until(lambda: cluster.cli("dataset", "show", did, check=False).returncode)
     (file := tmp_path / f"{uploaded.tag}-late").touch()
     assert "It was erased" in cluster.cli("upload", file, "--to", "GENEVA_DISK", "--dataset", did, check=False).stderr
@@ -145,9 +145,9 @@ def test_apply_shows_the_difference_before_making_it(cluster, tmp_path):
     grid.write_text('[accounts.noor]\nscopes = ["noor"]\n', encoding="utf-8-sig", newline="\r\n")
     assert "noor" in cluster.cli("apply", grid, "--dry-run").stdout
     assert "noor" not in cluster.cli("scope", "list").stdout
-    assert cluster.json("apply", grid, stdin=subprocess.DEVNULL)["applied"]
+    assert cluster.json("apply", grid, "--yes", stdin=subprocess.DEVNULL)["applied"]
     assert {"scope": "noor", "account": "noor"} in cluster.json("scope", "list")
-    assert "already matches" in cluster.cli("apply", grid).stdout
+    assert "already matches" in cluster.cli("apply", grid, "--yes").stdout
 
 
 def test_stores_and_settings_are_changed(cluster):

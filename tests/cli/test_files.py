@@ -294,7 +294,7 @@ def test_a_store_that_is_too_busy_is_worth_another_try(cluster, run, monkeypatch
 def test_an_undo_brings_back_a_rule_that_lacks_quota(cluster, run):
     upload(cluster, run)
     (rule,) = cluster.json("rule", "list", run.did)
-    cluster.cli("erase", run.did)
+    cluster.cli("erase", run.did, "--yes")
     try:
         cluster.cli("quota", "set", "root", "HOME", "1B")
         assert f"Rule {rule['id']} is back." in cluster.cli("erase", run.did, "--undo").stdout
@@ -307,7 +307,7 @@ def test_an_undo_brings_a_rule_back_whose_weight_is_no_longer_a_number(cluster, 
     upload(cluster, run)
     cluster.cli("store", "set", "AWAY", "--attribute", "pull=1")
     rule = cluster.json("rule", "add", run.did, "--where", "AWAY", "--weight", "pull", "--wait")["id"]
-    cluster.cli("erase", run.did)
+    cluster.cli("erase", run.did, "--yes")
     cluster.cli("store", "set", "AWAY", "--attribute", "pull=strong")
     assert f"Rule {rule} is back." in cluster.cli("erase", run.did, "--undo").stdout
     cluster.cli("rule", "remove", rule)
@@ -315,7 +315,7 @@ def test_an_undo_brings_a_rule_back_whose_weight_is_no_longer_a_number(cluster, 
 
 def test_an_undo_that_cannot_bring_a_rule_back_fails(cluster, run):
     upload(cluster, run)
-    [rule] = cluster.json("erase", run.did)["ended_rules"]
+    [rule] = cluster.json("erase", run.did, "--yes")["ended_rules"]
     cluster.cli("dataset", "create", other := f"{run.did}.other")
     taker = cluster.client.add_rule(other, where="HOME").id
     # As if the ended rule's id had been used again.

@@ -48,7 +48,7 @@ def test_a_search_with_two_equals_signs_is_refused(cluster):
 
 
 def test_erasing_says_that_spare_copies_do_not_wait(cluster, did):
-    assert "Copies that no other rule wants go now" in cluster.cli("erase", did).stdout
+    assert "Copies that no other rule wants go now" in cluster.cli("erase", did, "--yes").stdout
 
 
 @pytest.mark.parametrize(

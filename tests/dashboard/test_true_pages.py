@@ -81,7 +81,7 @@ def test_a_file_that_another_dataset_keeps_is_not_shown_as_being_erased(page, cl
     at_two_stores(cluster, tmp_path, "going")
     cluster.client.create_dataset("demo:keeping")
     cluster.client.attach("demo:keeping", ["demo:going-0"])
-    cluster.cli("erase", "demo:going")
+    cluster.cli("erase", "demo:going", "--yes")
     shown(page, "dataset?did=demo:going-0").to_contain_text("demo:going-0", **PATIENCE)
     expect(page.locator("main .banner")).to_have_count(0)
     shown(page, "dataset?did=demo:going-1").to_contain_text("demo:going is being erased", **PATIENCE)

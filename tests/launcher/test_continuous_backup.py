@@ -71,7 +71,7 @@ def test_a_new_cluster_takes_over_a_dead_ones_folder_and_revives_nothing(backed_
     settings = {"backup.to": (folder := tmp_path / "backup")}
     old = backed_up(settings, grid=GRID + '[accounts.mei]\npassword = "first"')
     upload(old, tmp_path, "spared")
-    old.cli("erase", "demo:spared-set")
+    old.cli("erase", "demo:spared-set", "--yes")
     moment = now(old)
     old.cli("erase", "demo:spared-set", "--undo")
     old.cli("account", "suspend", "mei")

@@ -110,7 +110,7 @@ def test_a_restore_brings_back_no_erasure_that_was_called_off(start_cluster, tmp
         upload(cluster, tmp_path, name)
     cluster.client.add_rule("demo:waiting-set", where="B", locked=True)
     for name in ("undone", "claimed", "erased", "waiting"):
-        cluster.cli("erase", f"demo:{name}-set")
+        cluster.cli("erase", f"demo:{name}-set", "--yes")
     for name in ("put-off", "scheduled"):
         cluster.cli("dataset", "lifetime", f"demo:{name}-set", "1d")
     extended, dated = (

@@ -32,7 +32,7 @@ def status(cluster, account):
 def test_an_older_copy_that_was_restored_first_hides_nothing(backed_up, start_cluster, tmp_path):  # noqa: F811
     old = backed_up({"backup.to": (folder := tmp_path / "backup")})
     upload(old, tmp_path, "spared")
-    old.cli("erase", "demo:spared-set")
+    old.cli("erase", "demo:spared-set", "--yes")
     wait_until_backed_up(old)
     with old.held("backup"):
         shutil.copytree(folder, copy := tmp_path / "copy")
@@ -63,7 +63,7 @@ def test_a_newer_dump_than_any_catalogue_here_revives_no_account(start_cluster, 
 def test_a_newer_dump_with_no_new_name_or_account_is_not_taken_for_seen(start_cluster, tmp_path):
     old, new = start_cluster(grid=GRID + "[accounts.mallory]"), start_cluster(grid=GRID)
     upload(old, tmp_path, "spared")
-    old.cli("erase", "demo:spared-set")
+    old.cli("erase", "demo:spared-set", "--yes")
     old.cli("backup", tmp_path / "older")
     old.cli("quota", "set", "mallory", "*", "1TB")
     old.cli("backup", tmp_path / "newer")

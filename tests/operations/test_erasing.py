@@ -2,6 +2,8 @@
 
 import os
 import pty
+from datetime import timedelta
+from subprocess import DEVNULL
 
 import pytest
 
@@ -33,6 +35,52 @@ def test_at_a_terminal_it_asks_first(site, upload):
     assert site.client.get("/v1/erasures", did=data.did) == []
     assert at_a_terminal(site, b"y\n", "erase", data.did).returncode == 0
     assert [one["stage"] for one in site.client.get("/v1/erasures", did=data.did)] == ["window"]
+
+
+def test_a_script_erases_only_with_yes(site, upload):
+    data = upload("HOME")
+    refused = site.cli("erase", data.did, stdin=DEVNULL, check=False)
+    assert refused.returncode and "--yes" in refused.stderr
+    assert [rule.id for rule in site.client.rules(data.did)] == [data.rule]
+
+
+@pytest.mark.parametrize("command", ["rule add", "rule update", "dataset lifetime"])
+def test_at_a_terminal_an_erasure_for_later_asks_too(site, upload, command):
+    data = upload("HOME")
+    subject = data.rule if command == "rule update" else data.did
+    words = *command.split(), subject, "30d" if "lifetime" in command else "one copy on disk, delete after 30 days"
+    assert at_a_terminal(site, b"n\n", *words).returncode
+    assert site.client.get("/v1/erasures", did=data.did) == []
+    assert "ERASE" in at_a_terminal(site, b"y\n", *words).stderr
+    assert len(site.client.get("/v1/erasures", did=data.did)) == 1
+
+
+def test_a_new_lifetime_brings_an_erasure_forward_only_with_yes(site, upload):
+    rule = site.client.add_rule(upload("HOME").did, sentence="one copy on disk, delete after 180 days").id
+    site.cli("rule", "update", rule, "--lifetime", "200d", stdin=DEVNULL)
+    end = site.client.rule(rule).expires_at
+    assert "ERASED" in site.cli("rule", "update", rule, "--lifetime", "30d", stdin=DEVNULL, check=False).stderr
+    assert site.client.rule(rule).expires_at > end - timedelta(days=1)
+    site.cli("rule", "update", rule, "--lifetime", "30d", "--yes")
+    assert site.client.rule(rule).expires_at < end - timedelta(days=169)
+
+
+def test_a_lifetime_of_0_is_refused_at_the_command_line(site, upload):
+    data = upload("HOME")
+    assert "now or never" in site.cli("dataset", "lifetime", data.did, "0d", check=False).stderr
+    assert site.client.get("/v1/erasures", did=data.did) == []
+
+
+def test_a_grid_file_needs_yes_in_a_script_and_lifts_no_pause(site, tmp_path):
+    (grid := tmp_path / "grid.toml").write_text("[settings]\ndeletion.paused = false\n[accounts.unasked]")
+    site.cli("deletion", "pause")
+    try:
+        assert "--yes" in site.cli("apply", grid, stdin=DEVNULL, check=False).stderr
+        assert "unasked" not in site.cli("account", "list").stdout
+        assert "kestrel deletion resume" in site.cli("apply", grid, "--yes").stdout
+        assert site.client.get("/v1/deletion")["paused"]
+    finally:
+        site.cli("deletion", "resume")
 
 
 @pytest.mark.parametrize(("lifetime", "erasures"), [(0, 0), (3600, 1)])

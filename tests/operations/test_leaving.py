@@ -99,7 +99,7 @@ def test_a_cache_is_drained_but_not_while_deletion_is_paused(site, upload):
 def test_last_copies_are_recalled_from_tape_unless_they_are_being_erased(site, upload):
     kept, erased = upload("TAPE", rule=False), upload("TAPE", rule=False)
     site.wait_until(lambda: all("TAPE" in f.states for d in (kept, erased) for f in site.client.replicas(d.did)))
-    site.cli("erase", erased.did)
+    site.cli("erase", erased.did, "--yes")
     site.cli("store", "drain", "TAPE", "--to", "NEAR")
     site.wait_until(lambda: kept.stores() == {"NEAR"})
     site.wait_until(lambda: [(one["cause"], one["files"]) for one in groups(site, "TAPE")] == [("erasing", 3)])
@@ -113,7 +113,7 @@ def test_a_drain_that_is_held_up_does_not_save_files_from_an_erasure(site, uploa
     site.cli("store", "downtime", "NEAR", "--for", "1h")
     site.cli("store", "drain", "NEW", "--to", "NEAR")
     site.wait_until(lambda: all(list(site.client.rules(file)) for file in data.files))
-    site.cli("erase", data.did)
+    site.cli("erase", data.did, "--yes")
     site.wait_until(lambda: not any(list(site.client.rules(file)) for file in data.files))
     site.cli("store", "drain", "NEW", "--cancel")
     site.cli("store", "downtime", "NEAR", "--cancel")

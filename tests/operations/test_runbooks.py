@@ -11,7 +11,7 @@ ONLY_NAMED = {"apply"}
 
 def test_every_command_works(site, upload):
     data, doomed = upload("HOME"), upload("OLD", 1)
-    site.cli("erase", data.did)
+    site.cli("erase", data.did, "--yes")
     names = {"DATASET": data.did, "FILE": doomed.files[0], "RULE": upload("HOME").rule, "STORE": "OLD"}
     names |= {"OTHER_STORE": "NEAR", "ACCOUNT": "mei", "HEIR": "omar"}
     commands = [line or span for line, span in COMMAND.findall(TEXT)]

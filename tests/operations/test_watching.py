@@ -60,7 +60,7 @@ def test_history_says_who_copied_and_deleted_a_file_and_why(site, upload):
 def test_an_erased_file_keeps_its_history(site, upload):
     site.client.put("/v1/settings", {"erasure.window": "0s"})
     data = upload("HOME", 1)
-    site.cli("erase", data.did)
+    site.cli("erase", data.did, "--yes")
     site.wait_until(
         lambda: {"file.erased", "replica.deleted"} <= {e["kind"] for e in site.json("history", *data.files)}
     )

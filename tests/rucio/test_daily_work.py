@@ -363,7 +363,7 @@ def test_uploading_a_file_again_calls_off_its_erasure(cluster, mei, new_file, la
     path = new_file()
     mei.upload([item(path)])
     cluster.wait_until(lambda: [rule.state for rule in cluster.client.rules(f"mei:{path.name}")] == ["OK"])
-    cluster.cli("erase", f"mei:{path.name}")
+    cluster.cli("erase", f"mei:{path.name}", "--yes")
     mei.upload([item(path) | {"register_after_upload": late}])
     cluster.wait_until(lambda: not list(cluster.client.get("/v1/erasures", did=f"mei:{path.name}")))
     assert len(list(cluster.client.rules(f"mei:{path.name}"))) == 1

@@ -122,7 +122,7 @@ def test_delete_after_erases_what_the_stock_client_uploaded(cluster, mei, upload
 def test_erase_says_what_it_waits_for_and_undo_brings_the_rules_back(cluster, mei, raj, uploaded, dataset):
     [own] = mei.list_did_rules("mei", dataset)
     [theirs] = raj.add_replication_rule(named(dataset), 1, "LYON_DISK")
-    assert f"rule {theirs} of raj" in cluster.cli("erase", f"mei:{dataset}").stdout
+    assert f"rule {theirs} of raj" in cluster.cli("erase", f"mei:{dataset}", "--yes").stdout
     assert [rule["id"] for rule in mei.list_did_rules("mei", dataset)] == [theirs]
     raj.delete_replication_rule(theirs)
     cluster.wait_until(lambda: cluster.json("erase", "--list", f"mei:{dataset}")[0]["stage"] == "window")

@@ -197,7 +197,7 @@ def test_a_repeat_of_an_undo_says_what_it_restored_and_cancels_no_later_erasure(
     undo = "DELETE", "/v1/erasures/demo/undone", None, secrets.token_hex(16)
     answers = []
     for number in (0, 1):
-        cluster.cli("erase", "demo:undone")
+        cluster.cli("erase", "demo:undone", "--yes")
         answers.append(send(cluster, *undo, number).json())
     assert [one["restored_rules"] for one in answers] == [[rule], [rule]]
     assert len(list(cluster.client.get("/v1/erasures", did="demo:undone"))) == 1

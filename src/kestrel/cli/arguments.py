@@ -94,5 +94,7 @@ from_file_option = click.option(
 parallel_option = click.option(
     "--parallel", type=click.IntRange(1, 32), default=WORKERS, show_default=True, help="Files to move at once."
 )
-yes_option = click.option("--yes", "-y", is_flag=True, help="Do not ask. A script needs it for what cannot be undone.")
+yes_option = click.option(
+    "--yes", "-y", is_flag=True, help="Do not ask. A script needs it for what deletes or takes away."
+)
 password_option = click.option("--password-stdin", is_flag=True, help="Read the password from standard input.")

@@ -52,16 +52,14 @@ async def apply(tx: Tx, grid: GridFile, *, dry_run: bool = False) -> list[Differ
 
 
 def _safeguards_among(wanted: Mapping[str, str], grid: Grid) -> dict[str, str]:
-    """A file may be older than the last restore or import, so it lifts nothing that those set. With the reasons."""
-    if not grid[RESTORED_AT]:
-        return {}
+    """A file may be older than a pause, a restore or an import, so it lifts nothing that they set. With the reasons."""
     kept = {
         one.key: "A restore or an import set it."
         for one in (RESTORED_AT, RESUME_AFTER, TAKEN_OVER_AT)
-        if one.key in wanted
+        if one.key in wanted and grid[RESTORED_AT]
     }
     if grid[DELETION_PAUSED] and not DELETION_PAUSED.parse(wanted.get(DELETION_PAUSED.key, "true")):
-        kept[DELETION_PAUSED.key] = "After a restore or an import, resume by hand: kestrel deletion resume"
+        kept[DELETION_PAUSED.key] = "Resume by hand: kestrel deletion resume"
     return kept
 
 

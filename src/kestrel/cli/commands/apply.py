@@ -1,9 +1,9 @@
-import sys
 from pathlib import Path
 
 import click
 
 from kestrel.cli import cli, connect, output
+from kestrel.cli.arguments import confirm, yes_option
 from kestrel.model.errors import InvalidObject
 from kestrel.model.grid_file import KEPT
 
@@ -11,7 +11,7 @@ from kestrel.model.grid_file import KEPT
 @cli.command()
 @click.argument("file", type=click.Path(exists=True, dir_okay=False, path_type=Path))
 @click.option("--dry-run", is_flag=True, help="Only show the difference.")
-@click.option("--yes", "-y", is_flag=True, help="Do not ask. Nothing is asked when standard input is not a terminal.")
+@yes_option
 def apply(file: Path, dry_run: bool, yes: bool) -> None:
     """Make stores, accounts, quotas and settings match a grid file.
 
@@ -34,9 +34,8 @@ def apply(file: Path, dry_run: bool, yes: bool) -> None:
     elif dry_run:
         output.show({"applied": False, "changes": changes}, "\nNothing was changed.")
     else:
-        if asked := sys.stdin.isatty() and not yes:
-            click.confirm(f"Make {_counted(changes)}?", abort=True, err=True)
-        made = connect().call("POST", "/v1/apply", {"grid": grid, "agreed": changes if asked else None}, timeout=300)
+        confirm(f"Make {_counted(changes)}?", yes, final=True)
+        made = connect().call("POST", "/v1/apply", {"grid": grid, "agreed": None if yes else changes}, timeout=300)
         output.show({"applied": True, "changes": made}, f"\nMade {_counted(made)}.")
 
 

@@ -5,7 +5,7 @@ from uuid import uuid4
 import click
 
 from kestrel.cli import cli, connect, output
-from kestrel.cli.arguments import DID, confirm, will_ask, yes_option
+from kestrel.cli.arguments import DID, confirm, yes_option
 from kestrel.cli.root import Exit
 from kestrel.client import route
 from kestrel.model.erasure import WHAT_GOES
@@ -24,7 +24,7 @@ def erase(did: Did | None, undo: bool, listing: bool, account: str | None, dry_r
     """Erase a dataset, container or file for good, last copies included.
 
     Your rules on it end at once, unless they are locked. The erasure waits for every other rule that covers it. Then
-    comes a window (the setting erasure.window) in which you can undo it. At a terminal it asks first.
+    comes a window (the setting erasure.window) in which you can undo it. It asks first, so a script needs --yes.
     """
     if (listing and undo) or (not listing and (account or not did)):
         raise click.UsageError("Give a DID to erase, a DID and --undo, or --list.")
@@ -45,8 +45,9 @@ def erase(did: Did | None, undo: bool, listing: bool, account: str | None, dry_r
         foreseen = client.post(route("v1", "erasures", *did), dry_run=True)
         output.show(foreseen, f"{_foretell(foreseen)}\nNothing was changed.")
     else:
-        if will_ask(yes):
-            confirm(f"{_foretell(client.post(route('v1', 'erasures', *did), dry_run=True))}\nErase it?", yes)
+        if not yes:
+            foreseen = client.post(route("v1", "erasures", *did), dry_run=True)
+            confirm(f"{_foretell(foreseen)}\nErase it?", yes, final=True)
         output.show(client.post(route("v1", "erasures", *did), id=uuid4().hex), _describe)
 
 

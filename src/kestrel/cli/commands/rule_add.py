@@ -1,12 +1,13 @@
 from collections.abc import Callable
 from datetime import timedelta
+from functools import partial
 from typing import Any
 
 import click
 import msgspec
 
 from kestrel.cli import connect, output
-from kestrel.cli.arguments import DID, DURATION_TEXT, sentence_argument
+from kestrel.cli.arguments import DID, DURATION_TEXT, confirm, sentence_argument, will_ask, yes_option
 from kestrel.cli.commands.rule import SHORT_ID, rule, timeout_option, wait_and_show
 from kestrel.client.records import Placement
 from kestrel.model.errors import DuplicateRule
@@ -25,6 +26,7 @@ def term_options(command: Callable[..., None]) -> Callable[..., None]:
     """The options that adding and changing a rule share."""
     groupings = click.Choice(["ALL", "DATASET", "NONE"], case_sensitive=False)
     for option in (
+        yes_option,
         timeout_option,
         click.option("--wait", is_flag=True, help="Wait until the rule is OK."),
         click.option("--dry-run", is_flag=True, help="Show the stores, the bytes and the quota, and change nothing."),
@@ -54,6 +56,11 @@ def check_options(sentence: str | None, wait: bool, timeout: timedelta | None, o
         raise click.UsageError("A sentence says the copies, the stores and the lifetime, so give no option for them.")
 
 
+def confirm_deleting(sentence: str | None, yes: bool, foresee: Callable[[], Placement]) -> None:
+    if sentence and "delete" in sentence.lower() and will_ask(yes):
+        confirm("\n".join([*(foreseen := foresee()).understood, *foreseen.notes, "Go on?"]), yes)
+
+
 def report(placed: Placement, headline: str, dry_run: bool, wait: bool, timeout: timedelta | None) -> None:
     lines = [headline, *(f"  {line}" for line in placed.understood), *placed.notes]
     if placed.stores:
@@ -76,17 +83,20 @@ def report(placed: Placement, headline: str, dry_run: bool, wait: bool, timeout:
 @sentence_argument
 @click.option("--lifetime", type=DURATION_TEXT, help="End the rule after this long. The last copy stays.")
 @term_options
-def add(did: Did, sentence: str | None, wait: bool, timeout: timedelta | None, **options: Any) -> None:
+def add(did: Did, sentence: str | None, wait: bool, timeout: timedelta | None, yes: bool, **options: Any) -> None:
     """Ask for copies of a file, dataset or container.
 
     Give --where, or a sentence such as "two copies on tape at different sites, one on disk in Asia, delete after
-    180 days". If you own the data, "delete after" erases it; "for 180 days" only ends the rule.
+    180 days". If you own the data, "delete after" erases it, and at a terminal it asks first. "For 180 days" only ends
+    the rule.
     """
     check_options(sentence, wait, timeout, options)
     if sentence is None and options["where"] is None:
         raise click.UsageError('Say where: give --where, or a sentence such as "two copies on disk".')
+    state = partial(connect().add_rule, did, sentence=sentence, **options)
     try:
-        placed = connect().add_rule(did, sentence=sentence, **options)
+        confirm_deleting(sentence, yes or options["dry_run"], partial(state, dry_run=True))
+        placed = state()
     except DuplicateRule as twin:
         if not (wait and twin.details.get("same_request")):
             raise

@@ -1,15 +1,16 @@
-from datetime import timedelta
+from datetime import UTC, datetime, timedelta
 from typing import Any
 
 import click
 import msgspec
 
 from kestrel.cli import connect, output
-from kestrel.cli.arguments import sentence_argument
+from kestrel.cli.arguments import confirm, sentence_argument
 from kestrel.cli.commands.rule import SHORT_ID, rule, timeout_option
-from kestrel.cli.commands.rule_add import check_options, report, term_options
+from kestrel.cli.commands.rule_add import check_options, confirm_deleting, report, term_options
 from kestrel.client import route
-from kestrel.client.records import Placement
+from kestrel.client.records import Placement, Rule
+from kestrel.model.units import parse_duration
 
 _CLEARING = {"lifetime": "forever", "weight": "none", "source": "none"}
 
@@ -19,16 +20,21 @@ _CLEARING = {"lifetime": "forever", "weight": "none", "source": "none"}
 @sentence_argument
 @click.option("--lifetime", metavar="DURATION", help="Counted from now, or `forever`.")
 @term_options
-def update(rule_id: str, sentence: str | None, wait: bool, timeout: timedelta | None, **options: Any) -> None:
+def update(
+    rule_id: str, sentence: str | None, wait: bool, timeout: timedelta | None, yes: bool, **options: Any
+) -> None:
     """Change a rule. It keeps its id, and new copies are made before old ones go.
 
     A sentence replaces its copies, stores and lifetime. --weight and --source also take `none`.
+    It asks before --lifetime brings a "delete after" forward, so a script needs --yes for that.
     """
     check_options(sentence, wait, timeout, options)
     given = {name: value for name, value in (options | {"sentence": sentence}).items() if value is not None}
     if given.keys() == {"dry_run"}:
         raise click.UsageError("Say what to change.")
-    _change(rule_id, given | {name: None for name, word in _CLEARING.items() if given.get(name) == word}, wait, timeout)
+    _change(
+        rule_id, given | {name: None for name, word in _CLEARING.items() if given.get(name) == word}, wait, timeout, yes
+    )
 
 
 @rule.command()
@@ -69,13 +75,26 @@ def _set_paused(rule_id: str, paused: bool) -> None:
     output.show({"id": rule_id, "paused": paused}, f"Rule {rule_id[:SHORT_ID]} {'is paused' if paused else 'goes on'}.")
 
 
-def _change(rule_id: str, change: dict[str, Any], wait: bool, timeout: timedelta | None) -> None:
+def _change(rule_id: str, change: dict[str, Any], wait: bool, timeout: timedelta | None, yes: bool = False) -> None:
     client = connect()
     rule_id = client.rule_id(rule_id)
-    placed = msgspec.convert(client.put(route("v1", "rules", rule_id), change), Placement)
+
+    def put(**more: object) -> Placement:
+        return msgspec.convert(client.put(route("v1", "rules", rule_id), change | more), Placement)
+
+    if not (yes or change["dry_run"]):
+        confirm_deleting(change.get("sentence"), yes, lambda: put(dry_run=True))
+        if change.get("lifetime"):
+            _confirm_if_erased_sooner(client.rule(rule_id), change["lifetime"])
+    placed = put()
     headline = f"{'Would change' if change['dry_run'] else 'Changed'} rule {rule_id[:SHORT_ID]}."
     if "lifetime" in change:
         headline += f" It ends in {change['lifetime']}." if change["lifetime"] else " It never ends."
         if change["lifetime"] and (now := client.rule(rule_id)).erases:
             headline += f" Then {now.did} is ERASED."
     report(placed, headline, change["dry_run"], wait, timeout)
+
+
+def _confirm_if_erased_sooner(old: Rule, lifetime: str) -> None:
+    if old.erases and not (old.expires_at and old.expires_at <= datetime.now(UTC) + parse_duration(lifetime)):
+        confirm(f'The rule says "delete after", so {old.did} would be ERASED in {lifetime}. Go on?', False, final=True)

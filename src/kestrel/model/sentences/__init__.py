@@ -21,7 +21,9 @@ LONGEST = 2000
 
 _JOINTS = (*(f"{mark} {word}" for mark in ",;." for word in ("and", "plus")), "and", "plus", ",", ";", ".", ":")
 _ENDS_IN_A_NUMBER = re.compile(r"(\D.*[=<>-])?\d+")
-_OPENINGS = ("i want", "we want", "i need", "we need", "make", "create", "store", "put")
+_MAKING = ("make", "create", "put")
+_OPENINGS = ("i want", "we want", "i need", "we need", "store", *_MAKING)
+_COPIES_OR_DATA = 'To end copies, say "for 30 days". To erase the data, say "delete the data after 30 days".'
 
 
 class Sentence(NamedTuple):
@@ -57,6 +59,8 @@ def parse_sentence(text: str, index: StoreIndex, now: datetime | None = None) ->
             )
     if overall and overall.pronoun:
         overall = _of_a_pronoun(overall, wishes)
+    elif overall and overall.erases and not overall.of_the_data and any(wish.sent for wish in wishes):
+        raise ambiguous("delete after", _COPIES_OR_DATA)
     wishes = resolved(wishes, index)
     if overall and all(wish.span for wish in wishes):
         raise InvalidObject('A clause may be given its end only once: by "for", "until", "forever" or "delete after".')
@@ -75,7 +79,7 @@ def _read(words: Words, index: StoreIndex, now: datetime) -> tuple[list[Wish], S
     reader, wishes = ClauseReader(words, places, now), list[Wish]()
     overall, leading, joint = None, False, ""
     words.take("please")
-    words.take(*_OPENINGS)
+    opening = words.take(*_OPENINGS)
     while True:
         start = words.position
         keep = words.take("keep")
@@ -85,13 +89,12 @@ def _read(words: Words, index: StoreIndex, now: datetime) -> tuple[list[Wish], S
             if overall:
                 raise InvalidObject('A sentence may say "for" or "delete after" only once for all its clauses.')
             overall, leading = span._replace(pronoun=span.pronoun or pronoun), not wishes
-            of_the_data = span.erases and any(data in words.since(start).lower() for data in DATA)
             if describes and span.length != FOREVER and _are_unlike(wishes, index):
                 raise ambiguous(
                     words.since(start),
                     'For all the copies, end with ", for 30 days". For some, say "forever" for the others.',
                 )
-            if wishes and (words or not _reaches_all(wishes, joint, of_the_data)):
+            if wishes and (words or not _reaches_all(wishes, joint, span.of_the_data)):
                 raise ambiguous(
                     words.since(start),
                     'For all the copies, say it only once, last, after a comma or "and". For one clause, say '
@@ -101,6 +104,7 @@ def _read(words: Words, index: StoreIndex, now: datetime) -> tuple[list[Wish], S
             if keep:
                 words.position = start + 1
             wishes += reader.read(f"{joint} keep" if keep and joint else joint, first=not wishes)
+            wishes[0].sent |= opening in _MAKING
             if leading and (wishes[-1].span or (len(wishes) > 1 and wishes[-1].stands_alone)):
                 raise ambiguous(wishes[-1].said, "Put each lifetime after its own clause.")
         if not words:
@@ -131,10 +135,7 @@ def _of_a_pronoun(span: Span, wishes: list[Wish]) -> Span:
         or (span.erases and (wishes[0].sent or (data and copies)))
         or not (unnamed or data or copies)
     ):
-        raise ambiguous(
-            f"{'delete' if span.erases else 'keep'} {span.pronoun}",
-            'To end copies, say "for 30 days". To erase the data, say "delete the data after 30 days".',
-        )
+        raise ambiguous(f"{'delete' if span.erases else 'keep'} {span.pronoun}", _COPIES_OR_DATA)
     return span._replace(erases=span.erases and not copies)
 
 

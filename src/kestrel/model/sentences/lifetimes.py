@@ -29,6 +29,7 @@ class Span(NamedTuple):
     erases: bool = False
     date: datetime | None = None  # If it was given as one.
     pronoun: str | None = None  # By which it says what ends.
+    of_the_data: bool = False  # It names that as what it erases.
 
 
 FOREVER = timedelta.max
@@ -52,10 +53,11 @@ def read_span(words: Words, now: datetime) -> Span | None:
 def read_erasure(words: Words) -> Span | None:
     if not words.take("delete", "then delete"):
         return None
-    pronoun = None if words.take(*DATA) else words.take(*ONE, *SEVERAL)
+    named = bool(words.take(*DATA))
+    pronoun = None if named else words.take(*ONE, *SEVERAL)
     if not words.take("after"):
         raise words.unexpected('"after"')
-    return Span(_duration(words), erases=True, pronoun=pronoun)
+    return Span(_duration(words), erases=True, pronoun=pronoun, of_the_data=named)
 
 
 def _duration(words: Words) -> timedelta:
