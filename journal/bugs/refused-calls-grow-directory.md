@@ -8,7 +8,7 @@
 
 **Fix.** The API claims only names in the caller's own scopes, and only locates the others. A rule's id is claimed as the rule is stored.
 Taking a claim back after a refusal was rejected, since all of the directory rests on claims never changing.
-A scope's owner who is refused for another reason still leaves a row, as each empty dataset of theirs would.
+A scope's owner who is refused for another reason still left a row: see [K25](k25-refused-calls-grow-directory.md).
 
 **Cost.** With several cells, a shared read a minute for each scope and API process, and one more question to the directory for a batch of rules with clients' ids. Neither was timed.
 

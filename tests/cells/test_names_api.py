@@ -264,6 +264,28 @@ def test_a_silent_cell_is_named_and_stops_only_what_it_has_a_share_in(root, scop
         wait_until(lambda: root("GET", scope.path("f2")).ok)
 
 
+@pytest.mark.parametrize("more", [{}, {"dataset": "spender:missing"}, {"store": "NOWHERE"}], ids=str)
+def test_refused_uploads_leave_a_bounded_number_of_claims(root, urls, more):
+    root("POST", "/accounts/spender", {})
+    root("POST", "/accounts/spender/scopes/spender")
+    root.ok("POST", "/accounts/spender/limits/local/A", {"bytes": 10})
+    spender = root.acting_as("spender")
+
+    def claims():
+        return sum(sql(url, "SELECT count(*) FROM directory")[0][0] for url in urls)
+
+    def upload(sizes, **options):
+        files = [{"did": f"spender:{uuid4().hex}", "bytes": size, "adler32": "00000001"} for size in sizes]
+        return spender("POST", "/v1/uploads", {"store": "A", "files": files} | options)
+
+    before = claims()
+    for _ in range(6):
+        upload([100] * 500, **more)
+    assert (wasted := claims() - before) <= 1000
+    assert [bool(ticket["url"]) for ticket in upload([1, *[100] * 1000]).json()] == [True, *[False] * 1000]
+    assert claims() == before + wasted + 1
+
+
 def test_calls_that_are_refused_for_want_of_a_right_claim_nothing(root, urls):
     root.ok("POST", "/accounts/stranger", {})
     root.ok("POST", "/accounts/root/scopes/guarded")

@@ -1,5 +1,6 @@
 """Takes a call to the cells of its names. Calls that arrive together share their questions to the directory."""
 
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
@@ -26,6 +27,8 @@ T = TypeVar("T")
 Item = TypeVar("Item")
 Cells = Mapping[Did, int]
 Wishes = Mapping[N, int | None]
+
+FIRST_CREDIT, MOST_CREDIT = 1000, 10_000
 
 
 def _asker(patience: Patience, context: Context) -> Batcher[Wishes[Any], dict[Any, int]]:
@@ -67,6 +70,31 @@ async def claim(call: Call, births: Sequence[Birth]) -> dict[Did, int]:
         call.refused_early = True
         cells.update(await locate(call, (one.did for one in births if one.did.scope in barred)))
     return cells
+
+
+def _credit(context: Context) -> dict[int, int]:
+    """By account, how many names it may still claim before their cells have judged them."""
+    return defaultdict(lambda: FIRST_CREDIT)
+
+
+async def claim_on_credit(call: Call, births: Sequence[Birth]) -> tuple[Cells, Cells]:
+    """The claims that are known, and the cell to which each name is to go.
+
+    A claim is for good, and a refused call wastes it. So beyond its credit, an account's names are only located, and
+    each cell claims those that it accepts. That is slower, and leaves nothing behind.
+    """
+    credit = call.shared(_credit)
+    if call.grid.cells and credit[call.caller.id] < len(births):
+        located = await locate(call, (one.did for one in births))
+        return located, await homes.wishes(call.context.db, births, partial(_ask, call)) | located
+    credit[call.caller.id] -= len(births) if call.grid.cells else 0
+    return (claimed := await claim(call, births)), claimed
+
+
+def earn_credit(call: Call, paid_for: int) -> None:
+    """For so many names whose files its quota has been charged."""
+    credit = call.shared(_credit)
+    credit[call.caller.id] = min(MOST_CREDIT, credit[call.caller.id] + 2 * paid_for)
 
 
 async def guess(call: Call, birth: Birth) -> int:

@@ -50,15 +50,18 @@ async def start(db: Database, wanted: Sequence[Upload], make: Make | None = None
     if not missed:
         return outcomes
     datasets = Entries(await homes.read(db, {one.dataset for one in missed.values() if one.dataset}, dids.find_part))
-    cells = await homes.claim(db, list(map(birth, missed.values())))
-    parts: dict[tuple[int, int], list[int]] = defaultdict(list)
+    usable: dict[int, int] = {}  # The id of each one's dataset.
     for index, one in missed.items():
         try:
             if one.dataset:
                 uploads.check_dataset(one, dataset := datasets[one.dataset])
-                parts[dataset.id, cells[one.did]].append(index)
+                usable[index] = dataset.id
         except KestrelError as refusal:
             outcomes[index] = refusal
+    cells = await homes.claim(db, [birth(wanted[index]) for index in usable])
+    parts: dict[tuple[int, int], list[int]] = defaultdict(list)
+    for index, id_ in usable.items():
+        parts[id_, cells[wanted[index].did]].append(index)
     again: list[int] = []
     for (id_, cell), indexes in parts.items():
         try:

@@ -40,8 +40,13 @@ async def claim(db: Database, wanted: Sequence[Birth], asking: Ask[Did] | None =
     if not db.grid.cells:
         return {birth.did: 0 for birth in wanted}
     asking = asking or partial(ask, db)
+    return await asking(await wishes(db, wanted, asking))
+
+
+async def wishes(db: Database, wanted: Sequence[Birth], asking: Ask[Did]) -> dict[Did, int]:
+    """Where each name is to be born, if it has no cell yet."""
     db.tally.claims += len(wanted)
-    return await asking(await _wishes(db, wanted, {birth.beside for birth in wanted if birth.beside}, asking))
+    return await _wishes(db, wanted, {birth.beside for birth in wanted if birth.beside}, asking)
 
 
 async def guess(db: Database, birth: Birth, asking: Ask[Did]) -> int:
