@@ -18,7 +18,7 @@ A lock that fails stays unplaced, so the old copy stays. The planner asks the sa
 | | It may share | Chosen, but never for a subscription's rule, which nobody saw. New data still prefers two stores, as in 0.3 |
 | Who shared the old copy, once the first has gone? | Keep its leaving lock until all have left | Exact, but the first rule's quota would then block the second for ever. Not built |
 | | Its move from that store, and a copy or choice that is newer than the move | Chosen. Of a rule that left two stores at once nothing is assumed |
-| A store that the rule's owner named | Never share there either | It would block drains that 0.3 finishes, against the owner's words. It stays a preference |
+| A store that the rule's owner named | Never share there either | At first only a preference, since it blocks drains that 0.3 finishes. That [cost a copy unseen](bugs/k62-drain-merges-two-copies.md), so it binds now |
 | After a clash | Give that one file another store | It would split a dataset unasked |
 | | Bar the store for the dataset | The note must then be undone when the other rule ends or moves, and kept through an undo |
 | | Note it as a preference, and check again with every lock | Chosen. A stale or lost note costs at most a walk |
@@ -69,4 +69,3 @@ Stating 1,000 rules took 0.14 to 0.17, and 0.18 through the planner: its snapsho
 - Rules choose one after another, those with the least choice first. With few heirs one can be stuck, and says so, though another order would have met all.
 - Where a rule's empty datasets have over 50,000 choices of other rules between them, and it keeps all its data together, only those of the rules above it are looked at.
   For the rest, the words alone keep later files apart.
-- Two rules that both name a store may come to share it if no other fits.

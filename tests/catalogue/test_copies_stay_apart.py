@@ -203,10 +203,11 @@ async def test_a_large_rule_keeps_apart_from_one_that_another_drain_moves_after_
     rig, monkeypatch, grouping, wide, begun
 ):
     world = await World(rig).fill(3)
+    await change_store(rig, "B", tape=True)  # Like its heir.
     rule = await rig.add_rule("box.set", "T", grouping=grouping)
     await rig.add_rule("set.2", "B")
     await world.copy()
-    await rig.db.run(revising(rule, where="type=tape"))
+    await rig.db.run(revising(rule, where="T|U|SLOW"))
     await settle(rig)
     if wide:
         monkeypatch.setattr(planning, "MOST_REPLACED", 0)

@@ -482,8 +482,8 @@ async def test_a_rule_may_share_an_heir_with_one_that_could_have_shared_the_drai
 
 async def test_draining_two_stores_does_not_merge_a_rule_with_an_empty_one_at_the_other(rig):
     world = await with_an_empty_dataset(rig)
-    rule = await add_while_closed(rig, "B", "box.set", "B|C")
-    await add_while_closed(rig, "D", "empty", "B|D")
+    await add_while_closed(rig, "B", "box.set", "B|C")
+    rule = await add_while_closed(rig, "D", "empty", "B|D")
     await world.copy()
     for name in "BC":
         await rig.db.run(partial(draining.start, name=name, destination="D", move_rules=True, dead=False))

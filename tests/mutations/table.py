@@ -1492,8 +1492,8 @@ MUTATIONS = {
     ),
     "drain-merges-at-heir": Mutation(
         "decisions/company.py",
-        "barred, taken = separate & inherited, separate - inherited",
-        "barred, taken = set(), separate",
+        "barred = separate if left & self._grid.closed else separate & inherited",
+        "barred = set()",
         "catalogue/test_later_data_stays_apart.py"
         "::test_a_moved_rule_with_no_files_is_not_drained_onto_a_newer_rules_store",
     ),

@@ -56,7 +56,7 @@ async def _replace(db: Database, share: Share) -> None:
 
 async def _follow(db: Database, share: Share) -> None:
     async def work(tx: Tx) -> None:
-        await revision.replace(tx, rule := share.item[0])
+        await revision.replace(tx, rule := share.item[0], after_change_to=share.item[1])
         await share.finish(tx)  # Its state changes with that.
         tx.stirred.add(rule)
 

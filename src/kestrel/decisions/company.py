@@ -1,9 +1,10 @@
-"""Which rules may share a copy once a drain has moved some of them.
+"""Which rules may share a copy once some of them are moved, though their owners changed nothing.
 
-Invariant: a rule takes a copy at a store that its owner did not name, an heir, only if
-- no other rule keeps a copy there that was separate from the one which this rule is leaving, and
-- every other rule there could have shared the copy for which the heir stands, or was stated knowing of the heir.
-At a store that its owner did name, the same is only a preference.
+Invariants:
+- A drain or a rebalance sends no rule to where another keeps a copy that was separate from the one which it leaves.
+  For a rule that cannot be met where it is, since that store is full, fails or has changed, this is a preference.
+- A rule takes a copy at a store that its owner did not name, an heir, only if every other rule there could have
+  shared the copy for which the heir stands, or was stated knowing of the heir.
 
 The evaluator asks under each file's hold, and that decides. The planner asks beforehand, of what it can see.
 """
@@ -16,7 +17,7 @@ from typing import NamedTuple, TypeVar
 from weakref import WeakKeyDictionary, proxy
 
 from kestrel.model.grid import Grid
-from kestrel.model.rules import Clause, Moves, MoveState, Reason, Rule, Terms, divided, granted
+from kestrel.model.rules import Clause, Moves, MoveState, Reason, Rule, Terms, divided, granted, sources
 
 Ids = frozenset[int]
 T = TypeVar("T")
@@ -59,7 +60,7 @@ class Seat(NamedTuple):
 
 
 class Hindrance(NamedTuple):
-    barred: Ids = frozenset()  # Heirs that it must keep off, or leave.
+    barred: Ids = frozenset()  # The stores that it must keep off, or leave.
     taken: Ids = frozenset()  # Its own stores, of which it gets one only if no other fits.
     followed: Ids = frozenset()  # Where those have gone that shared the copy which it is leaving.
     shunned: Ids = frozenset()  # Those that it may share only since one rule knew of the heir. New data goes elsewhere.
@@ -126,10 +127,16 @@ def _knew(grid: Grid, later: Words, earlier: Words) -> bool:
     return not later.own.isdisjoint(reach - earlier.own)
 
 
-def origin(grid: Grid, of: Party, had: Iterable[int], clashed: Collection[int], *, short: bool) -> Ids:
-    """Those of the stores that it `had` which it is made to leave. A `short` one may have lost all trace of them."""
+def origin(
+    grid: Grid, of: Party, had: Iterable[int], clashed: Collection[int], holders: Iterable[int] = (), *, short: bool
+) -> Ids:
+    """Those of the stores that it `had` which it is made to leave. A `short` one may have lost all trace of them.
+
+    The `holders` are those that have a copy.
+    """
     own, inherited = of.words.own, of.words.inherited
-    avoided = {move.source for move in of.moves if move.reason is Reason.FULL} if inherited else ()
+    avoided = sources(of.moves, Reason.FULL, Reason.DRIFT)
+    avoided = avoided if inherited else avoided.intersection(holders)
     found = frozenset(
         store
         for store in had
@@ -148,7 +155,7 @@ class Company:
     """Where the rules on one file or dataset keep it. `made` says when the copies that exist were made, if known."""
 
     def __init__(self, grid: Grid, seats: Iterable[Seat] = (), made: Mapping[int, datetime | None] = {}) -> None:
-        self._grid, self._made = grid, made
+        self._grid, self.made = grid, made
         self.seats: dict[int, Seat] = {}
         self._at: dict[int, dict[Words, set[int]]] = defaultdict(lambda: defaultdict(set))
         self._separate: dict[Ids, Counter[int]] = {}  # By origin, so that many rules which leave one store cost little.
@@ -181,7 +188,10 @@ class Company:
         """For a rule that has the `current` stores, and is made to leave those in `left`."""
         inherited = of.words.inherited
         separate = self._separate_from(left).difference(current) if left else set[int]()
-        barred, taken = separate & inherited, separate - inherited
+        separate -= sources(of.moves, Reason.REBALANCE)  # It can always go back.
+        barred = separate if left & self._grid.closed else separate & inherited
+        barred |= self._older_than_rebalance(rule, of, current)
+        taken = separate - barred
         shunned = set()
         for store, groups in self._at.items():
             for words, rules in groups.items():
@@ -197,6 +207,16 @@ class Company:
         return Hindrance(
             frozenset(barred), frozenset(taken), frozenset(followed), frozenset(shunned).difference(followed)
         )
+
+    def _older_than_rebalance(self, rule: int, of: Party, current: Collection[int]) -> set[int]:
+        """Where other rules had copies already when it was sent away from one of the `current` stores."""
+        under_way = (move for move in of.moves if move.reason is Reason.REBALANCE and move.source in current)
+        if not (began := max((move.since for move in under_way if move.since), default=None)):
+            return set()
+        theirs = {store for id_, seat in self.seats.items() if id_ != rule for store in seat.stores}
+        return {
+            store for store in (theirs & self.made.keys()).difference(current) if (self.made[store] or began) <= began
+        }
 
     def _separate_from(self, left: Ids) -> set[int]:
         if left not in self._separate:
@@ -225,7 +245,7 @@ class Company:
 
         if earlier(move.until for move in drains):
             return True
-        return earlier(move.since for move in drains) and earlier(map(self._made.get, stores))
+        return earlier(move.since for move in drains) and earlier(map(self.made.get, stores))
 
     def _went_ahead(self, other: Party, left: Ids, store: int, chosen_at: datetime | None) -> bool:
         """Whether its copy at the store only takes the place of one in `left`, being newer than its move from there.
@@ -236,11 +256,11 @@ class Company:
         if left & self._grid.closed:
             moves = drains if all(move.source in left for move in drains) else []
         else:  # Both may have gone on from an heir, or from a full store.
-            full = [move for move in other.moves if move.reason is Reason.FULL and move.source in left]
+            full = [one for one in other.moves if one.reason in (Reason.FULL, Reason.DRIFT) and one.source in left]
             moves = full or [move for move in drains if any(not left.isdisjoint(to) for to in move.to.values())]
-        if not (chosen_at or store in self._made):
+        if not (chosen_at or store in self.made):
             return bool(moves)
-        made = chosen_at or self._made[store]
+        made = chosen_at or self.made[store]
         return any(made and move.since and made >= move.since for move in moves)
 
 

@@ -7,6 +7,7 @@ from typing import NamedTuple
 from kestrel.decisions.sparing import awaits_replacement, spare, staying
 from kestrel.model.files import DISCARDED, File, Lock, Replica, ReplicaState
 from kestrel.model.grid import Grid
+from kestrel.model.stores import Store
 
 
 class Cause(StrEnum):
@@ -23,11 +24,13 @@ class Remainder(NamedTuple):
     rule: int = 0
 
 
-def outside_caches(destination: str, grid: Grid) -> str:
-    """Where last copies go. A cache could never evict them, so it gets them only if there is nothing else."""
+def for_last_copies(source: Store, destination: str, grid: Grid) -> str:
+    """They change their medium, or go to a cache that could never evict them, only if there is nothing else."""
     open_to = [
         one for id_ in grid.index.matching(destination) if (one := grid.stores[id_]).takes_rules and not one.draining
     ]
+    if 0 < len(alike := [store for store in open_to if store.tape == source.tape]) < len(open_to):
+        open_to, destination = alike, f"({destination})&type={'tape' if source.tape else 'disk'}"
     caches = sorted(store.name for store in open_to if store.cache)
     return f"({destination})\\({'|'.join(caches)})" if 0 < len(caches) < len(open_to) else destination
 

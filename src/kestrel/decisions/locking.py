@@ -183,6 +183,7 @@ class Relocking:
         if unpaid and not regained and not rule.each_file_alone:  # Those were weighed before their stores were chosen.
             self.weigh(rule, files)
         self._purse.refund_unmet(rule.account, files, left)
+        old = [lock for lock in self._old.get(rule.id, ()) if lock.store > 0]
         if not self._purse.treats_alike(rule, unpaid, files, promised):
             self._purse.refund_unmet(rule.account, files, left, undo=True)
             self.apply(files[: len(files) // 2], rule, stores, promised, placed=placed)
@@ -195,16 +196,20 @@ class Relocking:
             self._purse.take_over(rule.account, files)
         missing = max(len(stores), rule.terms.copies) - len(granted) or int(not placed)
         new = [Lock(rule.id, store, rule.account) for store in (*granted, *range(-missing, 0))]
-        old = self._old.get(rule.id, ())
-        new += [
-            Lock(rule.id, one.store, one.account, True) for one in old if one.store > 0 and one.store not in granted
-        ]
+        new += [Lock(rule.id, one.store, self._payer(rule, one, size), True) for one in old if one.store not in granted]
         if len(files) == len(self.files):
             self._for_all[rule.id] = new
         else:
             self._unalike[rule.id] = []
             for file in files:
                 self._for_one[file.id][rule.id] = new
+
+    def _payer(self, rule: Rule, leaving: Lock, size: int) -> int:
+        """A copy that a rule has yet to leave changes hands with it. The plan has reserved the quota."""
+        passes = leaving.account != rule.account and not leaving.at_stop
+        return (
+            rule.account if passes and self._purse.pay(rule, leaving.store, size, [leaving.store]) else leaving.account
+        )
 
     def release(self, rule: int) -> None:
         self._for_all[rule] = []

@@ -8,6 +8,8 @@ from msgspec.structs import replace
 from kestrel.model.grid import Grid
 from kestrel.model.rules import Clause, Move, Moves, MoveState, Reason, Rule, Terms, granted
 
+PASSING = Reason.UNDO, Reason.REBALANCE, Reason.DRIFT, Reason.LAPSE  # Nothing of these matters once the rule is met.
+
 
 def drained(
     moves: Moves, terms: Terms, grid: Grid, left: Collection[int], used: Collection[int], now: datetime
@@ -81,6 +83,8 @@ def reworded(moves: Moves, old: Terms, new: Terms, grid: Grid) -> Moves:
         moves = homeward(moves, {before.words} - {clause.words for clause in new.clauses})
     if new.grouping is not old.grouping:
         moves = without(moves, Reason.DIVIDED)
+    if new.clauses != old.clauses:
+        moves = without(moves, Reason.REBALANCE, Reason.DRIFT, Reason.LAPSE)
     kept = narrower or {clause.words for clause in old.clauses} & {clause.words for clause in new.clauses}
     return tuple(move for move in moves if move.reason is not Reason.FULL and (kept or move.reason is not Reason.DRAIN))
 
@@ -125,24 +129,22 @@ def shedding(moves: Moves, shares: Mapping[int, float]) -> Moves:
     return tuple(anew(move) if move.reason is Reason.FULL else move for move in moves)
 
 
-def rebalanced(moves: Moves, store: int, now: datetime) -> Moves:
-    others = (move for move in moves if (move.reason, move.source) != (Reason.REBALANCE, store))
-    return (*others, Move(Reason.REBALANCE, store, since=now))
+def begun(moves: Moves, reason: Reason, store: int, now: datetime) -> Moves:
+    others = (move for move in moves if (move.reason, move.source) != (reason, store))
+    return (*others, Move(reason, store, since=now))
 
 
-def without(moves: Moves, reason: Reason) -> Moves:
-    return tuple(move for move in moves if move.reason is not reason)
+def without(moves: Moves, *reasons: Reason) -> Moves:
+    return tuple(move for move in moves if move.reason not in reasons)
 
 
 def due(moves: Moves) -> Moves:
     """For a rule that has moved, and that is to be placed again."""
-    reasons = {Reason.DRAIN} if any(move.reason is Reason.DRAIN for move in moves) else {Reason.FULL, Reason.UNDO}
+    reasons = {Reason.DRAIN} if any(move.reason is Reason.DRAIN for move in moves) else {Reason.FULL, *PASSING}
     return tuple(replace(move, state=MoveState.DUE) if move.reason in reasons else move for move in moves)
 
 
 def ended(moves: Moves, reasons: Collection[Reason], now: datetime | None = None) -> Moves:
-    """Nothing of an undo or a rebalance matters afterwards."""
-
     def done(move: Move) -> Move:
         dated = move.reason is Reason.DRAIN and move.state is not MoveState.DONE
         return replace(move, state=MoveState.DONE, until=move.until or (now if dated else None))
@@ -150,5 +152,5 @@ def ended(moves: Moves, reasons: Collection[Reason], now: datetime | None = None
     return tuple(
         done(move) if move.reason in reasons else move
         for move in moves
-        if not (move.reason in (Reason.UNDO, Reason.REBALANCE) and move.reason in reasons)
+        if not (move.reason in PASSING and move.reason in reasons)
     )

@@ -20,7 +20,7 @@ from kestrel.decisions.placement import Placer, Stores, Unit
 from kestrel.decisions.plans import Group, Plan
 from kestrel.model.errors import InsufficientAccountLimit, InsufficientTargetRSEs
 from kestrel.model.grid import Grid
-from kestrel.model.rules import CameBack, Grouping, Moves, Terms, came_back
+from kestrel.model.rules import CameBack, Grouping, Moves, Terms, came_back, divided
 
 MOST_COUNTED_UNASKED = 100_000  # Files, unless some are shared. The evaluator plans a stuck rule again and again.
 BY_TOTALS = "That is by its totals."
@@ -86,6 +86,7 @@ class Snapshot:
     weighs_held: bool = False  # Not for a rule that is forced on its account.
     held: Held | None = None
     groups: Sequence[Group] | None = None  # Its files, if they have been counted.
+    given: Sequence[Group] = ()  # Likewise, by what its last account paid for, if it changes hands.
     uncountable: bool = False  # That took too long.
     in_doubt: bool = False  # Only the groups tell what is paid for.
 
@@ -157,7 +158,7 @@ def likeliest(holders: Iterable[int], used: Collection[int], back: CameBack, pla
 
 
 def _in_full(snapshot: Snapshot, placer: Placer) -> Plan:
-    made = _beside_held(snapshot, placer, _all_or_nothing)
+    made = _beside_held(snapshot, placer, _taking_over if snapshot.given else _all_or_nothing)
     if snapshot.grouping is Grouping.NONE:
         made.open_to = tuple(id_ for id_ in placer.stores if id_ in placer.taking and snapshot.budget.covering(id_))
     return made
@@ -245,6 +246,18 @@ def _beside_held(snapshot: Snapshot, placer: Placer, planner: Callable[[Snapshot
         raise (refusal if held.counted else _uncounted(refusal, snapshot)) from None
     made.budget.unburden()
     return made
+
+
+def _taking_over(snapshot: Snapshot, placer: Placer) -> Plan:
+    """What is divided is paid for where it lies, and not at the store on its record."""
+    outgrown = divided(snapshot.moves) if snapshot.stays else frozenset()
+    units = [
+        unit if outgrown.isdisjoint(unit.current) else replace(unit, paid=dict.fromkeys(unit.current, unit.bytes))
+        for unit in snapshot.units
+    ]
+    made = _all_or_nothing(replace(snapshot, units=units), placer)
+    alone = snapshot.grouping is Grouping.NONE
+    return plans.with_given(made, snapshot.given, outgrown, snapshot.grid.stores, alone=alone)
 
 
 def _all_or_nothing(snapshot: Snapshot, placer: Placer) -> Plan:

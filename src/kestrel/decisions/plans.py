@@ -3,7 +3,7 @@
 import math
 from bisect import bisect_right
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence, Set
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple
@@ -15,6 +15,7 @@ from kestrel.decisions.reservations import Piece
 from kestrel.model.errors import InsufficientAccountLimit, InsufficientTargetRSEs
 from kestrel.model.files import DidKind
 from kestrel.model.rules import Grouping, Moves
+from kestrel.model.stores import Store
 
 PACKING_EFFORT = 5000  # Units placed, over all tries at one tight fit.
 MOST_TRIES = 500
@@ -190,6 +191,27 @@ def in_place(units: list[Unit], groups: list[Group], budget: Budget, placer: Pla
     return made
 
 
+def with_given(
+    made: Plan, given: Iterable[Group], outgrown: Set[int], stores: Mapping[int, Store], *, alone: bool
+) -> Plan:
+    """Also charges the copies that the rule's last account paid for, and that stay for now. Or raises the refusal."""
+
+    def kept_at(group: Group) -> set[int]:
+        homes = [] if alone else [made.stores or made.placements.get(key, ()) for key in group.keys]
+        whole = [home for home in homes if outgrown.isdisjoint(home)]
+        if homes and not whole:
+            return set(group.held or homes[0])
+        return set(group.held).difference(group.unmet).union(*whole)
+
+    more = _by_store((group, kept_at(group)) for group in given) - made.cost
+    if refusal := made.budget.refusal_of([(stores[id_], size) for id_, size in more.items()]):
+        raise refusal
+    for store, size in more.items():
+        made.budget.charge(store, size)
+    made.cost.update(more)
+    return made
+
+
 def _packed(units: list[Unit], groups: list[Group], budget: Budget, placer: Placer) -> Plan:
     """Largest first. A file that two datasets share is paid for once at each store."""
     members, made = _members(groups), Plan(budget.copy())
@@ -253,7 +275,9 @@ def merged(units: list[Unit]) -> Unit:
     return Unit(first, files, size, present, current, paid, None, awaited, *kept_off)
 
 
-def pieces_of(made: Plan, units: Iterable[Unit], groups: Collection[Group], *, alone: bool) -> dict[int, Piece]:
+def pieces_of(
+    made: Plan, units: Iterable[Unit], groups: Collection[Group], given: Collection[Group], *, alone: bool
+) -> dict[int, Piece]:
     """Where the bytes lie that the plan must pay for. With `alone`, its placements are runs of files."""
     found: dict[int, Piece] = {}
     runs = sorted(made.placements) if alone else []
@@ -271,6 +295,9 @@ def pieces_of(made: Plan, units: Iterable[Unit], groups: Collection[Group], *, a
             piece = found.setdefault(cell, Piece(counted, Counter(), Counter()))
             piece.placed.update(dict.fromkeys(made.cost if alone else stores(unit.id), size))
             piece.unpaid.update({store: size for store in stores(unit.id) if unit.cost(store) and not groups})
+    for cell, piece in found.items():
+        here = ((group, group.held) for group in given if group.piece and group.piece[0] == cell)
+        piece.unpaid.update(_by_store(here) - piece.unpaid)
     return found
 
 

@@ -56,6 +56,7 @@ class Grid:
         self.former = {store.id: store for store in former}  # Removed. Rules may still name them.
         self.index = StoreIndex(self.stores.values(), self.former.values())
         ever = self.former | self.stores
+        self._ever_tapes = frozenset(id_ for id_, store in ever.items() if store.tape)
         self.named_by = (StoreIndex(ever.values()) if self.former else self.index).matching
         self.closed = frozenset(id_ for id_, store in ever.items() if store.draining or id_ in self.former)
         self.drained_since = drained_since  # By store. Naming other heirs begins no new drain.
@@ -95,7 +96,7 @@ class Grid:
         """The stores that a clause names. If too few of them stay, or `anyway`, also the heirs of the others.
 
         Heirs' heirs follow while there are still too few, and so do those of the heirs that it has `used`.
-        None is one that it excludes.
+        None is one that it excludes, and each has the medium of the store for which it stands.
         Heirs that were named before it was `worded_at` are nothing to it: its owner could not count on their store.
         """
         if not self.heirs:
@@ -129,11 +130,19 @@ class Grid:
 
         found = self.named_by(clause.expression)
         while anyway or too_few(found):
-            heirs = (self.named_by(str(self.heirs[id_].heirs)) for id_ in leaving & (found | used))
+            heirs = (self._heirs_of(self.heirs[id_]) for id_ in leaving & (found | used))
             if (more := found.union(*heirs) - self.index.excluded(clause.expression)) == found:
                 break
             found, anyway = more, False
         return found if as_of else found & self.index.everything
+
+    def _heirs_of(self, store: Store) -> frozenset[int]:
+        return self.of_media(self.named_by(str(store.heirs)), like=[store.id])
+
+    def of_media(self, stores: Iterable[int], like: Iterable[int]) -> frozenset[int]:
+        """The tapes among the stores if one of the others is a tape, and likewise the disks. Removed ones count."""
+        media = {id_ in self._ever_tapes for id_ in like}
+        return frozenset(id_ for id_ in stores if (id_ in self._ever_tapes) in media)
 
     def store_named(self, name: str, *, hint: bool = True) -> Store:
         """A hint takes milliseconds, so ask for none in a long list of names."""

@@ -149,6 +149,8 @@ class Reason(StrEnum):
     FULL = "full"  # Its store is full or keeps failing. That one gets new copies only if nothing else fits.
     DIVIDED = "divided"  # What it chose this store for fits none whole. Each such file may go to another.
     REBALANCE = "rebalance"  # An operator wants room at its store.
+    DRIFT = "drift"  # Its store has changed, and is outside its terms now.
+    LAPSE = "lapse"  # Some of its clauses have ended, and their copies are to go.
     UNDO = "undo"  # An erasure had ended the rule, and it goes back to where it was.
     REVIEW = "review"  # It is too wide to be placed again at once. The evaluator judges each dataset as it meets it.
 
@@ -170,6 +172,7 @@ class Move(Struct, frozen=True, omit_defaults=True):
     back: CameBack | None = None
     until: datetime | None = None  # When a drain's was found done.
     sheds: tuple[float, float] | None = None  # Which finished copies leave a full store too. See `leaving.not_shed`.
+    lapsed: tuple[Clause, ...] = ()
 
 
 Moves = tuple[Move, ...]
@@ -184,8 +187,12 @@ def avoided(moves: Moves) -> tuple[int, ...]:
     return tuple(move.source for move in moves if move.reason is Reason.FULL and move.source)
 
 
+def sources(moves: Moves, *reasons: Reason) -> frozenset[int]:
+    return frozenset([move.source for move in moves if move.reason in reasons and move.source])
+
+
 def divided(moves: Moves) -> frozenset[int]:
-    return frozenset([move.source for move in moves if move.reason is Reason.DIVIDED and move.source])
+    return sources(moves, Reason.DIVIDED)
 
 
 def came_back(moves: Moves) -> CameBack | None:

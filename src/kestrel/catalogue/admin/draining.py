@@ -229,7 +229,7 @@ async def _carry_away(tx: Tx, drain: Drain, last_copies: list[File]) -> None:
     if room <= 0 or not (store := tx.grid.stores.get(drain.store)):
         return
     account = await accounts.named(tx, ACCOUNT)
-    where = draining.outside_caches(drain.destination, tx.grid)
+    where = draining.for_last_copies(store, drain.destination, tx.grid)
     terms = Terms((Clause(1, where),), activity="Drain", priority=2, comment=f"Draining {store.name}")
     outcomes = await rules.add(tx, [RuleRequest(file.did, account.id, terms) for file in last_copies[:room]])
     await tx.execute(SQL.add_moves, [one.uuid for one in outcomes if not isinstance(one, KestrelError)], drain.store)

@@ -1,4 +1,4 @@
-"""The check, under the files' holds, that no drain merges two copies into one. `decisions.company` has its terms.
+"""The check, under the files' holds, that no move merges two copies into one. `decisions.company` has its terms.
 
 A lock that would do so stays unplaced, so the old copy stays. The store is noted for the rule and the dataset, and the
 rule is placed again. A note is only a preference: the check is made anew with every lock, and needs none.
@@ -17,16 +17,21 @@ from kestrel.decisions import company, moving
 from kestrel.decisions.company import Company, Hindrance, Ids, Party, Seat
 from kestrel.model.files import File, Lock
 from kestrel.model.grid import Grid
-from kestrel.model.rules import Moves, Reason, Rule
+from kestrel.model.rules import Moves, Reason, Rule, sources
+
+LEAVING = Reason.REBALANCE, Reason.FULL, Reason.DRIFT  # From a store that stays open.
 
 
 def some_move(grid: Grid, rules: Collection[Rule], files: Iterable[File]) -> bool:
-    """Whether any of these rules may have to keep away from others. Without a drain it costs next to nothing."""
-    if any(rule.moves and (rule.came_back or rule.is_displaced) for rule in rules):
+    """Whether any of these rules may have to keep away from others. Without a move it costs next to nothing."""
+    moved = [rule for rule in rules if rule.moves]
+    if any(rule.came_back or rule.is_displaced for rule in moved):
         return True
-    if not grid.closed:
+    leaving = {(rule.id, store) for rule in moved for store in sources(rule.moves, *LEAVING)}
+    if not (grid.closed or leaving):
         return False
-    if any(lock.store in grid.closed for locks in {file.locks for file in files} for lock in locks):
+    locks = (lock for locks in {file.locks for file in files} for lock in locks)
+    if any(lock.store in grid.closed or (lock.rule, lock.store) in leaving for lock in locks):
         return True
     wishes = {(rule.terms.clauses, rule.terms.weight) for rule in rules} if grid.heirs else ()
     return any(
@@ -46,6 +51,7 @@ class Apartness:
         self._ids = {rule.uuid: id_ for id_, rule in rules.items()}
         self._parties: dict[int, Party] = {}
         self._noted: set[tuple[int, int, int]] = set()
+        self._freed: set[tuple[int, int]] = set()  # Rules, each with a store whose notes may be true no longer.
         self._due: set[int] = set()
         self._left: dict[int, set[int]] = defaultdict(set)  # Stores, by rule.
         self._used: dict[int, set[int]] = defaultdict(set)
@@ -55,7 +61,7 @@ class Apartness:
     async def read(
         cls, tx: Tx, asked: Mapping[int, Rule], files: Collection[File], former: FormerLocks, *, moving: bool
     ) -> "Apartness | None":
-        """None if no rule on these files has anything to do with a drain. `moving` is as `some_move` gives it."""
+        """None if no rule on these files has anything to do with a move. `moving` is as `some_move` gives it."""
         if not (moving or tx.grid.heirs):
             return None
         locking = {lock.rule for locks in {file.locks for file in files} for lock in locks} - asked.keys()
@@ -101,7 +107,7 @@ class Apartness:
         seat, party = others.seats.get(rule.id), self.party(rule)
         current, had = (seat.stores, seat.had) if seat else ((), ())
         clashed = {store for key in keys for store in self.clashes[rule.id][key]}
-        left = company.origin(self._grid, party, had, clashed, short=short)
+        left = company.origin(self._grid, party, had, clashed, others.made, short=short)
         found = others.hindrance(rule.id, party, {*current, *had}, left)
         if evicted := found.barred.intersection(had) - left:
             return others.hindrance(rule.id, party, {*current, *had}, left | evicted)
@@ -137,14 +143,16 @@ class Apartness:
 
     def conclude(self, others: Company, before: frozenset[Lock], after: frozenset[Lock]) -> None:
         """Wakes the rules that a store has come free for, and those that must give way to a newcomer at an heir."""
-        gone = (lock for lock in before - after if lock.store > 0 and not lock.leaving)
+        gone = [lock for lock in before - after if lock.store > 0 and not lock.leaving]
+        free = {lock.store for lock in gone}.difference(lock.store for lock in after if not lock.leaving)
         freeing = {lock.rule for lock in gone if lock.store not in self._grid.closed}
         waiting = {lock.rule for lock in before & after if lock.store < 0} - freeing if freeing else set()
         for id_, seat in others.seats.items():
-            if not (seat.party and self.rules[id_].has_move(Reason.DRAIN)):
+            if not (seat.party and any(map(self.rules[id_].has_move, (Reason.DRAIN, Reason.REBALANCE)))):
                 continue
             if id_ in waiting:
                 self._due.add(id_)
+                self._freed.update((id_, store) for store in free)
             at_heirs = seat.stores & seat.party.words.inherited
             if at_heirs and others.hindrance(id_, seat.party, seat.stores, Ids()).barred & at_heirs:
                 self._due.add(id_)
@@ -158,6 +166,7 @@ class Apartness:
         for home, ids in (await parts.by_home(tx, changed.union(row[0] for row in self._noted), int)).items():
             anew = partial(self._moves, now=now if home is tx else await home.now())
             await moves.change(home, changed.intersection(ids), anew)
+            await moves.forget_clashes_at(home, (row for row in self._freed if parts.is_home(home, row[0])))
             await moves.note_clashes(home, (row for row in self._noted if parts.is_home(home, row[0])))
 
     def _moves(self, rule: Rule, now: datetime) -> Moves:

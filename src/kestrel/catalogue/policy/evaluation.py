@@ -155,7 +155,8 @@ class _Coverage:
             used = relocking.used_by_others(rule, lot[0])
             unit = replace(unit, awaited=likeliest(present, used, back, placer, self._grid))
         if not regained and (kept := placer.keeps(unit)):
-            self._purse.free_up(rule, set(reserved_at if home else kept) - held, size)  # If the rule has changed hands.
+            # It holds nothing if the rule has changed hands.
+            self._purse.free_up(rule, set(reserved_at if home and held else kept) - held, size)
             return kept
         self._purse.free_up(rule, set(reserved_at) - held, size)
         if regained:

@@ -132,3 +132,8 @@ async def note_clashes(tx: Tx, rows: Iterable[tuple[int, int, int]]) -> None:
 async def forget_clashes(tx: Tx, rules: Collection[int]) -> None:
     if rules:
         await tx.execute(SQL.forget_clashes, list(rules))
+
+
+async def forget_clashes_at(tx: Tx, rows: Iterable[tuple[int, int]]) -> None:
+    """Each is a taken rule and a store."""
+    await tx.for_all(SQL.forget_clashes_at, sorted(rows))

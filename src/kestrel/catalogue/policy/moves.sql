@@ -38,3 +38,6 @@ INSERT INTO clashes (rule, dataset, store) SELECT * FROM unnest($1::bigint[], $2
 
 -- name: forget_clashes
 DELETE FROM clashes WHERE rule = ANY($1::bigint[]);
+
+-- name: forget_clashes_at
+DELETE FROM clashes WHERE rule = ANY($1::bigint[]) AND (rule, store) IN (SELECT * FROM unnest($1, $2::int[]));

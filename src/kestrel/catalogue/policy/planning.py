@@ -204,7 +204,7 @@ def _planned(snapshot: Snapshot) -> Plan:
     made = planner.plan(snapshot)
     if snapshot.units and snapshot.units[0].pieces:
         alone = snapshot.grouping is Grouping.NONE
-        made.pieces = plans.pieces_of(made, snapshot.units, snapshot.groups or (), alone=alone)
+        made.pieces = plans.pieces_of(made, snapshot.units, snapshot.groups or (), snapshot.given, alone=alone)
     return made
 
 

@@ -141,16 +141,24 @@ async def end_clauses(tx: Tx, share: Share = WHOLE) -> bool:
     if not (due := await share.take(tx, SQL.take_with_clause_due, tx.grid.cell)):
         return False
     rule = rules.from_row(row := due[0])
-    pairs = zip(rule.terms.clauses, row["clause_ends"], strict=True)
+    pairs = list(zip(rule.terms.clauses, row["clause_ends"], strict=True))
     left = [(clause, end) for clause, end in pairs if not end or end > row["now"]]
     terms = await rules.unlike_others(tx, rule, changed(rule.terms, clauses=tuple(clause for clause, _ in left)))
     await _set_terms(tx, rule, new := changed(rule, terms=terms), None)
     await tx.execute(SQL.keep_clause_ends, rule.id, [end for _, end in left])
-    await _place_again(tx, rule, new, Task.FOLLOW)
+    lapse = Move(Reason.LAPSE, lapsed=tuple(pair[0] for pair in pairs if pair not in left))
+    await _place_again(tx, rule, changed(new, moves=(*new.moves, lapse)), Task.FOLLOW)
     return True
 
 
-async def replace(tx: Tx, id_: int, avoid: Collection[int] = (), counter: planning.Counter = planning.count) -> bool:
+async def replace(
+    tx: Tx,
+    id_: int,
+    avoid: Collection[int] = (),
+    counter: planning.Counter = planning.count,
+    *,
+    after_change_to: int = 0,
+) -> bool:
     """Places the rule again under its own terms, as far as it can be. Returns whether any stores may change.
 
     What has left the expression moves, and so does what is not yet complete at a store in `avoid`, if there is
@@ -164,12 +172,18 @@ async def replace(tx: Tx, id_: int, avoid: Collection[int] = (), counter: planni
             rule = changed(rule, shortfall=await part.value(SQL.shortfall, id_))
     keeps_avoiding = not avoid and rule.due
     record = rule.moves if keeps_avoiding else moving.avoiding(rule.moves, avoid, clock.now())
+    if after_change_to in tx.grid.stores.keys() - tx.grid.closed and not _allows(tx, rule, after_change_to):
+        record = moving.begun(record, Reason.DRIFT, after_change_to, await tx.now())
     new = changed(rule, moves=moving.resumed(record, rule.terms, tx.grid))
     if set(avoid).intersection(rule.avoid) and (shares := await crowding.to_shed(tx, new)) is not None:
         new = changed(new, moves=moving.shedding(new.moves, shares))
     if avoid and (outgrown := await crowding.to_divide(tx, new)):
         new = await _divide(tx, new, outgrown)
     return await _place_again(tx, rule, new, Task.FOLLOW, counter=counter) is not None
+
+
+def _allows(tx: Tx, rule: Rule, store: int) -> bool:
+    return store in planning.placer_for(rule, tx.grid).stores
 
 
 async def _divide(tx: Tx, rule: Rule, outgrown: set[int]) -> Rule:
@@ -262,6 +276,8 @@ async def _place_again(
         snapshot = await _with_what_is_paid(tx, snapshot, subject, old, reserved.sizes, counter)
     elif stays and grouping is Grouping.NONE and any(budget.room(id_) < math.inf for id_ in snapshot.placer().stores):
         snapshot = changed(snapshot, groups=await planning.count(tx, subject, any_account=True))
+    if new.account != old.account:
+        snapshot = await _with_what_is_given(tx, snapshot, subject, old)
     if following and snapshot.files > planner.MOST_COUNTED_UNASKED:
         snapshot = changed(
             snapshot, locks=sum([await one.value(SQL.locks_of, old.id) for one in await parts.of(tx, old.did)])
@@ -354,6 +370,15 @@ async def _with_what_is_paid(
     # Each chosen store is paid for by locks, or by what is still reserved there.
     units = [changed(unit, paid=dict.fromkeys(unit.current, unit.bytes)) for unit in snapshot.units]
     return changed(snapshot, units=units, reserved=reserved)
+
+
+async def _with_what_is_given(tx: Tx, snapshot: Snapshot, subject: planning.Subject, old: Rule) -> Snapshot:
+    """A rule that changes hands may keep copies at other stores than those on its record."""
+    if all(snapshot.budget.room(id_) == math.inf for id_ in tx.grid.stores):
+        return snapshot
+    if snapshot.stays and not divided(old.moves) and (await progress.of(tx, [old.id]))[old.id].state is RuleState.OK:
+        return snapshot
+    return changed(snapshot, given=await planning.count(tx, subject._replace(rule=old)) or ())
 
 
 async def _is_in_doubt(tx: Tx, snapshot: Snapshot, old: Rule) -> bool:

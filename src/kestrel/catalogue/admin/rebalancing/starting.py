@@ -19,7 +19,7 @@ from kestrel.decisions.plans import Plan
 from kestrel.decisions.rebalancing import Choice
 from kestrel.model.errors import InsufficientAccountLimit, UnsupportedOperation
 from kestrel.model.events import Event
-from kestrel.model.rules import Rule
+from kestrel.model.rules import Reason, Rule
 
 AT_ONCE = 20  # Bundles.
 NOTE = """
@@ -83,7 +83,7 @@ async def _move(tx: Tx, source: int, own: Sequence[tuple[Choice, int]]) -> None:
         await placements.drop(tx, rule, new)
         await placements.put(tx, ((rule.id, *placed) for placed in new.items()))
     await _reserve(tx, rule, {choice.did: store for choice, store in own}, earlier)
-    record = moves.as_text(moving.rebalanced(rule.moves, source, await tx.now()))
+    record = moves.as_text(moving.begun(rule.moves, Reason.REBALANCE, source, await tx.now()))
     await tx.execute(revision.SQL.set_stores, rule.id, rule.stores and new[rule.did], record, rule.shortfall)
     for home, dids in (await parts.by_home(tx, new, int)).items():  # Their parts follow.
         await pending.add_walks(home, [pending.Walk(did, rule.id) for did in dids])
@@ -108,6 +108,6 @@ async def _reserve(tx: Tx, rule: Rule, stores: dict[int, int], earlier: quotas.C
         raise refusal
     if any(unit.pieces for unit in units):
         units = [replace(one, pieces=one.pieces or [(tx.grid.cell, one.counted, one.bytes)]) for one in units]
-        plan.pieces = plans.pieces_of(plan, units, (), alone=False)
+        plan.pieces = plans.pieces_of(plan, units, (), (), alone=False)
     await quotas.reserve(tx, rule.id, rule.account, plan, alone=False, earlier=earlier)
     await quotas.confirm(tx, {rule.account: plan.budget}, [(rule.account, id_) for id_ in set(stores.values())])

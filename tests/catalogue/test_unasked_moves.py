@@ -1,0 +1,217 @@
+"""A move that the owner did not ask for keeps each file's number of copies, their medium, and one payer for each."""
+
+from dataclasses import replace
+from functools import partial
+
+import pytest
+
+from kestrel.catalogue.admin.rebalancing import choosing, starting
+from kestrel.catalogue.names.dids import Author
+from kestrel.catalogue.policy import revision, rules
+from kestrel.model.errors import InsufficientAccountLimit
+from kestrel.model.rules import Grouping, RuleRequest, Terms
+from kestrel.model.sentences import parse_sentence
+from kestrel.standin.spec import TapeSpec
+from tests.catalogue.test_later_data_stays_apart import drain
+from tests.catalogue.test_undo_model import World
+from tests.support.old_data import migrate_again
+from tests.support.rig import did, only, running_rig
+from tests.support.rule_steps import change_store, expire, new_account, revising, settle, sql
+from tests.support.tapes import DATA
+
+GROUPINGS = pytest.mark.parametrize("grouping", list(Grouping))
+
+
+@pytest.fixture
+async def world(database_url, tmp_path):
+    """Its files are in the dataset `other` too, whose rules no planner of those on `set` can see."""
+    stores = {name: {} for name in "ABCDE"} | {name: {"tape": TapeSpec()} for name in "TU"}
+    async with running_rig(database_url, tmp_path, stores) as rig:
+        await rig.set("upload.keep", "0s")
+        world = await World(rig).fill(6)
+        await rig.create("other")
+        await rig.attach("other", *(f"set.{n}" for n in range(6)))
+        yield world
+        assert await rig.breaches() == []
+
+
+async def keep(world, top, where, at, **options):
+    """A rule that has its copy at that one of its stores."""
+    rule = await world.rig.add_rule(top, at, **options)
+    await world.copy()
+    await world.rig.db.run(revising(rule, where))
+    await rest(world)
+    return rule
+
+
+async def rest(world):
+    """Returns the sets of stores that the files are at, as words."""
+    await world.retry_stuck()
+    await world.copy()
+    await world.reap()
+    await world.forget_discarded()
+    return {"".join(sorted(stores)) for stores in await world.copies()}
+
+
+async def give_up_on(world, rule, store):
+    [(id_,)] = await sql(world.rig, "SELECT id FROM rules WHERE uuid = $1", rule)
+    await world.rig.db.run(partial(revision.replace, id_=id_, avoid=[world.rig.store(store).id]))
+
+
+@GROUPINGS
+@pytest.mark.parametrize("rival", ["set", "other"])
+async def test_a_drained_rule_takes_an_heir_rather_than_another_rules_copy(world, grouping, rival):
+    rule = await keep(world, "box.set", "B|C", at="C", grouping=grouping)
+    await keep(world, rival, "B", at="B")
+    await drain(world, "C", to="D")
+    assert await rest(world) == {"BD"} and (await world.rig.progress(rule)).state == "OK"
+
+
+@GROUPINGS
+@pytest.mark.parametrize("rival", ["set", "other"])
+async def test_with_no_heir_it_keeps_its_old_copy_until_the_other_rule_ends(world, grouping, rival):
+    rule = await keep(world, "box.set", "B|C", at="C", grouping=grouping)
+    other = await keep(world, rival, "B", at="B")
+    await drain(world, "C", to="D", move_rules=False)
+    assert await rest(world) == {"BC"} and "one fewer" in (await world.rig.progress(rule)).error
+    await world.rig.remove_rule(other)
+    await world.copy()
+    assert (await world.rig.progress(rule)).state == "OK" and await rest(world) == {"B"}
+
+
+@pytest.mark.parametrize("freed", "BC")
+async def test_a_stuck_rule_goes_to_whichever_heir_comes_free(world, freed):
+    rule = await keep(world, "set", "D", at="D")
+    others = {store: await keep(world, "other", store, at=store) for store in "BC"}
+    await drain(world, "D", to="B|C")
+    assert await rest(world) == {"BCD"}
+    await world.rig.remove_rule(others[freed])
+    await world.copy()
+    assert (await world.rig.progress(rule)).state == "OK" and await rest(world) == {"BC"}
+
+
+@pytest.mark.parametrize("rival", ["set", "other"])
+@pytest.mark.parametrize(("source", "theirs"), ["BC", "CB"])
+async def test_a_rebalance_whose_new_store_fails_goes_back(world, rival, source, theirs):
+    rule = await keep(world, "set", "B|C|D", at=source)
+    await keep(world, rival, theirs, at=theirs)
+    db, store = world.rig.db, world.rig.store(source)
+    assert await starting.start(lambda work, _: db.run(work), store.id, await choosing.choose(db, store, 1, "D"))
+    await world.copy(lambda file, _: file.name == "set.0")
+    await world.reap()
+    await give_up_on(world, rule, "D")
+    await settle(world.rig)
+    await world.forget_discarded()
+    assert await rest(world) == {"BC"} and (await world.rig.progress(rule)).state == "OK"
+
+
+@GROUPINGS
+async def test_a_rule_whose_store_stops_matching_prefers_a_copy_of_its_own(world, grouping):
+    for name in "BCD":
+        await change_store(world.rig, name, attributes={"tier": "1"})
+    await keep(world, "box.set", "tier=1", at="B", grouping=grouping)
+    await keep(world, "other", "C", at="C")
+    await change_store(world.rig, "B", attributes={"tier": "2"})
+    assert await rest(world) == {"CD"}
+
+
+async def test_a_rule_that_outgrows_its_store_prefers_a_copy_of_its_own(world):
+    rule = await keep(world, "set", "B|C|D", at="B")
+    await keep(world, "set", "C", at="C")
+    world.ids.append((await world.rig.upload("late", "C", DATA, "set")).id)
+    await settle(world.rig)
+    await give_up_on(world, rule, "B")
+    assert await rest(world) == {"CD"}
+
+
+@pytest.mark.parametrize(("where", "to", "after"), [("T", "B|C|D|U", "U"), ("T", "B", "T"), ("B", "T|U|C", "C")])
+async def test_an_heir_has_the_medium_of_the_store_for_which_it_stands(world, where, to, after):
+    rule = await keep(world, "set", where, at=where, grouping=Grouping.NONE)
+    await drain(world, where, to=to)
+    assert await rest(world) == {after}
+    assert (await world.rig.progress(rule)).state == ("STUCK" if after == where else "OK")
+
+
+async def test_the_upgrade_brings_a_rule_back_to_tape(world):
+    rig = world.rig
+    rule = await keep(world, "set", "T", at="T")
+    await change_store(rig, "B", tape=True)
+    await change_store(rig, "U", can_write=False)
+    await drain(world, "T", to="B|U")
+    await change_store(rig, "U", can_write=True)
+    await sql(rig, "UPDATE stores SET tape = false WHERE name = 'B'")
+    await sql(rig, "DELETE FROM drifts")
+    assert await rest(world) == {"B"} and (await rig.progress(rule)).state == "OK"  # As version 0.4 could leave it.
+    await migrate_again(rig, "heirs_of_another_medium")
+    assert await rest(world) == {"U"} and (await rig.progress(rule)).state == "OK"
+
+
+async def test_a_last_copy_that_no_rule_wants_keeps_to_its_medium(world):
+    await world.rig.remove_rule(await keep(world, "set", "T", at="T"))
+    await drain(world, "T", to="B|C|D|U")
+    assert await rest(world) == {"U"}
+
+
+@GROUPINGS
+async def test_among_its_own_stores_a_drained_rule_keeps_to_its_medium(world, grouping):
+    await keep(world, "box.set", "*", at="T", grouping=grouping)
+    await drain(world, "T", to="U", move_rules=False)
+    assert await rest(world) == {"U"}
+
+
+@GROUPINGS
+@pytest.mark.parametrize(("brief", "lasting"), ["BT", "TB"])
+async def test_the_copy_that_goes_is_that_of_the_clause_that_ended(world, grouping, brief, lasting):
+    rig = world.rig
+    sentence = parse_sentence(f"one at {brief} for 7 days plus one at B or T forever", rig.db.grid.index)
+    request = RuleRequest(did("box.set"), 1, Terms(sentence.clauses, grouping=grouping))
+    only(await rig.db.run(lambda tx: rules.add(tx, [replace(request, clause_lifetimes=sentence.clause_lifetimes)])))
+    assert await rest(world) == {"BT"}
+    await sql(rig, "UPDATE rules SET clause_ends[1] = catalogue_now()")
+    await expire(rig)
+    assert await rest(world) == {lasting}
+    assert await sql(rig, "SELECT moves FROM rules") == [(None,)]
+
+
+def giving(uuid, account):
+    async def work(tx):
+        return await revision.revise(tx, await rules.take(tx, uuid, Author(1, admin=True)), account=account)
+
+    return work
+
+
+async def payers(world):
+    return {lock.account for file in await world.look() for lock in file.locks}
+
+
+@GROUPINGS
+async def test_whoever_gets_a_moving_rule_pays_for_its_old_copies_too(world, grouping):
+    rig, size = world.rig, 6 * len(DATA)
+    rule = await keep(world, "box.set", "B", at="B", grouping=grouping)
+    await rig.db.run(revising(rule, "C"))
+    await settle(rig)
+    with pytest.raises(InsufficientAccountLimit, match="at B"):
+        await rig.db.run(giving(rule, await new_account(rig, "poor", {"B": size - 1, "C": size})))
+    await rig.db.run(giving(rule, heir := await new_account(rig, "heir", {"B": size, "C": size})))
+    await settle(rig)
+    assert await payers(world) == {heir} and await world.copies() == [{"B"}] * 6
+    assert await rest(world) == {"C"}
+
+
+async def test_whoever_gets_a_divided_rule_needs_quota_where_its_copies_lie(world):
+    rig, size = world.rig, 4 * len(DATA)
+    for name in "BC":
+        await change_store(rig, name, capacity=size)
+    rule = await rig.add_rule("box.set", "B|C")
+    await world.copy(lambda file, _: file.name < "set.4")
+    [home] = (await world.copies())[0] - {"A"}
+    [other] = {*"BC"} - {home}
+    await give_up_on(world, rule, home)
+    assert await rest(world) == {"B", "C"}
+    before = await world.copies()
+    with pytest.raises(InsufficientAccountLimit, match=f"at {other}"):
+        await rig.db.run(giving(rule, await new_account(rig, "poor", {home: None, other: 0})))
+    await rig.db.run(giving(rule, heir := await new_account(rig, "heir", {home: size, other: size // 2})))
+    await settle(rig)
+    assert await payers(world) == {heir} and (await rig.progress(rule)).state == "OK"
+    assert await world.copies() == before
