@@ -90,6 +90,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Late tries](late-tries.md)
 - [Taking access away](taking-access-away.md)
 - [An upload is saved in seconds, on one record](upload-attempts.md)
+- [Only a sync or a settled reading saves a file](saved-uploads.md)
 - [Uploads from a client that does not say where it wrote](stock-client-uploads.md)
 - [One gate, and fair turns](one-gate.md)
 - [The API's HTTP server: ours, or granian](api-server.md)

@@ -56,6 +56,8 @@ def layout(shape):
         "standin.synthetic": "true",
         "standin.stores_per_process": math.ceil(counts.count(1) / (standins + 1)) or 1,
     }
+    if shape.settling:
+        settings["upload.trust_two_sites"] = "true"
     if shape.large:
         settings["verify.read_directly"] = "1B"
     return {key: value for key, value in settings.items() if value != 1 or key.startswith("standin")}, grid

@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+import re
 import zlib
 from functools import partial
 
@@ -9,6 +10,7 @@ import pytest
 import requests
 
 from kestrel.launcher.certificates import Authority
+from kestrel.model.errors import FileConsistencyMismatch
 from tests.support.cluster import wait_until
 from tests.support.rucio import Rucio, RucioError
 from tests.support.seaweed import KEYS, Seaweed
@@ -41,6 +43,7 @@ def server(cluster, tmp_path_factory):
 def add(cluster, bucket):
     store = bucket.store
     cluster.cli("store", "add", store.name, "--kind", "s3", "--url", store.url, "--keys", bucket.server.keys_file)
+    cluster.cli("store", "set", store.name, "--settling", "0s")
     return bucket
 
 
@@ -96,6 +99,13 @@ def test_it_passes_the_store_test(cluster, bucket):
     cluster.cli("store", "test", "S3", "--with", "BACK")
 
 
+def test_by_default_an_upload_is_confirmed_only_with_a_copy_that_is_synced(cluster, server, tmp_path):
+    cluster.cli("store", "add", "NEW", "--kind", "s3", "--url", server.bucket().store.url, "--keys", server.keys_file)
+    upload(cluster, tmp_path, "young", "NEW", [1000])
+    listed = "SELECT FROM replicas r JOIN dids d ON d.id = r.file WHERE name = 'young-0' AND r.state = 'available'"
+    assert len(cluster.sql(listed)) == 2
+
+
 def test_files_are_uploaded_read_copied_every_way_and_deleted(cluster, server, bucket, tmp_path):
     second = add(cluster, server.bucket("SECOND", folder=""))
     files = upload(cluster, tmp_path, "up", "S3")
@@ -135,6 +145,18 @@ def test_an_upload_that_is_not_as_stated_is_never_listed(cluster, server, bucket
     assert server.http.put(ticket["url"], data[::-1] if "bytes" in wrong else data).ok
     assert outcome_of(cluster, ticket) == "failed"
     wait_until(lambda: not bucket.glob(f"demo/*/wrong-{wrong}.*"), LONG, every=0.2)
+
+
+def test_an_object_is_not_registered_on_the_word_of_its_label(cluster, bucket):
+    path, adler32 = "site/damaged", f"{zlib.adler32(b'physics'):08x}"
+    begun = bucket.call("POST", path, {"uploads": ""}, headers={"x-amz-meta-kestrel": f"7-{adler32}-"})
+    write = {"uploadId": re.findall("<UploadId>(.*)</UploadId>", begun.text)[0]}
+    etag = bucket.call("PUT", path, write | {"partNumber": "1"}, b"PHYSICS").headers["ETag"]
+    part = f"<Part><PartNumber>1</PartNumber><ETag>{etag}</ETag></Part>"
+    assert bucket.call("POST", path, write, f"<CompleteMultipartUpload>{part}</CompleteMultipartUpload>").ok
+    file = {"scope": "demo", "name": "damaged", "bytes": 7, "adler32": adler32, "pfn": bucket.store.url + path}
+    with pytest.raises(FileConsistencyMismatch):
+        cluster.client.post("/replicas", {"rse": "S3", "files": [file]})
 
 
 def test_an_upload_that_is_never_claimed_is_listed(cluster, server, bucket):

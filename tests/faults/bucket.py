@@ -43,7 +43,7 @@ def serving(prefix, root, host, port, folder):
 
 def grid_entry(host, port):
     keys = f'{{ id = "{seaweed.KEYS.id}", secret = "{seaweed.KEYS.secret}" }}'
-    return f'\n[stores.{BUCKET}]\nkind = "s3"\nurl = "https://{host}:{port}/data/"\nkeys = {keys}\n'
+    return f'\n[stores.{BUCKET}]\nkind = "s3"\nsettling = "0s"\nurl = "https://{host}:{port}/data/"\nkeys = {keys}\n'
 
 
 class Gate:

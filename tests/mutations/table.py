@@ -300,7 +300,7 @@ MUTATIONS = {
     ),
     "witness-read-since-queued": Mutation(
         "decisions/sparing.py",
-        "if was_good(file, doomed):",
+        "if good:",
         "if False:",
         "audit/test_lone_witness.py::test_one_copy_within_the_store_proves_it_and_goes_with_the_spare_one",
     ),
@@ -358,7 +358,7 @@ MUTATIONS = {
     ),
     "listing-on-tape-is-no-reading": Mutation(
         "decisions/sparing.py",
-        "witness.read_at == witness.verified_at",
+        "not was_read(witness, store)",
         "False",
         "transfers/test_witnesses.py::test_listing_a_tape_copy_is_no_reading_of_it",
     ),
@@ -430,8 +430,8 @@ MUTATIONS = {
     ),
     "witness-is-read-after-settling": Mutation(
         "decisions/sparing.py",
-        "LATELY, settled)",
-        "LATELY)",
+        "not was_read(witness, store)",
+        "False",
         "transfers/test_second_sites.py::test_a_reading_from_before_a_witness_had_settled_lets_no_guard_copy_go",
     ),
     "verified-path-is-the-final-one": Mutation(
@@ -517,9 +517,10 @@ MUTATIONS = {
         "digest != _digest(file)",
         "transfers/test_upload_troubles.py::test_an_attempt_is_not_confirmed_by_another_file_with_its_id",
     ),
-    "rescued-copy-settles": skipping(
+    "rescued-copy-settles": Mutation(
         "catalogue/lifecycle/replicas.py",
-        "verdict is Verdict.READ and replica.state is ReplicaState.LEFTOVER",
+        "transitions.had_settled(replica, store, observation.began)",
+        "True",
         "transfers/test_upload_troubles.py::test_a_rescued_copy_settles_before_it_is_listed",
     ),
     "pending-upload-stops-write-off": skipping(
@@ -1432,8 +1433,8 @@ MUTATIONS = {
     ),
     "reading-of-minutes": Mutation(
         "decisions/sparing.py",
-        "queued_at, file.seen_at - LATELY,",
-        "queued_at,",
+        "queued_at, file.seen_at - LATELY)",
+        "queued_at)",
         "audit/test_lone_witness.py::test_a_good_copy_does_not_go_on_a_reading_of_an_hour_ago",
     ),
     "access-after-turn": Mutation(

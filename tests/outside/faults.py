@@ -37,7 +37,7 @@ class Faults:
         self._record.add("fault", began, kind=kind, role="store", name=store)
 
     def cut_the_power(self):
-        """Always at one site, since two may not lose it within a settling time."""
+        """At the one store that settles."""
         self._wait(8, 20)
         directory, began = self._cluster.directory, time.time()
         with self._cluster.held("A"):

@@ -1,4 +1,4 @@
-"""With default settings and a second site in reach, both clients upload a file in seconds, whatever is killed."""
+"""With default settings and a store that syncs in reach, both clients upload a file in seconds, whatever is killed."""
 
 import os
 import secrets
@@ -17,7 +17,7 @@ from tests.support.rucio import Rucio
 from tests.support.stopwatch import Stopwatch
 from tests.support.xrootd import running_xrootd, running_xrootd_cluster, wait_for_marker
 
-STANDINS = "".join(f'[stores.{name}]\nsettling = "10min"\n' for name in ("HOME", "NEAR", "FAR"))
+STANDINS = '[stores.HOME]\nsettling = "10min"\n[stores.NEAR]\n[stores.FAR]\n'
 ACCOUNT = '[accounts.mei]\npassword = "secret"\nscopes = ["mei"]\nquotas = { "*" = "1TB" }\n'
 CLUSTER = {"grid": STANDINS + ACCOUNT}
 SIZE, LIMIT = 4_000_000, 5.0
@@ -174,7 +174,7 @@ def test_the_command_says_what_it_waits_for(start_cluster, tmp_path):
         grid='[stores.HOME]\nsettling = "5s"\n[accounts.root]\nscopes = ["demo"]\nquotas = { "*" = "1TB" }\n'
     )
     done = cluster.cli("upload", new_file(tmp_path, 100), "--to", "HOME", "--dataset", "demo:set")
-    assert "no second site has a copy, and HOME will have settled in" in done.stderr
+    assert "no store that syncs has a copy, and HOME will have settled in" in done.stderr
 
 
 @pytest.mark.parametrize(("agent", "status"), [("0.1.0", 409), ("0.2.0", 409), ("0.3.0", 200), ("0.10.0", 200)])

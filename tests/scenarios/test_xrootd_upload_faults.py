@@ -18,7 +18,7 @@ from tests.support.xrootd import running_xrootd_cluster, wait_for_marker
 
 pytestmark = pytest.mark.slow
 
-CLUSTER = {"grid": '[stores.HOME]\nsettling = "10min"\n' + ACCOUNT}
+CLUSTER = {"grid": '[stores.HOME]\nsettling = "10min"\n' + ACCOUNT, "settings": {"upload.trust_two_sites": "true"}}
 rucio = test_quick_uploads.rucio
 
 

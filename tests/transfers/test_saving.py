@@ -41,12 +41,12 @@ SYNCING = speaking("xrootd-synced") | {"kind": "xrootd"}
 
 @pytest.fixture
 def grid(start):
-    """Stores that seal by a move and settle for ten minutes, each at a site of its own."""
+    """Stores that seal by a move and settle for ten minutes, each at a site of its own. Two sites are trusted."""
 
     async def grid(**options):
         rig = await start(**options)
         await rig.db.run(lambda tx: tx.execute("UPDATE stores SET moves_safely = true, settling = $1", SETTLING))
-        await rig.db.refresh_grid()
+        await rig.set("upload.trust_two_sites", "true")
         return rig
 
     return grid

@@ -53,7 +53,7 @@ async def test_a_reading_from_before_a_witness_had_settled_lets_no_guard_copy_go
     if case == "read while it settled":
         file = await rig.file("f")
         [own] = file.verified(rig.store("A").id)
-        await rig.db.run(lambda tx: replicas.record(tx, [Observation(file.id, own, Verdict.READ)]))
+        await rig.db.run(lambda tx: replicas.record(tx, [Observation(file.id, own, Verdict.READ, began=file.seen_at)]))
     assert cut(rig, "A", "zeros")
     await rig.advance(timedelta(seconds=61))
     async with rig.running(verifier, reaper):

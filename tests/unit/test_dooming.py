@@ -105,7 +105,7 @@ def test_a_scratch_copy_is_doomed_only_with_a_witness(age, bad, goes):
     file.replicas += (scratch,)
     assert bool(granted(file, [intent(1, [2], age)._replace(scratch=scratch)])) == goes
     assert file.replicas[-1] == replace(scratch, **{"state": ReplicaState.DELETING} if goes else {"keep_until": None})
-    assert file.replicas[1].read_at == (None if bad else NOW)
+    assert file.replicas[1].read_at == (None if bad else NOW - age * SECOND)
 
 
 @pytest.mark.parametrize("closing", [{"can_read": False}, {"downtimes": (Downtime(NOW),)}])

@@ -79,8 +79,8 @@ class Upload:
         files = f"{len(self._pending):,} written but not yet saved"
         if (left := self._settled_at - now) > 0:
             settled = format_duration(timedelta(seconds=int(left) + 1))
-            return f"{files}: no second site has a copy, and {self._store} will have settled in {settled}"
-        return f"{files}: waiting for the check at {self._store}, a copy at a second site, or tape"
+            return f"{files}: no store that syncs has a copy, and {self._store} will have settled in {settled}"
+        return f"{files}: waiting for the check at {self._store}, a copy that is synced, or tape"
 
     @contextmanager
     def _reading(self, did: Did) -> Iterator[None]:

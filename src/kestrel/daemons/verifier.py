@@ -8,12 +8,11 @@ from kestrel.catalogue.audit import probes, scrubbing
 from kestrel.catalogue.lifecycle import replicas, upload_steps, uploads
 from kestrel.catalogue.lifecycle.replicas import Observation, Verdict
 from kestrel.catalogue.policy import buffers
-from kestrel.decisions import attempts, saving, sparing, transitions, uploading
-from kestrel.decisions.store_kinds import may_be_off_tape, trust_in
+from kestrel.decisions import attempts, saving, transitions, uploading
+from kestrel.decisions.store_kinds import trust_in
 from kestrel.decisions.transitions import buffer_reading_due, goes_to_tape, left_to_settle
 from kestrel.model.files import DISCARDED, File, Replica, ReplicaState
 from kestrel.model.settings import ARCHIVE_DEADLINE, READ_DIRECTLY
-from kestrel.model.stores import Store
 from kestrel.model.tasks import LONGEST_RETRY, Job, Kept, Later, Obstructed, Task, Urgency
 from kestrel.model.units import format_duration
 from kestrel.runner.batcher import batched_reads, batched_writes
@@ -137,7 +136,14 @@ class Verifier:
             undone = attempts.MoveUndone(transitions.new_incarnation(file))
             await self._advance(upload_steps.Step(file.id, replica, undone))
         else:
-            await self._record(Observation(file.id, replica, Verdict.FAULTY if fault else if_good, fault))
+            await self._note(file, replica, Verdict.FAULTY if fault else if_good, fault)
+            early = not transitions.had_settled(replica, self._context.db.grid.stores[replica.store], file.seen_at)
+            if early and not fault and (after := await self._look(file.id)) and after.still(replica):
+                raise Later("It is settling.", delay=1)  # The copy that saved it has been lost meanwhile.
+
+    async def _note(self, file: File, replica: Replica, verdict: Verdict, detail: str | None) -> None:
+        """`file` is from before the store was asked."""
+        await self._record(Observation(file.id, replica, verdict, detail, began=file.seen_at))
 
     def _require_settled(self, task: Task, file: File, replica: Replica) -> None:
         store = self._context.db.grid.stores[replica.store]
@@ -236,16 +242,14 @@ class Verifier:
             read = not store.tape and worth_reading(file, facts) and (task.job == Job.PROBE or fault is not None)
             if read:
                 fault = await self._read_in_turn(task, file, replica)
-            elif task.job == Job.PROBE and not fault and _is_to_bear_witness(file, replica, store):
+            elif task.job == Job.PROBE and not fault and goes_to_tape(file, store):
                 fault, read = await self._fault_on_tape(file, replica), True
-            elif task.job == Job.PROBE and file.bytes and not fault and may_be_off_tape(store, replica):
-                fault, read = await self._fault_when_online(file, replica), True
             elif store.tape:
                 fault = fault or _fault_at(await self._locality(file, replica))
             elif not fault and not trust_in(store).asks_its_disks:
                 fault = await self._looks.serving(file, replica)
             if fault or read:
-                await self._record(Observation(file.id, replica, Verdict.FAULTY if fault else Verdict.READ, fault))
+                await self._note(file, replica, Verdict.FAULTY if fault else Verdict.READ, fault)
 
     async def _has_its_size(self, file: File, replica: Replica) -> bool:
         async with self._context.driver.mounted(self._context.db.grid.stores[replica.store]):
@@ -296,13 +300,10 @@ class Verifier:
             locality = await (self._locality if unsafe else self._proven_locality)(file, replica)
             if not unsafe and locality.on_tape:
                 verdict = Verdict.ON_TAPE
-                if replica.verified_at:  # Any other may have been spoilt in the buffer, behind its checksum.
-                    await self._record(Observation(file.id, replica, verdict, "it was found on tape"))
-                    return True
             await self.recalls.require_on_disk(file, replica, locality)
         if sound := await self._sifter.is_sound(file, replica):
             found = await self._moved(file, replica) if unsafe else replica
-            await self._record(Observation(file.id, found, verdict, "its bytes were found and verified"))
+            await self._note(file, found, verdict, "its bytes were found and verified")
         await self.recalls.end(replica)
         if not sound and file.written_off and not fault_in(file, facts):  # They may be spoilt only on their way.
             await self._looks.outlast(file, replica, "The store gives the right checksum, and serves other bytes.")
@@ -357,12 +358,6 @@ def _rest_between_writes(file: File, last: Replica, why: str) -> None:
     rest = min(LONGEST_REWRITE_REST, REWRITE_REST * 4**earlier)
     if last.read_at and 0 <= (waited := (file.seen_at - last.read_at).total_seconds()) < rest:
         raise Later(why, delay=min(LONGEST_RETRY, rest - waited))
-
-
-def _is_to_bear_witness(file: File, replica: Replica, store: Store) -> bool:
-    """Only then is a copy on tape worth a recall."""
-    others = (one for one in sparing.spare(file) if one.incarnation != replica.incarnation)
-    return store.tape and any(not sparing.needs_no_recall(file, replica, one, store) for one in others)
 
 
 def _fault_at(locality: Locality) -> str | None:

@@ -84,7 +84,7 @@ class Guarded(Event, frozen=True):
 
 
 class Saved(Event, frozen=True):
-    """A second site has the file, or it is listed elsewhere."""
+    """It is listed elsewhere, or a second site that is trusted has it."""
 
 
 class MoveUndone(Event, frozen=True):

@@ -5,6 +5,7 @@ from datetime import datetime, timedelta
 from typing import NamedTuple
 
 from kestrel.decisions.sparing import can_be_asked, is_needed_source, needs_witness, spare, would_meet
+from kestrel.decisions.transitions import note_reading
 from kestrel.model.files import File, Replica, ReplicaState
 from kestrel.model.grid import Grid
 from kestrel.model.rules import Clause
@@ -61,7 +62,7 @@ def doom(
         if file := files.get(intent.file.id):
             outcome = _decide(grid, file, intent, wants[file.id], witnessing)
             if intent.scratch:
-                scratch = _end_reading(grid, file, intent.witnesses[0], intent.scratch, isinstance(outcome, Warrant))
+                scratch = _end_reading(grid, file, intent, intent.scratch, isinstance(outcome, Warrant))
                 outcome = outcome._replace(scratch=scratch) if isinstance(outcome, Warrant) else outcome
         outcomes.append(outcome)
     return outcomes
@@ -75,10 +76,10 @@ def kept_for_undo(until: datetime, now: datetime) -> Kept:
     return Kept(FOR_UNDO, delay=min((until - now).total_seconds(), LONGEST_RETRY))
 
 
-def _end_reading(grid: Grid, file: File, witness: Replica, scratch: Replica, vouched: bool) -> Replica | None:
+def _end_reading(grid: Grid, file: File, intent: Intent, scratch: Replica, vouched: bool) -> Replica | None:
     """Dooms the scratch copy if its original has `vouched` for a deletion. Otherwise it is queued like any leftover."""
-    if read := file.still(witness):
-        file.change(read, read_at=file.seen_at)
+    if read := file.still(intent.witnesses[0]):
+        note_reading(file, read, grid.stores[read.store], intent.file.seen_at)
     if not (found := file.still(scratch)):
         return None
     if vouched and grid.stores[found.store].open_for_deletion(file.seen_at):

@@ -2,8 +2,10 @@
 
 from collections.abc import Iterator, Mapping
 from datetime import timedelta
+from enum import IntEnum
 from functools import lru_cache
 from ipaddress import ip_address
+from itertools import chain, combinations
 from urllib.parse import urlsplit
 
 from kestrel.decisions import attempts, transitions, uploading
@@ -11,7 +13,7 @@ from kestrel.model.attempts import Stage
 from kestrel.model.events import Event
 from kestrel.model.files import File, Replica, ReplicaState
 from kestrel.model.grid import Grid
-from kestrel.model.settings import GUARD_STORES
+from kestrel.model.settings import GUARD_STORES, TRUST_TWO_SITES
 from kestrel.model.stores import Store
 
 TO_BEGIN = timedelta(seconds=2)  # The time that the first copy has to begin. Each further one has three times as long.
@@ -20,14 +22,23 @@ LEFT_FREE = 0.05  # Of a store's capacity, which guard copies leave to rules.
 RUN = 8  # Bits. Files that were registered together mostly get the same store, and so share their tasks.
 
 
+class Worth(IntEnum):
+    """Of a copy of an upload that is settling."""
+
+    NONE = 0
+    SHELTERS = 1  # One power cut cannot lose both. Its client goes on waiting.
+    SAVES = 2
+
+
 def after_copy(file: File, source: Replica, copy: Replica, grid: Grid) -> list[Event]:
     """Lists a copy that has just been made and verified, and its source, if that saves them. Returns the events.
 
-    Invariant: a file is first listed only if one copy shows it at two sites at once, or it is synced, or settled.
-    An earlier check counts for nothing, since a power cut may have followed it.
+    Invariant: a file is first listed only once a copy is synced or has settled. With `upload.trust_two_sites` it is
+    enough that one copy shows it at two sites at once. An earlier check is not, since a power cut may have followed it.
     """
     events = []
-    if file.available or apart(grid.stores[source.store], grid.stores[copy.store]):
+    trusted = grid[TRUST_TWO_SITES] and apart(grid.stores[source.store], grid.stores[copy.store])
+    if file.available or trusted:
         for replica in (one for one in file.settling if one.incarnation in (source.incarnation, copy.incarnation)):
             attempt = uploading.take(file, replica, attempts.Saved(), grid)
             if replica.incarnation in (one.incarnation for one in file.available):
@@ -44,8 +55,10 @@ def cannot_wait(file: File, store: int, grid: Grid) -> bool:
     """Whether a copy that was queued as a repair still is one, and so passes a pause. One copy saves an upload."""
     if needs_new_copy(file):
         begun = {one.store for one in file.replicas if one.state is ReplicaState.COPYING}
-        able = {id_ for id_ in (store, *begun) for one in file.settling if _can_save(file, one, grid.stores[id_], grid)}
-        return able == {store}
+        worth = {
+            id_: max(_worth(file, one, grid.stores[id_], grid) for one in file.settling) for id_ in (store, *begun)
+        }
+        return worth.pop(store) > max([_secured(file, grid), *worth.values()])
     if any(one.state is ReplicaState.BAD and one.store not in file.holders for one in file.replicas):
         return True
     return len(file.holders) < 2 or not grid.dead.isdisjoint({*file.holders, *(lock.store for lock in file.locks)})
@@ -81,23 +94,14 @@ def arrival(copied: bool) -> str:
 
 
 def in_reach(file: File, replica: Replica, grid: Grid) -> bool:
-    """Whether a copy at another site may save it before it has settled."""
+    """Whether a copy at another store may save it before it has settled."""
     wanted = (grid.stores[id_] for id_ in _wanted_at(file, grid))
-    return any(_can_save(file, replica, store, grid) for store in wanted) or any(_fit(file, replica, grid))
+    return any(_worth(file, replica, store, grid) is Worth.SAVES for store in chain(wanted, _fit(grid)))
 
 
 def lacks_guard(file: File, replica: Replica, grid: Grid) -> bool:
-    """No copy that would save it is about to begin or under way in good time, and a store might take one."""
-    guards = uploading.record_of(replica).guards
-    waited = (file.seen_at - (replica.read_at or file.seen_at)) / 3 ** len(guards)
-    for id_ in _wanted_at(file, grid):
-        if file.at(id_, ReplicaState.COPYING):
-            hopeful = waited < TO_BEGIN + transitions.time_to_write(file)
-        else:
-            hopeful = waited < TO_BEGIN and not file.at(id_, ReplicaState.LEFTOVER)
-        if hopeful and not file.verified(id_) and _can_save(file, replica, grid.stores[id_], grid):
-            return False
-    return len(guards) < MOST_GUARDS and any(_untried(file, replica, grid))
+    """A store might take a copy that is worth more than any which is about to begin or under way in good time."""
+    return len(uploading.record_of(replica).guards) < MOST_GUARDS and any(_untried(file, replica, grid))
 
 
 def left_alone_for(file: File, store: int, grid: Grid) -> timedelta:
@@ -109,16 +113,22 @@ def left_alone_for(file: File, store: int, grid: Grid) -> timedelta:
 
 
 def choose_guard(file: File, replica: Replica, grid: Grid, free: Mapping[int, int]) -> Store | None:
-    """The nearest that has room. `free` has the stores with a capacity."""
+    """Of those with room whose copy is worth most, the nearest. `free` has the stores with a capacity."""
     home = grid.stores[replica.store].attributes.get("continent")
     roomy = (
         store
         for store in _untried(file, replica, grid)
         if store.id not in free or free[store.id] - file.bytes >= LEFT_FREE * (store.limit or 0)
     )
-    return min(
-        roomy, key=lambda one: (one.attributes.get("continent") != home, hash((file.id >> RUN, one.id))), default=None
-    )
+
+    def rank(one: Store) -> tuple[int, bool, int]:
+        return (
+            -_worth(file, replica, one, grid),
+            one.attributes.get("continent") != home,
+            hash((file.id >> RUN, one.id)),
+        )
+
+    return min(roomy, key=rank, default=None)
 
 
 def _wanted_at(file: File, grid: Grid) -> set[int]:
@@ -126,21 +136,44 @@ def _wanted_at(file: File, grid: Grid) -> set[int]:
     return guards | {lock.store for lock in file.locks if lock.store > 0 and not lock.leaving}
 
 
-def _can_save(file: File, replica: Replica, store: Store, grid: Grid) -> bool:
+def _worth(file: File, replica: Replica, store: Store, grid: Grid) -> Worth:
+    """Of a copy that is made there now."""
     home, now = grid.stores[replica.store], file.seen_at
     sound = store.writable(now) and not (store.sick or store.awaits_marker or store.is_full(now))
-    return sound and apart(store, home) and home.readable(now)
+    if not (sound and home.readable(now)) or file.verified(store.id) or store.overlaps(home):
+        return Worth.NONE
+    if not store.tape and (store.syncs or not store.settling):
+        return Worth.SAVES
+    return Worth.NONE if not apart(store, home) else Worth.SAVES if grid[TRUST_TWO_SITES] else Worth.SHELTERS
 
 
-def _fit(file: File, replica: Replica, grid: Grid) -> Iterator[Store]:
-    """The stores that may take its guard copy: disks from which it will go again, and that evict nothing for it."""
+def _secured(file: File, grid: Grid) -> Worth:
+    """What the copies that it has are worth."""
+    pairs = combinations([grid.stores[one.store] for one in file.replicas if one.state is ReplicaState.ARCHIVING], 2)
+    return Worth.SHELTERS if any(apart(*pair) for pair in pairs) else Worth.NONE
+
+
+def _expected(file: File, replica: Replica, grid: Grid) -> Iterator[Worth]:
+    """Of the copies that are about to begin, or under way in good time."""
+    waited = (file.seen_at - (replica.read_at or file.seen_at)) / 3 ** len(uploading.record_of(replica).guards)
+    for id_ in _wanted_at(file, grid):
+        if file.at(id_, ReplicaState.COPYING):
+            hopeful = waited < TO_BEGIN + transitions.time_to_write(file)
+        else:
+            hopeful = waited < TO_BEGIN and not file.at(id_, ReplicaState.LEFTOVER)
+        if hopeful:
+            yield _worth(file, replica, grid.stores[id_], grid)
+
+
+def _fit(grid: Grid) -> Iterator[Store]:
+    """The stores that may take a guard copy: disks from which it will go again, and that evict nothing for it."""
     for id_ in grid.index.at_present(expression) if (expression := grid[GUARD_STORES]) else ():
         store = grid.stores[id_]
-        plain = store.takes_rules and store.can_read and store.can_delete and not (store.tape or store.cache)
-        if plain and _can_save(file, replica, store, grid):
+        if store.takes_rules and store.can_read and store.can_delete and not (store.tape or store.cache):
             yield store
 
 
 def _untried(file: File, replica: Replica, grid: Grid) -> Iterator[Store]:
-    wanted = _wanted_at(file, grid)
-    return (store for store in _fit(file, replica, grid) if store.id not in wanted and not file.verified(store.id))
+    wanted, best = _wanted_at(file, grid), max([_secured(file, grid), *_expected(file, replica, grid)])
+    others = (store for store in (_fit(grid) if best < Worth.SAVES else ()) if store.id not in wanted)
+    return (store for store in others if _worth(file, replica, store, grid) > best)

@@ -5,6 +5,8 @@ from collections.abc import Iterable, Sequence
 from datetime import datetime, timedelta
 
 from kestrel.decisions.store_kinds import may_be_off_tape
+from kestrel.decisions.transitions import was_read
+from kestrel.model.attempts import Evidence
 from kestrel.model.erasure import Undoable
 from kestrel.model.files import DISCARDED, NOBODY, DidState, File, Replica, ReplicaState
 from kestrel.model.grid import Grid
@@ -174,20 +176,23 @@ def needs_witness(file: File) -> bool:
 
 
 def was_good(file: File, replica: Replica) -> bool:
-    return replica.verified_at is not None or file.was_adopted(replica)
+    """A client's path may have the bytes that were sent to mend the file, unless its record says otherwise."""
+    if replica.verified_at or file.was_adopted(replica):
+        return True
+    if replica.attempt:
+        return replica.attempt.evidence is Evidence.SEEN or replica.state is ReplicaState.BAD
+    return replica.state is ReplicaState.BAD or (replica.signed and replica.read_at is not None)
 
 
 def read_lately(file: File, witness: Replica, doomed: Replica, queued_at: datetime, grid: Grid) -> bool:
     """Whether the witness's last reading will do. A copy that was ever good goes only on one of the last minutes.
 
-    That must also be from after the witness had settled: a power cut can leave its size and its cached checksum.
+    Its writing counts only against a failed write, and only on a disk that needs no settling.
     """
-    since = file.seen_at - grid[WITNESS_FRESHNESS]
-    if was_good(file, doomed):
-        settled = witness.verified_at + grid.stores[witness.store].settling if witness.verified_at else since
-        since = max(since, queued_at, file.seen_at - LATELY, settled)
-    # A tape copy is listed on its checksum, and that is no reading.
-    if witness.read_at is None or (grid.stores[witness.store].tape and witness.read_at == witness.verified_at):
+    since, store, good = file.seen_at - grid[WITNESS_FRESHNESS], grid.stores[witness.store], was_good(file, doomed)
+    if good:
+        since = max(since, queued_at, file.seen_at - LATELY)
+    if witness.read_at is None or ((good or store.tape or store.settling) and not was_read(witness, store)):
         return False
     return timedelta() <= grid.timeline.age(witness.read_at, file.seen_at) <= file.seen_at - since
 
@@ -208,7 +213,8 @@ def listed_on_mount(file: File, witness: Replica, store: Store) -> bool:
 def can_be_asked(file: File, witness: Replica, doomed: Replica, grid: Grid) -> bool:
     """A store that is closed to readers still takes uploads. Its copy vouches only for what those left beside it."""
     store = grid.stores[witness.store]
-    left_beside = doomed.store == store.id and not doomed.verified_at and not file.was_adopted(doomed)
+    unlisted = doomed.state is ReplicaState.LEFTOVER or not doomed.verified_at
+    left_beside = doomed.store == store.id and unlisted and not file.was_adopted(doomed)
     if not store.bears_witness:
         return False
     if grid.stores[doomed.store].former_markers:  # The backup's cluster may be taking this witness on its strength.

@@ -36,6 +36,7 @@ from kestrel.model.node import NodeConfig
 from kestrel.model.stores import Store
 from kestrel.model.tasks import Later
 from kestrel.model.units import format_duration
+from kestrel.net.clock import clock
 from kestrel.runner.context import Context
 from kestrel.storage.errors import StorageError
 from kestrel.verification.adoption import adopt
@@ -143,7 +144,8 @@ class _Recovery:
                     self._writable.add(path)
                 if row["state"] == ReplicaState.UPLOADING:
                     unchecked.add(path)
-                wanted.append(Existing(Upload(did, *facts, md5=row["md5"], guid=row["guid"]), path))
+                unlisted = row["state"] != ReplicaState.AVAILABLE
+                wanted.append(Existing(Upload(did, *facts, md5=row["md5"], guid=row["guid"], unsettled=unlisted), path))
             await self._register(wanted, unchecked)
 
     async def _memberships(self, old: Witnesses, threatened: bool, restore: Restore, catalogue: Replaced) -> bool:
@@ -186,11 +188,19 @@ class _Recovery:
         names = [did for did, *_ in named]
         unwanted = self._ownerless | await self._erased(old, names)
         owners = await self._db.read(partial(dids.scope_owners, scopes=[did.scope for did in names]))
-        await self._register(  # A scope that does not exist is refused by name, whoever the owner is.
-            Existing(Upload(did, size, adler32, store.name, Author(owners.get(did.scope, 0), admin=True)), path)
-            for did, size, adler32, path in named
-            if did not in unwanted
-        )
+
+        async def existing(did: Did, size: int, adler32: int, path: str) -> Existing:
+            author = Author(owners.get(did.scope, 0), admin=True)  # A scope that does not exist is refused by name.
+            young = await self._may_be_unsettled(store, path)
+            return Existing(Upload(did, size, adler32, store.name, author, unsettled=young), path)
+
+        await self._register(await asyncio.gather(*(existing(*one) for one in named if one[0] not in unwanted)))
+
+    async def _may_be_unsettled(self, store: Store, path: str) -> bool:
+        with suppress(StorageError):
+            if store.settling and (node := await self._context.driver.describe(store, path)) and node.modified:
+                return clock.seconds() - node.modified.timestamp() <= store.settling.total_seconds()
+        return bool(store.settling)
 
     async def _name(self, store: Store, path: str) -> tuple[Did, int, int, str] | None:
         try:

@@ -58,8 +58,6 @@ class StoreEntry(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True)
                 settling = settling or "0s"  # A stand-in syncs before it answers.
             elif self.url and urlsplit(old.url).hostname != urlsplit(self.url).hostname:
                 raise InvalidObject(f"With no url, a stand-in would replace {old.url}. Give the url.")
-        if self.kind is StoreKind.S3 and old is None:
-            settling = settling or "0s"  # It answers once a write is durable.
         fields = {
             "url": self.url,
             "read_urls": self.read_urls,

@@ -103,6 +103,12 @@ GUARD_STORES = _define(
     _expression,
     "The stores that may hold a copy of an upload while it settles. Empty for none.",
 )
+# It confirms an upload in a second where no store syncs, and else that takes the settling time. It is off because power
+# cuts at both sites then lose a confirmed file. Turn it on only for data that can be made again.
+# See journal/saved-uploads.md.
+TRUST_TWO_SITES = _define(
+    "upload.trust_two_sites", "false", parse_flag, "Confirms an upload that is at two sites, and synced at neither."
+)
 
 BULK_WINDOW = _define(
     "transfer.bulk_window",
@@ -164,7 +170,7 @@ WITNESS_FRESHNESS = _define(
     "deletion.witness_freshness",
     "1d",
     read_duration,
-    "How lately a disk witness must have been written or read, to delete a failed write.",
+    "How lately a disk witness must have been read, to delete a write that never passed its check.",
 )
 READ_DIRECTLY = _define(
     "verify.read_directly", "1MiB", parse_size, "Files up to this size are read by Kestrel; larger ones by their store."

@@ -12,6 +12,7 @@ from kestrel.catalogue.grid import space_reports, stores
 from kestrel.catalogue.lifecycle import adoption
 from kestrel.catalogue.lifecycle.adoption import Existing
 from kestrel.catalogue.names import claims, homes
+from kestrel.decisions.store_habits import is_s3
 from kestrel.decisions.store_kinds import trust_in
 from kestrel.model.audit import is_data_path
 from kestrel.model.errors import (
@@ -132,7 +133,8 @@ async def _fault_of(context: Context, store: Store, one: Existing, others: list[
     ask = context.driver.stat if store.tape or trust_in(store).asks_its_disks else context.driver.sample
     try:
         async with context.driver.mounted(store):
-            facts = await ask(store, path, upload.bytes)
+            # Whoever writes an object at S3 also writes its label, and the store has never summed it.
+            facts = await (context.driver.read_facts(store, path) if is_s3(store) else ask(store, path, upload.bytes))
         if facts:
             await context.driver.require_own_mount(store, path)
         if facts == (upload.bytes, upload.adler32) and one.checks_md5(store, context.db.grid):

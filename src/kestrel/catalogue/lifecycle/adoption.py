@@ -208,6 +208,10 @@ def _pay(room: Room, file: File, store: Store, upload: Upload, locks: list[Lock]
             room.take(account, store, file.did, file.bytes)
 
 
+def _in_its_place(file: File, store: Store, upload: Upload) -> list[Replica]:
+    return file.verified(store.id) if upload.unsettled else file.at(store.id, ReplicaState.AVAILABLE)
+
+
 async def _admit(
     tx: Tx, store: Store, checked: list[Existing], fit: Mapping[int, File]
 ) -> dict[int, bool | KestrelError]:
@@ -215,7 +219,7 @@ async def _admit(
     claimed = set()
     for index, file in fit.items():
         path = checked[index].path
-        if file.id not in claims and path not in claimed and not file.at(store.id, ReplicaState.AVAILABLE):
+        if file.id not in claims and path not in claimed and not _in_its_place(file, store, checked[index].upload):
             claims[file.id] = Claim(path, file.id)
             claimed.add(path)
     if claims and (left := (await settings.old_tokens_left(tx)).total_seconds()):
@@ -229,7 +233,7 @@ async def _admit(
     outcomes: dict[int, bool | KestrelError] = {}
     for index, file in fit.items():
         upload, path = checked[index]
-        if there := [file.path(replica) for replica in file.at(store.id, ReplicaState.AVAILABLE)]:
+        if there := [file.path(replica) for replica in _in_its_place(file, store, upload)]:
             outcomes[index] = path not in there and Duplicate(f"{file.did} is at {store.name} already, as {there[0]}.")
         elif claims.get(file.id) != (path, file.id) or standings[path] is Standing.IN_USE:
             outcomes[index] = Duplicate(f"{path} at {store.name} is another replica's.")
@@ -239,10 +243,12 @@ async def _admit(
             )
         else:
             replica = file.change(transitions.begin(file, store.id, ReplicaState.LEFTOVER), path=path)
-            replica = transitions.admit(
-                file, replica, store, on_tape=True, keep_until=file.seen_at + tx.grid[UPLOAD_KEEP]
-            )
-            file.change(replica, read_at=None)  # The store may have answered from its cache.
+            until = file.seen_at + tx.grid[UPLOAD_KEEP]
+            if upload.unsettled and not transitions.needs_no_settling(file, store):
+                transitions.admit_when_saved(file, replica, store, keep_until=until)
+            else:
+                replica = transitions.admit(file, replica, store, on_tape=True, keep_until=until)
+                file.change(replica, read_at=None)  # Kestrel has neither written nor read it.
             tx.events.append(Event("replica.registered", file.id, None, store.id, path, upload.author.person))
             outcomes[index] = True
     await dark.forget_registered(tx, store.id, [checked[index].path for index, new in outcomes.items() if new is True])

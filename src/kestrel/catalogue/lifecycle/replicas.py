@@ -1,7 +1,7 @@
 """Records what was learnt about replicas. Each record applies only if the row is still that incarnation and state."""
 
 from collections.abc import Sequence
-from datetime import timedelta
+from datetime import datetime, timedelta
 from enum import Enum, auto
 from typing import NamedTuple
 
@@ -20,9 +20,8 @@ from kestrel.model.tasks import Job, Urgency
 
 
 class Verdict(Enum):
-    GOOD = auto()  # Size and checksum are right.
-    ON_TAPE = auto()  # And the store says that it is on tape.
-    READ = auto()  # And its bytes were really read.
+    ON_TAPE = auto()  # Size and checksum are right, and the store says that it is on tape.
+    READ = auto()  # Its bytes were really read, and are right.
     SETTLED = auto()  # Its bytes were read in a tape's buffer, after the store's settling.
     FAULTY = auto()  # Missing or wrong, or its attempt failed.
     GONE = auto()  # A discarded replica is no longer at the store.
@@ -37,7 +36,8 @@ class Observation(NamedTuple):
     verdict: Verdict
     detail: str | None = None
     person: str | None = None
-    unlisted: bool = False  # Of a deletion: the path was only ever a leftover.
+    unlisted: bool = False  # Of a deletion: the path was a leftover.
+    began: datetime | None = None  # Of a reading: the `seen_at` of a look before it. Without that it proves nothing.
 
 
 class Scratch(NamedTuple):
@@ -105,22 +105,24 @@ def _apply(tx: Tx, file: File, replica: Replica, observation: Observation) -> st
             transitions.condemn(file, replica)
             return "replica.bad"
         if verdict is Verdict.READ:
-            file.change(replica, read_at=file.seen_at)
+            transitions.note_reading(file, replica, store, observation.began)
         return None
     if verdict is Verdict.FAULTY:
         if transitions.lose_if_verified(file, replica):
             return "replica.bad"
         if replica.state is ReplicaState.ARCHIVING and file.lost:  # It stands for the loss, as before its rescue.
-            file.change(transitions.condemn(file, replica), verified_at=None)  # So no rescue takes it back unread.
+            transitions.condemn(file, replica)
             return None
         transitions.discard(file, replica)
         failed = replica.attempt and replica.attempt.client and replica.stage is Stage.SETTLING
         return "upload.failed" if failed else None
     keep_until = replica.keep_until if replica.state is ReplicaState.ARCHIVING else None
-    if verdict is Verdict.READ and replica.state is ReplicaState.LEFTOVER and not replica.verified_at:
-        admitted = transitions.admit_when_saved(file, replica, store)
-    else:
+    if transitions.had_settled(replica, store, observation.began) or transitions.needs_no_settling(file, store):
         admitted = transitions.admit(file, replica, store, on_tape=verdict is Verdict.ON_TAPE, keep_until=keep_until)
+    elif replica.state is ReplicaState.ARCHIVING:  # It goes on settling.
+        return None
+    else:
+        admitted = transitions.admit_when_saved(file, replica, store)
     if admitted.state is ReplicaState.LEFTOVER:  # Another there was quicker, or the file has ended.
         return None
     copied = bool(replica.attempt and replica.attempt.copied)

@@ -59,7 +59,8 @@ class Capped(NamedTuple):
 
 class Ending(Enum):
     VERIFIED = auto()  # Its size and checksum are right.
-    ADOPTED = auto()  # Likewise, but it was written at some earlier time, and its checksum may be as old.
+    SYNCED = auto()  # And its store says that a power cut can no longer lose it.
+    ADOPTED = auto()  # Verified, but it was written at some earlier time, and its checksum may be as old.
     FAILED = auto()
     HOLLOW = auto()  # It failed, and left a file with no bytes.
     ABSENT = auto()  # It failed, and left nothing.
@@ -72,6 +73,7 @@ class Result(NamedTuple):
     ending: Ending
     detail: str | None
     source: Replica | None = None  # What a verified copy was made from, which it has shown to be sound.
+    began: datetime | None = None  # No byte of the source was read before this.
 
 
 Answer = Transfer | NoRoom | Capped | bool | None
@@ -135,9 +137,10 @@ def _end(tx: Tx, file: File | None, result: Result) -> bool:
     if not (file and (replica := file.still(result.replica))):
         return False
     if result.ending is Ending.ADOPTED and saving.needs_new_copy(file):
-        _give_up(tx, file, replica)
-    elif result.ending in (Ending.VERIFIED, Ending.ADOPTED):
-        admitted = transitions.admit_when_saved(file, replica, tx.grid.stores[replica.store], copied=True)
+        _give_up(tx, file, replica, passed=True)
+    elif result.ending in (Ending.VERIFIED, Ending.SYNCED, Ending.ADOPTED):
+        store, synced = tx.grid.stores[replica.store], result.ending is Ending.SYNCED
+        admitted = transitions.admit_when_saved(file, replica, store, synced=synced, copied=True)
         if result.ending is Ending.ADOPTED and admitted.state is ReplicaState.AVAILABLE:
             file.change(admitted, read_at=None)  # So it is read before it bears witness.
         copied = Event("replica.copied", file.id, None, replica.store, result.detail)
@@ -149,7 +152,7 @@ def _end(tx: Tx, file: File | None, result: Result) -> bool:
             tx.events += [copied if one.store == copied.store else one for one in listed]
         # At a tape store, only the buffer was read.
         if source and source.state is ReplicaState.AVAILABLE and not tx.grid.stores[source.store].tape:
-            file.change(source, read_at=file.seen_at)
+            transitions.note_reading(file, source, tx.grid.stores[source.store], result.began)
     elif result.ending is Ending.FAILED:
         _give_up(tx, file, replica)
     elif result.ending is Ending.HOLLOW:
@@ -290,9 +293,9 @@ def _give_up_unwanted(tx: Tx, file: File, store: int) -> None:
             _give_up(tx, file, replica)
 
 
-def _give_up(tx: Tx, file: File, attempt: Replica) -> Replica:
+def _give_up(tx: Tx, file: File, attempt: Replica, *, passed: bool = False) -> Replica:
     loose_paths.watch_copy(tx, file, attempt)
-    return transitions.discard(file, attempt)
+    return transitions.discard(file, attempt, passed=passed)
 
 
 async def settle(tx: Tx, results: Collection[tuple[Remainder, Portion]]) -> None:

@@ -27,7 +27,7 @@ from kestrel.runner.context import Context
 from kestrel.runner.worker import BUSY_REST, outcome_of
 from kestrel.storage.driver import Permit
 from kestrel.storage.errors import Failure, NoServerWithRoom, StorageError, TooSmall
-from kestrel.verification.checks import MISSING, fault_of
+from kestrel.verification.checks import MISSING, fault_in, fault_of
 from kestrel.verification.md5s import Md5s
 
 SILENT = (Failure.UNREACHABLE, Failure.TIMEOUT)
@@ -137,10 +137,22 @@ class Copier:
         self._scheduler.succeeded(copy, file.bytes, now := time.monotonic())
         self._outcomes.succeeded(copy, file.bytes, now)
         detail = f"from {stores[lane.source].name}"
-        if not await self._writer.record(copy, replica, Ending.VERIFIED, detail, source):
+        ending = Ending.SYNCED if await self._saves_by_sync(file, replica) else Ending.VERIFIED
+        if not await self._writer.record(copy, replica, ending, detail, source, file.seen_at):
             await strays.hand_to_reaper(self._context, file, replica)
             raise Later("Another mover took this copy over.", delay=0.25)
         self._scheduler.backlog.note_present(lane.store, file.id, now)
+
+    async def _saves_by_sync(self, file: File, replica: Replica) -> bool:
+        """The site may have dropped its checksum program since its trial, so only this copy's own answer counts."""
+        store = self._context.db.grid.stores[replica.store]
+        if file.available or not (store.syncs and store.settling) or store.tape:
+            return False
+        try:
+            checked = await self._context.driver.check(store, file.path(replica), file.bytes, adler32=file.adler32)
+        except StorageError:
+            return False
+        return checked is not None and checked.synced and not fault_in(file, checked.facts)
 
     async def _give_up(self, copy: Copy, file: File, source: Replica, replica: Replica, mishap: Mishap) -> Later:
         self._blame(copy, mishap)
@@ -244,7 +256,7 @@ class Copier:
             return Mishap(text, Side.FILE if fault == MISSING else Side.SOURCE, suspect=True)
         if read and arrived:
             return Mishap(text, Side.DESTINATION)
-        if grid.stores[source.store].tape:  # The verifier reads nothing there, and the file is on disk only now.
+        if grid.stores[source.store].tape:  # The file is on disk only now.
             cleared = arrived and await self._readings.is_sound(copy.task.ticket.id, file, source)
         else:
             cleared = arrived and self._read_since_doubted(copy, source)

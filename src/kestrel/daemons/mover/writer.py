@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import Sequence
+from datetime import datetime
 from functools import partial
 from operator import attrgetter
 from typing import NamedTuple, cast
@@ -55,10 +56,16 @@ class Writer:
         self._light.hurry()
 
     def record(
-        self, copy: Copy, replica: Replica, ending: Ending, detail: str | None = None, source: Replica | None = None
+        self,
+        copy: Copy,
+        replica: Replica,
+        ending: Ending,
+        detail: str | None = None,
+        source: Replica | None = None,
+        began: datetime | None = None,
     ) -> asyncio.Future[Answer]:
         """Its answer is true if the attempt was still open."""
-        return (self._heavy if copy.heavy else self._light)(Result(copy.file, replica, ending, detail, source))
+        return (self._heavy if copy.heavy else self._light)(Result(copy.file, replica, ending, detail, source, began))
 
     def settle(self, task: OpenTask) -> None:
         remainder = remainder_of(task.ticket.id, task.ticket.attempts, task.left, task.ticket.failures)
