@@ -3,7 +3,7 @@
 import asyncio
 import os
 import time
-from datetime import UTC, datetime, timedelta
+from datetime import timedelta
 
 import pytest
 
@@ -143,6 +143,7 @@ async def test_after_a_restore_older_dark_files_wait_for_an_operator(rig, audit,
     rig.sites["A"].plant("t/newer", b"written well after the restore")
     os.utime(rig.sites["A"].root / "t/newer", (time.time() + 7200,) * 2)
     await audit.twice("A")
+    await audit.sql("UPDATE dumps SET shows_until = shows_until + '3 hours'")  # They were taken after it was written.
     assert set((await audit.dark()).values()) == {"condemned"}
     await audit.sql("DELETE FROM settings WHERE key IN ('deletion.paused', 'deletion.resume_after')")
     await rig.db.refresh_grid()
@@ -258,7 +259,7 @@ class TestRace7:
         [file] = await rig.db.read(lambda tx: dark.page(tx, store.id, DarkState.CONDEMNED, "0" * 32))
         wanted = [audit.existing("found", "A", "t/stray", b"junk")]
         return (
-            lambda tx: dark_verdicts.decide(tx, store.id, [Sighting(file, 4, datetime.now(UTC))]),
+            lambda tx: dark_verdicts.decide(tx, store.id, [Sighting(file, 4, file.modified)]),
             lambda tx: adoption.register(tx, store, wanted),
         )
 

@@ -3,10 +3,11 @@
 import os
 import time
 from datetime import UTC, datetime
+from unittest.mock import AsyncMock
 
 import pytest
 
-from kestrel.catalogue.audit import dark, dark_verdicts, dumps
+from kestrel.catalogue.audit import dark, dumps
 from kestrel.catalogue.erasure import restore
 from kestrel.catalogue.lifecycle import replicas
 from kestrel.daemons import reaper
@@ -16,6 +17,7 @@ from kestrel.model.names import replica_path, sealed
 from kestrel.standin.faults import set_fault
 from kestrel.standin.spec import TapeSpec
 from kestrel.storage.errors import StorageError
+from kestrel.verification.last_look import LastLook
 from tests.support.audit import Audit
 from tests.support.rig import only, running_rig
 from tests.support.trust import Doubts
@@ -99,7 +101,7 @@ async def test_a_replica_that_shows_through_a_linked_folder_stays(rig, audit):
 
 async def test_the_reaper_deletes_no_leftover_that_may_be_its_own_witness(rig, audit, monkeypatch):
     """As one that version 0.2 adopted."""
-    monkeypatch.setattr(dark_verdicts, "_if_twinned", lambda *_: None)
+    monkeypatch.setattr(LastLook, "shared", AsyncMock(return_value=None))
     file, root = await rig.upload("f", "A"), rig.sites["A"].root
     (root / "link").symlink_to("t")
     path = file.path(file.replicas[0])

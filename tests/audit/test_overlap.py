@@ -20,6 +20,13 @@ from tests.support.rig import eventually
 from tests.support.rule_steps import change_store, locked_at, sql
 
 
+@pytest.fixture(autouse=True)
+async def at_separate_sites(rig):
+    """So no dates are compared, and only the markers can show that two stores are one."""
+    await sql(rig, "UPDATE stores SET attributes = jsonb_build_object('site', name)")
+    await rig.db.refresh_grid()
+
+
 def alias(rig, name, folder):
     """Makes a store serve a folder of another, keeping its own marker."""
     root = rig.sites[name].root
@@ -137,7 +144,7 @@ async def test_a_locked_copy_that_is_dark_at_a_store_around_its_own_stays(rig, a
         await rig.add_rule("f", store)
     await rig.evaluate()
     await audit.twice("A")
-    assert list((await audit.dark()).values()) == ["adopted"]
+    assert list((await audit.dark()).values()) == ["held"]
     await reap(rig, "A")
     assert list(rig.sites["A"].root.rglob("f.*"))
 
@@ -148,7 +155,7 @@ async def test_so_does_a_sole_copy_whose_path_does_not_name_its_file(rig, audit)
     await audit.register("f", "B", "old/001.root", b"physics")
     await audit.twice("A")
     await reap(rig, "A")
-    assert only_copy.exists() and await audit.dark() == {"inner/old/001.root": "adopted"}
+    assert only_copy.exists() and await audit.dark() == {"inner/old/001.root": "held"}
 
 
 @pytest.mark.parametrize("path", ["old/001.root", f"{'long' * 30}/001.root"])

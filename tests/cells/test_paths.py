@@ -158,6 +158,15 @@ async def test_a_spare_copy_stays_if_another_cells_replica_may_be_a_link_to_it(a
     assert other.read_bytes() == DATA and other.with_name("old").exists() == linked
 
 
+async def test_so_does_one_that_kestrel_wrote(audit):
+    await audit.world.claim("f", 1)
+    file = await audit.world.upload("f", "A", DATA)
+    (link := audit.sites["A"].root / "link").symlink_to(file.path(file.replicas[0]))
+    await audit.adopt("g", "link", 2)
+    await audit.move_away("f")
+    assert link.read_bytes() == DATA
+
+
 async def test_a_spare_copy_stays_if_it_is_another_cells_file_under_a_second_name(audit):
     first, second = audit.sites["A"].root, audit.sites["B"].root
     shutil.move(second / audit.rig.store("B").marker, first)

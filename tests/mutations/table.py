@@ -1414,15 +1414,15 @@ MUTATIONS = {
         "audit/test_looks.py::test_a_bare_mount_point_confirms_no_upload",
     ),
     "dark-twin": Mutation(
-        "catalogue/audit/dark_verdicts.py",
-        "if not listed or (listed.whole",
-        "if True or (listed.whole",
+        "verification/last_look.py",
+        "if (here and doomed.unapproved) or not await known_apart(self._context.driver, *pair):",
+        "if False:",
         "audit/test_dark_evidence.py::test_a_replica_that_shows_through_a_linked_folder_stays",
     ),
     "leftover-twin": Mutation(
-        "verification/sites_paths.py",
-        "if not await known_apart",
-        "if False and not await known_apart",
+        "verification/last_look.py",
+        "or not await known_apart",
+        "or False and not await known_apart",
         "audit/test_dark_evidence.py::test_the_reaper_deletes_no_leftover_that_may_be_its_own_witness",
     ),
     "one-list-twice": Mutation(

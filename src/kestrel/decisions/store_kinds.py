@@ -58,6 +58,14 @@ def may_be_off_tape(store: Store, replica: Replica) -> bool:
     return store.tape and not trust_in(store).tape_means_tape and replica.read_at is None
 
 
+def may_link_into(target: Store, other: Store) -> bool:
+    """Whether a replica at the other may be a link to a path at `target`. A store that names no site may be at any."""
+    if target.id == other.id or target.overlaps(other):
+        return True
+    sites = {store.attributes["site"] for store in (target, other) if "site" in store.attributes}
+    return len(sites) < 2 and other.tape <= target.tape and StoreKind.S3 not in (target.kind, other.kind)
+
+
 def longest_overrun(stores: Iterable[Store]) -> timedelta:
     """How long after its token has expired a deletion may still land at one of these stores."""
     return max((trust_in(store).token_overrun for store in stores), default=_NONE)

@@ -19,7 +19,7 @@ _PLAIN_SEGMENT = re.compile(r"(?!\.\.?$)[^\x00-\x1f\x7f?\\]+")
 def is_data_path(path: str) -> bool:
     """Whether the path names exactly one place under a store's root, other than its dumps and Kestrel's own folders."""
     segments = path.split("/")
-    reserved = segments[0] == DUMPS_FOLDER or segments[0].startswith(".kestrel-")
+    reserved = segments[0] == DUMPS_FOLDER or any(one.startswith(".kestrel-") for one in segments[:-1] or segments)
     return not reserved and len(path) <= 4096 and all(map(_PLAIN_SEGMENT.fullmatch, segments))
 
 

@@ -1,11 +1,13 @@
 """A store's marker is a folder with a random name under its root. It shows that the store has its mount."""
 
+import re
 from typing import NamedTuple
 
 from kestrel.model.stores import Store, StoreKind
 
 MOST_NAMED = 20
 SEEN_FOR = 10.0  # Seconds for which one look at the marker allows deletions.
+_MARKER = re.compile(r"\.kestrel-[0-9a-f]{16}(-2)?")  # An upgrade gave some the ending.
 
 
 class Roll(NamedTuple):
@@ -14,6 +16,10 @@ class Roll(NamedTuple):
     marker: str
     shown: list[str]
     lacking: list[str]
+
+
+def is_marker(name: str) -> bool:
+    return bool(_MARKER.fullmatch(name))
 
 
 def notice_for(marker: str) -> str:

@@ -117,6 +117,7 @@ class Store:
     syncs: bool = False
     marker_since: datetime | None = None  # When it got this marker, URL and kind.
     keys: AccessKeys | None = None  # Of an S3 store.
+    adopts: bool = False  # Some cell may list a path of the site's there.
     timeline: Timeline = field(default=LEVEL, compare=False, repr=False)  # Downtimes are by the time of day.
 
     def __post_init__(self) -> None:

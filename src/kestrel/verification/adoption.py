@@ -6,6 +6,8 @@ from contextlib import suppress
 from functools import partial
 
 from kestrel.catalogue.audit import dark
+from kestrel.catalogue.cells import grid_changes
+from kestrel.catalogue.copies import twins
 from kestrel.catalogue.db.database import Database, Work, side_by_side
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import space_reports, stores
@@ -47,6 +49,10 @@ async def adopt(context: Context, store: Store, wanted: list[Existing], write: W
         refusals = await _refusals(context, store, wanted, listed)
         checked = [one for index, one in enumerate(wanted) if index not in refusals]
         known = {one.path for one, outcome in zip(wanted, listed, strict=True) if outcome is True}
+        if checked and not store.adopts:
+            await grid_changes.note(context.db, partial(twins.expect_at, store=store.id))
+            with suppress(ServiceUnavailable):  # Whoever deletes asks cell 0.
+                await grid_changes.spread(context.db)
         outcomes = iter(await _register(context, store, checked, known, write or plainly, refused=bool(refusals)))
     except ServiceUnavailable as error:
         if error.details.get("cell"):  # Cell 0 is there, and goes on judging dumps.

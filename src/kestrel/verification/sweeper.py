@@ -7,11 +7,13 @@ from functools import partial
 
 from kestrel.catalogue.copies import loose_paths, paths
 from kestrel.catalogue.copies.loose_paths import Loose
+from kestrel.catalogue.copies.twins import Doomed
 from kestrel.catalogue.lifecycle import late_bytes
 from kestrel.model.stores import Store
 from kestrel.runner.context import Context
 from kestrel.storage.driver import Driver, Node
 from kestrel.storage.errors import StorageError
+from kestrel.verification.last_look import Judged, LastLook
 
 log = logging.getLogger(__name__)
 
@@ -50,8 +52,7 @@ async def _sweep_store(context: Context, store: Store, due: list[Loose]) -> None
         if found:
             fileless, expires = await db.run(lambda tx: late_bytes.hand_over(tx, store.id, found))
             for path in fileless:
-                if found[path].bytes is None:  # An uploader may have written beneath its path.
-                    await driver.empty_folder(store, path, expires.timestamp())
-                await driver.delete(store, path, expires.timestamp())
+                judged = Judged(Doomed(store.id, path, found[path].bytes or 0, None), ours=True, open_to_client=True)
+                await LastLook(context).delete(judged, expires.timestamp())
     except StorageError as error:
         log.info("the loose paths of %s will be looked at again: %s", store.name, error)

@@ -29,6 +29,7 @@ class DarkFile(NamedTuple):
     approved_at: datetime | None
     unseen: bool  # The newest dump lacks it.
     bytes: int | None  # None until the store has shown it.
+    modified: datetime | None  # As the store showed it then.
 
     @property
     def evidence(self) -> str:
@@ -41,6 +42,8 @@ class Change(NamedTuple):
     state: DarkState | None  # None if it is not dark after all.
     bytes: int | None = None
     note: str | None = None
+    modified: datetime | None = None
+    afresh: bool = False  # It is another file than the dumps showed, so neither they nor an approval count.
 
 
 async def sight(tx: Tx, dump: Dump, paths: list[str], *, newest: bool) -> None:
@@ -107,6 +110,11 @@ async def hold(tx: Tx, store: int, files: Collection[DarkFile]) -> set[DarkFile]
     """Those that are still as they were read. They stay so until the transaction ends."""
     rows = await tx.rows(SQL.hold, store, [file.key for file in files])
     return {DarkFile(key, path, DarkState(state), *rest) for key, path, state, *rest in rows} & set(files)
+
+
+async def dump_dates(tx: Tx, files: Collection[DarkFile]) -> dict[int, datetime]:
+    """For each of their first dumps, the latest time of day at which it can have been taken."""
+    return {row[0]: row[1] for row in await tx.rows(SQL.dump_dates, list({file.first_dump for file in files}))}
 
 
 async def change(tx: Tx, store: int, changes: list[Change]) -> None:

@@ -70,12 +70,15 @@ WHERE EXISTS (SELECT FROM dark_files WHERE store = s.id AND state = ANY(CASE WHE
 SELECT id FROM unnest($1::int[]) s (id) WHERE NOT EXISTS (SELECT FROM probes WHERE store = s.id AND dump IS NOT NULL);
 
 -- name: page
-SELECT key, path, first_dump, second_dump, approved_at, unseen, bytes FROM dark_files
+SELECT key, path, first_dump, second_dump, approved_at, unseen, bytes, modified FROM dark_files
 WHERE store = $1 AND state = $2 AND key > $3 ORDER BY key LIMIT $4;
 
 -- name: hold
-SELECT key, path, state, first_dump, second_dump, approved_at, unseen, bytes FROM dark_files
+SELECT key, path, state, first_dump, second_dump, approved_at, unseen, bytes, modified FROM dark_files
 WHERE store = $1 AND key = ANY($2::uuid[]) ORDER BY key FOR UPDATE;
+
+-- name: dump_dates
+SELECT id, greatest(latest, shows_until) FROM dumps WHERE id = ANY($1::bigint[]);
 
 -- name: forget
 DELETE FROM dark_files d USING unnest($1::int[], $2::uuid[]) old (store, key)
@@ -83,8 +86,10 @@ WHERE (d.store, d.key) = (old.store, old.key) AND d.store = ANY($1) AND d.key = 
 
 -- name: change
 UPDATE dark_files d SET state = new.state, bytes = coalesce(new.bytes, d.bytes), note = new.note, changed_at = catalogue_now(),
-    second_dump = CASE WHEN new.state <> 'suspected' THEN d.second_dump END
-FROM unnest($1::int[], $2::uuid[], $3::dark_state[], $4::bigint[], $5::text[]) new (store, key, state, bytes, note)
+    second_dump = CASE WHEN new.state <> 'suspected' THEN d.second_dump END, modified = coalesce(new.modified, d.modified),
+    unseen = d.unseen OR afresh, approved_at = CASE WHEN NOT afresh THEN d.approved_at END
+FROM unnest($1::int[], $2::uuid[], $3::dark_state[], $4::bigint[], $5::text[], $6::timestamptz[], $7::bool[])
+    new (store, key, state, bytes, note, modified, afresh)
 WHERE (d.store, d.key) = (new.store, new.key) AND d.store = ANY($1) AND d.key = ANY($2);
 
 -- name: available

@@ -1,13 +1,13 @@
 """The last look at the catalogue before a dark file is suspected, adopted or handed to deletion."""
 
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 from contextlib import AsyncExitStack
 from datetime import datetime, timedelta
 from typing import NamedTuple
 
 from kestrel.catalogue.audit import dark
 from kestrel.catalogue.audit.dark import Change, DarkFile
-from kestrel.catalogue.copies import files, paths, twins
+from kestrel.catalogue.copies import files, paths
 from kestrel.catalogue.copies.paths import Claim, Standing
 from kestrel.catalogue.db.database import side_by_side
 from kestrel.catalogue.db.statements import statements_beside
@@ -39,7 +39,7 @@ class Sighting(NamedTuple):
     modified: datetime | None = None
     adler32: int | None = None  # Asked for only if it could be a registered file, as the store may have to read it.
     error: str | None = None
-    apart_from: frozenset[str] = frozenset()  # Paths that the store has shown to be other files than this one.
+    doubt: str | None = None  # Why it may be somebody's, which not even an operator's approval outweighs.
 
 
 class Original(NamedTuple):
@@ -73,22 +73,6 @@ def likeliest(of_cells: Iterable[dict[str, Original]]) -> dict[str, Original]:
     return dict(sorted(pairs, key=lambda pair: (pair[1].lost, pair[1].signs)))
 
 
-def all_twins(of_cells: Collection[dict[str, twins.Twins]]) -> dict[str, twins.Twins]:
-    """Of each cell's `twins_of`."""
-    twinned = {path for found in of_cells for path in found}
-    return {path: twins.joined([found[path] for found in of_cells if path in found]) for path in twinned}
-
-
-async def twins_of(tx: Tx, store: int, sightings: Iterable[Sighting]) -> dict[str, twins.Twins]:
-    """By path that is due for deletion: those of the listed replicas for which it may be only another name."""
-    due = [
-        twins.Doomed(store, one.file.path, one.bytes, one.adler32, unapproved=not one.file.approved_at)
-        for one in sightings
-        if one.bytes is not None and one.file.state is not DarkState.SIGHTED
-    ]
-    return {one.path: listed for one, listed in zip(due, await twins.of(tx, due), strict=True) if listed.paths}
-
-
 async def decide(tx: Tx, store: int, sightings: list[Sighting]) -> Warrant:
     """Invariant: hands to deletion only a condemned path that no replica has and that can never be registered.
 
@@ -102,7 +86,7 @@ async def decide(tx: Tx, store: int, sightings: list[Sighting]) -> Warrant:
     asked = [one.file.path for one in sightings]
     in_use = set[str]().union(*await side_by_side(paths.in_use(cell, store, asked) for cell in cells))
     found = likeliest(await side_by_side(originals(cell, present) for cell in cells))
-    listed = all_twins(await side_by_side(twins_of(cell, store, sightings) for cell in cells))
+    dumped = await dark.dump_dates(tx, unchanged)
     unsure = await dark.unsure_before(tx, store)
     changes: list[Change] = []
     claiming: list[Sighting] = []
@@ -110,9 +94,11 @@ async def decide(tx: Tx, store: int, sightings: list[Sighting]) -> Warrant:
         if one.file.path in in_use:
             changes.append(Change(one.file, None))
         elif (change := _short_of_a_claim(one, found.get(one.file.path), tx.grid, store, now, unsure)) or (
-            change := _if_twinned(one, listed.get(one.file.path))
+            change := _if_another(one, dumped.get(one.file.first_dump), now, tx.grid)
         ):
             changes.append(change)
+        elif one.doubt:
+            changes.append(Change(one.file, DarkState.HELD, note=one.doubt))
         else:
             claiming.append(one)
     doomed = await _claim(tx, store, claiming, found)
@@ -134,7 +120,8 @@ def _short_of_a_claim(
     if file.state is DarkState.SIGHTED:
         if original and original.lost and _is_surely(original, one, grid, store, unsure):
             return None
-        return Change(file, DarkState.CONFIRMED if file.second_dump else DarkState.SUSPECTED, one.bytes)
+        state = DarkState.CONFIRMED if file.second_dump else DarkState.SUSPECTED
+        return Change(file, state, one.bytes, modified=one.modified)
     if grid[DELETION_PAUSED] or not grid.stores[store].open_for_deletion(now):
         return Change(file, file.state)
     # The grace period allows for the store's clock, and for uploads that were under way.
@@ -173,14 +160,19 @@ def _has_name(original: Original, path: str, slash: str) -> bool:
     return INCARNATION_SUFFIX.sub("", path).rpartition("/")[2] == name
 
 
-def _if_twinned(one: Sighting, listed: twins.Twins | None) -> Change | None:
-    """Not even an operator's approval takes a path that the store cannot tell from a listed one."""
-    if not listed or (listed.whole and listed.paths <= one.apart_from):
+def _if_another(one: Sighting, dumped: datetime | None, now: datetime, grid: Grid) -> Change | None:
+    """Dumps and approvals speak of a path. They count only against the file that lay there then."""
+    file = one.file
+    changed = one.bytes != file.bytes or bool(file.modified and one.modified and one.modified != file.modified)
+    judged_at = grid.timeline.to_wall(file.approved_at) if file.approved_at else dumped
+    newer = one.modified and judged_at and one.modified > judged_at and not (file.approved_at and file.modified)
+    if file.state is DarkState.SIGHTED or not (changed or newer):
         return None
-    if one.adler32 is None:
-        return Change(one.file, one.file.state)  # The next pass asks for the checksum.
-    note = f"{one.file.path} may be another name of the replica {min(listed.paths - one.apart_from or listed.paths)}"
-    return Change(one.file, DarkState.HELD, one.bytes, note)
+    if (
+        not changed and one.modified and one.modified > grid.timeline.to_wall(now) + grid[AUDIT_GRACE]
+    ):  # No dump would soon be later.
+        return Change(file, DarkState.HELD, one.bytes, "its date lies in the future", one.modified)
+    return Change(file, DarkState.SUSPECTED, one.bytes, "it has been written again", one.modified, afresh=True)
 
 
 def _predates(one: Sighting, moment: datetime | None, margin: timedelta, grid: Grid) -> bool:

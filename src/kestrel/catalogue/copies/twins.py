@@ -5,12 +5,14 @@ A server may also decode a path twice.
 """
 
 from collections.abc import Sequence
+from datetime import datetime
 from typing import NamedTuple
 from urllib.parse import unquote
 
 from kestrel.catalogue.copies import files, paths
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.decisions.store_kinds import may_link_into
 from kestrel.model.files import DISCARDED, DidState, File, Replica
 from kestrel.model.names import INCARNATION_SUFFIX, incarnation_of, replica_path
 
@@ -25,20 +27,34 @@ class Doomed(NamedTuple):
     bytes: int
     adler32: int | None  # An unknown one matches any.
     unapproved: bool = False  # A dark file that no operator has let go. Its checksum alone does not acquit it.
+    writer: int | None = None  # The file for which Kestrel made the path, if it is that file's replica.
+    listed_at: datetime | None = None  # When that became available, if ever.
+    just_made: bool = False  # A scratch copy, in the hands of its maker.
+
+
+def doomed(file: File, replica: Replica) -> Doomed:
+    writer = None if file.was_adopted(replica) else file.id
+    return Doomed(replica.store, file.path(replica), file.bytes, file.adler32, False, writer, replica.verified_at)
 
 
 class Twins(NamedTuple):
-    paths: set[str]
+    places: set[tuple[int, str]]  # Stores and paths.
     whole: bool = True  # Otherwise there may be more, so the path cannot be told from them all.
 
 
 def joined(of_cells: Sequence[Twins]) -> Twins:
-    return Twins({path for one in of_cells for path in one.paths}, all(one.whole for one in of_cells))
+    return Twins({place for one in of_cells for place in one.places}, all(one.whole for one in of_cells))
+
+
+async def expect_at(tx: Tx, store: int) -> None:
+    """Before the first registration there. From then on, each deletion near it asks every cell."""
+    await tx.execute("UPDATE stores SET adopts = true WHERE id = $1 AND NOT adopts", store)
 
 
 async def of(tx: Tx, doomed: Sequence[Doomed]) -> list[Twins]:
     """Among this cell's replicas."""
-    wanted = [(*one[:4], _suffix(one.path), MOST) for one in doomed]
+    near = {id_: _near(tx, id_) for id_ in {one.store for one in doomed}}
+    wanted = [(",".join(map(str, near[one.store])), *one[:4], _suffix(one.path), MOST) for one in doomed]
     alike = [row[0] for row in await tx.for_all(SQL.same_content, wanted)]
     complete = [len(ids) < MOST for ids in alike]
     for one, ids in zip(doomed, alike, strict=True):
@@ -46,11 +62,16 @@ async def of(tx: Tx, doomed: Sequence[Doomed]) -> list[Twins]:
     known = await files.look(tx, {id_ for ids in alike for id_ in ids})
     found = []
     for one, ids, whole in zip(doomed, alike, complete, strict=True):
-        listed = {path for id_ in ids if id_ in known for path in _paths_like(known[id_], one)}
+        listed = {place for id_ in ids if id_ in known for place in _places_like(known[id_], one, near[one.store])}
         if (decoded := unquote(one.path)) != one.path:
-            listed |= await _in_use_for_its_content(tx, one, decoded)
+            listed |= {(one.store, path) for path in await _in_use_for_its_content(tx, one, decoded)}
         found.append(Twins(listed, whole))
     return found
+
+
+def _near(tx: Tx, id_: int) -> set[int]:
+    store = tx.grid.stores.get(id_)
+    return {id_} | {other.id for other in tx.grid.stores.values() if not store or may_link_into(store, other)}
 
 
 async def _in_use_for_its_content(tx: Tx, doomed: Doomed, path: str) -> set[str]:
@@ -64,22 +85,31 @@ def _suffix(path: str) -> str | None:
     return found[0] if (found := INCARNATION_SUFFIX.search(path)) else None
 
 
-def _paths_like(file: File, doomed: Doomed) -> set[str]:
-    """A new file's first copy counts at any store. Nothing else would have the markers asked about that."""
-    name = doomed.path.rpartition("/")[2]
+def _places_like(file: File, doomed: Doomed, near: set[int]) -> set[tuple[int, str]]:
+    """By name, a new file's first copy counts at any store. Nothing else would have the markers asked about that."""
+    name, new = doomed.path.rpartition("/")[2], file.state is DidState.PROVISIONAL
     return {
-        file.path(replica)
+        (replica.store, file.path(replica))
         for replica in file.replicas
-        if (replica.store == doomed.store or file.state is DidState.PROVISIONAL)
-        and replica.state not in DISCARDED
+        if replica.state not in DISCARDED
         and (replica.store, file.path(replica)) != doomed[:2]
-        and (_may_be_a_link(file, replica, doomed) or file.path(replica).rpartition("/")[2] == name)
+        and (
+            (replica.store in near and _may_be_a_link(file, replica, doomed))
+            or ((new or replica.store == doomed.store) and file.path(replica).rpartition("/")[2] == name)
+        )
     }
+
+
+def _came_first(file: File, replica: Replica, doomed: Doomed) -> bool:
+    """The file was listed there before Kestrel's copy of it at another store was."""
+    if file.id != doomed.writer or replica.store == doomed.store or not replica.verified_at:
+        return False
+    return not doomed.listed_at or replica.verified_at < doomed.listed_at
 
 
 def _may_be_a_link(file: File, replica: Replica, doomed: Doomed) -> bool:
     """What is listed again after a restore counts as adopted. But Kestrel wrote each of its own paths by itself."""
-    if not file.was_adopted(replica):
+    if not file.was_adopted(replica) or _came_first(file, replica, doomed):
         return False
     own, other = incarnation_of(path := file.path(replica)), incarnation_of(doomed.path)
     if not own or not other or own == other:

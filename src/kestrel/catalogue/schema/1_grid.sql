@@ -77,7 +77,8 @@ CREATE TABLE stores (
     -- What Kestrel wrote at a store and listed after this was checked after a look at the marker that the store has
     -- now.
     marker_since       timestamptz,
-    keys               text  -- Of an S3 store: the key's id, its secret and the region, with spaces between.
+    keys               text,  -- Of an S3 store: the key's id, its secret and the region, with spaces between.
+    adopts             boolean NOT NULL DEFAULT false  -- Set before any cell registers a path of the site's there.
 );
 
 CREATE TABLE restores (

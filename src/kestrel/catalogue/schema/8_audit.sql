@@ -76,6 +76,7 @@ CREATE TABLE dark_files (
     note        text,
     unseen      boolean NOT NULL DEFAULT false,  -- The newest dump lacks it, so it must be seen twice afresh.
     one_list    boolean NOT NULL DEFAULT false,  -- Nothing shows that its second dump is another list than its first.
+    modified    timestamptz,  -- By the store's clock. With `bytes`, what the store showed when it was probed.
     PRIMARY KEY (store, key),
     CHECK ((second_dump IS NOT NULL) OR (state IN ('sighted', 'suspected', 'adopted')))
 );

@@ -1,13 +1,14 @@
 """Asks a store about its dark files, and deletes those that are condemned."""
 
 import asyncio
-from collections.abc import Awaitable, Iterable
+from collections.abc import Awaitable
 from functools import partial
 from uuid import UUID
 
 from kestrel.catalogue.audit import dark, dark_verdicts
 from kestrel.catalogue.audit.dark import Change, DarkFile
 from kestrel.catalogue.audit.dark_verdicts import Sighting, Warrant
+from kestrel.catalogue.copies.twins import Doomed
 from kestrel.catalogue.db.database import T, Work
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import stores
@@ -16,10 +17,17 @@ from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.settings import DELETION_PAUSED
 from kestrel.model.stores import Store
 from kestrel.runner.context import Context
+from kestrel.storage.driver import Node
 from kestrel.storage.errors import Failure, StorageError
-from kestrel.verification.sites_paths import known_apart
+from kestrel.verification.last_look import Enclaves, Fate, Judged, LastLook
 
 PROBING_REST = 1.0  # Seconds. Another cell's last probe does not wake this one's auditors.
+_AFTER = {
+    Fate.GONE: DarkState.DELETED,
+    Fate.NOT_FOUND: DarkState.SUSPECTED,
+    Fate.CHANGED: DarkState.SUSPECTED,
+    Fate.SHARED: DarkState.HELD,
+}
 
 
 async def clean(context: Context, store: Store) -> None:
@@ -40,6 +48,7 @@ async def clean(context: Context, store: Store) -> None:
 class Cleaner:
     def __init__(self, context: Context, store: Store) -> None:
         self._db, self._driver, self._store = context.db, context.driver, store
+        self._last_look, self._enclaves = LastLook(context), Enclaves(context.driver, store)
         self.failure: StorageError | None = None
 
     async def ask_cells(self, work: Work[T]) -> list[T]:
@@ -62,20 +71,18 @@ class Cleaner:
             sightings += await asyncio.gather(*(self._noting_failure(file, self._look_again(file)) for file in unfound))
         present = [one for one in sightings if one.bytes is not None]
         originals = await self.ask_cells(lambda tx: dark_verdicts.originals(tx, present))
-        alike = set(await self._twins(present)).union(*originals)
-        summed = await asyncio.gather(
-            *(self._noting_failure(one.file, self._sum(one)) for one in present if one.file.path in alike)
+        alike = set[str]().union(*originals)
+        sightings = [one for one in sightings if one.bytes is None]
+        sightings += await asyncio.gather(
+            *(self._noting_failure(one.file, self._weigh(one, one.file.path in alike)) for one in present)
         )
-        twins = await self._twins([one for one in summed if one.file.approved_at])
-        summed = await asyncio.gather(
-            *(self._noting_failure(one.file, self._tell_apart(one, twins.get(one.file.path, ()))) for one in summed)
-        )
-        sightings = [*summed, *(one for one in sightings if one.file.path not in alike)]
         warrant = await self._db.run(partial(self._decide, sightings))
         if warrant.files:
-            expires = warrant.expires.timestamp()
-            ends = await asyncio.gather(*(self._noting_failure(f, self._delete(f, expires)) for f in warrant.files))
-            await self._db.run(partial(self._record, ends))
+            seen = {one.file.key: one for one in sightings}
+            ends = (
+                self._delete(seen[one.key]._replace(file=one), warrant.expires.timestamp()) for one in warrant.files
+            )
+            await self._db.run(partial(self._record, await asyncio.gather(*ends)))
 
     async def _decide(self, sightings: list[Sighting], tx: Tx) -> Warrant:
         await stores.keep(tx, self._store)
@@ -91,24 +98,30 @@ class Cleaner:
         async with self._driver.mounted(self._store):
             return await self._look_at(file)
 
-    async def _twins(self, sightings: list[Sighting]) -> dict[str, set[str]]:
-        if not sightings:
-            return {}
-        found = await self.ask_cells(lambda tx: dark_verdicts.twins_of(tx, self._store.id, sightings))
-        return {path: listed.paths for path, listed in dark_verdicts.all_twins(found).items()}
+    async def _weigh(self, sighting: Sighting, may_be_a_copy: bool) -> Sighting:
+        """What is in doubt is held before its path is claimed, so that it can still be registered."""
+        sighting = await self._sum(sighting) if may_be_a_copy else sighting
+        if sighting.bytes is None or sighting.file.state is DarkState.SIGHTED:
+            return sighting
+        doubt = await self._last_look.shared(self._doomed(sighting))
+        return sighting._replace(doubt=doubt or await self._enclaves.around(sighting.file.path))
 
-    async def _tell_apart(self, sighting: Sighting, twins: Iterable[str]) -> Sighting:
-        apart = [twin for twin in twins if await known_apart(self._driver, self._store, sighting.file.path, twin)]
-        return sighting._replace(apart_from=frozenset(apart))
+    def _doomed(self, one: Sighting) -> Doomed:
+        return Doomed(self._store.id, one.file.path, one.bytes or 0, one.adler32, unapproved=not one.file.approved_at)
 
     async def _sum(self, sighting: Sighting) -> Sighting:
         async with self._driver.mounted(self._store):
-            facts = await self._driver.stat(self._store, sighting.file.path, sighting.bytes or 0)
+            facts = await self._driver.facts_of_stranger(self._store, sighting.file.path, sighting.bytes)
         return sighting._replace(bytes=facts.bytes, adler32=facts.adler32) if facts else Sighting(sighting.file)
 
-    async def _delete(self, file: DarkFile, expires: float) -> Sighting:
-        await self._driver.delete(self._store, file.path, expires)
-        return Sighting(file)
+    async def _delete(self, one: Sighting, expires: float) -> Change:
+        judged = Judged(self._doomed(one), ours=False, seen=Node(one.bytes, one.modified))
+        try:
+            fate, why = await self._last_look.delete(judged, expires)
+        except StorageError as error:
+            self.failure = error
+            return Change(one.file, DarkState.DELETING, note=str(error))
+        return Change(one.file, _AFTER[fate], note=why or None, afresh=fate is Fate.CHANGED)
 
     async def _noting_failure(self, file: DarkFile, asking: Awaitable[Sighting]) -> Sighting:
         try:
@@ -117,11 +130,6 @@ class Cleaner:
             self.failure = error
             return Sighting(file, error=str(error))
 
-    async def _record(self, ends: list[Sighting], tx: Tx) -> None:
+    async def _record(self, ends: list[Change], tx: Tx) -> None:
         unchanged = await dark.hold(tx, self._store.id, [end.file for end in ends])
-        changes = [
-            Change(end.file, DarkState.DELETING if end.error else DarkState.DELETED, note=end.error)
-            for end in ends
-            if end.file in unchanged
-        ]
-        await dark.change(tx, self._store.id, changes)
+        await dark.change(tx, self._store.id, [end for end in ends if end.file in unchanged])

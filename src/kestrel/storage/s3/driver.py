@@ -79,7 +79,7 @@ class S3:
         checked = await self._read(store, path)
         return checked.facts if checked else None
 
-    async def facts_of_stranger(self, store: Store, path: str) -> Facts | None:
+    async def facts_of_stranger(self, store: Store, path: str, expected_bytes: int | None = None) -> Facts | None:
         return await self.read_facts(store, path)  # It may be an upload that nobody has checked against its label.
 
     async def _read(self, store: Store, path: str, md5: bool = False) -> Checked | None:

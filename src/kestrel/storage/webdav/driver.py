@@ -94,10 +94,10 @@ class WebDav:
         message = f"{store.name} gave no size and adler32 checksum for {path}; are checksums switched on there?"
         raise StorageError(message, store=store.id, kind=Failure.OTHER)
 
-    async def facts_of_stranger(self, store: Store, path: str) -> Facts | None:
+    async def facts_of_stranger(self, store: Store, path: str, expected_bytes: int | None = None) -> Facts | None:
         """Like `stat`, for a file of unknown size. Where only a write that ended well leaves a checksum, it is read."""
         if not habits_of(store).sums_when_written:
-            return await self.stat(store, path)
+            return await self.stat(store, path, expected_bytes)
         node = await self.describe(store, path)
         return await self.stat(store, path, node.bytes) if node and node.bytes is not None else None
 

@@ -1,0 +1,165 @@
+"""The one way by which the reaper, the audit and the sweeper delete at a store. See journal/last-look.md.
+
+Invariant: a DELETE is sent only on proof that the path has the bytes that were judged, and that no listed replica is
+another name for them. A path that Kestrel made is its own proof of the first, since it is made once, for one file.
+"""
+
+import asyncio
+from enum import Enum, auto
+from typing import NamedTuple
+
+from kestrel.catalogue.copies import twins
+from kestrel.catalogue.copies.twins import Doomed
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.decisions.store_kinds import may_link_into, trust_in
+from kestrel.model.files import File, Replica
+from kestrel.model.markers import is_marker
+from kestrel.model.stores import Store
+from kestrel.runner.batcher import batched_reads, batched_reads_everywhere
+from kestrel.runner.context import Context
+from kestrel.storage.driver import Driver, Node
+from kestrel.storage.errors import Failure, StorageError
+from kestrel.verification.checks import facts_of, fault_in
+from kestrel.verification.overlaps import Place
+
+
+class Fate(Enum):
+    GONE = auto()
+    NOT_FOUND = auto()  # At a store where that proves nothing.
+    CHANGED = auto()  # What lies there is not what was judged.
+    SHARED = auto()  # A listed replica may be another name for it.
+
+
+class End(NamedTuple):
+    fate: Fate
+    why: str = ""
+
+
+class Judged(NamedTuple):
+    doomed: Doomed
+    ours: bool  # Kestrel made the path.
+    seen: Node | None = None  # Otherwise only this may go.
+    open_to_client: bool = False  # An uploader may have written beneath it.
+
+
+class LastLook:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._own_twins = batched_reads(context.db, twins.of)
+        self._all_twins = batched_reads_everywhere(context.db, twins.of)
+        self._may_have_twins = batched_reads_everywhere(context.db, _near_adoptions, only_first=True)
+
+    async def judge(self, file: File, replica: Replica) -> tuple[Judged, str | None]:
+        """With the reason why the bytes there are not the file's. A checksum may be slow, so this comes early."""
+        doomed = twins.doomed(file, replica)
+        if not file.was_adopted(replica):
+            return Judged(doomed, ours=True, open_to_client=replica.verified_at is None), None
+        seen, unseen = await self._describe(doomed), Judged(doomed, ours=False)
+        if seen and seen.bytes != file.bytes:
+            there = "a folder" if seen.bytes is None else f"{seen.bytes} bytes"
+            return unseen, f"the store has {there}, not {file.bytes} bytes"
+        if not (seen and (facts := await facts_of(self._context, file, replica, from_disk=False))):
+            return unseen, None
+        return (unseen, fault) if (fault := fault_in(file, facts)) else (unseen._replace(seen=seen), None)
+
+    async def delete(self, judged: Judged, expires: float) -> End:
+        """Call it once the deletion is committed."""
+        doomed, driver = judged.doomed, self._context.driver
+        store, path = self._context.db.grid.stores[doomed.store], doomed.path
+        listed = await self._twins(doomed)
+        if not judged.ours or listed.places or not listed.whole:
+            if not (now := await self._describe(doomed)):
+                sure = store.marker and trust_in(store).knows_absence and not await driver.dangles(store, path)
+                return End(Fate.GONE if sure else Fate.NOT_FOUND)
+            why = await self._shared(doomed, listed)
+            if (not judged.ours and now != judged.seen) or (listed.places and now != await self._describe(doomed)):
+                return End(Fate.CHANGED, "it has changed since it was judged")
+            if why:
+                return End(Fate.SHARED, why)
+        try:
+            gone = await driver.delete(store, path, expires)
+        except StorageError as error:
+            refused = judged.open_to_client and error.kind in (Failure.OTHER, Failure.DENIED)
+            if not (refused and await driver.has_folder(store, path)):
+                raise
+            await driver.empty_folder(store, path, expires)
+            gone = await driver.delete(store, path, expires)
+        return End(Fate.GONE if gone else Fate.NOT_FOUND)
+
+    async def shared(self, doomed: Doomed) -> str | None:
+        """What `delete` would say of its twins, for a caller that must know before it commits."""
+        return await self._shared(doomed, await self._twins(doomed))
+
+    async def _describe(self, doomed: Doomed) -> Node | None:
+        async with self._context.driver.mounted(store := self._context.db.grid.stores[doomed.store]):
+            return await self._context.driver.describe(store, doomed.path)
+
+    async def _twins(self, doomed: Doomed) -> twins.Twins:
+        """An unknown checksum is asked for only if the size is a twin's, as the store may have to read the file."""
+        if doomed.just_made:
+            return twins.Twins(set())
+        listed = await self._listed(doomed)
+        if listed.places and doomed.adler32 is None:
+            async with self._context.driver.mounted(store := self._context.db.grid.stores[doomed.store]):
+                facts = await self._context.driver.facts_of_stranger(store, doomed.path, doomed.bytes)
+            if facts and facts.bytes == doomed.bytes:
+                return await self._listed(doomed._replace(adler32=facts.adler32))
+        return listed
+
+    async def _listed(self, doomed: Doomed) -> twins.Twins:
+        """Where nothing was ever adopted, a replica's deletion needs no third cell."""
+        if doomed.writer and self._context.db.grid.cells and not any(await self._may_have_twins(doomed.store)):
+            return await self._own_twins(doomed)
+        return twins.joined(await self._all_twins(doomed))
+
+    async def _shared(self, doomed: Doomed, listed: twins.Twins) -> str | None:
+        stores = self._context.db.grid.stores
+        if not listed.whole:
+            return "too many adopted files have its content to tell it from them all"
+        for store, path in sorted(listed.places):
+            here = store == doomed.store
+            pair = (stores[doomed.store], doomed.path), (stores[store], path)
+            if (here and doomed.unapproved) or not await known_apart(self._context.driver, *pair):
+                there = "" if here else f" at {stores[store].name}, which is not known to be at another site"
+                return f"it may be another name of the replica {path}{there}"
+        return None
+
+
+async def _near_adoptions(tx: Tx, ids: list[int]) -> list[bool]:
+    stores = tx.grid.stores
+    adopting = [store for store in stores.values() if store.adopts]
+    near = {id_: id_ not in stores or any(may_link_into(stores[id_], one) for one in adopting) for id_ in set(ids)}
+    return [near[id_] for id_ in ids]
+
+
+async def known_apart(driver: Driver, doomed: Place, kept: Place) -> bool:
+    """Whether two paths are surely not one file, which would have one size and date under both."""
+    before, other, after = [await driver.describe(*place) for place in (doomed, kept, doomed)]
+    if not (before and other) or before != after:
+        return False
+    return before.bytes != other.bytes or bool(before.modified and other.modified and before != other)
+
+
+class Enclaves:
+    """The folders of a store that have a marker in them, and so are the roots of other stores, of whatever cluster."""
+
+    def __init__(self, driver: Driver, store: Store) -> None:
+        self._driver, self._store = driver, store
+        self._turn = asyncio.Lock()
+        self._marked: dict[str, bool] = {}
+
+    async def around(self, path: str) -> str | None:
+        """Of a file that has just shown. Each folder is listed once."""
+        while path := path.rpartition("/")[0]:
+            if await self._is_marked(path):
+                return f"{path}/ has the marker of another store"
+        return None
+
+    async def _is_marked(self, folder: str) -> bool:
+        async with self._turn:
+            if folder not in self._marked:
+                if (entries := await self._driver.list_folder(store := self._store, folder)) is None:
+                    message = f"{store.name} had {folder} a moment ago, and has not now."
+                    raise StorageError(message, store=store.id, kind=Failure.OTHER)
+                self._marked[folder] = any(one.bytes is None and is_marker(one.name) for one in entries)
+        return self._marked[folder]
