@@ -20,6 +20,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Checking the catalogue in ranges](checking-in-ranges.md)
 - [Reads that let a daemon give work up](fencing-the-daemons.md)
 - [One clock](one-clock.md)
+- [Waits across cells](waits-across-cells.md)
 - [The event feed's cursor](event-feed.md)
 - [Packed rows and shards](packed-and-sharded.md)
 - [A thousand rules on one dataset](crowds.md)

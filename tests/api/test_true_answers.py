@@ -121,7 +121,7 @@ async def test_a_page_of_erasures_is_full_although_one_ends_while_it_is_read(roo
         return await rows(tx, statement, *arguments)
 
     monkeypatch.setattr(Tx, "rows", with_an_undo)
-    page = await db.read(lambda tx: erasures.page(tx, did=None, account=None, after=0, size=2))
+    page = await db.read(lambda tx: erasures.page(tx, account=None, after=0, size=2))
     assert [row["did"] for row in page] == ["s:dated1", "s:dated2"]
 
 

@@ -296,7 +296,7 @@ class History:
         self.model.expire()
         gone = self.model.things.keys() - await self.live()
         self.done.update(f"erased {self.model.things[name].kind}" for name in gone)
-        listed = await self.rig.db.read(lambda tx: erasures.page(tx, did=None, account=None, after=0, size=1000))
+        listed = await self.rig.db.read(lambda tx: erasures.page(tx, account=None, after=0, size=1000))
         put_off = {row["did"].partition(":")[2]: row["account"] for row in listed if row["cause"] == WITH_DATASET}
         await self.note_ended_rules()
         self.model.follow(gone, put_off)

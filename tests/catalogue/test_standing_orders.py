@@ -149,9 +149,10 @@ async def test_a_file_shows_the_erasure_of_the_dataset_with_which_it_goes(rig, k
         await rig.create("other")
         await rig.attach("other", "f")
     await erase(rig, "set", rig.author)
-    listed = await rig.db.read(lambda tx: erasures.page(tx, did=file.id, account=None, after=0, size=9))
+    concerned = await rig.db.read(lambda tx: erasures.concerning(tx, file.id))
+    listed = await rig.db.read(lambda tx: erasures.of(tx, concerned))
     found, _ = await rig.db.read(lambda tx: held.page(tx, held.Selection(1), 0))
-    assert [row["did"] for row in listed] == ["t:set"] * (not kept) and found[file.id].erasing is not kept
+    assert [one.did for one in listed] == ["t:set"] * (not kept) and found[file.id].erasing is not kept
     assert ["t:set" in threat for threat in (await undo(rig, "f")).threats] == [True] * (not kept)
 
 

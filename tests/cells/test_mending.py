@@ -28,9 +28,11 @@ from kestrel.model.errors import Conflict, ServiceUnavailable, UnsupportedOperat
 from kestrel.model.files import DidKind
 from kestrel.model.names import Did
 from tests.cells.test_against_one import answer, seen
+from tests.cells.test_waits import HOUR, NEARLY, WAIT, lifetime, rule
 from tests.support.cells import cell_at, change_grid, running_cells
 from tests.support.history import STORES, History, set_zone
 from tests.support.rig import Rig, did, only
+from tests.support.rule_steps import sql
 from tests.support.world import World
 
 SEEDS = range(*map(int, os.environ.get("KESTREL_SEEDS", "0 6").split()))
@@ -318,3 +320,18 @@ async def test_a_spread_rule_keeps_its_locks_in_a_cell_that_missed_its_handover_
     for rig in world.rigs:
         await evaluator.retry_hopeful(rig.db, Outlooks({}, {}))
     assert await payers() == [2]
+
+
+async def test_a_home_that_went_back_loses_none_of_its_lifetimes_to_the_outage(cells, backups):
+    await (spread := World(cells)).create("d", cell=1)
+    await spread.upload("f", "A", dataset="d", cell=2)
+    await rule(spread)
+    await lifetime(spread)
+    await spread.rig(1).leap(10 * HOUR)  # The backup is that old.
+    await backups.take(spread, 1)
+    for cell in 0, 2:
+        await spread.rig(cell).advance(10 * HOUR)
+        await sql(spread.rig(cell), "UPDATE clock_gaps SET wall = moment + (SELECT reading - moment FROM clock)")
+    home = (await backups.restore(spread)).rig(1)
+    [left] = await sql(home, "SELECT expires_at - catalogue_now(), due - catalogue_now() FROM rules, erasures")
+    assert all(abs(one - WAIT) < NEARLY for one in left)

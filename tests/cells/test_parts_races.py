@@ -271,9 +271,8 @@ async def test_a_cell_that_is_away_stops_only_what_has_a_part_there(spread, post
         await steps.attempt(db, expirer.EXPIRING)
         await steps.retry(db, expirer.EXPIRING)
         assert await db.read(lambda tx: tx.column(live)) == ending[:1]
-        assert "Cell 2" in await db.read(lambda tx: tx.value("SELECT error FROM set_aside"))
-    await spread.advance(timedelta(minutes=1))
-    await steps.retry(db, expirer.EXPIRING)
+        assert not await db.read(lambda tx: tx.rows("SELECT FROM set_aside"))
+    await steps.attempt(db, expirer.EXPIRING)
     assert await spread.sql(live) == [[]] * 3
 
 

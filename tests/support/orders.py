@@ -46,7 +46,7 @@ async def erase(rig, name, author):
 
 async def under_way(rig):
     async def read(tx):
-        return await erasures.describe(tx, await erasures.page(tx, did=None, account=None, after=0, size=100))
+        return await erasures.describe(tx, await erasures.page(tx, account=None, after=0, size=100))
 
     return await rig.db.read(read)
 

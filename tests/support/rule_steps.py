@@ -77,6 +77,7 @@ async def pass_time(rig, minutes):
         "rules": ["expires_at"],
         "erasures": ["due", "asked_at", "window_from"],
         "window_restarts": ["at"],
+        "former_windows": ["until"],
         "rights_given": ["at"],
         "clock": ["restarted"],
         "order_reviews": ["due"],

@@ -10,6 +10,7 @@ BUILT_IN = re.compile(
 )
 MAY_READ_IT = {
     "db/transaction.py": "Tx.wall",
+    "grid/hearing.sql": "a cell's outage shows in how far its clock has fallen behind it",
     "grid/signing_keys.py": "stores judge tokens by it",
     "migrations/1360_revocations.sql": "issuers date their sign-ins by it",
     "people/access.sql": "tokens expire, and issuers date theirs, by it",

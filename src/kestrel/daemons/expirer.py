@@ -16,6 +16,7 @@ from kestrel.catalogue.db import tries
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import erasing
+from kestrel.catalogue.grid import hearing
 from kestrel.catalogue.lifecycle import write_offs
 from kestrel.catalogue.names import reads
 from kestrel.catalogue.policy import former_locks, keepers, revision, rules
@@ -99,6 +100,7 @@ async def main(context: Context) -> None:
         *map(repeated, STEPS),
         Sender(context).run(),
         retry_set_aside(context, *STEPS, *draining.STEPS, ENDING_MOVES),
+        poll(partial(hearing.listen, context.db), every=hearing.EVERY),
         poll(partial(draining.advance, context.db), every=1),
         poll(partial(steps.attempt, context.db, ENDING_MOVES), every=1),
         poll(partial(context.db.run, erasing.forget_restarts), every=10),

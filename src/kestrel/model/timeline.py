@@ -38,6 +38,10 @@ class Timeline:
             index -= 1
         return min([_shifted(date, -self._offsets[index]), *self._moments[index : index + 1]])
 
+    def before(self, now: datetime, age: timedelta) -> datetime:
+        """The latest moment of something that is so old by another cell's clock, which ran on in this one's gaps."""
+        return max(now - age, min(now, self.from_wall(self.to_wall(now) - age)))
+
     def moves(self) -> list[timedelta]:
         """By how much the date of a moment to come may have changed since it was given."""
         return [self._offsets[-1] - offset for offset in self._offsets[:-1]]

@@ -121,7 +121,7 @@ async def _before(tx: Tx, run: list[Change]) -> None:
             tightened = [one.row["account"] for one in run if not one.becomes or one.becomes["bytes"] is not None]
             await limits.await_charges(tx, [one.row["account"] for one in run], tightened)
         case "settings":
-            await settings.note_token_life(tx, {one.row["key"]: one.row["value"] for one in run if one.becomes})
+            await settings.note_lowered(tx, {one.row["key"]: one.row["value"] for one in run if one.becomes})
         case "subscriptions":
             for one in run:
                 await tx.execute(subscriptions.SQL.pass_over, one.row["id"])

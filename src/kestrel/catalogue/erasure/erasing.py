@@ -3,18 +3,22 @@
 Lock order: the erasure's row, rules or collections, files.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from datetime import datetime, timedelta
+
+import asyncpg
 
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Retry, Tx
 from kestrel.catalogue.erasure import delete_after, erasures, orders, recording, subjects
+from kestrel.catalogue.grid import hearing
 from kestrel.catalogue.names import parts
 from kestrel.catalogue.policy import pending, rules, windows
 from kestrel.catalogue.queues.aside import WHOLE, Share
 from kestrel.decisions import ending
 from kestrel.decisions.ending import Order, Subject
+from kestrel.model.erasure import Stage
 from kestrel.model.events import Event
 from kestrel.model.files import DidKind, File
 from kestrel.model.settings import ERASURE_WINDOW
@@ -55,10 +59,23 @@ async def review_withdrawn(tx: Tx, share: Share = WHOLE) -> bool:
     return len(notes) == BATCH
 
 
+async def _take_due(tx: Tx, share: Share, stage: Stage) -> list[asyncpg.Record]:
+    """Each cell empties its own part, one dataset at a time. The other stages are the home's."""
+    due = await share.take(tx, SQL.take_due, stage, *((1, None) if stage == "final" else (BATCH, tx.grid.cell)))
+    reached = await hearing.in_reach(tx, [row["did"] for row in due])
+    return [row for row in due if row["did"] in reached]
+
+
+async def put_off(tx: Tx, lost: Mapping[int, timedelta]) -> None:
+    await tx.for_all(SQL.put_off, lost.items())
+
+
 async def begin_due(tx: Tx, share: Share = WHOLE) -> bool:
-    due = await orders.cases(
-        tx, [row[0] for row in await share.take(tx, SQL.take_due, "scheduled", BATCH, tx.grid.cell)]
-    )
+    ids = [row["did"] for row in await _take_due(tx, share, "scheduled")]
+    if ids and tx.grid.cells and (early := await tx.rows(SQL.early, ids)):
+        await put_off(tx, dict(map(tuple, early)))
+        return True
+    due = await orders.cases(tx, ids)
     if await erasures.lapse(tx, due):
         return True
     if due:
@@ -67,7 +84,7 @@ async def begin_due(tx: Tx, share: Share = WHOLE) -> bool:
 
 
 async def look_at_waiting(tx: Tx, share: Share = WHOLE) -> bool:
-    due = await orders.cases(tx, [row[0] for row in await share.take(tx, SQL.take_due, "waiting", BATCH, tx.grid.cell)])
+    due = await orders.cases(tx, [row[0] for row in await _take_due(tx, share, "waiting")])
     if await erasures.lapse(tx, due):
         return True
     await erasures.reconsider(tx, due)
@@ -75,7 +92,7 @@ async def look_at_waiting(tx: Tx, share: Share = WHOLE) -> bool:
 
 
 async def forget_restarts(tx: Tx) -> None:
-    await tx.execute(SQL.forget_restarts, tx.grid[ERASURE_WINDOW] + SLACK)
+    await tx.execute(SQL.forget_restarts, tx.grid[ERASURE_WINDOW], SLACK)
 
 
 async def make_final(tx: Tx, share: Share = WHOLE) -> bool:
@@ -84,7 +101,7 @@ async def make_final(tx: Tx, share: Share = WHOLE) -> bool:
     Whoever adds a rule or a link shares the gate of the collection, and whoever attaches a file or states a rule on
     it holds the file. With every gate above taken and the files held, the rules that we then read are all there are.
     """
-    due = await share.take(tx, SQL.take_due, "window", BATCH, tx.grid.cell)
+    due = await _take_due(tx, share, "window")
     if not (ids := [row["did"] for row in due]):
         return False
     gates = set(await tx.column(SQL.gates, ids))
@@ -96,9 +113,8 @@ async def make_final(tx: Tx, share: Share = WHOLE) -> bool:
             raise Retry("it joined another collection meanwhile")
         cases = await orders.cases(tx, ids)
         clear = set(await erasures.reconsider(tx, cases))
-        for id_, restarted in await tx.rows(SQL.extend_windows, list(clear), tx.grid[ERASURE_WINDOW]):
+        for id_, why in await tx.rows(SQL.extend_windows, list(clear), tx.grid[ERASURE_WINDOW]):
             clear.remove(id_)
-            why = "it changed, so its window started anew" if restarted else "the window was made longer"
             tx.events.append(Event("erasure.postponed", id_, detail=why))
         for row in due:
             subject, order = cases[row["did"]]
@@ -116,7 +132,9 @@ async def _hear_parts(tx: Tx, collections: Collection[int]) -> None:
     for part, ids in (await parts.of_each(tx, collections)).items():
         if part is not tx:
             await part.lock_alone(Gate.COLLECTION, ids)
-            await tx.for_all(SQL.note_restarts, map(tuple, await part.rows(SQL.restart_ages, ids)))
+            ages, now = await part.rows(SQL.restart_ages, ids, window := tx.grid[ERASURE_WINDOW]), await tx.now()
+            told = ((id_, tx.grid.timeline.before(now, age), was if was > window else None) for id_, age, was in ages)
+            await tx.for_all(SQL.note_restarts, told)
 
 
 async def erase_collections(tx: Tx, erased: list[int]) -> None:
@@ -134,7 +152,7 @@ async def empty_datasets(tx: Tx, share: Share = WHOLE) -> bool:
 
     A file that something else kept until less than a window ago gets an erasure of its own, for the rest of that time.
     """
-    if not (due := await share.take(tx, SQL.take_due, "final", 1, None)):
+    if not (due := await _take_due(tx, share, "final")):
         return False
     dataset, person, _ = due[0]
     if not (ids := await tx.column(SQL.next_files, dataset, FILES_AT_ONCE)):
@@ -143,7 +161,7 @@ async def empty_datasets(tx: Tx, share: Share = WHOLE) -> bool:
     order, window = ending.for_members((await orders.of(tx, [dataset]))[dataset]), tx.grid[ERASURE_WINDOW]
     async with files.hold(tx, ids) as held:
         members = await subjects.load(tx, held)
-        released = {row[0]: row[1] for row in await tx.rows(SQL.lately_released, ids, window)}
+        released = {id_: (at, until) for id_, at, until in await tx.rows(SQL.lately_released, ids, window)}
         released |= await _in_others_erased(tx, held, members, dataset)
         late = []
         for file in held.values():
@@ -159,7 +177,7 @@ async def empty_datasets(tx: Tx, share: Share = WHOLE) -> bool:
                 _end(tx, file, member, order, person)
             elif verdict.void:
                 windows.note_release(tx, [file.id])  # This window was no warning to its owner.
-    own_windows = (recording.Record(id_, order, person, window_from=released[id_]) for id_ in late)
+    own_windows = (recording.Record(id_, order, person, None, *released[id_]) for id_ in late)
     for id_, until in (await recording.unless_begun(tx, own_windows)).items():
         tx.events.append(
             Event("erasure.due", id_, detail=f"can be undone until {tx.grid.timeline.to_wall(until):%F %T} UTC")
@@ -169,7 +187,9 @@ async def empty_datasets(tx: Tx, share: Share = WHOLE) -> bool:
     return True
 
 
-async def _in_others_erased(tx: Tx, held: files.Held, members: dict[int, Subject], dataset: int) -> dict[int, datetime]:
+async def _in_others_erased(
+    tx: Tx, held: files.Held, members: dict[int, Subject], dataset: int
+) -> dict[int, tuple[datetime, datetime]]:
     """The files that an erased dataset has yet to let go of, and cannot take. They count as released now."""
     erased = {
         id_: held[id_].datasets - {dataset, *(parent.id for parent in member.parents)}
@@ -180,7 +200,7 @@ async def _in_others_erased(tx: Tx, held: files.Held, members: dict[int, Subject
         return {}
     now = await tx.now()
     return {
-        id_: now
+        id_: (now, now + tx.grid[ERASURE_WINDOW])
         for id_, others in erased.items()
         if any(ending.judge(members[id_], ending.for_members(given[other])).void for other in others & given.keys())
     }

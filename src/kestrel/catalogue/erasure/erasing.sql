@@ -2,24 +2,36 @@
 -- With $3, only of what was born in that cell.
 SELECT did, person, (SELECT kind FROM dids WHERE id = did) FROM erasures
 WHERE stage = $1 AND due <= catalogue_now() AND did >> 48 = $3::int IS NOT FALSE AND in_share(ARRAY[did], $4, $5)
+    AND NOT EXISTS (SELECT FROM hearings WHERE away AND needs_cell(did, cell))
 ORDER BY due LIMIT $2 FOR UPDATE SKIP LOCKED;
 
 -- name: gates
 SELECT DISTINCT c.id FROM above($1::bigint[] || ARRAY(SELECT DISTINCT dataset FROM contents WHERE file = ANY($1))) up
 JOIN collections c ON c.id = up.ancestor;
 
+-- name: early
+SELECT did, lost FROM erasures, time_lost(did, timed_at) lost WHERE did = ANY($1::bigint[]) AND due + lost > catalogue_now();
+
+-- name: put_off
+UPDATE erasures e SET due = due + lost, timed_at = catalogue_now() FROM unnest($1::bigint[], $2::interval[]) new (did, lost)
+WHERE e.did = new.did AND e.did = ANY($1);
+
 -- name: restart_ages
-SELECT did, catalogue_clock() - at FROM erasures, window_restart(did, account) at WHERE did = ANY($1::bigint[]) AND at IS NOT NULL;
+SELECT did, catalogue_clock() - start, length FROM erasures e, restarts_of(e, $2) WHERE did = ANY($1::bigint[]) AND start IS NOT NULL;
 
 -- name: note_restarts
-INSERT INTO window_restarts SELECT did, catalogue_clock() - age FROM unnest($1::bigint[], $2::interval[]) told (did, age);
+-- One from before the setting was lowered stays so.
+INSERT INTO window_restarts SELECT did, least(at, (SELECT max(until) FROM former_windows f WHERE f.length >= told.former))
+FROM unnest($1::bigint[], $2::timestamptz[], $3::interval[]) told (did, at, former);
 
 -- name: extend_windows
-UPDATE erasures e SET due = later.due, window_from = greatest(e.window_from, later.restart)
-FROM (SELECT did, window_from, window_restart(did, account) AS restart, window_end(asked, $2) AS due
+UPDATE erasures e SET due = later.due, window_from = greatest(e.window_from, later.restart), timed_at = catalogue_now()
+FROM (SELECT did, window_from, (SELECT max(start) FROM restarts_of(asked, $2)) AS restart, window_end(asked, $2) AS due,
+          time_lost(did, timed_at) AS lost
       FROM erasures asked WHERE did = ANY($1::bigint[]) OFFSET 0) later
 WHERE e.did = later.did AND e.did = ANY($1) AND later.due > catalogue_now()
-RETURNING e.did, later.restart > later.window_from;
+RETURNING e.did, CASE WHEN later.restart > later.window_from THEN 'it changed, so its window started anew'
+    WHEN later.lost > '0' THEN 'a cell that an undo needs was away' ELSE 'the window was made longer' END;
 
 -- name: erase_collections
 WITH erased AS (UPDATE dids SET state = 'erased' WHERE id = ANY($1::bigint[])),
@@ -32,8 +44,8 @@ DELETE FROM links WHERE parent = ANY($1) RETURNING child, (SELECT monotonic FROM
 SELECT file FROM contents WHERE dataset = $1 ORDER BY dataset, file LIMIT $2;
 
 -- name: lately_released
-SELECT did, max(at) FROM window_restarts WHERE did = ANY($1::bigint[]) AND at > catalogue_now() - $2::interval
-GROUP BY did;
+SELECT did, max(at), max(until) FROM window_restarts, window_after(did, at, $2) until
+WHERE did = ANY($1::bigint[]) AND until > catalogue_now() GROUP BY did;
 
 -- name: yield_turn
 UPDATE erasures SET due = catalogue_now() WHERE did = $1;
@@ -49,8 +61,13 @@ counted AS (DELETE FROM counters WHERE kind IN ('content', 'present') AND subjec
 DELETE FROM erasures WHERE did = ANY($1);
 
 -- name: forget_restarts
+-- A window that is overdue, as while a cell is away, has yet to take in its restarts.
 DELETE FROM window_restarts WHERE ctid = ANY(ARRAY(
-    SELECT ctid FROM window_restarts WHERE at < catalogue_now() - $1::interval ORDER BY at LIMIT 100000));
+    SELECT ctid FROM (
+        SELECT ctid, * FROM window_restarts WHERE at < least(catalogue_now() - $1::interval - $2::interval, (
+            SELECT min(window_from) FROM erasures WHERE stage = 'window' AND due <= catalogue_now()))
+        ORDER BY at LIMIT 100000) oldest
+    WHERE window_after(did, at, $1) < catalogue_now() - $2));
 
 -- name: take_review
 DELETE FROM order_reviews WHERE id = (

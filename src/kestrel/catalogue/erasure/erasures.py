@@ -201,14 +201,11 @@ async def expiry_of(tx: Tx, ids: Collection[int]) -> dict[int, datetime]:
     return {row[0]: row[1] for row in await tx.rows(SQL.expiry, list(ids))}
 
 
-async def page(tx: Tx, *, did: int | None, account: int | None, after: int, size: int) -> list[asyncpg.Record]:
-    """Rows for `describe`, in order of `id`. For a file, they include those of the datasets with which it goes.
+async def page(tx: Tx, *, account: int | None, after: int, size: int) -> list[asyncpg.Record]:
+    """Rows for `describe`, in order of `id`.
 
     Only the last page is short, although some end while it is read. A spread collection's is listed at its home.
     """
-    if did:
-        ids = [did, *(dataset.id for dataset in (await orders.threats(tx, did)).datasets)]
-        return await tx.rows(SQL.of_dids, ids, tx.grid[ERASURE_WINDOW])
     rows: list[asyncpg.Record] = []
     while wanted := size - len(rows):
         ids = await tx.column(SQL.of_account if account else SQL.of_all, account, after, wanted, tx.grid.cell)
@@ -219,11 +216,16 @@ async def page(tx: Tx, *, did: int | None, account: int | None, after: int, size
     return rows
 
 
-async def by_rules(tx: Tx, did: int) -> list[Erasure]:
-    """Those that a "delete after" will begin, of the DID or of the datasets with which it goes."""
-    own, datasets = await orders.threats(tx, did)
-    erasing = [*own, *[rule for dataset in datasets for rule in (await orders.threats(tx, dataset.id)).rules]]
-    return await _foretold(tx, erasing)
+async def concerning(tx: Tx, did: int) -> list[int]:
+    """The DID, and the datasets with which it goes."""
+    return [did, *(dataset.id for dataset in (await orders.threats(tx, did)).datasets)]
+
+
+async def of(tx: Tx, ids: list[int]) -> list[Erasure]:
+    """With those that a "delete after" will begin. Ask at the DIDs' home, whose dates alone count."""
+    standing = await orders.in_force(tx, await subjects.load(tx, ids))
+    own = await describe(tx, await tx.rows(SQL.of_dids, ids, tx.grid[ERASURE_WINDOW]))
+    return own + await _foretold(tx, [rule for given in standing.values() for rule in given if rule])
 
 
 async def page_by_rules(

@@ -24,7 +24,7 @@ UPDATE erasures SET stage = 'waiting', due = catalogue_now() + least(interval '0
 WHERE did = ANY($1::bigint[]);
 
 -- name: open_window
-UPDATE erasures SET stage = 'window', window_from = catalogue_now(), due = catalogue_now() + $2
+UPDATE erasures SET stage = 'window', window_from = catalogue_now(), timed_at = catalogue_now(), due = catalogue_now() + $2
 WHERE did = ANY($1::bigint[]) AND stage <> 'window' RETURNING did, catalogue_now() + $2;
 
 -- name: note_request

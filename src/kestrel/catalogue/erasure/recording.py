@@ -8,7 +8,6 @@ from typing import NamedTuple
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.decisions.ending import Order
-from kestrel.model.settings import ERASURE_WINDOW
 
 SQL = statements_beside(__file__)
 
@@ -19,14 +18,14 @@ class Record(NamedTuple):
     person: str | None
     held_at: int | None = None
     window_from: datetime | None = None  # If its window is open already.
+    window_until: datetime | None = None
 
 
 async def unless_begun(tx: Tx, records: Iterable[Record]) -> dict[int, datetime]:
     """Returns those that it has recorded, each with the time of its next step. A DID may come once."""
-    window = tx.grid[ERASURE_WINDOW]
     rows = (
         (did, order.account, order.giver.account, person, order.cause, None if order.serial == inf else order.serial,
-         held_at, window_from, window_from and window_from + window)
-        for did, order, person, held_at, window_from in records
+         *rest)
+        for did, order, person, *rest in records
     )  # fmt: skip
     return {row[0]: row[1] for row in await tx.for_all(SQL.record, rows)}

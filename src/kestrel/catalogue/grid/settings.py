@@ -18,6 +18,7 @@ from kestrel.model.settings import (
     ACTIVITY_WEIGHTS,
     DELETE_TOKEN_LIFE,
     DELETION_PAUSED,
+    ERASURE_WINDOW,
     LINKS,
     OIDC_AUDIENCE,
     OIDC_ISSUER,
@@ -41,6 +42,7 @@ DROP_ISSUERS = "SELECT revoke_sign_ins(issuer, 0, false) FROM unnest($1::text[])
 REVOKE_ON_THEIR_WORD = """
     DELETE FROM tokens WHERE identity = ANY(ARRAY(SELECT id FROM identities WHERE name LIKE 'SUB=%')) OR minter = ANY(
         ARRAY(SELECT id FROM identities WHERE name LIKE 'SUB=%' AND ($2 OR issuer_of(name) = ANY($1::text[]))))"""
+NOTE_WINDOW = "INSERT INTO former_windows SELECT $1 WHERE EXISTS (SELECT FROM erasures WHERE stage >= 'window')"
 RESUME_WEBHOOKS = "UPDATE webhooks SET paused = false WHERE paused"
 FORMER_TOKEN_LIFE = "SELECT max(life) FROM former_token_lives WHERE until > catalogue_now()"
 
@@ -62,7 +64,7 @@ async def change(tx: Tx, values: Mapping[str, str]) -> None:
         )
     if resuming:
         await tx.execute(RESUME_WEBHOOKS)  # The restore was no trial.
-    await note_token_life(tx, values)
+    await note_lowered(tx, values)
     await _revoke_distrusted(tx, values)
     await tx.for_all(
         "INSERT INTO settings SELECT * FROM unnest($1::text[], $2::text[]) "
@@ -117,8 +119,10 @@ async def _is_uncompared(tx: Tx) -> bool:
     return any([await ledger.uncompared(each) for each in (await tx.everywhere() if tx.grid[RESTORED_AT] else [tx])])
 
 
-async def note_token_life(tx: Tx, values: Mapping[str, str]) -> None:
-    """If these new values lower it."""
+async def note_lowered(tx: Tx, values: Mapping[str, str]) -> None:
+    """Undo windows and delete tokens keep the length with which they began."""
+    if (window := values.get(ERASURE_WINDOW.key)) and ERASURE_WINDOW.parse(window) < tx.grid[ERASURE_WINDOW]:
+        await tx.execute(NOTE_WINDOW, tx.grid[ERASURE_WINDOW])
     life = values.get(DELETE_TOKEN_LIFE.key)
     if life and DELETE_TOKEN_LIFE.parse(life) < (former := tx.grid[DELETE_TOKEN_LIFE]):
         landing = timedelta(seconds=2 * DEADLINE) + former + longest_overrun(tx.grid.stores.values())

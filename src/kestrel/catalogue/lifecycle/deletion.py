@@ -3,6 +3,7 @@
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import orders
+from kestrel.catalogue.grid import hearing
 from kestrel.catalogue.lifecycle import replicas
 from kestrel.catalogue.lifecycle.replicas import Scratch
 from kestrel.catalogue.policy import former_locks, pending
@@ -40,6 +41,8 @@ async def begin_readings(tx: Tx, wanted: list[tuple[Intent, Scratch]]) -> list[R
 async def _doom(tx: Tx, held: files.Held, intents: list[Intent]) -> list[Warrant | Later | None]:
     if tx.grid[DELETION_PAUSED]:
         return [Later("Deletion is paused.", delay=5)] * len(intents)
+    if not await hearing.is_current(tx):
+        return [Later("This cell must first hear whether deletion is paused.", delay=1)] * len(intents)
     awaited = await pending.could_lock(tx, {file.id: file.datasets for file in held.values()})
     waiting = {file.id: waiting_rules(file) for file in held.values()}
     stuck = {file.id: stuck_rules(file) for file in held.values()}

@@ -6,16 +6,17 @@ went back are closed meanwhile, so nothing that has a part in one of them can ch
 
 from collections import defaultdict
 from collections.abc import Collection, Mapping
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from functools import partial
 from typing import NamedTuple
 
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.erasure import erasing
 from kestrel.catalogue.names import claims, homes, parts
 from kestrel.catalogue.parts import following, spreading
-from kestrel.catalogue.policy import pending, revision
+from kestrel.catalogue.policy import pending, revision, rules
 from kestrel.catalogue.policy.pending import Walk
 from kestrel.model.cells import ID_BITS, home_of
 from kestrel.model.errors import Conflict
@@ -110,11 +111,11 @@ class Mender:
 async def _walk_again(db: Database) -> None:
     """The cell has also lost walks that left no trace in a shared row, as when a store left a rule's expression."""
     after = 0
-    while rules := await db.run(partial(_spread_rules, after=after), long=True):
-        for id_ in (id_ for id_, _, by_dataset in rules if by_dataset):
+    while page := await db.run(partial(_spread_rules, after=after), long=True):
+        for id_ in (id_ for id_, _, by_dataset in page if by_dataset):
             await db.run(partial(revision.replace, id_=id_), long=True)
-        await db.run(partial(pending.add_walks, walks=[Walk(did, id_) for id_, did, _ in rules]))
-        after = rules[-1][0]
+        await db.run(partial(pending.add_walks, walks=[Walk(did, id_) for id_, did, _ in page]))
+        after = page[-1][0]
 
 
 async def _spread_rules(tx: Tx, after: int) -> list[tuple[int, int, bool]]:
@@ -125,6 +126,22 @@ async def _column(statement: str, arguments: tuple[object, ...], tx: Tx) -> list
     return await tx.column(statement, *arguments)
 
 
+async def _leave_out_outages(home: Tx, source: Tx, ids: list[int]) -> None:
+    """The deadlines have come from a part, whose clock ran on while the home's stood still."""
+    ours, theirs, timeline = await home.now(), await source.now(), source.grid.timeline
+
+    async def lost(statement: str) -> dict[int, timedelta]:
+        found = {}
+        for key, did, timed_at in await source.rows(statement, ids):
+            since = home.grid.timeline.before(ours, timeline.age(timed_at, theirs))
+            uncounted = max(timedelta(), (theirs - timed_at) - (ours - since))
+            found[key] = uncounted + await home.value(SQL.time_lost, did, since)
+        return found
+
+    await rules.put_off(home, await lost(SQL.timed_rules))
+    await erasing.put_off(home, await lost(SQL.timed_orders))
+
+
 async def _make_alike(home: Tx, ids: list[int], furthest: int) -> None:
     if (source := await home.at(furthest)) is not home:
         await claims.permit(home, await source.column(SQL.names, ids))
@@ -132,6 +149,7 @@ async def _make_alike(home: Tx, ids: list[int], furthest: int) -> None:
         await home.execute(SQL.note_stated, ids)
         await spreading.spread(home, await source.column(SQL.parents, ids), home.grid.cell)
         await following.take_upward(source, home, ids)
+        await _leave_out_outages(home, source, ids)
     listed = await home.rows(parts.LISTED, ids)
     for cell, some in homes.by_cell({(id_, cell): cell for id_, cell in listed}).items():
         await spreading.spread(home, await home.column(SQL.parents, [id_ for id_, _ in some]), cell)

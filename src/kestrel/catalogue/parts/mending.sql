@@ -55,3 +55,12 @@ ON CONFLICT DO NOTHING;
 
 -- name: distrust
 UPDATE restores SET trusted = false WHERE NOT compared;
+
+-- name: timed_rules
+SELECT id, did, timed_at FROM rules WHERE did = ANY($1::bigint[]) AND NOT ended AND num_nonnulls(expires_at, clause_ends) > 0;
+
+-- name: timed_orders
+SELECT did, did, timed_at FROM erasures WHERE did = ANY($1::bigint[]) AND stage::text = 'scheduled';
+
+-- name: time_lost
+SELECT time_lost($1, $2);

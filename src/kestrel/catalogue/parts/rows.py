@@ -41,7 +41,7 @@ ERASURES = Table(
     key="did",
     of="did = ANY($1)",
     copied="account person cause stage ended giver held_at serial",
-    moments="asked_at due window_from",
+    moments="asked_at due window_from timed_at",
     local="displaced",
 )
 RULES = Table(
@@ -51,7 +51,7 @@ RULES = Table(
     copied="""uuid did account clauses grouping stores weight source_expression activity priority locked purge comment
         subscription ended erases by_upload order_giver order_person order_serial gained wall_ahead notify meta
         paused awaits_upload""",
-    moments="expires_at created_at updated_at clause_ends moves worded_at",
+    moments="expires_at created_at updated_at clause_ends moves worded_at timed_at",
     local="shortfall announced stuck_since was completed",
 )
 CLASHES = Table(

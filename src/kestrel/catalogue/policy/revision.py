@@ -138,8 +138,9 @@ async def _set_terms(tx: Tx, rule: Rule, new: Rule, actor: str | None) -> None:
 
 async def end_clauses(tx: Tx, share: Share = WHOLE) -> bool:
     """Takes from one rule the clauses whose lifetimes are over. Their copies go once the other clauses are met."""
-    if not (due := await share.take(tx, SQL.take_with_clause_due, tx.grid.cell)):
-        return False
+    due = await share.take(tx, SQL.take_with_clause_due, tx.grid.cell)
+    if not (ripe := await rules.really_due(tx, due)).ids:
+        return bool(ripe.put_off)
     rule = rules.from_row(row := due[0])
     pairs = list(zip(rule.terms.clauses, row["clause_ends"], strict=True))
     left = [(clause, end) for clause, end in pairs if not end or end > row["now"]]

@@ -14,6 +14,7 @@ SELECT *, least(catalogue_now(), wall_now() - wall_ahead) AS now FROM rules
 WHERE earliest(clause_ends) <= catalogue_now() AND coalesce(earliest(clause_ends) + wall_ahead <= wall_now(), true)
     AND clause_ends IS NOT NULL AND NOT locked AND NOT ended
     AND id >> 48 = $1::int AND in_share(ARRAY[id], $2, $3)
+    AND NOT EXISTS (SELECT FROM hearings WHERE away AND needs_cell(did, cell))
 ORDER BY earliest(clause_ends) LIMIT 1 FOR NO KEY UPDATE SKIP LOCKED;
 
 -- name: keep_clause_ends

@@ -9,12 +9,14 @@ from itertools import accumulate
 from typing import NamedTuple
 from uuid import UUID
 
+import asyncpg
 import msgspec
 
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.questions import Question, ask_together
 from kestrel.catalogue.db.statements import array_text, statements_beside
 from kestrel.catalogue.db.transaction import Away, Retry, Tx
+from kestrel.catalogue.grid import hearing
 from kestrel.catalogue.names import dids, parts
 from kestrel.catalogue.names.claims import Elsewhere
 from kestrel.catalogue.names.dids import Author, Entry
@@ -59,6 +61,11 @@ ENDS_AS_AN_UPLOADS = """It is an upload's, so a "delete after" would end it, and
 class Accepted(NamedTuple):
     uuid: UUID
     plan: Plan | None  # None if this request had been accepted before.
+
+
+class Due(NamedTuple):
+    ids: list[int]
+    put_off: int
 
 
 def columns_of(terms: Terms) -> tuple[object, ...]:
@@ -451,9 +458,22 @@ async def remove(tx: Tx, uuid: UUID, author: Author, *, purge: bool | None = Non
 
 async def expire(tx: Tx, limit: int, share: Share = WHOLE) -> list[int]:
     """Ends the rules whose time has come, and returns them. The caller must see to those that say "delete after"."""
-    due = [id_ for (id_,) in await share.take(tx, SQL.due, limit, tx.grid.cell)]
+    due, _ = await really_due(tx, await share.take(tx, SQL.due, limit, tx.grid.cell))
     await end(tx, due, "rule.expired")
     return due
+
+
+async def really_due(tx: Tx, taken: Sequence[asyncpg.Record]) -> Due:
+    """Of rules with an end that has come by this cell's clock. Those that have lost time to another's are put off."""
+    reached = await hearing.in_reach(tx, {row["did"] for row in taken})
+    ids = [row["id"] for row in taken if row["did"] in reached]
+    early = dict(map(tuple, await tx.rows(SQL.early, ids))) if ids and tx.grid.cells else {}
+    await put_off(tx, early)
+    return Due([id_ for id_ in ids if id_ not in early], len(early))
+
+
+async def put_off(tx: Tx, lost: Mapping[int, timedelta]) -> None:
+    await tx.for_all(SQL.put_off, lost.items())
 
 
 async def end_on(tx: Tx, did_ids: Collection[int], event: str) -> None:

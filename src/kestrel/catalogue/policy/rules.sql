@@ -80,7 +80,7 @@ UPDATE rules SET purge = $2 WHERE id = $1;
 
 -- name: set_lifetime
 -- Only saying "delete after" gives an order. Moving the date does not renew it.
-UPDATE rules SET expires_at = catalogue_now() + $2::interval, updated_at = catalogue_now(),
+UPDATE rules SET expires_at = catalogue_now() + $2::interval, updated_at = catalogue_now(), timed_at = catalogue_now(),
     wall_ahead = CASE WHEN clause_ends IS NOT NULL THEN wall_ahead END,
     erases = $2 IS NOT NULL AND coalesce($3 AND account IN (SELECT owners(did)), erases),
     order_giver = CASE WHEN $3 THEN $4 ELSE order_giver END, order_person = CASE WHEN $3 THEN $5 ELSE order_person END,
@@ -96,9 +96,20 @@ WHERE id = $1;
 UPDATE rules r SET wall_ahead = new.ahead FROM unnest($1::bigint[], $2::interval[]) new (id, ahead) WHERE r.id = new.id;
 
 -- name: due
-SELECT id FROM rules WHERE expires_at <= catalogue_now() AND coalesce(expires_at + wall_ahead <= wall_now(), true)
+SELECT id, did FROM rules WHERE expires_at <= catalogue_now() AND coalesce(expires_at + wall_ahead <= wall_now(), true)
     AND NOT locked AND NOT ended AND id >> 48 = $2::int AND in_share(ARRAY[id], $3, $4)
+    AND NOT EXISTS (SELECT FROM hearings WHERE away AND needs_cell(did, cell))
 ORDER BY expires_at LIMIT $1 FOR NO KEY UPDATE SKIP LOCKED;
+
+-- name: early
+-- Those with an end that has come only by time that was lost.
+SELECT id, lost FROM rules, time_lost(did, timed_at) lost WHERE id = ANY($1::bigint[]) AND EXISTS (
+    SELECT FROM unnest(expires_at || clause_ends) due WHERE due <= catalogue_now() AND due + lost > catalogue_now());
+
+-- name: put_off
+UPDATE rules r SET expires_at = expires_at + lost, wall_ahead = wall_ahead - lost, timed_at = catalogue_now(),
+    clause_ends = (SELECT array_agg(due + lost ORDER BY n) FROM unnest(clause_ends) WITH ORDINALITY ends (due, n))
+FROM unnest($1::bigint[], $2::interval[]) new (id, lost) WHERE r.id = new.id AND r.id = ANY($1);
 
 -- name: on_dids
 SELECT id FROM rules WHERE did = ANY($1::bigint[]) AND NOT ended;

@@ -119,19 +119,6 @@ CREATE TABLE order_reviews (
     due       timestamptz NOT NULL DEFAULT catalogue_now()
 );
 
--- The last thing that started anew the window of this DID's erasure, which is in this account's name.
-CREATE FUNCTION window_restart(bigint, integer) RETURNS timestamptz LANGUAGE plpgsql STABLE AS $$
-BEGIN
-    RETURN greatest(window_restart($1), (SELECT max(at) FROM rights_given WHERE account = $2), (SELECT restarted FROM clock));
-END $$;
-
--- Likewise, whoever's name it is in.
-CREATE FUNCTION window_restart(bigint) RETURNS timestamptz LANGUAGE plpgsql STABLE AS $$
-BEGIN
-    RETURN (SELECT max((SELECT max(at) FROM window_restarts WHERE did = up.ancestor))
-            FROM above($1 || ARRAY(SELECT dataset FROM contents WHERE file = $1)) up);
-END $$;
-
 -- The second review finds an order that was still committing during the first.
 CREATE FUNCTION review_orders(integer) RETURNS void LANGUAGE sql AS $$
     INSERT INTO order_reviews (account, due) VALUES ($1, catalogue_now()), ($1, catalogue_now() + '1 minute')

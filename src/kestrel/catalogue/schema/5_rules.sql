@@ -42,7 +42,8 @@ CREATE TABLE rules (
     meta              text,  -- JSON.
     completed         boolean NOT NULL DEFAULT false,  -- The feed has had its `rule.complete`. Only its home knows.
     paused            boolean NOT NULL DEFAULT false,  -- None of its copies begin, but for repairs.
-    awaits_upload     boolean NOT NULL DEFAULT false  -- `by_upload` is only presumed, and an erasure does not go by it.
+    awaits_upload     boolean NOT NULL DEFAULT false,  -- `by_upload` is only presumed, and an erasure does not go by it.
+    timed_at          timestamptz NOT NULL DEFAULT catalogue_now()  -- Its ends allow for other cells' outages until then.
 ) WITH (fillfactor = 80);
 CREATE UNIQUE INDEX rules_did ON rules (did, account, md5(clauses::text)) WHERE NOT ended;
 CREATE INDEX rules_account ON rules (account, id);

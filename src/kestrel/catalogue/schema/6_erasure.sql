@@ -15,7 +15,8 @@ CREATE TABLE erasures (
     window_from timestamptz,  -- When its undo window last began.
     held_at     integer,  -- The store at which it was chosen as a held copy.
     serial      bigint NOT NULL DEFAULT next_serial(),
-    displaced   jsonb  -- The row of a lifetime whose place it took. That comes back if this lapses.
+    displaced   jsonb,  -- The row of a lifetime whose place it took. That comes back if this lapses.
+    timed_at    timestamptz NOT NULL DEFAULT catalogue_now()  -- `due` allows for other cells' outages until then.
 );
 CREATE INDEX erasures_due ON erasures (stage, due);
 CREATE INDEX erasures_account ON erasures (account, did);
@@ -64,9 +65,34 @@ CREATE TABLE former_rules (
 );
 CREATE INDEX former_rules_due ON former_rules (due);
 
+-- The values of `erasure.window` that were lowered. Each holds for the windows that began until then.
+CREATE TABLE former_windows (length interval NOT NULL, until timestamptz NOT NULL DEFAULT catalogue_clock());
+
+-- When a window on this DID that began at that moment ends, if the setting is now as given.
+CREATE FUNCTION window_after(bigint, timestamptz, interval) RETURNS timestamptz LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN $2 + greatest($3, (SELECT max(length) FROM former_windows WHERE until >= $2)) + time_lost($1, $2);
+END $$;
+
+-- Under each length that windows have had, the last thing that started this erasure's anew.
+CREATE FUNCTION restarts_of(e erasures, setting interval) RETURNS TABLE (start timestamptz, length interval)
+LANGUAGE plpgsql STABLE ROWS 2 AS $$
+BEGIN
+    RETURN QUERY SELECT greatest(
+        (SELECT max((SELECT max(at) FROM window_restarts WHERE did = up.ancestor AND at <= w.until))
+         FROM above(e.did || ARRAY(SELECT dataset FROM contents WHERE file = e.did)) up),
+        (SELECT max(at) FROM rights_given WHERE account = e.account AND at <= w.until),
+        (SELECT restarted FROM clock WHERE restarted <= w.until)), w.length
+    FROM (TABLE former_windows UNION ALL SELECT setting, 'infinity') w;
+END $$;
+
 -- When a window ends. One that is open grows with the setting, and never shrinks.
-CREATE FUNCTION window_end(e erasures, length interval) RETURNS timestamptz LANGUAGE sql STABLE
-RETURN greatest(e.due, greatest(e.window_from, window_restart(e.did, e.account)) + length);
+CREATE FUNCTION window_end(e erasures, setting interval) RETURNS timestamptz LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN greatest(e.due + time_lost(e.did, e.timed_at), window_after(e.did, e.window_from, setting),
+        (SELECT max(window_after(e.did, start, setting)) FROM restarts_of(e, setting)
+         WHERE start > coalesce(e.window_from, '-infinity')));
+END $$;
 
 -- Whether a rule may still want its former locks: its erasure can be undone, or it is back and not yet met.
 CREATE FUNCTION may_return(rule_id uuid) RETURNS boolean LANGUAGE sql STABLE

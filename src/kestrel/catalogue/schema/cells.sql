@@ -38,3 +38,30 @@ CREATE TABLE bulletins (cell integer PRIMARY KEY, posted_at timestamptz NOT NULL
 
 -- In cell 0: what each cell last said of its births and its size, as a `Load`. It only guides where names are born.
 CREATE TABLE cell_loads (cell integer PRIMARY KEY, seen_at timestamptz NOT NULL, load jsonb NOT NULL) WITH (fillfactor = 50);
+
+-- What this cell last heard of each other one that its data's owners need. See docs/clocks.md.
+CREATE TABLE hearings (
+    cell      integer PRIMARY KEY,
+    at        timestamptz NOT NULL,  -- When it last answered.
+    away      boolean NOT NULL,  -- It has since failed to, or its grid and this one's have kept differing.
+    uncounted interval,  -- How far its clock was behind the time of day.
+    revision  bigint NOT NULL  -- The later of the two cells' at the last try.
+);
+
+-- When those cells were away, by this one's clock.
+CREATE TABLE silences (cell integer NOT NULL, span tstzrange NOT NULL);
+CREATE INDEX silences_end ON silences (upper(span));
+
+-- Whether a call about this DID, made at its home, may need that cell.
+CREATE FUNCTION needs_cell(bigint, integer) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN $2 = 0 OR EXISTS (SELECT FROM cells WHERE id = $2 AND directory)
+        OR EXISTS (SELECT FROM parts WHERE (collection, cell) = ($1, $2));
+END $$;
+
+-- The time since that moment in which any such cell was away.
+CREATE FUNCTION time_lost(bigint, timestamptz) RETURNS interval LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (SELECT coalesce(sum(upper(lost) - lower(lost)), '0') FROM unnest((
+        SELECT range_agg(span * tstzrange($2, NULL)) FROM silences WHERE upper(span) > $2 AND needs_cell($1, cell))) lost);
+END $$;

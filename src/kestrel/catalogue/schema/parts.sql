@@ -2,6 +2,7 @@
 
 -- The other cells in which a collection that was born here has a part.
 CREATE TABLE parts (collection bigint NOT NULL, cell integer NOT NULL, PRIMARY KEY (collection, cell));
+CREATE INDEX parts_cell ON parts (cell, collection);
 
 -- Those that the writing transaction has changed, and has yet to send to their parts. No row is ever committed.
 CREATE TABLE unsent (collection bigint NOT NULL)

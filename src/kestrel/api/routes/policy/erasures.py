@@ -17,9 +17,10 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import erasures, held
 from kestrel.catalogue.erasure.erasures import Erasure, Undone
 from kestrel.catalogue.erasure.held import HeldFile, HeldPage, HeldTotal, Selection
-from kestrel.catalogue.names import dids
+from kestrel.catalogue.names import homes
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.people import accounts
+from kestrel.model.cells import home_of
 from kestrel.model.names import Did, parse_did
 from kestrel.model.sums import folded
 from kestrel.net.clock import clock
@@ -63,16 +64,14 @@ async def undo_erasure(call: Call, scope: str, name: str) -> Undone:
 
 @route("GET", "/v1/erasures", Who.USER)
 async def list_erasures(call: Call, query: ErasureFilter) -> AsyncIterator[list[Erasure]]:
-    async def of_one(tx: Tx, entry: dids.Entry) -> list[Erasure]:
-        rows = await erasures.page(tx, did=entry.id, account=await _account(tx, query.account), after=0, size=PAGE)
-        return await erasures.describe(tx, rows) + await erasures.by_rules(tx, entry.id)
-
     if query.did:
-        yield await rule_cells.about(call, parse_did(query.did), of_one)
+        ids = await rule_cells.about(call, parse_did(query.did), lambda tx, entry: erasures.concerning(tx, entry.id))
+        by_home = homes.by_cell({id_: home_of(id_) for id_ in ids}).items()
+        yield [one for cell, own in by_home for one in await call.read(partial(erasures.of, ids=own), at=cell)]
         return
 
     async def page(tx: Tx, after: int) -> tuple[list[Erasure], int]:
-        rows = await erasures.page(tx, did=None, account=await _account(tx, query.account), after=after, size=PAGE)
+        rows = await erasures.page(tx, account=await _account(tx, query.account), after=after, size=PAGE)
         return await erasures.describe(tx, rows), rows[-1]["id"] if len(rows) == PAGE else 0
 
     async def ordered(db: Database) -> AsyncIterator[list[Erasure]]:
