@@ -12,21 +12,30 @@ from kestrel.launcher.postgres import with_database
 from kestrel.launcher.restore_source import restore
 from tests.faults import clocks
 from tests.support.nodes import Nodes
-from tests.support.released import DATASETS, GRID, RELEASES, SETTINGS, ReleasedCluster
+from tests.support.released import (
+    DATASETS,
+    FORMATS,
+    GRID,
+    RELEASE_0_3,
+    RELEASE_0_4,
+    RELEASES,
+    SETTINGS,
+    ReleasedCluster,
+)
 
-LAST_MIGRATION = dict(zip(RELEASES, ("0007", "0067", "0410"), strict=True))
+LAST_MIGRATION = dict(zip(RELEASES, ("0007", "0067", "0410", "1240"), strict=True))
 MOMENTS = """SELECT attrelid::regclass::text, attname FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
     WHERE atttypid = 'timestamptz'::regtype AND relkind = 'r' AND relnamespace = 'public'::regnamespace
         AND relname !~ '^(clock|clock_gaps|migrations|restores|revocations|signing_keys|tokens)$'"""
 LIKE_THE_OUTAGE = [timedelta(days=45), timedelta(days=100)]
 
 
-@pytest.fixture(scope="module", params=RELEASES)
+@pytest.fixture(scope="module", params=FORMATS, ids="{0[0]}-{0[1]}".format)
 def released(request, tmp_path_factory):
     """It is stopped, and has its backup and a copy of its stores beside it."""
-    folder = tmp_path_factory.mktemp("released")
-    with ReleasedCluster(folder / "cluster", commit=request.param) as cluster:
-        assert cluster.sql("SELECT left(max(name), 4) FROM migrations") == [{"left": LAST_MIGRATION[request.param]}]
+    folder, (commit, cells) = tmp_path_factory.mktemp("released"), request.param
+    with ReleasedCluster(folder / "cluster", commit=commit, cells=cells) as cluster:
+        assert cluster.sql("SELECT left(max(name), 4) FROM migrations", cell=0) == [{"left": LAST_MIGRATION[commit]}]
         cluster.populate(backup=folder / "backup")
         for store in cluster.stores:
             shutil.copytree(cluster.store_root(store), folder / "stores" / store)
@@ -37,7 +46,8 @@ def test_its_folder_is_upgraded(released, tmp_path):
     released.upgrade()
     assert_whole(released, released.contents)
     assert_knows_its_catalogue(released)
-    assert not released.sql("SELECT FROM usage_counts WHERE from_empty")
+    has_counted = released.commit == RELEASE_0_4  # Since its catalogue was empty.
+    assert bool(released.sql("SELECT FROM usage_counts WHERE from_empty")) == has_counted
     released.wait_until(lambda: not released.sql("SELECT FROM usage_counts WHERE last_at IS NULL"))
     assert all(released.json("usage", kind)["total"]["bytes"][-1] for kind in ("stores", "accounts", "scopes"))
     released.fault("SICK", "ok")
@@ -73,7 +83,7 @@ def test_its_folder_is_not_founded_anew_if_the_catalogues_disk_is_missing(commit
 
 
 def test_its_backup_is_restored_into_a_new_cluster(released, start_cluster, tmp_path):
-    cluster = start_cluster(SETTINGS, grid=GRID)
+    cluster = start_cluster(SETTINGS, grid=GRID, cells=released.cells)
     for store in cluster.stores:
         shutil.copytree(released.dir.parent / "stores" / store, cluster.store_root(store), dirs_exist_ok=True)
     cluster.cli("restore", released.dir.parent / "backup", "--yes", "--trust-backup")
@@ -177,7 +187,7 @@ def assert_work_goes_on(cluster, contents, folder):
 
 def test_a_folder_with_a_setting_that_is_gone_is_upgraded(tmp_path):
     gone = "deletion.earlier_reading"
-    with ReleasedCluster(tmp_path / "cluster", {gone: "1h"}, grid="[stores.A]", commit=RELEASES[-1]) as cluster:
+    with ReleasedCluster(tmp_path / "cluster", {gone: "1h"}, grid="[stores.A]", commit=RELEASE_0_3) as cluster:
         assert cluster.sql("SELECT value FROM settings WHERE key = %s", [gone]) == [{"value": "1h"}]
         cluster.upgrade()
         assert gone not in cluster.cli("settings", "list").stdout

@@ -7,7 +7,15 @@ import sys
 import pytest
 
 from tests.scenarios.test_payers import finish, put, start
-from tests.support.released import RELEASE_0_2, RELEASE_0_3, RELEASES, ReleasedCluster, released_source
+from tests.support.released import (
+    RELEASE_0_2,
+    RELEASE_0_3,
+    RELEASE_0_4,
+    RELEASES,
+    SINCE_0_3,
+    ReleasedCluster,
+    released_source,
+)
 from tests.support.stopwatch import Stopwatch
 
 pytestmark = pytest.mark.slow
@@ -44,14 +52,14 @@ def test_pending_and_repeated_uploads_are_finished_after_the_upgrade(commit, tmp
         stages = cluster.sql("SELECT attempt::jsonb ->> 'stage' AS stage FROM replica_notes")
         assert sorted(row["stage"] for row in stages if row["stage"] != "settling") == [
             "open",
-            "pending" if commit == RELEASE_0_3 else "open",  # Earlier releases kept no record of that answer.
+            "pending" if commit in SINCE_0_3 else "open",  # Earlier releases kept no record of that answer.
         ]
         cluster.fault("HOME", "ok")
         cluster.wait_until(lambda: cluster.sql(LISTED, ["pending"]) and len(cluster.sql(LISTED, ["settling"])) == 2)
         cluster.check()
 
 
-@pytest.mark.parametrize("commit", [RELEASE_0_2, RELEASE_0_3])
+@pytest.mark.parametrize("commit", [RELEASE_0_2, RELEASE_0_3, RELEASE_0_4])
 def test_the_client_of_0_3_uploads_in_seconds_and_an_earlier_one_is_told_to_upgrade(commit, start_cluster, tmp_path):
     cluster = start_cluster(grid=GRID)
     (path := tmp_path / "file").write_bytes(os.urandom(4_000_000))
@@ -72,7 +80,7 @@ def test_the_client_of_0_3_uploads_in_seconds_and_an_earlier_one_is_told_to_upgr
     stopwatch = Stopwatch(cluster)
     with subprocess.Popen(command, env=environment, stderr=subprocess.PIPE, text=True) as done:
         errors, (_, unhindered) = done.stderr.read(), stopwatch.read()
-    if commit == RELEASE_0_3:
+    if commit in SINCE_0_3:
         assert done.returncode == 0 and unhindered < 10 and cluster.sql(LISTED, ["file"]), errors
     else:
         assert done.returncode and "needs 0.3.0 or later" in errors

@@ -8,7 +8,7 @@ import pytest
 
 from tests.scenarios.test_payers import finish, put, start
 from tests.support.backups import wait_until_backed_up
-from tests.support.released import RELEASE_0_3, RELEASES, ReleasedCluster
+from tests.support.released import FORMATS, RELEASE_0_4, RELEASES, SINCE_0_3, ReleasedCluster
 
 GRID = """
 [stores.HOME]
@@ -39,6 +39,8 @@ class Unfinished:
     def begin(self, backup=None):
         """Leaves the cluster stopped, with the store OLD down."""
         cluster = self.cluster
+        if cluster.commit == RELEASE_0_4:  # Or no upload would be left settling.
+            cluster.cli("settings", "set", "upload.guard_stores=")
         self._begin_drain()
         for name in UPLOADS:
             cluster.client.create_dataset(f"demo:{name}")
@@ -47,9 +49,9 @@ class Unfinished:
         self._begin_upload("open")
         put(cluster, self._begin_upload("settling", "UNSYNCED"), self.contents["settling"])
         # Earlier releases listed an upload at once.
-        expected = "pending" if cluster.commit == RELEASE_0_3 else "available"
+        expected = "pending" if cluster.commit in SINCE_0_3 else "available"
         assert finish(cluster.client, self.tickets["settling"]) == expected
-        if cluster.commit == RELEASE_0_3:
+        if cluster.commit in SINCE_0_3:
             cluster.wait_until(lambda: cluster.sql("SELECT FROM replicas WHERE state = 'archiving'"))
         with cluster.held("verifier"):
             put(cluster, self._begin_upload("unclaimed"), self.contents["unclaimed"])
@@ -74,7 +76,10 @@ class Unfinished:
         cluster.cli("rule", "add", "demo:doubled", "one copy at OTHER", "--wait")
         cluster.fault("OLD", "down")
         cluster.cli("store", "drain", "OLD", "--to", "NEW|OTHER", "--move-rules")
-        cluster.wait_until(lambda: "NEW" in cluster.cli("rule", "list", "demo:reworded").stdout)
+        if cluster.commit == RELEASE_0_4:
+            cluster.wait_until(lambda: cluster.json("rule", "list", "demo:reworded")[0]["heirs"])
+        else:
+            cluster.wait_until(lambda: "NEW" in cluster.cli("rule", "list", "demo:reworded").stdout)
         cluster.wait_until(lambda: cluster.sql("SELECT FROM tasks WHERE job = 'copy' AND attempts > 0"))
 
     def assert_finished_by(self, cluster):
@@ -96,7 +101,7 @@ class Unfinished:
         cluster.cli("store", "drain", "OLD", "--status", "--wait", timeout=200)
         assert not list(cluster.store_root("OLD").rglob("*.dat*"))
         cluster.cli("store", "remove", "OLD")
-        if self.cluster.commit == RELEASE_0_3:  # Earlier drains let the two rules share a copy.
+        if self.cluster.commit in SINCE_0_3:  # Earlier drains let the two rules share a copy.
             assert all(list(cluster.store_root(store).rglob("doubled.dat*")) for store in ("NEW", "OTHER"))
         for name, content in self.contents.items():
             client.download(f"demo:{name}", to=self.folder / "back")
@@ -137,10 +142,10 @@ def test_after_its_dump_is_restored_into_a_new_cluster(commit, start_cluster, tm
 
 @pytest.mark.slow
 @pytest.mark.timeout(600)
-@pytest.mark.parametrize("commit", RELEASES[1:])
-def test_after_its_continuous_backup_is_restored(commit, tmp_path):
+@pytest.mark.parametrize(("commit", "cells"), FORMATS[1:])
+def test_after_its_continuous_backup_is_restored(commit, cells, tmp_path):
     settings = SETTINGS | {"backup.to": tmp_path / "backup"}
-    with ReleasedCluster(tmp_path / "cluster", settings, grid=GRID, commit=commit) as cluster:
+    with ReleasedCluster(tmp_path / "cluster", settings, grid=GRID, commit=commit, cells=cells) as cluster:
         (work := Unfinished(cluster, tmp_path)).begin(lambda: wait_until_backed_up(cluster))
         shutil.copytree(tmp_path / "backup", tmp_path / "untouched")
         cluster.upgrade()

@@ -11,7 +11,10 @@ import pytest
 
 from tests.support.cluster import Cluster
 
-RELEASES = RELEASE_0_1, RELEASE_0_2, RELEASE_0_3 = "0c053eb", "44018e1", "314d8600"
+RELEASES = RELEASE_0_1, RELEASE_0_2, RELEASE_0_3, RELEASE_0_4 = "0c053eb", "44018e1", "314d8600", "198365fd"
+SINCE_0_3 = RELEASES[2:]
+# Each release with the numbers of cells that it could have.
+FORMATS = [*((commit, 1) for commit in RELEASES), (RELEASE_0_4, 3)]
 GRID = """
 [stores.A]
 [stores.B]
@@ -43,8 +46,8 @@ def released_source(folder, commit):
 class ReleasedCluster(Cluster):
     """Its processes and its `cli` are the release's until `upgrade`. Its `client` is always today's."""
 
-    def __init__(self, folder, settings=SETTINGS, *, grid=GRID, commit=RELEASE_0_1, ha=False):
-        super().__init__(folder, settings, grid=grid, ha=ha, cells=1)
+    def __init__(self, folder, settings=SETTINGS, *, grid=GRID, commit=RELEASE_0_1, ha=False, cells=1):
+        super().__init__(folder, settings, grid=grid, ha=ha, cells=cells)
         self.commit = commit
         self._source = released_source(self.dir / "release", commit)
         self.contents = {}  # Of each file that `populate` has uploaded, by DID.
