@@ -10,4 +10,4 @@
 
 **Cost.** The same.
 
-**Test.** `tests/transfers/test_drained_neighbours.py`, `test_a_rule_shares_anothers_copy_only_if_it_allows_no_other_store` and `test_two_rules_that_leave_two_stores_at_once_choose_two_others`. Seen to fail without the fix. The script that showed it now passes.
+**Test.** `tests/transfers/test_drained_neighbours.py`, `test_a_rule_keeps_off_anothers_copy_even_if_it_allows_no_other_store` and `test_two_rules_that_leave_two_stores_at_once_choose_two_others`. Seen to fail without the fix. The script that showed it now passes.

@@ -1,6 +1,7 @@
 """Uploading and downloading through the command, judged from the bytes."""
 
 import json
+import os
 import signal
 import subprocess
 import sys
@@ -13,6 +14,7 @@ from uuid import UUID
 import pytest
 
 from kestrel.client.stores import StoreFailure, Stores
+from kestrel.client.upload import Upload
 from kestrel.model.errors import DataIdentifierNotFound, ServiceUnavailable
 from kestrel.model.names import Did
 
@@ -172,14 +174,15 @@ def test_repeating_an_upload_does_not_call_a_file_safe_that_is_not_yet_on_tape(c
     assert [cluster.cli(*command, check=False).returncode for _ in range(2)] == [75, 75]
 
 
-def test_an_interrupted_download_leaves_no_partial_file(cluster, run):
+@pytest.mark.parametrize("stop", [signal.SIGINT, signal.SIGTERM])
+def test_an_interrupted_download_leaves_no_partial_file(cluster, run, stop):
     name = f"{run.tag}-a"
     cluster.cli("upload", run.folder / name, "--to", "SLOW", "--dataset", run.did)
     command = [sys.executable, "-m", "kestrel", "download", run.did, "--to", run.out]
     heed = partial(signal.signal, signal.SIGINT, signal.SIG_DFL)  # A shell's background jobs inherit ignoring it.
     with subprocess.Popen(command, env=cluster.environment, preexec_fn=heed) as process:
         cluster.wait_until(lambda: list(run.out.glob(".*.part")), every=0.01)
-        process.send_signal(signal.SIGINT)
+        process.send_signal(stop)
     assert process.returncode == 130
     assert read(run.out) == {}
 
@@ -353,3 +356,70 @@ def test_an_upload_that_is_turned_away_midway_does_not_say_that_nothing_was_chan
     with pytest.raises(ServiceUnavailable, match=r"overloaded\. Some files may have been uploaded; try again"):
         cluster.client.upload([run.folder], to="HOME", dataset=run.did, workers=1)
     assert len(list(cluster.client.files(run.did))) == 2
+
+
+def after_each(monkeypatch, owner, method, act):
+    real = getattr(owner, method)
+    monkeypatch.setattr(owner, method, lambda *arguments: (real(*arguments), act())[0])
+
+
+def test_a_file_that_grows_while_its_last_bytes_travel_fails_and_leaves_its_name_free(cluster, run, monkeypatch):
+    (path := run.folder / f"{run.tag}-growing").write_bytes(b"first")
+    after_each(monkeypatch, Stores, "put", lambda: path.write_bytes(b"first and last"))
+    done = cluster.client.upload(path, to="HOME", dataset=run.did)
+    assert not done.sent and "changed while" in str(done.failed)
+    monkeypatch.undo()
+    assert cluster.client.upload(path, to="HOME", dataset=run.did).sent
+    assert [file.bytes for file in cluster.client.files(run.did)] == [14]
+
+
+def test_a_file_that_grows_while_it_is_checked_is_not_called_uploaded(cluster, run, monkeypatch):
+    (path := run.folder / f"{run.tag}-growing").write_bytes(b"first")
+    after_each(monkeypatch, Upload, "_finish", lambda: path.write_bytes(b"first and last"))
+    done = cluster.client.upload(path, to="HOME", dataset=run.did)
+    assert not done.sent and "earlier version" in str(done.failed)
+
+
+def test_an_upload_leaves_a_rule_although_the_one_that_it_found_ends_meanwhile(cluster, run, monkeypatch):
+    cluster.client.create_dataset(run.did)
+    rule = cluster.client.add_rule(run.did, where="HOME").id
+    after_each(monkeypatch, Upload, "run", partial(cluster.client.remove_rule, rule))
+    cluster.client.upload(run.folder, to="HOME", dataset=run.did)
+    assert [one.where for one in cluster.client.rules(run.did)] == ["HOME"]
+
+
+def test_a_download_removes_the_partial_files_that_were_abandoned(cluster, run):
+    upload(cluster, run)
+    run.out.mkdir()
+    for part in (parts := [run.out / f".kestrel-{digit * 16}.part" for digit in "01"]):
+        part.touch()
+    os.utime(parts[0], (0, 0))
+    cluster.client.download(run.did, to=run.out)
+    assert list(run.out.glob(".*")) == parts[1:]
+
+
+def test_overwriting_replaces_a_wrong_file_that_is_a_hard_link_to_a_right_one(cluster, run):
+    upload(cluster, run)
+    cluster.client.download(run.did, to=run.out)
+    (wrong := run.out / f"{run.tag}-a").unlink()
+    wrong.hardlink_to(run.out / f"{run.tag}-0")
+    assert not cluster.client.download(run.did, to=run.out, overwrite=True, workers=1).failed
+    assert read(run.out) == run.contents
+
+
+def test_the_longest_name_comes_back_although_it_clashes(cluster, run):
+    (path := run.folder / run.tag.ljust(250, "n")).write_bytes(b"physics")
+    for did in (dids := [run.did, f"other:{run.tag}"]):
+        cluster.client.upload(path, to="HOME", dataset=did)
+    assert not cluster.client.download(*dids, to=run.out).failed
+    assert list(read(run.out).values()) == [b"physics"] * 2
+
+
+def test_urls_of_files_whose_store_is_in_downtime_are_worth_asking_for_again(cluster, run):
+    upload(cluster, run, "AWAY")
+    cluster.client.put("/v1/stores/AWAY/downtime", {})
+    try:
+        result = cluster.cli("replica", "urls", run.did, check=False)
+    finally:
+        cluster.client.delete("/v1/stores/AWAY/downtime")
+    assert (result.returncode, "downtime" in result.stderr) == (75, True)

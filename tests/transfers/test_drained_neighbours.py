@@ -22,8 +22,8 @@ async def move_rules(rig, name, destination):
 
 
 @BY_DATASET_OR_FILE
-@pytest.mark.parametrize(("allowed", "left"), [("*", "BC"), ("A|B", "BB")])
-async def test_a_rule_shares_anothers_copy_only_if_it_allows_no_other_store(start, grouping, allowed, left):
+@pytest.mark.parametrize(("allowed", "left"), [("*", "BC"), ("A|B", "BC")])
+async def test_a_rule_keeps_off_anothers_copy_even_if_it_allows_no_other_store(start, grouping, allowed, left):
     rig = await with_a_file(await start())
     await copy_all(rig, await rig.add_rule("set", allowed, grouping=grouping), await rig.add_rule("set", "B"))
     await move_rules(rig, "A", "*")

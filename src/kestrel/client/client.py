@@ -118,7 +118,7 @@ class Client(Transport):
             self.add_rule(dataset, where=store, by_upload=True, account=account)
 
     def prepare_dataset(self, dataset: Did, store: str, rule: bool, account: str | None = None) -> bool:
-        """Makes the dataset with its rule. If it exists, says whether it lacks the rule, and raises if none fits."""
+        """Makes the dataset with its rule. If it exists, says whether a rule is owed, and raises if none fits."""
         self.get(route("rses", store))  # A misspelt store must not leave an empty dataset behind.
         rules = [{"copies": 1, "rse_expression": store, "grouping": "DATASET", "account": account}] if rule else []
         try:
@@ -131,10 +131,10 @@ class Client(Transport):
                 raise taken from None  # It says that the dataset was erased.
         if kind != "DATASET":
             raise InvalidObject(f"{dataset} is a {kind.lower()}, not a dataset. Nothing was changed.")
-        try:
-            return rule and bool(self.add_rule(dataset, where=store, dry_run=True, account=account))
-        except DuplicateRule:
-            return False
+        if rule:
+            with suppress(DuplicateRule):  # That one may have ended by the time that the files are there.
+                self.add_rule(dataset, where=store, dry_run=True, account=account)
+        return rule
 
     def download(
         self,

@@ -6,7 +6,7 @@ import secrets
 import threading
 import time
 from collections import Counter
-from collections.abc import Iterator, Mapping
+from collections.abc import Hashable, Iterator, Mapping
 from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 
@@ -22,6 +22,7 @@ from kestrel.model.errors import DataIdentifierNotFound, KestrelError
 from kestrel.model.names import Did
 
 TRIES = 3
+ABANDONED_AFTER = 3600  # Seconds in which no byte was added to a partial file. Its download was killed.
 TAKEN = "A different file has its name in the folder. --overwrite replaces that."
 SHARED = "Another of these files has the same place on this disk, as through a link or where case is ignored."
 
@@ -61,7 +62,7 @@ class Download:
         self._folders: set[Path] = set()  # Those known to exist.
         self._silences: Counter[str] = Counter()  # By store.
         self._naming = threading.Lock()
-        self._delivered: set[tuple[int, int]] = set()  # Local files that have been reported as right.
+        self._delivered: set[Hashable] = set()  # Local files that have been reported as right.
         self._disk_full: OSError | None = None
 
     def run(self) -> Downloaded:
@@ -197,6 +198,7 @@ class Download:
             raise OSError(*self._disk_full.args)
         if path.parent not in self._folders:
             path.parent.mkdir(parents=True, exist_ok=True)
+            _remove_abandoned_parts(path.parent)
             self._folders.add(path.parent)
         partial = path.with_name(f".kestrel-{secrets.token_hex(8)}.part")
         with ExitStack() as unless_saved:
@@ -227,6 +229,14 @@ class Download:
             self._result.reported |= new
 
 
-def _identity(path: Path) -> tuple[int, int]:
+def _identity(path: Path) -> Hashable:
+    """The same for two spellings of one entry in a folder, and not for two hard links."""
     status = path.lstat()
-    return status.st_dev, status.st_ino
+    return status.st_dev, status.st_ino, path.parent.stat().st_ino, path.name.lower()
+
+
+def _remove_abandoned_parts(folder: Path) -> None:
+    for part in folder.glob(f".kestrel-{'[0-9a-f]' * 16}.part"):
+        with suppress(OSError):
+            if part.stat().st_mtime < time.time() - ABANDONED_AFTER:
+                part.unlink()

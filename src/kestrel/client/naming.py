@@ -7,6 +7,7 @@ import unicodedata
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from fnmatch import fnmatchcase
+from hashlib import sha256
 from pathlib import Path, PurePosixPath
 from typing import NamedTuple
 
@@ -14,6 +15,7 @@ from kestrel.model.errors import InvalidObject
 from kestrel.model.names import Did, checked_did
 
 SHOWN = 10
+LONGEST_LOCAL = 255  # Bytes in a file's name.
 UNFIT = """A name has up to 250 ASCII letters, digits and _ . / -, and starts with a letter or a digit.
 --rename puts _ for other characters, and --exclude PATTERN leaves files out. To keep such names, pack them with tar."""
 
@@ -139,6 +141,14 @@ def local_paths(dids: Iterable[Did]) -> dict[Did, str]:
     return {
         did: name
         if uses[name] == 1 and name not in folders and {"", ".", ".."}.isdisjoint(name.split("/"))
-        else f"{did.scope}/{did.name}".replace("/", "~")
+        else _flattened(did)
         for did, name in natural.items()
     }
+
+
+def _flattened(did: Did) -> str:
+    """Where that is too long for a file system, a digest stands for its beginning."""
+    if len(name := f"{did.scope}/{did.name}".replace("/", "~")) <= LONGEST_LOCAL:
+        return name
+    digest = f"{sha256(name.encode()).hexdigest()[:32]}~"
+    return digest + name[len(digest) - LONGEST_LOCAL :]

@@ -73,6 +73,10 @@ class Summed(NamedTuple):
     md5: str  # It tells apart two versions of a file that have the same adler32.
     version: tuple[int, ...]  # Of the local file, from before it was read.
 
+    def require_same(self, path: Path) -> None:
+        if _version(path.stat()) != self.version:
+            raise Changed
+
 
 class Changed(Exception):
     """A local file is no longer the one that was summed."""
@@ -159,18 +163,14 @@ class Stores:
         return attempt(moved) if patience == HASTY else _outlasting_busy(attempt, moved)
 
     def _put(self, url: str, path: Path, summed: Summed, part: range, moved: Moved) -> None:
-        def require_same() -> None:
-            if _version(path.stat()) != summed.version:
-                raise Changed
-
-        require_same()
+        summed.require_same(path)
         with path.open("rb", buffering=0) as file:
             file.seek(part.start)
 
             def send(most: int) -> bytes:
                 chunk = file.read(min(most, part.stop - file.tell()))
                 if not chunk or file.tell() >= part.stop:
-                    require_same()
+                    summed.require_same(path)
                 moved(len(chunk))
                 return chunk
 

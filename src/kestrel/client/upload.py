@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Iterator, Mapping
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from datetime import timedelta
 from itertools import count
 from math import inf
@@ -25,6 +25,7 @@ SHORTEST_PAUSE, LONGEST_PAUSE = 0.2, 5.0  # Seconds between two questions about 
 UNREMARKED = 2.0  # Seconds of waiting, after which the user is told why.
 SLOWEST_CHECK = 500_000  # Bytes a second, at which a store is still waited for. It may copy each upload twice.
 CHANGED = "It changed while it was being uploaded. Send it when its writer has finished."
+CHANGED_LATE = "It changed after it had arrived. Its name now has the earlier version, so send it under another."
 SIGNED_OUT = "The login ended before every file was confirmed. Keep your own copies, and repeat this with a new one."
 NAME_TAKEN = ("FileConsistencyMismatch", "DataIdentifierAlreadyExists")
 
@@ -39,6 +40,7 @@ class Upload:
         self._stores = Stores(api.profile.ca_file)
         self._result = Uploaded()
         self._pending: dict[Any, Did] = {}  # By attempt.
+        self._sums: dict[Did, Summed] = {}
         self._silences = 0
         self._silent_since: float | None = None
         self._settled_at = 0.0  # When the last file written will have settled.
@@ -71,6 +73,8 @@ class Upload:
                     self._result.failed |= self._finish(dict(some))
                 except CannotAuthenticate as refusal:
                     raise ServiceUnavailable(f"{SIGNED_OUT} {refusal.message}") from None
+        for stored in self._result.sent, self._result.skipped:
+            stored[:] = [did for did in stored if self._is_unchanged(did, CHANGED_LATE)]
         self._result.pending = list(self._pending.values())
         self._result.size = sum(sizes[did] for did in self._result.sent)
         return self._result
@@ -92,11 +96,21 @@ class Upload:
         except Changed:
             self._result.failed[did] = CHANGED
 
+    def _is_unchanged(self, did: Did, otherwise: str) -> bool:
+        """One that has only been moved or removed was sent as it was."""
+        try:
+            with suppress(OSError):
+                self._sums[did].require_same(self._files[did])
+        except Changed:
+            self._result.failed[did] = otherwise
+            return False
+        return True
+
     def _upload(self, batch: list[Did]) -> None:
         sums = {}
         for did in batch:
             with self._reading(did):
-                sums[did] = sum_up(self._files[did], lambda _: self._crew.advance())
+                sums[did] = self._sums[did] = sum_up(self._files[did], lambda _: self._crew.advance())
         failures: dict[Did, str] = {}
         for attempt in count():
             if attempt >= TRIES:
@@ -144,7 +158,9 @@ class Upload:
                     else:
                         written[ticket["attempt"]] = did
                         self._crew.advance(1)
-        rejected = self._finish(written)
+        if outdated := [attempt for attempt, did in written.items() if not self._is_unchanged(did, CHANGED)]:
+            self._api.post("/v1/uploads/finish", {"attempts": outdated, "withdrawn": True})
+        rejected = self._finish({attempt: did for attempt, did in written.items() if attempt not in outdated})
         self._crew.advance(-len(rejected))
         for did in (failures | rejected).keys() & meters.keys():
             meters[did].undo()

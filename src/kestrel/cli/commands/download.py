@@ -1,3 +1,4 @@
+import signal
 import time
 from pathlib import Path
 from typing import IO
@@ -36,6 +37,7 @@ def download(
     wanted = dids_given(dids, from_file)
     if site and site not in (sites := {store["site"] for store in connect().get("/v1/stores")}):
         output.warn(f"No store is at the site {site!r}, so none counts as near.{suggestion(site, sites)}")
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that no partial file stays.
     started = time.monotonic()
     with Progress("Downloading") as progress:
         done = connect().download(

@@ -48,11 +48,13 @@ def urls(dids: tuple[Did, ...], schemes: tuple[str, ...], where: str | None, sit
     found = {did: url for did, url in best.items() if url}
     output.show(found, "\n".join(found.values()))
     if missing := [did for did in best if did not in found]:
+        away = {file["did"]: file.get("away", ()) for file in files}
         output.warn(
             f"No copy on disk can be read by {' or '.join(schemes) or 'https'} for "
             f"{output.plural(len(missing), 'file')}, such as {missing[0]}."
+            + "".join(f" {why}." for why in sorted({why for did in missing for why in away[did]}))
         )
-        click.get_current_context().exit(Exit.FAILED)
+        click.get_current_context().exit(Exit.TRY_AGAIN if all(map(away.get, missing)) else Exit.FAILED)
 
 
 def _stores(file: FileReplicas) -> str:
