@@ -1,11 +1,17 @@
 # A client's path can be written twice
 
-**Open.**
+**Fixed.**
 
-**Found by** [the fault test on 18 machines](../cells-on-separate-machines.md#the-two-reports), as a breach of "A path is written once".
+**Found by:** the [fault test on 18 machines](../cells-on-separate-machines.md#the-two-reports)
 
-**Cause.** At a store that is down or nearly full, a repeated start gets its earlier path if the store shows nothing there. That keeps a client's repeats from using up the file's open attempts. But the first write may have gone to a bare mount point. The path is never listed, and its bytes are checked after they have left it.
+**How it showed:** As a breach of "A path is written once". At XRootD two jobs that share a path delete each other's write.
 
-**Not fixed.** A new path for each repeat needs another bound on a file's attempts.
+**Cause:** At a store that was down or nearly full, a repeat got its earlier path if the store showed nothing there. That kept repeats from using up room and open attempts.
 
-**Test.** `test_a_repeated_upload_gets_a_new_path_at_a_store_that_is_down` in `tests/transfers/test_upload_copies.py`. A fix must also replace the test before it, which expects one path.
+**Fix:** The repeat gets a new path, and takes the earlier try's place and room. The earlier path becomes loose, and is looked at at once.
+
+**Cost:** A job whose try was replaced before it began to write must send its file again. Its bytes take room that is not booked until the sweeper's next look.
+
+**Not taken:** A new path beside the old one, which brings back [a retry that takes its room three times](retried-upload-takes-room-thrice.md).
+
+**Test:** `tests/transfers/test_upload_copies.py`, `test_each_repeat_at_a_store_that_is_down_gets_a_new_path_in_place_of_the_last`. It failed without the fix.

@@ -30,6 +30,7 @@ from kestrel.standin.spec import TapeSpec
 from kestrel.storage.errors import StorageError
 from kestrel.storage.tape import Locality
 from kestrel.storage.webdav.tape import TapeApi
+from tests.support.old_data import migrate_again
 from tests.support.rig import did, eventually, running_rig
 from tests.support.rule_steps import expire, pass_time, sql
 from tests.support.trust import Doubts
@@ -252,6 +253,31 @@ async def test_a_write_off_lets_no_earlier_order_erase_the_file(rig, keeper, lif
     assert not spare(await rig.file("f"))
     [[obstacle]] = (await rig.db.read(lambda tx: erasures.obstacles(tx, [entry.id]))).values()
     assert "written off" in obstacle
+    await rig.db.run(lambda tx: erasures.erase(tx, did("f"), rig.author))
+    await outlast_windows(rig)
+    assert await sql(rig, "SELECT state::text FROM dids WHERE name = 'f'") == [("erased",)]
+
+
+@pytest.mark.parametrize("upgraded", [False, True])
+@pytest.mark.parametrize("case", ["it comes back", "the grid has a revision"])
+async def test_an_earlier_order_waits_until_it_is_given_again(rig, case, upgraded):
+    if "revision" in case:  # As it has with a second cell.
+        await sql(rig, "SELECT enter_revision(1)")
+    await rig.upload("f", "A")
+    await rig.add_rule("f", "A", locked=True)
+    await rig.evaluate()
+    await rig.db.run(lambda tx: erasures.erase(tx, did("f"), rig.author))
+    await declare_bad(rig, "A")
+    assert await rig.write_off("f", author=Author(1, admin=True)) == [None]
+    if case == "it comes back":
+        assert (await step(rig, Verifier(rig.context).rescue, "A")).available
+        await rig.db.run(write_offs.reinstate)
+    if upgraded:
+        await sql(rig, "UPDATE write_offs SET serial = nextval('orders_and_rights')")
+        await sql(rig, "DROP TABLE past_write_offs")
+        await migrate_again(rig, "past_write_offs")
+    await outlast_windows(rig)
+    assert await sql(rig, "SELECT state::text FROM dids WHERE name = 'f'") == [("registered",)]
     await rig.db.run(lambda tx: erasures.erase(tx, did("f"), rig.author))
     await outlast_windows(rig)
     assert await sql(rig, "SELECT state::text FROM dids WHERE name = 'f'") == [("erased",)]

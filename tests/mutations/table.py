@@ -497,8 +497,8 @@ MUTATIONS = {
     ),
     "rucios-command-waits-in-its-claim": Mutation(
         "api/routes/copies/rucio_uploads.py",
-        "await _until_safe(call, store, await for_each(call, claim,",
-        "(await for_each(call, claim,",
+        "await _await_safety(call, store, *claimed)",
+        "pass",
         "rucio/test_repeats.py::test_the_command_attaches_its_file_and_ends_only_when_that_is_safe",
     ),
     "upload-once-seen-right": Mutation(

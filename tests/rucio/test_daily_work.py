@@ -143,7 +143,7 @@ def test_repeating_a_half_finished_upload_finishes_it(cluster, mei, new_file, da
 def test_repeating_an_upload_of_a_file_that_another_dataset_has_attaches_it(cluster, mei, new_file, dataset, claimed):
     path = new_file()
     mei.upload([item(path, f"{dataset}-first", rse="CHICAGO_DISK")])
-    (url,) = mei.lfns2pfns("GENEVA_DISK", [f"mei:{path.name}"]).values()
+    (url,) = mei.lfns2pfns("GENEVA_DISK", [f"mei:{path.name}"], scheme="https").values()
     signed = mei.get_signed_url("GENEVA_DISK", "kestrel", "write", url)
     assert requests.put(signed, path.read_bytes(), verify=cluster.ca_file).ok
     if claimed:

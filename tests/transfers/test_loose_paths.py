@@ -157,7 +157,9 @@ async def test_a_mover_sends_no_copy_whose_token_would_outlast_the_record_of_its
 
     async def paused(*arguments):
         await rig.db.run(give_up)
-        pause = (await rig.value("SELECT until - catalogue_now() FROM loose_paths")).total_seconds() - TOKEN_LIFE + 30
+        pause = (
+            (await rig.value("SELECT max(until) - catalogue_now() FROM loose_paths")).total_seconds() - TOKEN_LIFE + 30
+        )
         await sweep_now(rig, tokens_over=True)
         monkeypatch.setattr(third_party, "clock", Mock(seconds=lambda: clock.seconds() + pause))
         with suppress(StorageError):
@@ -194,7 +196,9 @@ async def test_no_copy_of_an_upload_is_sent_whose_token_would_outlast_the_record
 
     await rig.db.run(forget)
     pause = (
-        (await rig.value("SELECT until - catalogue_now() FROM loose_paths") + LEASE).total_seconds() - TOKEN_LIFE + 1
+        (await rig.value("SELECT max(until) - catalogue_now() FROM loose_paths") + LEASE).total_seconds()
+        - TOKEN_LIFE
+        + 1
     )
     for module in (third_party, driver):
         monkeypatch.setattr(module, "clock", Mock(seconds=lambda: clock.seconds() + pause), raising=False)

@@ -320,24 +320,19 @@ async def repeated_while_down(rig, times, **options):
     return await tickets_for(rig, times=times, **options)
 
 
-async def test_a_program_gets_one_path_at_a_store_that_is_down_however_often_it_asks(start):
+async def test_each_repeat_at_a_store_that_is_down_gets_a_new_path_in_place_of_the_last(start):
     tickets = await repeated_while_down(rig := await start(), uploads.MOST_OPEN + 1)
-    assert len({one.url.partition("?")[0] for one in tickets}) == len((await rig.file("f")).replicas) == 1
+    paths = [one.url.partition("?")[0].removeprefix(rig.store("A").url) for one in tickets]
+    assert len(set(paths)) == len(tickets) and len((await rig.file("f")).replicas) == 1
+    assert set(await rig.value("SELECT array_agg(path) FROM loose_paths")) >= set(paths[:-1])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="repeated-upload-gets-its-path-again")
-async def test_a_repeated_upload_gets_a_new_path_at_a_store_that_is_down(start):
-    tickets = await repeated_while_down(await start(), 2)
-    assert len({one.url.partition("?")[0] for one in tickets}) == 2
-
-
-async def test_a_look_from_before_a_path_was_given_out_again_does_not_end_its_upload(start):
+async def test_a_look_at_a_try_that_has_been_replaced_does_not_end_its_repeat(start):
     rig = await start()
     file, seen = await rig.start_upload("f", "A", b"a")
     await repeated_while_down(rig, 1)
-    await rig.fail_upload(file, seen)
-    assert (reopened := (await rig.file("f")).still(seen))
-    assert not (await rig.fail_upload(file, reopened)).still(seen)
+    [repeat] = (await rig.fail_upload(file, seen)).at(seen.store, ReplicaState.UPLOADING)
+    assert not (await rig.fail_upload(file, repeat)).still(repeat)
 
 
 async def test_a_program_may_ask_for_no_further_url_at_a_store_that_is_down(start):

@@ -339,7 +339,7 @@ async def claim_by_rucio(rig, monkeypatch, file, check):
         read=lambda work, at: rig.db.read(work),
         read_at=time.monotonic(),
     )
-    await rucio_uploads._await_safety(call, rig.store("A"), await rucio_uploads._checked(call, rig.store("A"), file))
+    await rucio_uploads._await_safety(call, rig.store("A"), *await rucio_uploads._checked(call, rig.store("A"), file))
 
 
 async def test_a_claim_by_rucios_client_that_the_store_leaves_open_is_pending_and_no_success(start, monkeypatch):

@@ -54,6 +54,14 @@ async def hide_unfinished(call: Call, id_: int, did: Did) -> None:
         raise DataIdentifierNotFound(f"The upload of {did} was never finished, so it is to be registered again.")
 
 
+async def stores_to_claim(call: Call, id_: int) -> list[int]:
+    """An upload that registers afterwards makes no claim, and states no MD5, if it now finds the file at its store."""
+    follows_metadata = _keeps_its_connection(call) and call.request.follows[0].endswith("/meta")
+    if not (follows_metadata or _is_upload_command(call)):
+        return []
+    return await call.read(lambda tx: signed_uploads.unclaimed(tx, id_, call.caller.id), at=home_of(id_))
+
+
 async def repeats_uploads_attachment(call: Call, dataset: Did, members: list[Did]) -> bool:
     """The client sends it again if its answer is lost, and in each repeat. A refusal would fail a sound upload."""
 

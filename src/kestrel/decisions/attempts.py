@@ -74,6 +74,7 @@ class Faulty(Event, frozen=True):
     disowned: bool = False  # Its owner has sent other bytes under that name, and so taken its word back.
     lies_at: int | None = None  # The incarnation at whose path the store showed bytes.
     scant: bool = False  # Those are under half of its size, so that they could fill a store's books and not its disks.
+    edited: bool = False  # Only its MD5 is wrong, so its writer cannot have noticed.
     # The rest follows from its file, under the hold.
     sole: bool = True  # The file has never been verified.
     word_stands: bool = False  # Another attempt is pending on the same word, which named no path.

@@ -14,6 +14,7 @@ from kestrel.decisions.sparing import spare
 from kestrel.model.files import LIVE, DidKind, DidState, File, ReplicaState
 
 WRITTEN_OFF = "its bytes to turn up, since it has been written off. To erase what is left, ask again"
+CAME_BACK = "a new request, since a write-off has taken away what may have kept it. To erase it, ask again"
 
 
 class Cause(StrEnum):
@@ -85,6 +86,7 @@ class Subject(NamedTuple):
     file: File | None = None  # Needed to write it off or to give it up.
     withdrawn: frozenset[int] = frozenset()  # The serials of orders after which it was uploaded or attached again.
     written_off: int | None = None  # In the sequence of orders and rights, while it is.
+    once_written_off: int | None = None  # Likewise, once it has come back.
 
     def owners(self, as_of: float = math.inf) -> set[int]:
         """The accounts that own it now, by a right that they have had without a break since then."""
@@ -106,7 +108,8 @@ def judge(subject: Subject, order: Order) -> Verdict:
     rules = [str(rule) for rule in subject.rules if _rule_keeps(rule, order)]
     parents = [f"{one.name}, which holds it{why}" for one in subject.parents if (why := _parent_keeps(one, order))]
     write_off = [WRITTEN_OFF] if _write_off_keeps(subject, order) else []
-    return Verdict(None, (*rules, *parents, *write_off))
+    came_back = [CAME_BACK] if order.serial < (subject.once_written_off or -math.inf) else []
+    return Verdict(None, (*rules, *parents, *(write_off or came_back)))
 
 
 def judge_standing(subject: Subject, order: Order) -> Verdict:

@@ -13,7 +13,7 @@ from kestrel.model.grid import Grid
 from kestrel.model.settings import UPLOAD_KEEP
 from kestrel.model.stores import Seal, Store
 
-AMPLE, LAST_PART = 100, 0.1  # A repeat gets a new path if it fits so often, and leaves this much of the store.
+AMPLE, LAST_PART = 100, 0.1  # A repeat gets room of its own if it fits so often, and leaves this much of the store.
 
 
 def begin(
@@ -22,6 +22,7 @@ def begin(
     until: datetime,
     *,
     first: bool,
+    by_name: bool = False,
     client: int | None = None,
     folder: str | None = None,
     server: str = "",
@@ -31,7 +32,8 @@ def begin(
     replica = transitions.begin(
         file, store.id, ReplicaState.UPLOADING, keep_until=until, incarnation=client, folder=folder
     )
-    attempt = Attempt(Stage.OPEN, client, transitions.new_incarnation(file), seal_of(store, server), server, first)
+    final, seal = transitions.new_incarnation(file), seal_of(store, server)
+    attempt = Attempt(Stage.OPEN, client, final, seal, server, first=first and not by_name, by_name=by_name)
     return file.change(replica, attempt=attempt)
 
 
@@ -83,6 +85,13 @@ def never_seen(file: File) -> list[Replica]:
     if any(one and (one.evidence is Evidence.SEEN or one.restored) for one in records):
         return []
     return [one for one in file.replicas if one.state is ReplicaState.BAD]
+
+
+def is_dead_try(file: File) -> bool:
+    """It is known only from uploads of which no store has shown the bytes, and a restore has put one in doubt."""
+    records = [one.attempt for one in file.replicas]
+    unseen = all(one and one.evidence is not Evidence.SEEN for one in records)
+    return file.state in LIVE and unseen and any(one and one.restored for one in records)
 
 
 def take(file: File, replica: Replica, event: Event, grid: Grid) -> Attempt:

@@ -39,6 +39,7 @@ from kestrel.model.units import format_duration
 from kestrel.net.clock import clock
 from kestrel.runner.context import Context
 from kestrel.storage.errors import StorageError
+from kestrel.verification import dead_tries
 from kestrel.verification.adoption import adopt
 from kestrel.verification.checks import fault_of
 from kestrel.verification.looks import MAY_BE_AWAY
@@ -145,7 +146,8 @@ class _Recovery:
                 if row["state"] == ReplicaState.UPLOADING:
                     unchecked.add(path)
                 unlisted = row["state"] != ReplicaState.AVAILABLE
-                wanted.append(Existing(Upload(did, *facts, md5=row["md5"], guid=row["guid"], unsettled=unlisted), path))
+                upload = Upload(did, *facts, md5=row["md5"], guid=row["guid"], recovered=True, unsettled=unlisted)
+                wanted.append(Existing(upload, path))
             await self._register(wanted, unchecked)
 
     async def _memberships(self, old: Witnesses, threatened: bool, restore: Restore, catalogue: Replaced) -> bool:
@@ -194,7 +196,9 @@ class _Recovery:
             young = await self._may_be_unsettled(store, path)
             return Existing(Upload(did, size, adler32, store.name, author, unsettled=young), path)
 
-        await self._register(await asyncio.gather(*(existing(*one) for one in named if one[0] not in unwanted)))
+        wanted = await asyncio.gather(*(existing(*one) for one in named if one[0] not in unwanted))
+        await dead_tries.clear(self._context, wanted)
+        await self._register(wanted)
 
     async def _may_be_unsettled(self, store: Store, path: str) -> bool:
         with suppress(StorageError):

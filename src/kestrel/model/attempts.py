@@ -39,7 +39,8 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
     final: int  # That of the path to be listed, for which no client ever gets a token.
     seal: Seal
     server: str = ""  # At a cluster, the one data server for which its URLs are signed.
-    first: bool = False  # It registered the file, so the file's MD5 is its writer's own.
+    first: bool = False  # The call that got its path registered the file, so the file's MD5 is its writer's own.
+    by_name: bool = False  # Its client asks for its path, and claims it, by the file's name alone. Rucio's does.
     evidence: Evidence = Evidence.NONE
     restored: bool = False  # It was open at a restore, so nobody knows what its client has been told since.
     tries: int = 0  # At sealing it by a copy.

@@ -6,7 +6,7 @@ from enum import StrEnum
 from msgspec import Struct, structs
 
 from kestrel.model.attempts import GIVEN_UP, Attempt, Stage
-from kestrel.model.names import SIGNED, Did, incarnation_of, is_clients_path, replica_path
+from kestrel.model.names import SIGNED, Did, incarnation_of, is_within_clients_path, replica_path
 
 
 class DidKind(StrEnum):
@@ -67,7 +67,7 @@ class Replica(Struct, frozen=True, array_like=True, gc=False):
     @property
     def signed(self) -> bool:
         """A client may still be able to write it. So it is never listed: its bytes are copied to another path."""
-        given = is_clients_path(self.path) if self.path else self.incarnation & SIGNED == SIGNED
+        given = is_within_clients_path(self.path) if self.path else self.incarnation & SIGNED == SIGNED
         return self.stage in GIVEN_UP or (given and not self.verified_at)
 
 

@@ -93,6 +93,11 @@ def is_clients_path(path: str) -> bool:
     return path.endswith(f"{SIGNED:x}")
 
 
+def is_within_clients_path(path: str) -> bool:
+    """An upload's URL writes its own path, and at real stores all beneath it."""
+    return any(is_clients_path(part) and incarnation_of(part) for part in path.split("/"))
+
+
 def incarnation_of(path: str) -> tuple[int, int] | None:
     """The file id and incarnation in a path that `replica_path` made."""
     match = INCARNATION_SUFFIX.search(path)

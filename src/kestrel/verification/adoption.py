@@ -26,7 +26,7 @@ from kestrel.model.errors import (
     ServiceUnavailable,
     UnsupportedOperation,
 )
-from kestrel.model.names import Did
+from kestrel.model.names import Did, is_within_clients_path
 from kestrel.model.stores import Store
 from kestrel.runner.context import Context
 from kestrel.storage.driver import Facts
@@ -136,6 +136,8 @@ async def _fault_of(context: Context, store: Store, one: Existing, others: list[
     upload, path = one
     if not is_data_path(path):
         return InvalidObject(f"{path[:300]!r} is not a plain path under the root of {store.name}, outside dumps/.")
+    if is_within_clients_path(path) and not upload.recovered:
+        return UnsupportedOperation(f"{path} is or lies within an upload's path, which its URL can change. Rename it.")
     ask = context.driver.stat if store.tape or trust_in(store).asks_its_disks else context.driver.sample
     try:
         async with context.driver.mounted(store):

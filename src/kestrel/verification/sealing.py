@@ -15,7 +15,7 @@ from kestrel.decisions.attempts import Faulty, Unneeded, Verified
 from kestrel.decisions.store_habits import is_s3
 from kestrel.decisions.uploading import record_of
 from kestrel.model.attempts import Evidence
-from kestrel.model.files import File, Replica
+from kestrel.model.files import LIVE, File, Replica
 from kestrel.model.settings import READ_DIRECTLY
 from kestrel.model.stores import Seal, Store
 from kestrel.model.tasks import LONGEST_RETRY, Later
@@ -71,7 +71,8 @@ class Sealer:
 
     def may_move(self, file: File, upload: Replica) -> bool:
         store = self._store(upload)
-        wanted = uploading.is_wanted(file, store.id)
+        # S3 serves nothing of a write before its move, and a claim by name rests on a check of its own bytes.
+        wanted = uploading.is_wanted(file, store.id) or (is_s3(store) and record_of(upload).by_name)
         return wanted and uploading.moves(upload, store) and uploading.may_write(store, file.seen_at)
 
     async def move(self, file: File, upload: Replica, *, by_verifier: bool) -> Outcome | None:
@@ -114,7 +115,7 @@ class Sealer:
                 file, final, checked.facts.bytes, wrong, sure=not garbled or bool(md5 and checked.md5 == md5)
             )
         if md5 and checked.md5 != md5:
-            return Faulty(OTHER_MD5, upload.pending, sure=False, lies_at=final.incarnation)
+            return Faulty(OTHER_MD5, upload.pending, sure=False, lies_at=final.incarnation, edited=True)
         return Verified(final.incarnation, checked.synced)
 
     async def _is_said_to_be_right(self, file: File, final: Replica) -> bool:
@@ -147,7 +148,7 @@ class Sealer:
 
     async def _in_turn(self, file: File, upload: Replica, lies_at: Replica, by_verifier: bool) -> Outcome:
         if not uploading.is_wanted(file, upload.store):
-            return Unneeded()
+            return await self._needless(file, upload, lies_at, by_verifier)
         copied = attempts.is_being_copied(record_of(upload), file.seen_at)
         sealed = lies_at.incarnation != upload.incarnation and not copied
         if sealed:
@@ -156,8 +157,10 @@ class Sealer:
                 return outcome
         latest: File | None = file
         for look in range(LOOKS):
-            if not latest or not (now := latest.still(upload)) or not uploading.is_wanted(latest, upload.store):
-                return Unneeded()
+            if not latest or not (now := latest.still(upload)):
+                return Unneeded()  # Another check has ended it, so this changes nothing.
+            if not uploading.is_wanted(latest, upload.store):
+                return await self._needless(latest, now, now, by_verifier)
             if obstacle := self._obstacle(latest, now):
                 await self._recalls.end(upload)  # Its pin would keep others out of the buffer.
                 raise obstacle
@@ -169,6 +172,22 @@ class Sealer:
             await asyncio.sleep(PAUSE)
             latest = await self._look(file.id)
         raise Later("Another process is copying it within the store.", delay=2)
+
+    async def _needless(self, file: File, upload: Replica, lies_at: Replica, by_verifier: bool) -> Outcome:
+        """The store has the file. A client that never stated its MD5 may have written an edit of it."""
+        if file.state not in LIVE or not record_of(upload).by_name or not await self._md5s.wanted(file.id):
+            return Unneeded()
+        if not by_verifier:
+            leave_if_large(file)
+        await self._require_on_disk(file, lies_at, by_verifier)
+        fault = await self._other_md5(file, lies_at)
+        await self._recalls.end(lies_at)
+        return fault or Unneeded()
+
+    async def _other_md5(self, file: File, lies_at: Replica) -> Faulty | None:
+        if not (fault := await self._md5s.fault(file, lies_at)):
+            return None
+        return Faulty(fault, lies_at.pending, sure=False, lies_at=lies_at.incarnation, edited=True)
 
     def _obstacle(self, file: File, upload: Replica) -> Later | None:
         if rest := attempts.rest(record_of(upload), file.seen_at).total_seconds():
@@ -211,8 +230,8 @@ class Sealer:
         relay = record_of(upload).tries % 2 == 1  # Not every store can pull from itself.
         if not by_verifier and (relay or md5):
             leave_if_large(file)
-        if md5 and (fault := await self._md5s.fault(file, upload)):
-            return Faulty(fault, upload.pending, sure=False, lies_at=upload.incarnation)
+        if md5 and (edited := await self._other_md5(file, upload)):
+            return edited
         asked, begun = clock.seconds(), attempts.CopyBegun(transitions.new_incarnation(file))
         after = await self.advance(Step(file.id, upload, begun))
         if not (ours := after and after.still(upload)) or record_of(ours).copier != begun.fresh:

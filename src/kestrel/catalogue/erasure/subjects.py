@@ -37,6 +37,7 @@ async def load(tx: Tx, ids: Collection[int]) -> dict[int, Subject]:
             tuple(parents[parent] for parent in above if parent in parents),
             withdrawn=frozenset(withdrawn),
             written_off=written_off,
+            once_written_off=once,
         )
-        for id_, name, kind, owners, above, withdrawn, written_off in rows
+        for id_, name, kind, owners, above, withdrawn, written_off, once in rows
     }

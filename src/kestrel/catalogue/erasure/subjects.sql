@@ -6,7 +6,7 @@ SELECT d.id, d.scope || ':' || d.name, d.kind,
         FROM scopes s WHERE s.name = d.scope),
     ARRAY(SELECT dataset FROM contents WHERE file = d.id UNION ALL SELECT parent FROM links WHERE child = d.id) AS parents,
     ARRAY(SELECT serial FROM withdrawn_orders WHERE did = d.id),
-    (SELECT serial FROM write_offs WHERE file = d.id)
+    (SELECT serial FROM write_offs WHERE file = d.id), (SELECT serial FROM past_write_offs WHERE file = d.id)
 FROM names d WHERE d.id = ANY($1::bigint[]);
 
 -- name: parents

@@ -1,17 +1,22 @@
-"""What Rucio's client has been allowed to write, by which a repeat of an interrupted upload is told.
+"""What Rucio's client has been allowed to write, by which its claims are judged and its repeats are told.
 
 That client skips a file that it finds at its URL, and then never attaches it.
 """
 
-from datetime import datetime, timedelta
-from typing import NamedTuple
+from datetime import timedelta
+from operator import attrgetter
 
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import orders
+from kestrel.catalogue.names import dids
 from kestrel.catalogue.policy import windows
+from kestrel.decisions import claiming
+from kestrel.decisions.claiming import Outcome, Signed
+from kestrel.decisions.uploading import deadline
 from kestrel.model.files import DISCARDED, DidState, File, Replica
+from kestrel.model.names import Did
 
 SQL = statements_beside(__file__)
 
@@ -19,24 +24,48 @@ KEPT = timedelta(days=1)
 LISTING_KEPT = timedelta(seconds=5)  # Until the client's next call.
 
 
-class Signed(NamedTuple):
-    incarnation: int
-    account: int
-    datasets: list[int]  # The file's at that moment.
-    at: datetime
-
-
-async def note(tx: Tx, file: File, replica: Replica, account: int) -> None:
+async def note(tx: Tx, file: File, replica: Replica, account: int) -> bool:
+    """False if that path has been signed before."""
     await tx.execute(SQL.forget_expired)
-    datasets, unlisted = list(file.datasets), not file.available
-    await tx.execute(SQL.note, file.id, replica.incarnation, replica.store, account, datasets, KEPT, unlisted)
+    path = file.id, replica.incarnation, replica.store, str(file.did), deadline(file, replica)
+    new = await tx.value(SQL.note, *path, account, list(file.datasets), KEPT, not file.available)
     if file.state is DidState.REGISTERED:  # As for any upload of a known file. Its claim will hold the file.
         windows.note_wanted(tx, [file.id])
         windows.note_release(tx, [file.id])
+    return bool(new)
 
 
-async def at(tx: Tx, file: int, store: int) -> list[Signed]:
-    return [Signed(*row) for row in await tx.rows(SQL.at, file, store, KEPT)]
+def note_outcome(tx: Tx, file: File, replica: Replica, outcome: Outcome) -> None:
+    tx.defer(SQL.note_outcome, [(file.id, replica.incarnation, outcome)])
+
+
+async def at(tx: Tx, did: Did, store: int, account: int | None = None) -> list[Signed]:
+    """In the order of their signing. Some may be of an earlier file of that name."""
+    found = (Signed(*row) for row in await tx.rows(SQL.at, str(did), store, KEPT))
+    return sorted((one for one in found if account in (None, one.account)), key=attrgetter("at"))
+
+
+async def answer(tx: Tx, did: Did, store: int, account: int, saved: int | None = None) -> bool:
+    """Ends a claim by name, which has failed unless it found a file `saved`. Returns whether it succeeds."""
+    paths = await at(tx, did, store, account)
+    success = saved is not None and claiming.is_proven(paths, saved)
+    file = saved or next((entry.id for entry in (await dids.find_part(tx, [did])).values()), None)
+    _note_answered(tx, claiming.answered_by(paths, file, success=success))
+    return success
+
+
+async def answer_stated(tx: Tx, did: Did, store: int, account: int) -> None:
+    """Ends a claim that states its checksums, and is judged by those."""
+    _note_answered(tx, (await at(tx, did, store, account))[-1:])
+
+
+def _note_answered(tx: Tx, paths: list[Signed]) -> None:
+    tx.defer(SQL.note_answered, [(one.file, one.incarnation) for one in paths])
+
+
+async def unclaimed(tx: Tx, file: int, account: int) -> list[int]:
+    """The stores at which the account may be writing the file."""
+    return await tx.column(SQL.unclaimed, file, account)
 
 
 async def may_be_for(tx: Tx, id_: int, account: int, dataset: int) -> bool:

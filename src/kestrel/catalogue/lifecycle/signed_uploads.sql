@@ -1,5 +1,18 @@
 -- name: note
-INSERT INTO signed_uploads VALUES ($1, $2, $3, $4, $5, catalogue_now() + $6::interval, $7) ON CONFLICT DO NOTHING;
+INSERT INTO signed_uploads (file, incarnation, store, did, deadline, account, datasets, expires_at, unlisted)
+VALUES ($1, $2, $3, $4, $5, $6, $7, catalogue_now() + $8::interval, $9) ON CONFLICT DO NOTHING RETURNING true;
+
+-- name: note_outcome
+UPDATE signed_uploads s SET outcome = new.outcome
+FROM unnest($1::bigint[], $2::bigint[], $3::text[]) new (file, incarnation, outcome)
+WHERE (s.file, s.incarnation) = (new.file, new.incarnation) AND s.file = ANY($1);
+
+-- name: note_answered
+UPDATE signed_uploads s SET answered = true FROM unnest($1::bigint[], $2::bigint[]) new (file, incarnation)
+WHERE (s.file, s.incarnation) = (new.file, new.incarnation) AND s.file = ANY($1);
+
+-- name: unclaimed
+SELECT store FROM signed_uploads WHERE file = $1 AND account = $2 AND NOT answered AND deadline > catalogue_now();
 
 -- name: forget_expired
 DELETE FROM signed_uploads WHERE (file, incarnation) IN (
@@ -7,8 +20,8 @@ DELETE FROM signed_uploads WHERE (file, incarnation) IN (
     FOR UPDATE SKIP LOCKED);
 
 -- name: at
-SELECT incarnation, account, datasets, expires_at - $3::interval FROM signed_uploads
-WHERE file = $1 AND store = $2 AND catalogue_now() - expires_at < '0';
+SELECT file, incarnation, account, datasets, expires_at - $3::interval, outcome, answered, deadline > catalogue_now()
+FROM signed_uploads WHERE (did, store) = ($1, $2) AND catalogue_now() - expires_at < '0';
 
 -- name: latest
 SELECT datasets, unlisted FROM signed_uploads WHERE file = $1 AND account = $2 AND catalogue_now() - expires_at < '0'

@@ -8,10 +8,10 @@ from typing import NamedTuple
 from kestrel.catalogue.audit import losses
 from kestrel.catalogue.copies import files, loose_paths, space
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.lifecycle import uploads
+from kestrel.catalogue.lifecycle import signed_uploads, uploads
 from kestrel.catalogue.policy import pending, rules
 from kestrel.catalogue.queues import tasks
-from kestrel.decisions import attempts, ending, saving, uploading
+from kestrel.decisions import attempts, claiming, ending, saving, uploading
 from kestrel.model.attempts import GIVEN_UP, Attempt, Stage
 from kestrel.model.events import Event
 from kestrel.model.files import DidState, File, Replica, ReplicaState
@@ -52,7 +52,7 @@ async def advance(tx: Tx, steps: list[Step]) -> list[File | None]:
 
 
 def _is_outdated(step: Step, now: Replica) -> bool:
-    """It found nothing at a path that has since been given out again, with a new window."""
+    """It found nothing at a path to which a power cut has since moved the bytes back."""
     found_nothing = isinstance(step.event, attempts.Faulty) and step.event.lies_at is None
     return found_nothing and now.keep_until != step.replica.keep_until
 
@@ -74,8 +74,10 @@ def _why(step: Step) -> str:
 
 def _note_end(tx: Tx, file: File, upload: Replica, attempt: Attempt, step: Step) -> None:
     store = upload.store
-    if attempt.stage in GIVEN_UP or not attempts.was_moved(attempt):
+    if upload.state is ReplicaState.UPLOADING:  # However it ends, its client can write its path again.
         loose_paths.watch(tx, store, file.path(upload), uploading.deadline(file, upload))
+        if attempt.by_name:
+            signed_uploads.note_outcome(tx, file, upload, claiming.outcome_of(step.event))
     if attempt.stage in GIVEN_UP:
         for final in uploading.unrecorded(file, upload):
             loose_paths.watch_copy(tx, file, final)
@@ -107,14 +109,22 @@ async def guard(tx: Tx, ids: list[int]) -> list[None]:
     return [None] * len(ids)
 
 
-async def disown(tx: Tx, id_: int, person: str | None) -> bool:
-    """Frees the name of a lost file whose bytes no store has ever shown. Returns whether it did."""
+async def disown(tx: Tx, id_: int, person: str | None, *, proven: bool = False) -> bool:
+    """Frees the name of a file whose bytes no store has ever shown. Returns whether it did.
+
+    `proven` says that the name was freed already, in the history that a restore has lost.
+    """
     async with files.hold(tx, [id_]) as held:
-        file = held.get(id_)
-        if not file or not (unseen := uploading.never_seen(file)) or await uploads.is_in_a_shut_dataset(tx, file):
+        if not (file := held.get(id_)):
+            return False
+        if proven:
+            may_go = uploading.is_dead_try(file)
+        else:
+            may_go = bool(uploading.never_seen(file)) and not await uploads.is_in_a_shut_dataset(tx, file)
+        if not may_go:
             return False
         file.state = DidState.PROVISIONAL
-        for replica in unseen:
+        for replica in (one for one in file.replicas if one.state in (ReplicaState.BAD, ReplicaState.UPLOADING)):
             file.change(replica, state=ReplicaState.LEFTOVER)
             why = f"{file.did}: it never arrived, and its owner has sent other bytes"
             tx.events.append(Event("upload.failed", id_, store=replica.store, detail=why, actor=person))

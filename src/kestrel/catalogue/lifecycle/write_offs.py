@@ -106,7 +106,9 @@ async def reinstate(tx: Tx, share: Share = WHOLE) -> bool:
     async with files.hold(tx, former) as held:
         if await _former_datasets(tx, former) != former:
             raise Retry("a write-off changed meanwhile")
-        for file in (back := [file for file in held.values() if file.available]):
+        back = [file for file in held.values() if file.available]
+        await tx.execute(SQL.note_past, [file.id for file in back])
+        for file in back:
             homes = (former[file.id] & live.keys()) - file.datasets
             file.written_off, file.datasets = False, file.datasets | homes
             for dataset in homes:

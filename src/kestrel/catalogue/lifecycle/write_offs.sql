@@ -15,6 +15,10 @@ DELETE FROM returned_files WHERE id = ANY(ARRAY(
     SELECT id FROM returned_files WHERE in_share(ARRAY[file], $2, $3) ORDER BY id LIMIT $1 FOR UPDATE SKIP LOCKED))
 RETURNING file;
 
+-- name: note_past
+INSERT INTO past_write_offs SELECT file, serial FROM write_offs WHERE file = ANY($1::bigint[])
+ON CONFLICT (file) DO UPDATE SET serial = excluded.serial;
+
 -- name: live
 SELECT id, scope || ':' || name AS did FROM names WHERE id = ANY($1::bigint[]);
 

@@ -90,7 +90,7 @@ async def made_again(tx: Tx, dataset: Did, owner: int) -> int:
 
 async def accounted_for(db: Database, wanted: Collection[Existing]) -> dict[str, File]:
     """The paths whose own file has them in use, or is listed elsewhere. That may be the backup's stale word."""
-    found = await homes.read(db, {one.upload.did for one in wanted}, _files)
+    found = await homes.read(db, {one.upload.did for one in wanted}, files_named)
     return {
         path: file
         for upload, path in wanted
@@ -100,7 +100,7 @@ async def accounted_for(db: Database, wanted: Collection[Existing]) -> dict[str,
     }
 
 
-async def _files(tx: Tx, names: list[Did]) -> dict[Did, File]:
+async def files_named(tx: Tx, names: list[Did]) -> dict[Did, File]:
     entries = await dids.find_part(tx, names)
     return {file.did: file for file in (await look(tx, (entry.id for entry in entries.values()))).values()}
 

@@ -176,8 +176,13 @@ CREATE TABLE signed_uploads (
     datasets    bigint[] NOT NULL,  -- The file's at that moment.
     expires_at  timestamptz NOT NULL,
     unlisted    boolean NOT NULL DEFAULT false,  -- The file had no listed copy then, so the write was not a needless repeat.
+    did         text NOT NULL,  -- The row outlives its file, whose name may pass to other bytes.
+    deadline    timestamptz NOT NULL,  -- When its write should have ended.
+    outcome     text,  -- Of its check. See `decisions/claiming.py`.
+    answered    boolean NOT NULL DEFAULT false,
     PRIMARY KEY (file, incarnation)
 );
+CREATE INDEX signed_uploads_name ON signed_uploads (did, store);
 CREATE INDEX ON signed_uploads (expires_at);
 
 -- Files that are written off. They stay registered, with their remains. A row changes only under its file's hold,
@@ -189,10 +194,13 @@ CREATE TABLE write_offs (
     at       timestamptz NOT NULL DEFAULT catalogue_now(),
     wanted   boolean NOT NULL DEFAULT false,  -- It has a dataset or a lock again, and so counts as lost.
     datasets bytea NOT NULL,  -- Those that it goes back into, packed as in `file_states`.
-    serial   bigint NOT NULL DEFAULT nextval('orders_and_rights')  -- Older orders to erase the file wait.
+    serial   bigint NOT NULL DEFAULT next_serial()  -- Older orders to erase the file wait.
 );
 CREATE INDEX write_offs_content ON write_offs (bytes, adler32);
 CREATE INDEX write_offs_wanted ON write_offs (file) WHERE wanted;
+
+-- Files that have come back from a write-off. The rules that it ended have not, so the older orders go on waiting.
+CREATE TABLE past_write_offs (file bigint PRIMARY KEY, serial bigint NOT NULL);
 
 -- Files whose MD5 came with their registration, and was never compared with their bytes. It is shown, and proves nothing.
 CREATE TABLE unchecked_md5s (file bigint PRIMARY KEY);
