@@ -1,6 +1,13 @@
 # Files that fitted a nearly full store were all written, and none could be copied
 
-**Open at stores that seal by a copy.** A store that moves needs no room for a copy, and keeps each upload once. Tests: `test_an_upload_that_is_moved_needs_its_room_once_and_lies_once_where_nothing_is_deleted`. The rest of this page is from before [the attempt's record](../upload-attempts.md).
+**The wait is fixed. The second copy at a store with `--no-delete` is open.**
+
+The verifier now carries a sole pending upload to a store that takes guard copies, reads it there and lists it (`verification/refuges.py`). The upload then fails like any other
+that has no room, and its bytes go. That costs one pass through Kestrel and a reading. With no such store it still waits for room. `test_a_pending_upload_ends_although_its_store_has_no_room_for_its_copy` shows it.
+
+We see no fix for the second copy. A client can write its own path, so that cannot be listed. The store moves nothing safely, so another must be written. And its operator forbids deleting the first.
+
+A store that moves needs no room for a copy, and keeps each upload once. Tests: `test_an_upload_that_is_moved_needs_its_room_once_and_lies_once_where_nothing_is_deleted`. The rest of this page is from before [the attempt's record](../upload-attempts.md).
 
 **Found by:** an independent test of the fixes to uploads and quota, by a model
 

@@ -1,6 +1,6 @@
 # A restart of the API leaves a waiting `rucio upload` out of its dataset
 
-**Fixed; the rest is assumed.** The client waits about a second, and no longer the settling. That it must then reach an API [no server can mend](../upload-attempts.md#what-no-server-can-mend). Tests: the last test of `rucio/test_repeats.py`. The rest of this page is from before [the attempt's record](../upload-attempts.md).
+**Fixed for a restart, and open for a crash of the only API process.** `test_an_upload_is_attached_although_the_only_api_process_dies` in `rucio/test_repeats.py` is the expected failure. The client waits about a second, or for the settling where no store syncs. That it must then reach an API [no server can mend](../upload-attempts.md#what-no-server-can-mend). Tests: the last test of `rucio/test_repeats.py`. The rest of this page is from before [the attempt's record](../upload-attempts.md).
 
 **Found by:** an independent test of the fixes to uploads, by a model
 

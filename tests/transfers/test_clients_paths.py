@@ -1,5 +1,6 @@
 """A client's path is neither listed nor forgotten while its URL can write it."""
 
+import asyncio
 from datetime import timedelta
 
 import pytest
@@ -8,6 +9,7 @@ from kestrel.daemons import reaper
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.verification.sweeper import sweep
 from tests.support.audit import Audit
+from tests.support.standins import speaking
 from tests.transfers import test_evidence
 from tests.transfers.test_saving import SMALL, sent
 
@@ -37,3 +39,21 @@ async def test_what_is_written_there_after_the_move_is_deleted(grid):
     async with rig.running(reaper):
         await rig.until_true(lambda: not late.exists())
     assert [path.read_bytes() for path in rig.files_at("A")] == [SMALL]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="k19-move-outlives-its-trial")
+async def test_a_held_write_cannot_change_a_file_at_a_store_that_has_changed_since_its_trial(grid):
+    rig = await grid(A=speaking("xrootd-5.9", open_files="served"))
+    (file, upload), closing = await rig.start_upload("f", "A", SMALL), asyncio.Event()
+
+    async def chunks():
+        yield SMALL
+        await closing.wait()
+        yield b"more"
+
+    writing = asyncio.create_task(rig.context.driver.put(rig.store("A"), file.path(upload), len(SMALL) + 4, chunks))
+    await rig.until_true(lambda: [path.stat().st_size for path in rig.files_at("A")] == [len(SMALL)])
+    await asyncio.gather(rig.checker.claimed(file, upload, None), return_exceptions=True)
+    closing.set()
+    await asyncio.gather(writing, return_exceptions=True)
+    assert all((rig.sites["A"].root / file.path(one)).read_bytes() == SMALL for one in (await rig.file("f")).available)

@@ -49,7 +49,7 @@ async def test_a_source_that_sends_nothing_takes_no_room_from_others(start, faul
     rig.fault("A", fault)
     async with rig.running(evaluator, mover, reaper), asyncio.timeout(30):
         await rig.add_rule("stuck", "B")
-        await rig.until("SELECT count(*) >= 3 FROM loose_paths")
+        await rig.until("SELECT count(*) >= 3 FROM loose_paths WHERE store <> 1")
         await rig.place("other", "B")
 
 
@@ -61,7 +61,7 @@ async def test_empty_files_that_failed_copies_leave_take_no_room_and_are_deleted
     tried = failing_after(rig, monkeypatch, b"")
     async with rig.running(evaluator, mover):
         rule = await rig.add_rule("stuck", "B")
-        await rig.until("SELECT count(*) >= 2 FROM loose_paths")
+        await rig.until("SELECT count(*) >= 2 FROM loose_paths WHERE store <> 1")
         assert await free_at_b(rig) >= 200
         await rig.remove_rule(rule)
     async with rig.running():

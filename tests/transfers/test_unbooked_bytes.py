@@ -8,7 +8,7 @@ from unittest.mock import AsyncMock
 import pytest
 
 from kestrel.catalogue.lifecycle import early_paths
-from kestrel.daemons import reaper
+from kestrel.daemons import reaper, verifier
 from kestrel.decisions.attempts import Promised
 from kestrel.model.errors import InsufficientAccountLimit, UnsupportedOperation
 from kestrel.storage.errors import Failure, StorageError
@@ -53,12 +53,15 @@ async def test_what_is_written_early_does_not_stay_if_it_is_beyond_the_quota(sta
         await reserve("g")
 
 
-@pytest.mark.xfail(strict=True, raises=StorageError, reason="batch-upload-jams-nearly-full-store")
 async def test_a_pending_upload_ends_although_its_store_has_no_room_for_its_copy(start, monkeypatch):
     rig = await start()
     monkeypatch.setattr(WebDav, "copy", AsyncMock(side_effect=StorageError("No space", store=1, kind=Failure.FULL)))
-    file, replica, _ = await written(rig)
-    await rig.checker.claimed(*await answered_pending(rig, file, replica), None)
+    file, replica, own = await written(rig)
+    await answered_pending(rig, file, replica)
+    async with rig.running(verifier, reaper):
+        await rig.until_true(lambda: not own.exists())
+    [copy] = (await rig.file("f")).available
+    assert (rig.sites[rig.db.grid.stores[copy.store].name].root / file.path(copy)).read_bytes() == DATA
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="batch-upload-jams-nearly-full-store")

@@ -1,7 +1,7 @@
 """When a verified upload is out of a power cut's reach, and which copy is to bring that about."""
 
 from collections.abc import Iterator, Mapping
-from datetime import timedelta
+from datetime import datetime, timedelta
 from enum import IntEnum
 from functools import lru_cache
 from ipaddress import ip_address
@@ -131,6 +131,16 @@ def choose_guard(file: File, replica: Replica, grid: Grid, free: Mapping[int, in
     return min(roomy, key=rank, default=None)
 
 
+def refuges(file: File, grid: Grid) -> list[Store]:
+    """For an upload that cannot be sealed at its own store. One that has had a try gets no other."""
+    tried = {one.store for one in file.replicas}
+    return [one for one in _fit(grid) if one.id not in tried and _is_sound(one, file.seen_at)]
+
+
+def _is_sound(store: Store, now: datetime) -> bool:
+    return store.writable(now) and not (store.sick or store.awaits_marker or store.is_full(now))
+
+
 def _wanted_at(file: File, grid: Grid) -> set[int]:
     guards = {id_ for one in file.settling for id_ in uploading.record_of(one).guards if id_ in grid.stores}
     return guards | {lock.store for lock in file.locks if lock.store > 0 and not lock.leaving}
@@ -139,8 +149,7 @@ def _wanted_at(file: File, grid: Grid) -> set[int]:
 def _worth(file: File, replica: Replica, store: Store, grid: Grid) -> Worth:
     """Of a copy that is made there now."""
     home, now = grid.stores[replica.store], file.seen_at
-    sound = store.writable(now) and not (store.sick or store.awaits_marker or store.is_full(now))
-    if not (sound and home.readable(now)) or file.verified(store.id) or store.overlaps(home):
+    if not (_is_sound(store, now) and home.readable(now)) or file.verified(store.id) or store.overlaps(home):
         return Worth.NONE
     if not store.tape and (store.syncs or not store.settling):
         return Worth.SAVES

@@ -29,6 +29,7 @@ from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.tape import Locality
 from kestrel.verification.checks import MISSING, fault_in, fault_of, worth_reading
 from kestrel.verification.md5s import OTHER_MD5, Md5s
+from kestrel.verification.refuges import Refuges
 from kestrel.verification.tape import Localities, SingleRecalls
 
 LOOKS, PAUSE = 15, 0.2  # At an upload that another process is copying.
@@ -62,6 +63,7 @@ class Sealer:
         self._look = looker(context)
         self._md5s = Md5s(context)
         self.advance = batched_writes(context.db, on_free_files(upload_steps.advance, attrgetter("file")), IN_WAVES)
+        self._refuges = Refuges(context)
         self._locality = Localities(context)
         self._recalls = recalls or SingleRecalls(context)
         self._slots: dict[int, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(COPIES_AT_ONCE))
@@ -218,6 +220,8 @@ class Sealer:
             # Uploads that wait for room keep it from each other. So one fails, unless something rests on its bytes.
             if error.kind is Failure.FULL and (file.available or not upload.pending):
                 return Faulty(NO_ROOM, upload.pending, lies_at=upload.incarnation)
+            if error.kind is Failure.FULL and by_verifier:
+                await self._refuges.seek(file, upload)
             if by_verifier and self._store(upload).tape:  # It may have left the buffer.
                 await self._recalls.require_on_disk(file, upload, await self._locality(file, upload))
             raise
