@@ -466,11 +466,6 @@ MUTATIONS = {
         "await uploads.is_in_a_shut_dataset(tx, file)",
         "transfers/test_saving.py::test_the_owner_may_replace_a_lost_file_that_no_store_has_ever_shown",
     ),
-    "reopened-upload-is-judged-anew": skipping(
-        "catalogue/lifecycle/upload_steps.py",
-        "_is_outdated(step, replica)",
-        "transfers/test_upload_copies.py::test_a_look_from_before_a_path_was_given_out_again_does_not_end_its_upload",
-    ),
     "settled-upload-is-read": Mutation(
         "daemons/verifier.py",
         "await self._fault_in_bytes(file, replica) if worth_reading(file, facts) else ",
@@ -530,7 +525,7 @@ MUTATIONS = {
     ),
     "upload-md5": skipping(
         "verification/sealing.py",
-        "md5 and (fault := await self._md5s.fault(file, upload))",
+        "md5 and (edited := await self._other_md5(file, upload))",
         "transfers/test_upload_copies.py::test_other_bytes_with_the_same_adler32_are_never_listed",
     ),
     "loose-path-outlasts-its-token": Mutation(
