@@ -38,6 +38,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Telling a workflow that its data is complete](webhooks.md)
 - [Signing in by browser, and following groups](browser-login.md)
 - [What a revocation ends, and whose account is whose](revocations.md)
+- [What a restore keeps, and how it knows](what-a-restore-keeps.md)
 - [The home decides, and parts follow](parts.md)
 - [Whose path it is, with several cells](paths-across-cells.md)
 - [Fewer and cheaper transactions](cheap-transactions.md)

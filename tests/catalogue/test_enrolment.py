@@ -1,5 +1,7 @@
 """Which account a person's groups give them, beside what administrators and restores did."""
 
+from contextlib import asynccontextmanager
+
 import pytest
 
 from kestrel.catalogue.admin import enrolment
@@ -15,6 +17,15 @@ async def signs_in_as(tx, person, account=None):
     by_group = [seat.account for seat in await enrolment.enrol(tx, person)]
     login = await access.find_login(tx, person.identity, account, by_group)
     return login and login.caller.account
+
+
+@asynccontextmanager
+async def restored_after(tx):
+    await tx.execute("SAVEPOINT backup")
+    yield
+    newer = await revocations.read(tx)
+    await tx.execute("ROLLBACK TO backup")
+    await revocations.repeat(tx, newer)
 
 
 @pytest.mark.parametrize("kind", ["user", "group", "service"])
@@ -38,11 +49,44 @@ async def test_the_same_subject_and_name_at_another_issuer_is_another_person(rig
 @pytest.mark.parametrize("name", ["mei", "mei.chen"])
 async def test_a_restore_keeps_out_someone_who_joined_and_was_suspended_after_the_backup(rig, name):
     async def work(tx):
-        await tx.execute("SAVEPOINT backup")
-        await accounts.change(tx, await signs_in_as(tx, MEI), status="suspended")
-        newer = await revocations.read(tx)
-        await tx.execute("ROLLBACK TO backup")
-        await revocations.repeat(tx, newer)
+        async with restored_after(tx):
+            await accounts.change(tx, await signs_in_as(tx, MEI), status="suspended")
         return await signs_in_as(tx, MEI._replace(name=name), "higgs")
 
     assert await rig.db.run(work) is None
+
+
+@pytest.mark.parametrize(("account", "left"), [("mei", [None, None]), ("higgs", ["mei", None])])
+async def test_a_restore_keeps_a_removal_from_an_account_that_is_newer_than_the_backup(rig, account, left):
+    async def work(tx):
+        async with restored_after(tx):
+            await signs_in_as(tx, MEI)
+            await access.remove_members(tx, [(MEI.identity, account)])
+        return [await signs_in_as(tx, MEI, one) for one in ("mei", "higgs")]
+
+    await rig.set("oidc.groups", '[{"group": "/exp"}, {"group": "/exp/higgs", "account": "higgs"}]')
+    assert await rig.db.run(work) == left
+
+
+async def test_a_restore_leaves_no_older_account_to_someone_whose_newer_own_one_was_suspended(rig):
+    async def work(tx):
+        await accounts.save(tx, {"ops": {"kind": "group"}})
+        await access.add_members(tx, [Membership(MEI.identity, "ops")])
+        async with restored_after(tx):
+            await accounts.change(tx, await signs_in_as(tx, MEI, "mei"), status="suspended")
+        return await signs_in_as(tx, MEI, "ops")
+
+    assert await rig.db.run(work) is None
+
+
+async def test_nobody_else_gets_the_name_and_so_the_files_of_an_account_that_a_restore_dropped(rig):
+    async def work(tx):
+        async with restored_after(tx):
+            await signs_in_as(tx, MEI)
+            await accounts.save(tx, {"omar": {}})
+        other = MEI._replace(identity=oidc_identity("18", "https://127.0.0.1"))
+        assert await signs_in_as(tx, other._replace(name="omar")) is None
+        assert (await signs_in_as(tx, other)).startswith("mei-")
+        assert await signs_in_as(tx, MEI._replace(name="renamed")) == "mei"
+
+    await rig.db.run(work)

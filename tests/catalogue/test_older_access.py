@@ -6,7 +6,7 @@ from kestrel.catalogue.people import revocations
 async def test_access_is_read_from_a_catalogue_that_has_no_webhooks_grants_or_groups(rig):
     async def work(tx):
         await tx.execute("SAVEPOINT whole")
-        await tx.execute("DROP TABLE webhooks, registrars")
+        await tx.execute("DROP TABLE webhooks, registrars, revocations, reserved_names")
         await tx.execute("ALTER TABLE memberships DROP by_group CASCADE")
         found = await revocations.read(tx)
         await tx.execute("ROLLBACK TO whole")

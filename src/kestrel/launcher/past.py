@@ -5,13 +5,14 @@ from collections import defaultdict
 from contextlib import suppress
 from datetime import UTC, datetime
 from functools import partial
+from typing import NamedTuple
 
 import asyncpg
 
 from kestrel.catalogue.copies import open_uploads
 from kestrel.catalogue.db import timekeeping
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.grid import ledger
+from kestrel.catalogue.grid import last_changes, ledger
 from kestrel.catalogue.grid.ledger import BORN_HERE, MISSING, Earlier
 from kestrel.catalogue.migrations.frozen import keys as old_keys
 from kestrel.catalogue.people import revocations
@@ -19,6 +20,7 @@ from kestrel.catalogue.restoring import doubts, downtimes, markers, replaced, st
 from kestrel.catalogue.restoring.replaced import Replaced, Unreadable, attempt
 from kestrel.catalogue.restoring.witnesses import line_of
 from kestrel.launcher.postgres import with_database
+from kestrel.model.stores import Downtime
 from kestrel.model.timeline import Timeline, WallTime
 from kestrel.storage.tokens import new_signing_key
 
@@ -29,6 +31,15 @@ _HAS = "SELECT true FROM {} WHERE id = $1 AND created_at = $2"
 _HAS_MARK = "SELECT true FROM dump_marks WHERE created_at = $1"  # One that was handed on has another id.
 _MARKS = "SELECT created_at FROM dump_marks"
 _HAND_ON_MARKS = f"INSERT INTO dump_marks (created_at) SELECT unnest($1::timestamptz[]) EXCEPT {_MARKS} ORDER BY 1"
+
+
+class _Sites(NamedTuple):
+    """One catalogue's word on the stores."""
+
+    line: datetime | None
+    downtimes: downtimes.Planned
+    markers: markers.Known
+    changes: last_changes.Changes
 
 
 class Past:
@@ -42,9 +53,11 @@ class Past:
         self._served: list[revocations.Access] = []  # As each catalogue left it, the oldest first.
         self._later: revocations.Access | None = None  # At the backup's own end.
         self._live_is_read = False
-        # By line of catalogues: the newest word on each store, and the dumps that it has been as far as.
-        self._downtimes: dict[datetime | None, downtimes.Planned] = {}
-        self._markers: dict[datetime | None, markers.Known] = {}
+        self._all_are_read = True  # Of those that were replaced since the backup.
+        self._changes: last_changes.Changes = {}  # The backup's.
+        self._sites: list[_Sites] = []  # The oldest first.
+        self._later_sites: _Sites | None = None
+        # By line of catalogues: the dumps that it has been as far as, and its clock.
         self._marks: dict[datetime | None, list[datetime]] = defaultdict(list)
         self._clocks: dict[datetime | None, timekeeping.Reading] = {}
         self._keys: doubts.Keys = []  # The live ones, which stores know already.
@@ -54,7 +67,7 @@ class Past:
         """Returns whether it says who had access."""
         async with replaced.opened(url) as catalogue:
             self._later = await attempt(catalogue, revocations.read)
-            await attempt(catalogue, self._read_sites)
+            self._later_sites = await attempt(catalogue, _sites)
         self._earlier[entry.name] = entry
         return self._later is not None
 
@@ -63,8 +76,9 @@ class Past:
         async with replaced.opened(staged_url) as backup:
             done = {one.replaced for one in await backup.read(ledger.listed) if one.compared}
             horizon, unknown = await backup.read(_horizon), await backup.read(_newest)
+            self._changes = await backup.read(last_changes.read)
         found = {one.name: one for one in self._on_server if one.at > horizon}
-        live_answers, at_backups_end = False, (dict(self._downtimes), dict(self._markers))
+        live_answers = False
         with suppress(Unreadable):
             async with replaced.opened(live_url) as live:
                 found |= {one.name: one for one in await attempt(live, ledger.handed_on) or ()}
@@ -79,12 +93,11 @@ class Past:
                     await catalogue.read(self._read_sites)
                     unknown = await catalogue.read(partial(_lacked, rows=unknown))
             except Unreadable:
+                self._all_are_read = False
                 # It may have had the name, and orders on what nobody knows are called off. An account has no such net.
                 if not any(name.endswith(MISSING) for name in found.keys() - done):
                     unknown.pop("dids", None)
         self._unseen |= live_answers and bool(unknown)
-        if self._unseen:  # Then the backup's word is the newer.
-            self._downtimes, self._markers = at_backups_end
         key = await asyncio.to_thread(new_signing_key)
         self._fresh = [(key.id, key.private_pem, datetime.fromtimestamp(0, UTC))]
 
@@ -95,8 +108,8 @@ class Past:
             self._live_is_read = True
             await attempt(live, self._read_marks)
         self._keys = await attempt(live, doubts.keys) or []
+        await attempt(live, self._read_sites)
         if not self._unseen:
-            await attempt(live, self._read_sites)
             await attempt(live, self._read_clock)
 
     async def unconfirmed_uploads(self, live: Replaced | None, staged_url: str) -> set[int]:
@@ -120,9 +133,7 @@ class Past:
         return ids
 
     async def _read_sites(self, tx: Tx) -> None:
-        line = await line_of(tx)
-        self._downtimes[line] = {**self._downtimes.get(line, {}), **await downtimes.read(tx)}
-        self._markers[line] = {**self._markers.get(line, {}), **await markers.read(tx)}
+        self._sites.append(await _sites(tx))
 
     async def _read_clock(self, tx: Tx) -> None:
         self._clocks[await line_of(tx)] = await timekeeping.read(tx.connection)
@@ -149,17 +160,49 @@ class Past:
         await tx.execute(_HAND_ON_MARKS, self._marks[line])  # With their access, so that they may be dropped.
         if tx.grid.cell:  # All the rest is of the grid.
             return []
-        notes = []
-        for rights in served:
-            notes += await revocations.repeat(tx, rights._replace(keys=[], store_keys=[]) if stale else rights)
-        if self._later and self._later.founded_at == line:
-            notes += await revocations.repeat(tx, self._later)
+        whole = self._trusted or (self._live_is_read and self._all_are_read and not missing)
+        changes = dict(await last_changes.read(tx))
+        later = [self._later] if self._later and self._later.founded_at == line else []
+        witnesses = later + served
+        notes = await self._hand_on_access(tx, witnesses, whole=whole)
+        site_notes = await self._hand_on_sites(tx, renew=missing or not self._live_is_read)
+        for one in witnesses:  # What was carried over is no change of this catalogue's.
+            changes |= last_changes.since(changes, one.changes)
+        await last_changes.write(tx, changes)
         if not self._trusted and (missing or not self._live_is_read):
             notes += await doubts.withhold_access(tx, self._fresh if stale else self._keys or self._fresh)
         await old_keys.complete(tx.connection)  # They may come from a catalogue that was never migrated.
-        await markers.take_over(tx, self._markers.get(line, {}), renew=missing or not self._live_is_read)
-        notes += await downtimes.take_over(tx, self._downtimes.get(line, {}))
-        return list(dict.fromkeys(notes))
+        return list(dict.fromkeys(notes + site_notes))
+
+    async def _hand_on_access(self, tx: Tx, witnesses: list[revocations.Access], *, whole: bool) -> list[str]:
+        """If the record of changes is not `whole`, all that a catalogue lacks may have been taken away."""
+        notes, known = [], dict(self._changes)
+        for rights in witnesses:
+            changed, present = last_changes.since(known, rights.changes), await revocations.read(tx)
+            known |= changed
+            # Stores know the keys of the catalogue that served last, unless the backup goes further.
+            kinds = set(revocations.SECRETS if self._unseen and rights is not self._later else ())
+            if whole and last_changes.FIRST_TO_NOTE not in self._migrated:
+                kinds |= revocations.RIGHTS
+            notes += await revocations.repeat(tx, rights.only(changed, present, kinds))
+        return notes
+
+    async def _hand_on_sites(self, tx: Tx, *, renew: bool) -> list[str]:
+        """One that the backup goes further than has the newer word only on what it has changed itself."""
+        line, known = await line_of(tx), dict(self._changes)
+        planned: dict[str, tuple[Downtime, ...]] = {}
+        marked: dict[tuple[str, str], tuple[object, ...]] = {}
+        for one in (one for one in (self._later_sites, *self._sites) if one and one.line == line):
+            changed, newer = last_changes.since(known, one.changes), one is self._later_sites or not self._unseen
+            known |= changed
+            planned |= {name: its for name, its in one.downtimes.items() if newer or ("downtimes", name) in changed}
+            marked |= {store: its for store, its in one.markers.items() if newer or ("marker", store[0]) in changed}
+        await markers.take_over(tx, marked, renew=renew)
+        return await downtimes.take_over(tx, planned)
+
+
+async def _sites(tx: Tx) -> _Sites:
+    return _Sites(await line_of(tx), await downtimes.read(tx), await markers.read(tx), await last_changes.read(tx))
 
 
 async def _line_and_schema(tx: Tx) -> object:

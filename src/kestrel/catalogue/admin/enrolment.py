@@ -115,8 +115,19 @@ def _names(person: Person) -> tuple[str, str]:
 
 
 async def _free_names(tx: Tx, person: Person) -> list[str]:
-    reserved = {"whoami", *(one.account for one in tx.grid[OIDC_GROUPS])}
+    dropped = await _dropped(tx, person)
+    if own := [name for name, whose in dropped.items() if whose == person.identity]:
+        return own
+    reserved = {"whoami", *dropped, *_shared(tx)}
     return [name for name in _names(person) if name not in reserved and not await tx.value(SQL.is_taken, name)]
+
+
+async def _dropped(tx: Tx, person: Person) -> dict[str, str | None]:
+    return dict(map(tuple, await tx.rows(SQL.reserved, person.identity, _names(person))))
+
+
+def _shared(tx: Tx) -> set[str | None]:
+    return {one.account for one in tx.grid[OIDC_GROUPS]}
 
 
 async def obstacle(tx: Tx, person: Person) -> str | None:
@@ -125,8 +136,11 @@ async def obstacle(tx: Tx, person: Person) -> str | None:
     A name links nobody to an account. But with a second account, they would go on when the first is suspended.
     """
     for name, kind in await tx.rows(SQL.removals, person.identity):
-        if kind == "user":
+        if kind == "user" or not (kind or name in _shared(tx)):
             return f"It was taken out of {name}, so an administrator must enter it by hand."
+    dropped = await _dropped(tx, person)
+    if None in dropped.values() and person.identity not in dropped.values():
+        return "A restore has dropped an account that has its name. An administrator must first add that again."
     for name, active in await tx.rows(SQL.lookalike, person.identity, _names(person), person.email):
         if not active or any(not one.account for one in person.groups):
             return (

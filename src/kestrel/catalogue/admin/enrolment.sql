@@ -3,7 +3,12 @@ SELECT a.name, a.kind, m.by_group FROM identities i JOIN memberships m ON m.iden
 WHERE i.name = $1 ORDER BY a.id;
 
 -- name: removals
-SELECT a.name, a.kind FROM revocations r JOIN accounts a ON a.id = r.account WHERE r.identity = $1 AND r.stands;
+SELECT account, (SELECT kind FROM accounts WHERE name = account) FROM revocations WHERE identity = $1 AND account <> '' AND stands;
+
+-- name: reserved
+-- Of the accounts that a restore has dropped, the person's own and those that have one of their names.
+SELECT name, identity FROM reserved_names r
+WHERE (identity = $1 OR name = ANY($2::text[])) AND NOT EXISTS (SELECT FROM accounts WHERE name = r.name);
 
 -- name: lookalike
 -- An account that may be the person's. One that belongs to another subject of their issuer is not.

@@ -7,15 +7,15 @@ ALTER TABLE tokens DROP CONSTRAINT tokens_parent_fkey;
 
 ALTER TABLE revoked_people RENAME TO revocations;
 ALTER TABLE revocations DROP CONSTRAINT revoked_people_pkey,
-    ADD account integer NOT NULL DEFAULT 0, ADD stands boolean NOT NULL DEFAULT false, ADD PRIMARY KEY (identity, account);
+    ADD account text NOT NULL DEFAULT '', ADD stands boolean NOT NULL DEFAULT false, ADD PRIMARY KEY (identity, account);
 INSERT INTO revocations
-SELECT name, max(at), account,
+SELECT name, max(at), (SELECT name FROM accounts WHERE id = old.account),
     NOT EXISTS (SELECT FROM memberships m JOIN identities i ON i.id = m.identity WHERE (i.name, m.account) = (old.name, old.account))
 FROM (SELECT identity, account, at FROM departures
       UNION ALL SELECT i.name, m.account, m.revoked_at FROM memberships m JOIN identities i ON i.id = m.identity
       WHERE m.revoked_at IS NOT NULL AND i.name LIKE 'SUB=%') old (name, account, at)
 GROUP BY name, account;
-INSERT INTO revocations SELECT '', wall_clock(), a.id FROM accounts a, this_cell c WHERE a.status <> 'active' AND c.id = 0;
+INSERT INTO revocations SELECT '', wall_clock(), a.name FROM accounts a, this_cell c WHERE a.status <> 'active' AND c.id = 0;
 DROP TABLE departures;
 ALTER TABLE memberships DROP revoked_at, ADD alone boolean NOT NULL DEFAULT false;
 
@@ -39,7 +39,7 @@ END $$;
 CREATE VIEW usable_memberships AS
 SELECT m.* FROM memberships m WHERE (SELECT status FROM accounts WHERE id = m.account) = 'active' AND NOT is_shut_out(m.identity);
 
-CREATE FUNCTION revoke_sign_ins(whose text, as_account integer, standing boolean) RETURNS void LANGUAGE sql AS $$
+CREATE FUNCTION revoke_sign_ins(whose text, as_account text, standing boolean) RETURNS void LANGUAGE sql AS $$
     INSERT INTO revocations AS r VALUES (whose, wall_clock(), as_account, standing)
     ON CONFLICT (identity, account) DO UPDATE SET at = excluded.at, stands = r.stands OR excluded.stands;
 $$;
@@ -47,7 +47,7 @@ $$;
 CREATE FUNCTION revoke_people(people integer[], standing boolean) RETURNS void LANGUAGE sql AS $$
     DELETE FROM tokens WHERE identity = ANY(people);
     DELETE FROM tokens WHERE minter = ANY(people);
-    SELECT count(revoke_sign_ins(name, 0, standing)) FROM identities WHERE id = ANY(people) AND name LIKE 'SUB=%';
+    SELECT count(revoke_sign_ins(name, '', standing)) FROM identities WHERE id = ANY(people) AND name LIKE 'SUB=%';
 $$;
 
 CREATE OR REPLACE FUNCTION revoke_lapsed_tokens() RETURNS void LANGUAGE plpgsql AS $$
@@ -66,7 +66,7 @@ END $$;
 
 CREATE FUNCTION note_closing() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM revoke_sign_ins('', OLD.id, false) FROM this_cell WHERE id = 0;
+    PERFORM revoke_sign_ins('', OLD.name, false) FROM this_cell WHERE id = 0;
     RETURN NULL;
 END $$;
 
@@ -75,7 +75,8 @@ EXECUTE FUNCTION note_closing();
 
 CREATE OR REPLACE FUNCTION note_departure() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM revoke_sign_ins(name, OLD.account, true) FROM identities WHERE id = OLD.identity AND name LIKE 'SUB=%';
+    PERFORM revoke_sign_ins(i.name, a.name, true) FROM identities i, accounts a
+    WHERE (i.id, a.id) = (OLD.identity, OLD.account) AND i.name LIKE 'SUB=%';
     RETURN NULL;
 END $$;
 

@@ -139,19 +139,19 @@ async def revoke_account(tx: Tx, name: str) -> None:
     account = await accounts.named(tx, name)
     await tx.execute(SQL.begin_revoking)
     await tx.execute(SQL.revoke_account, account.id)
-    await tx.execute(SQL.revoke_sign_ins, account.id, True)
+    await tx.execute(SQL.revoke_sign_ins, name, True)
     await tx.execute(SQL.revoke_people, await tx.column(SQL.own_people, account.id), True)
     tx.events.append(Event("token.revoked", detail=f"all of {name}"))
 
 
 async def lift_revocation(tx: Tx, name: str) -> None:
     """Lets in again those whom `revoke_account` keeps out since their issuer does not date sign-ins."""
-    await tx.execute(SQL.lift, (await accounts.named(tx, name)).id)
+    await tx.execute(SQL.lift, (await accounts.named(tx, name)).id, name)
 
 
 async def revoke_all(tx: Tx) -> None:
     await tx.execute(SQL.begin_revoking)
-    await tx.execute(SQL.revoke_sign_ins, 0, False)
+    await tx.execute(SQL.revoke_sign_ins, "", False)
     await tx.execute(SQL.revoke_all)
 
 

@@ -12,8 +12,8 @@ WHERE t.digest = ANY($1::bytea[]) AND t.expires_at > wall_now() AND a.status = '
 -- A restore's revocation is of tokens, and not of sign-ins: it names neither a person nor an account.
 SELECT i.id, i.password_hash, m.by_group, r.*, a.id, a.name, a.admin AND NOT m.by_group, i.name
 FROM identities i JOIN usable_memberships m ON m.identity = i.id JOIN accounts a ON a.id = m.account,
-    LATERAL (SELECT max(at), max(at) FILTER (WHERE (identity, account) <> ('', 0)), bool_or(stands) IS TRUE
-             FROM revocations WHERE identity = ANY(ARRAY[i.name, issuer_of(i.name), '']) AND account = ANY(ARRAY[a.id, 0])) r
+    LATERAL (SELECT max(at), max(at) FILTER (WHERE (identity, account) <> ('', '')), bool_or(stands) IS TRUE
+             FROM revocations WHERE identity = ANY(ARRAY[i.name, issuer_of(i.name), '']) AND account = ANY(ARRAY[a.name, ''])) r
 WHERE i.name = $1 AND a.name = coalesce($2, a.name) AND (NOT m.by_group OR coalesce(a.name = ANY($3::text[]), true))
 ORDER BY m.preferred DESC, a.name = i.name DESC, m.by_group, a.id LIMIT 1;
 
@@ -76,7 +76,7 @@ DELETE FROM tokens WHERE account = $1 OR (admins IS NOT NULL AND $1 = ANY(admins
 
 -- name: lift
 UPDATE revocations SET stands = false WHERE stands AND (identity, account) IN (
-    SELECT '', $1::int UNION ALL SELECT i.name, 0 FROM own_accounts o JOIN identities i ON i.id = o.identity WHERE o.account = $1);
+    SELECT '', $2::text UNION ALL SELECT i.name, '' FROM own_accounts o JOIN identities i ON i.id = o.identity WHERE o.account = $1);
 
 -- name: revoke_lapsed
 SELECT revoke_lapsed_tokens();
@@ -116,7 +116,8 @@ WITH added AS (
     JOIN identities i ON i.name = n.name
     ON CONFLICT (identity, account) DO UPDATE SET by_group = false WHERE m.by_group AND NOT excluded.by_group
     RETURNING identity, account),
-lifted AS (UPDATE revocations SET stands = false WHERE stands AND (identity, account) IN (SELECT * FROM unnest($1, $2)))
+lifted AS (UPDATE revocations SET stands = false WHERE stands AND (identity, account) IN (
+    SELECT n.name, a.name FROM unnest($1, $2) n (name, id) JOIN accounts a USING (id)))
 SELECT i.name, a.name FROM added JOIN identities i ON i.id = added.identity JOIN accounts a ON a.id = added.account;
 
 -- name: note_alone

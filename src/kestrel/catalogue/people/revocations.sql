@@ -9,11 +9,39 @@ SELECT id, private_pem, signs_from FROM signing_keys;
 SELECT url, to_jsonb(s) ->> 'keys' FROM stores s WHERE to_jsonb(s) ->> 'keys' IS NOT NULL;
 
 -- name: accounts
-SELECT name, status, admin, kind FROM accounts;
+SELECT name, status, kind FROM accounts;
+
+-- name: admins
+SELECT name FROM accounts WHERE admin;
+
+-- name: passwords
+SELECT name, password_hash FROM identities WHERE password_hash IS NOT NULL AND id IN (SELECT identity FROM memberships);
+
+-- name: scopes
+SELECT s.name, a.name FROM scopes s JOIN accounts a ON a.id = s.account;
 
 -- name: members
-SELECT i.name, a.name, i.password_hash, to_jsonb(m) @> '{"by_group": true}'
+SELECT i.name, a.name, to_jsonb(m) @> '{"by_group": true}'
 FROM memberships m JOIN identities i ON i.id = m.identity JOIN accounts a ON a.id = m.account;
+
+-- name: shut_out_people
+SELECT i.name, a.name FROM own_accounts o JOIN identities i ON i.id = o.identity JOIN accounts a ON a.id = o.account
+WHERE o.status <> 'active' AND is_shut_out(o.identity);
+
+-- name: reserved_names
+SELECT name, identity FROM reserved_names;
+
+-- name: revocations
+SELECT identity, at, account, stands FROM revocations;
+
+-- name: departures
+-- This and the next are the revocations of 0.4 and earlier.
+SELECT d.identity, d.at, a.name, NOT EXISTS (
+    SELECT FROM memberships m JOIN identities i ON i.id = m.identity WHERE (i.name, m.account) = (d.identity, d.account))
+FROM departures d JOIN accounts a ON a.id = d.account;
+
+-- name: revoked_people
+SELECT identity, at, '', false FROM revoked_people;
 
 -- name: leavers
 SELECT l.name, a.name FROM leavers l JOIN accounts a ON a.id = l.account;
@@ -31,16 +59,28 @@ INSERT INTO signing_keys SELECT * FROM unnest($1::text[], $2::text[], $3::timest
 UPDATE stores s SET keys = n.keys FROM unnest($1::text[], $2::text[]) n (url, keys)
 WHERE s.url = n.url AND s.keys <> n.keys RETURNING s.name;
 
+-- name: add_revocations
+INSERT INTO revocations AS r
+SELECT * FROM unnest($1::text[], $2::timestamptz[], $3::text[], $4::bool[]) n (identity, at, account, stands)
+WHERE (identity, account) <> ('', '')
+ON CONFLICT (identity, account) DO UPDATE SET at = excluded.at, stands = r.stands OR excluded.stands WHERE excluded.at > r.at;
+
 -- name: add_shut_out
 INSERT INTO accounts (name, kind, status)
-SELECT name, kind, 'suspended' FROM unnest($1::text[], $2::text[], $3::bool[], $4::text[]) n (name, status, admin, kind)
+SELECT name, kind, 'suspended' FROM unnest($1::text[], $2::text[], $3::text[]) n (name, status, kind)
 WHERE status <> 'active' AND name NOT IN (SELECT name FROM accounts) RETURNING name;
+
+-- name: reserve
+INSERT INTO reserved_names SELECT * FROM unnest($1::text[], $2::text[]) n (name, identity)
+WHERE name NOT IN (SELECT name FROM accounts) ON CONFLICT DO NOTHING;
 
 -- name: add_locked
 -- The grid file's first password would otherwise be set again.
-INSERT INTO identities (name, password_hash)
-SELECT DISTINCT name, $3::text FROM unnest($1::text[], $2::text[]) n (name, hash) WHERE hash IS NOT NULL
-ON CONFLICT DO NOTHING RETURNING name;
+INSERT INTO identities (name, password_hash) SELECT unnest($1::text[]), $2::text ON CONFLICT DO NOTHING RETURNING name;
+
+-- name: take_scopes
+UPDATE scopes s SET account = root.id FROM unnest($1::text[], $2::text[]) n (name, owner), accounts root, accounts former
+WHERE s.name = n.name AND root.name = $3 AND former.id = s.account AND former.name NOT IN (n.owner, $3) RETURNING s.name, n.owner;
 
 -- name: note_leavers
 INSERT INTO leavers SELECT n.name, a.id FROM unnest($1::text[], $2::text[]) n (name, account)
@@ -48,16 +88,22 @@ JOIN accounts a ON a.name = n.account ON CONFLICT DO NOTHING;
 
 -- name: note_put_out
 -- The backup may lack the membership that shuts them out, and a group would then give them a new account.
-INSERT INTO revocations SELECT n.identity, wall_clock(), a.id, true FROM unnest($1::text[], $2::text[]) n (identity, account)
-JOIN accounts a ON a.name = n.account WHERE n.identity LIKE 'SUB=%' ON CONFLICT DO NOTHING;
+SELECT revoke_sign_ins(identity, account, true) FROM unnest($1::text[], $2::text[]) n (identity, account)
+WHERE identity LIKE 'SUB=%' AND NOT EXISTS (
+    SELECT FROM memberships m JOIN identities i ON i.id = m.identity JOIN accounts a ON a.id = m.account
+    WHERE (i.name, a.name) = (n.identity, n.account));
+
+-- name: drop_shut_out
+-- Nor may they then have their other accounts.
+DELETE FROM memberships m USING identities i, accounts a
+WHERE i.id = m.identity AND a.id = m.account AND i.name = ANY($1::text[]) AND NOT is_shut_out(i.id) RETURNING i.name, a.name;
 
 -- name: shut_out
-UPDATE accounts a SET status = 'suspended' FROM unnest($1::text[], $2::text[], $3::bool[], $4::text[]) n (name, status, admin, kind)
+UPDATE accounts a SET status = 'suspended' FROM unnest($1::text[], $2::text[], $3::text[]) n (name, status, kind)
 WHERE a.name = n.name AND a.status = 'active' AND n.status <> 'active' RETURNING a.name;
 
 -- name: demote
-UPDATE accounts a SET admin = false FROM unnest($1::text[], $2::text[], $3::bool[], $4::text[]) n (name, status, admin, kind)
-WHERE a.name = n.name AND a.admin AND NOT n.admin RETURNING a.name;
+UPDATE accounts SET admin = false WHERE admin AND name <> ALL($1::text[] || $2::text) RETURNING name;
 
 -- name: drop_members
 DELETE FROM memberships m USING identities i, accounts a
@@ -72,19 +118,20 @@ WHERE (i.name, a.name) = (n.identity, n.account) AND (m.identity, m.account) = (
 -- name: lock
 -- Someone who has left every account is locked too, or joining one again would revive their old password.
 UPDATE identities SET password_hash = $3 WHERE name <> $4 AND password_hash IS NOT NULL
-    AND (name, password_hash) NOT IN (SELECT name, coalesce(hash, '') FROM unnest($1::text[], $2::text[]) n (name, hash))
+    AND (name, password_hash) NOT IN (SELECT * FROM unnest($1::text[], $2::text[]))
 RETURNING name;
 
 -- name: has_table
 SELECT to_regclass($1::text) IS NOT NULL;
 
 -- name: registrars
-SELECT a.name, r.scope, s.name FROM registrars r JOIN accounts a ON a.id = r.account JOIN stores s ON s.id = r.store;
+SELECT a.name, r.scope, s.name, ARRAY(SELECT jsonb_array_elements_text(nullif(to_jsonb(r) -> 'under', 'null')))
+FROM registrars r JOIN accounts a ON a.id = r.account JOIN stores s ON s.id = r.store;
 
--- name: drop_registrars
-DELETE FROM registrars r USING accounts a, stores s WHERE a.id = r.account AND s.id = r.store
-    AND (a.name, r.scope, s.name) NOT IN (SELECT * FROM unnest($1::text[], $2::text[], $3::text[]))
-RETURNING a.name, r.scope, s.name;
+-- name: narrow_grant
+MERGE INTO registrars r USING (SELECT a.id, s.id FROM accounts a, stores s WHERE (a.name, s.name) = ($1, $3)) n (account, store)
+ON (r.account, r.store, r.scope) = (n.account, n.store, $2)
+WHEN MATCHED AND cardinality($4::text[]) = 0 THEN DELETE WHEN MATCHED THEN UPDATE SET under = $4;
 
 -- name: webhooks
 SELECT id, url, secret FROM webhooks;

@@ -1,7 +1,7 @@
 """What a replaced catalogue has otherwise than the backup, of things that carry no date. It takes a pass over both."""
 
 import json
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Collection
 from datetime import datetime
 from functools import partial
 
@@ -11,11 +11,22 @@ from kestrel.catalogue.cells import grid_changes
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.grid import stores
-from kestrel.catalogue.restoring import newer
+from kestrel.catalogue.grid import settings, stores
+from kestrel.catalogue.restoring import fates, newer
 from kestrel.catalogue.restoring.newer import Lost
 from kestrel.catalogue.restoring.replaced import Replaced
-from kestrel.model.settings import DELETION_PAUSED, RESTORED_AT, RESUME_AFTER, SETTINGS, TAKEN_OVER_AT
+from kestrel.model.settings import (
+    AUDIT_GRACE,
+    DELETION_PAUSED,
+    ERASURE_WINDOW,
+    HISTORY_KEEP,
+    RESTORED_AT,
+    RESUME_AFTER,
+    SETTINGS,
+    TAKEN_OVER_AT,
+    UPLOAD_KEEP,
+    USAGE_KEEP,
+)
 
 SQL = statements_beside(__file__)
 
@@ -25,15 +36,13 @@ _PAGED = (
     ("attachment", "detachment", SQL.contents, (0, 0), SQL.other_members),
     ("attachment", "detachment", SQL.links, (0, 0), SQL.other_members),
 )
-_STATED = [  # Of a store.
-    *("url", "tape", "attributes", "capacity", "cache", "settling", "max_inbound", "max_outbound", "can_read"),
-    *("can_write", "can_delete", "draining", "downtimes", "read_urls", "space_report", "kind", "token_base"),
-    *("seal", "fresh_sums"),
-]
+_TABLES = "stores", "drains", "subscriptions", "accounts", "registrars", "webhooks"
+_STATED = json.dumps({table: fates.listed(table) for table in _TABLES})
+_WAITS = ERASURE_WINDOW, UPLOAD_KEEP, AUDIT_GRACE, HISTORY_KEEP, USAGE_KEEP  # Something is deleted after each.
 
 
 async def protect(db: Database, replaced: Replaced) -> list[str]:
-    """Keeps what has been closed to deletion or made monotonic. Returns what it has changed, in words."""
+    """Keeps what has been closed to deletion, made monotonic or given longer. Returns what it has changed, in words."""
     undeletable = [] if db.grid.cell else await replaced.read(lambda tx: tx.column(SQL.undeletable))
     closed = await grid_changes.make(db, partial(_forbid_deletion, names=undeletable))
     notes = [f"{name} stays closed to deletion." for name in closed]
@@ -41,6 +50,8 @@ async def protect(db: Database, replaced: Replaced) -> list[str]:
         f"{name} is newer than the backup, and was closed to deletion. If you add it again, set it to --no-delete."
         for name in sorted(set(undeletable) - set(await db.read(lambda tx: tx.column(SQL.store_names))))
     ]
+    if not db.grid.cell:
+        notes += await grid_changes.make(db, partial(_keep_longer, then=await replaced.read(_settings)))
     count = await keep_monotonic(db, replaced)
     return notes + [f"Collections that stay monotonic: {count:,}."] * bool(count)
 
@@ -52,6 +63,13 @@ async def keep_monotonic(db: Database, replaced: Replaced) -> int:
         count += len(await db.run(partial(Tx.for_all, statement=SQL.make_monotonic, rows=[row[2:] for row in rows])))
         after = rows[-1][:2]
     return count
+
+
+async def _keep_longer(tx: Tx, then: dict[str, str]) -> list[str]:
+    now = await _settings(tx)
+    longer = {one.key: then[one.key] for one in _WAITS if one.parse(then[one.key]) > one.parse(now[one.key])}
+    await settings.change(tx, longer)
+    return [f"{key} stays {value}, which is longer than the backup's {now[key]}." for key, value in longer.items()]
 
 
 async def _forbid_deletion(tx: Tx, names: list[str]) -> list[str]:
@@ -81,10 +99,11 @@ async def _in_grid(db: Database, replaced: Replaced) -> AsyncIterator[Lost]:
         if changed and changed != {"kind": None}:  # A restore states the kinds of stand-ins.
             yield Lost(*thing, json.dumps(changed, ensure_ascii=False))
     for thing in sorted(stated.keys() - restored.keys()):
-        if thing[0] == "store change":  # It is listed as lost, and must not be added again on laxer terms.
-            yield Lost("store setup", *thing[1:], json.dumps(stated[thing], ensure_ascii=False))
+        if thing[0] != "scope change":  # It is listed as lost, and must not be added again on other terms.
+            yield Lost(thing[0].replace("change", "setup"), *thing[1:], json.dumps(stated[thing], ensure_ascii=False))
     for kind, name, owner in sorted(restored.keys() - stated.keys()):
-        yield Lost(kind.replace("change", "removal"), name, owner)
+        if kind not in ("account change", "scope change"):  # Those are never removed.
+            yield Lost(kind.replace("change", "removal"), name, owner)
 
 
 async def _among_names(db: Database, replaced: Replaced) -> AsyncIterator[Lost]:
@@ -93,6 +112,12 @@ async def _among_names(db: Database, replaced: Replaced) -> AsyncIterator[Lost]:
         yield Lost("rule removal", name, owner, rule)
     async for name, owner, *_ in _differing(replaced, db, SQL.closed, (0, 0), SQL.other_open):
         yield Lost("closing", name, owner)
+    async for name, owner, *_ in _differing(db, replaced, SQL.closed, (0, 0), SQL.other_open):
+        yield Lost("reopening", name, owner)
+    async for name, owner, detail, _ in _differing(replaced, db, SQL.erased, (0, 0), SQL.other_alive):
+        yield Lost("erasure", name, owner, detail)
+    async for name, owner, *_ in _differing(replaced, db, SQL.written_off, (0, 0), SQL.other_not_written_off):
+        yield Lost("write-off", name, owner)
     async for name, owner, size, _ in _differing(db, replaced, SQL.unarrived, (0, 0), SQL.other_arrived):
         yield Lost("file", name, owner, size)
     # `kestrel recover` makes a newer dataset again, and does not put it back under an older container's rules.
@@ -104,6 +129,15 @@ async def _among_names(db: Database, replaced: Replaced) -> AsyncIterator[Lost]:
         async for name, owner, detail, absent in _differing(db, replaced, page, start, probe):
             if absent:
                 yield Lost(taken, name, owner, detail)
+
+
+async def doubtful_metadata(db: Database, further: Collection[int]) -> AsyncIterator[Lost]:
+    """For a cell that was lost. The cells that went `further` gave its collections all that is newer, but for that."""
+    after: tuple[object, ...] = (0, 0)
+    while rows := await db.read(partial(_page, statement=SQL.spread, after=after, more=(list(further),))):
+        for _, _, name, owner in rows:
+            yield Lost("possible metadata change", str(name), str(owner), "its metadata is as in the backup")
+        after = rows[-1][:2]
 
 
 async def grid_of(tx: Tx) -> list[tuple[str, str, str, object]]:

@@ -9,12 +9,47 @@ SELECT a.name, l.expression, coalesce(l.bytes || ' bytes', 'unlimited')
 FROM limits l JOIN accounts a ON a.id = l.account WHERE a.status <> 'deleted';
 
 -- name: terms
--- What an operator states of a store or a subscription.
-SELECT 'store change', name, '', (
-    SELECT jsonb_object_agg(key, value)::text FROM jsonb_each(to_jsonb(s)) WHERE key = ANY($1::text[])) FROM stores s
-UNION ALL SELECT 'subscription change', s.name, a.name,
-    jsonb_build_object('filter', filter, 'rules', rules, 'active', active, 'priority', priority, 'expires_at', expires_at)::text
-FROM subscriptions s JOIN accounts a ON a.id = s.account;
+-- What an operator states of each thing. $1 has the columns of each table.
+SELECT kind || ' change', name, owner, (more || coalesce((
+    SELECT jsonb_object_agg(key, value) FROM jsonb_each(terms) WHERE $1::text::jsonb -> relation ? key), '{}'))::text
+FROM (
+    SELECT 'store', 'stores', name, '', to_jsonb(s), '{}'::jsonb FROM stores s
+    UNION ALL SELECT 'heir', '', name, '', '{}', jsonb_build_object('heirs', heirs) FROM stores WHERE heirs IS NOT NULL
+    UNION ALL SELECT 'drain', 'drains', s.name, '', to_jsonb(d), '{}' FROM drains d JOIN stores s ON s.id = d.store
+    UNION ALL SELECT 'subscription', 'subscriptions', s.name, a.name, to_jsonb(s), '{}'
+        FROM subscriptions s JOIN accounts a ON a.id = s.account
+    UNION ALL SELECT 'account', 'accounts', name, name, to_jsonb(a), jsonb_build_object('labels', (
+        SELECT jsonb_object_agg(key, value) FROM account_labels WHERE account = a.id AND key <> 'oidc.quotas')) FROM accounts a
+    UNION ALL SELECT 'scope', 'scopes', s.name, '', '{}', jsonb_build_object('owner', a.name)
+        FROM scopes s JOIN accounts a ON a.id = s.account
+    UNION ALL SELECT 'grant', 'registrars', r.scope || ' at ' || s.name, a.name, to_jsonb(r), '{}'
+        FROM registrars r JOIN accounts a ON a.id = r.account JOIN stores s ON s.id = r.store
+    UNION ALL SELECT 'webhook', 'webhooks', id, '', to_jsonb(w), '{}' FROM webhooks w
+) stated (kind, relation, name, owner, terms, more);
+
+-- name: erased
+SELECT id, 0, scope, name FROM dids d WHERE (id, 0) > ($1, $2) AND state::text = 'erased' AND id >> 48 = (SELECT id FROM this_cell)
+ORDER BY id LIMIT $3;
+
+-- name: other_alive
+-- Unless its own order or its dataset's is to erase it again.
+SELECT d.scope || ':' || d.name, (SELECT name FROM accounts WHERE id = d.owner), 'carried out', false
+FROM unnest($1::text[], $2::text[]) w (scope, name) JOIN names d USING (scope, name)
+WHERE NOT EXISTS (SELECT FROM erasures WHERE did = ANY(d.id || ARRAY(SELECT dataset FROM contents WHERE file = d.id)));
+
+-- name: written_off
+SELECT d.id, 0, d.scope, d.name FROM write_offs w JOIN dids d ON d.id = w.file WHERE (w.file, 0) > ($1, $2) ORDER BY w.file LIMIT $3;
+
+-- name: other_not_written_off
+SELECT d.scope || ':' || d.name, (SELECT name FROM accounts WHERE id = d.owner), '', false
+FROM unnest($1::text[], $2::text[]) w (scope, name) JOIN names d USING (scope, name)
+WHERE NOT EXISTS (SELECT FROM write_offs WHERE file = d.id);
+
+-- name: spread
+-- This cell's collections that have a part in one of the cells $4.
+SELECT DISTINCT p.collection, 0, d.scope || ':' || d.name, a.name
+FROM parts p JOIN names d ON d.id = p.collection JOIN accounts a ON a.id = d.owner
+WHERE (p.collection, 0) > ($1, $2) AND p.cell = ANY($4::int[]) AND p.collection >> 48 = (SELECT id FROM this_cell) ORDER BY 1 LIMIT $3;
 
 -- name: closed
 SELECT d.id, 0, d.scope, d.name FROM collections c JOIN names d USING (id)

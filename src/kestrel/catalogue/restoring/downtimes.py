@@ -16,7 +16,7 @@ async def read(tx: Tx) -> Planned:
 
 async def take_over(tx: Tx, newest: Planned) -> list[str]:
     """A store of which there is no newer word keeps the backup's. Returns what the operator should know."""
-    notes, now = [], await tx.now()
+    notes, now = [], await tx.wall()
     for name, store in (await stores.hold(tx)).items():
         if name not in newest:
             doubt = f"{name} is in a downtime, as in the backup, so its replicas are hidden."

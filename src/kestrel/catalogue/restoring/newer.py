@@ -1,7 +1,9 @@
 """What a replaced catalogue has that its successor's backup lacks. Things are matched by name, never by id."""
 
+import json
 from collections import defaultdict
 from collections.abc import AsyncIterator, Collection, Iterable
+from datetime import datetime
 from functools import partial
 from typing import NamedTuple
 
@@ -17,6 +19,7 @@ from kestrel.catalogue.lifecycle.adoption import Existing
 from kestrel.catalogue.names import dids, homes
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy import rules
+from kestrel.catalogue.restoring import fates
 from kestrel.catalogue.restoring.replaced import Replaced
 from kestrel.model.files import DidKind, File
 from kestrel.model.names import Did
@@ -35,21 +38,55 @@ class Lost(NamedTuple):
 
 
 async def lost(db: Database, replaced: Replaced, restore: Restore) -> AsyncIterator[Lost]:
-    people = set(map(tuple, [] if db.grid.cell else await replaced.read(lambda tx: tx.rows(SQL.people))))
-    for thing in sorted(people - set(map(tuple, await db.read(lambda tx: tx.rows(SQL.people))))):
-        yield Lost(*thing)
+    for things in [_people] * (not db.grid.cell) + [_names, _rules, _orders]:
+        async for thing in things(db, replaced, restore):
+            yield thing
+
+
+async def _people(db: Database, replaced: Replaced, restore: Restore) -> AsyncIterator[Lost]:
+    had, has = [{Lost(*row) for row in await one.read(partial(_rows, SQL.people, []))} for one in (replaced, db)]
+    scopes = {thing[:2] for thing in has if thing.kind == "scope"}  # Another owner is a change.
+    for thing in sorted(had - has):
+        if thing[:2] not in scopes:
+            yield thing
+
+
+async def _names(db: Database, replaced: Replaced, restore: Restore) -> AsyncIterator[Lost]:
     async for rows in _pages(replaced, SQL.names, (0,), restore):
         known = await db.read(partial(dids.find_part, names=[Did(row[2], row[3]) for row in rows]))
-        for _, kind, scope, name, owner, size in rows:
+        for _, kind, scope, name, owner, size, more in rows:
             if (did := Did(scope, name)) not in known:
-                yield Lost(kind, str(did), owner, "" if size is None else f"{size} bytes")
+                for what, detail in (kind, "" if size is None else f"{size} bytes"), *more:
+                    yield Lost(what, str(did), owner, detail)
+
+
+async def _rules(db: Database, replaced: Replaced, restore: Restore) -> AsyncIterator[Lost]:
+    timeline = db.grid.timeline
     async for rows in _pages(replaced, SQL.rules, (0,), restore):
         same = await db.read(partial(_rows, SQL.same_rules, [[row["uuid"] for row in rows]]))
-        older = {row["uuid"]: _in_words(row, db.grid.timeline) for row in same}
+        older = {row["uuid"]: row for row in same}
         for row in rows:
-            if older.get(row["uuid"]) != (terms := _in_words(row, db.grid.timeline)):
-                kind = "rule change" if row["uuid"] in older else "rule"
-                yield Lost(kind, row["target"], row["owner"], f"{row['uuid'].hex}: {terms}")
+            was, words = older.get(row["uuid"]), _in_words(row, timeline)
+            columns = fates.listed("rules") + ["owner"] * bool(was)
+            rest = {key: row[key] for key in columns if (row[key] != was[key] if was else row[key])}
+            if ends := rest.get("clause_ends"):
+                rest["clause_ends"] = [end and _date(end, timeline) for end in ends]
+            if rest or not was or _in_words(was, timeline) != words:
+                detail = f"{row['uuid'].hex}: {words}" + f" {json.dumps(rest, ensure_ascii=False)}" * bool(rest)
+                yield Lost("rule change" if was else "rule", row["target"], row["owner"], detail)
+
+
+async def _orders(db: Database, replaced: Replaced, restore: Restore) -> AsyncIterator[Lost]:
+    async for rows in _pages(replaced, SQL.orders, (0, 0), restore):
+        same = await db.read(partial(Tx.for_all, statement=SQL.same_orders, rows=[row[2:4] for row in rows]))
+        standing = set(map(tuple, same))
+        for _, _, scope, name, account, cause, begins in rows:
+            if (scope, name, cause, begins) not in standing:
+                yield order(f"{scope}:{name}", account, cause, begins, db.grid.timeline)
+
+
+def order(name: str, account: str, cause: str, begins: datetime | None, timeline: Timeline) -> Lost:
+    return Lost("erasure", name, account, f"{cause}, {f'at {_date(begins, timeline)}' if begins else 'under way'}")
 
 
 def replicas(replaced: Replaced, restore: Restore) -> AsyncIterator[list[asyncpg.Record]]:
@@ -115,9 +152,12 @@ async def account_ids(tx: Tx) -> dict[str, int]:
 
 def _in_words(row: asyncpg.Record, timeline: Timeline) -> str:
     rule = rules.from_row(row)
-    date = rule.expires_at and timeline.to_wall(rule.expires_at)
-    end = f", {'delete' if rule.erases else 'ends'} at {date:%F %T} UTC" if date else ""
+    end = f", {'delete' if rule.erases else 'ends'} at {_date(rule.expires_at, timeline)}" if rule.expires_at else ""
     return f"{rule.terms.wish}{', locked' * rule.terms.locked}{end}"
+
+
+def _date(moment: datetime, timeline: Timeline) -> str:
+    return f"{timeline.to_wall(moment):%F %T} UTC"
 
 
 async def _pages(

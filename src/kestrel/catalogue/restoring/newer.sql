@@ -1,6 +1,23 @@
 -- name: names
-SELECT d.id, d.kind::text, d.scope, d.name, a.name, d.bytes FROM dids d JOIN accounts a ON a.id = d.owner
+-- With what `kestrel recover` does not bring back.
+SELECT d.id, d.kind::text, d.scope, d.name, a.name, d.bytes,
+    ARRAY(SELECT ARRAY['metadata', key || ' = ' || value::text] FROM metadata WHERE did = d.id
+          UNION ALL SELECT ARRAY['closing', ''] FROM collections WHERE id = d.id AND NOT open
+          UNION ALL SELECT ARRAY['attachment', m.scope || ':' || m.name] FROM links JOIN names m ON m.id = child WHERE parent = d.id)
+FROM dids d JOIN accounts a ON a.id = d.owner
 WHERE d.id > $1 AND d.created_at > $2 AND d.state IN ('provisional', 'registered') ORDER BY d.id LIMIT $3;
+
+-- name: orders
+-- Giving one another date leaves `asked_at`. So all count that this catalogue did not begin with.
+SELECT e.did, e.serial, d.scope, d.name, a.name, e.cause, CASE WHEN stage = 'scheduled' AND due > catalogue_now() THEN due END
+FROM erasures e JOIN names d ON d.id = e.did JOIN accounts a ON a.id = e.account
+WHERE (e.did, e.serial) > ($1, $2) AND e.did >= $1 AND e.did >> 48 = (SELECT id FROM this_cell)
+    AND (e.asked_at > $3 OR e.serial >= (SELECT coalesce(max(first_serial), 0) FROM restores))
+ORDER BY 1, 2 LIMIT $4;
+
+-- name: same_orders
+SELECT d.scope, d.name, e.cause, CASE WHEN stage = 'scheduled' AND due > catalogue_now() THEN due END
+FROM unnest($1::text[], $2::text[]) w (scope, name) JOIN names d USING (scope, name) JOIN erasures e ON e.did = d.id;
 
 -- name: rules
 SELECT r.*, d.scope || ':' || d.name AS target, a.name AS owner
@@ -8,10 +25,13 @@ FROM rules r JOIN dids d ON d.id = r.did JOIN accounts a ON a.id = r.account
 WHERE r.id > $1 AND r.updated_at > $2 AND NOT r.ended AND r.did >> 48 = (SELECT id FROM this_cell) ORDER BY r.id LIMIT $3;
 
 -- name: same_rules
-SELECT * FROM rules WHERE uuid = ANY($1::uuid[]) AND NOT ended;
+SELECT *, (SELECT name FROM accounts WHERE id = account) AS owner FROM rules WHERE uuid = ANY($1::uuid[]) AND NOT ended;
 
 -- name: people
 SELECT 'account', name, name FROM accounts WHERE status <> 'deleted'
+UNION ALL SELECT 'member', i.name, a.name
+    FROM memberships m JOIN identities i ON i.id = m.identity JOIN accounts a ON a.id = m.account WHERE NOT m.by_group
+UNION ALL SELECT 'retirement', l.name, a.name FROM handovers JOIN accounts l ON l.id = leaver JOIN accounts a ON a.id = heir
 UNION ALL SELECT 'scope', s.name, a.name FROM scopes s JOIN accounts a ON a.id = s.account
 UNION ALL SELECT 'subscription', s.name, a.name FROM subscriptions s JOIN accounts a ON a.id = s.account WHERE s.active
 UNION ALL SELECT 'right to register', r.scope || ' at ' || s.name, a.name

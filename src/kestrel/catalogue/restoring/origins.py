@@ -15,7 +15,7 @@ from kestrel.catalogue.restoring.replaced import Replaced
 
 SQL = statements_beside(__file__)
 
-_OF_NAMES = {"attachment", "detachment", "metadata", "metadata removal", "closing", "rule removal"}
+_OF_NAMES = {"attachment", "detachment", "metadata", "metadata removal", "closing", "reopening", "rule removal"}
 
 
 async def record(tx: Tx, *, had_clock: bool) -> None:

@@ -30,7 +30,7 @@ LEFT JOIN dids d ON (d.scope, d.name) = (split_part(w.name, ':', 1), substr(w.na
 LEFT JOIN dids m ON (m.scope, m.name) = (split_part(w.detail, ':', 1), substr(w.detail, strpos(w.detail, ':') + 1))
     AND m.state <> 'abandoned' AND w.kind IN ('attachment', 'detachment')
 LEFT JOIN origin_facts f ON f.did = d.id
-    AND f.block = coalesce(m.id >> 14, CASE w.kind WHEN 'closing' THEN -3 WHEN 'rule removal' THEN -2 ELSE -1 END)
-WHERE (w.kind IN ('detachment', 'metadata removal', 'rule removal')) = coalesce(
+    AND f.block = coalesce(m.id >> 14, CASE w.kind WHEN 'closing' THEN -3 WHEN 'reopening' THEN -3 WHEN 'rule removal' THEN -2 ELSE -1 END)
+WHERE (w.kind IN ('detachment', 'metadata removal', 'reopening', 'rule removal')) = coalesce(
     coalesce(m.id, hashtextextended(CASE w.kind WHEN 'metadata removal' THEN split_part(w.detail, ' = ', 1) ELSE w.detail END, 0))
     = ANY(f.facts), false);

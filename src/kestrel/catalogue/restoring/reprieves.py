@@ -15,7 +15,7 @@ from kestrel.catalogue.erasure import erasures, orders, subjects
 from kestrel.catalogue.grid.ledger import Restore
 from kestrel.catalogue.names import dids, members
 from kestrel.catalogue.names.dids import Author
-from kestrel.catalogue.restoring.newer import Lost, account_ids, erased, fill
+from kestrel.catalogue.restoring.newer import Lost, account_ids, erased, fill, order
 from kestrel.catalogue.restoring.replaced import Replaced
 from kestrel.catalogue.restoring.witnesses import Witnesses
 from kestrel.decisions.ending import Cause, Subject
@@ -54,8 +54,7 @@ async def _call_off_orders(db: Database, witnesses: Witnesses, note: Callable[[L
                 if not all(still_stands(threat, subject, one) for one in newer):
                     notes += await db.run(call_off)
                 elif _in_doubt(witnesses, name, answers):
-                    when = f"at {db.grid.timeline.to_wall(threat.begins):%F %T} UTC" if threat.begins else "under way"
-                    note(Lost("erasure", name, names.get(threat.account, ""), f"{threat.cause}, {when}"))
+                    note(order(name, names.get(threat.account, ""), threat.cause, threat.begins, db.grid.timeline))
                     notes += (await db.run(call_off))[1:]
                     unconfirmed += 1
     if unconfirmed:

@@ -13,25 +13,32 @@ FROM rules WHERE did = ANY($1) AND erases AND NOT ended;
 UPDATE rules SET erases = false WHERE uuid = $1;
 
 -- name: later_ends
-SELECT id, uuid, expires_at, clauses::text, clause_ends::text, locked FROM rules
+SELECT id, uuid, expires_at, clauses::text, clause_ends::text, locked, by_upload FROM rules
 WHERE id > $1 AND updated_at > $2 AND NOT ended ORDER BY id LIMIT $3;
 
 -- name: prolong
--- NULL is the latest end. A rule that still erases keeps its date, and only the same clauses are compared.
-UPDATE rules SET expires_at = later.expires_at, clause_ends = later.clause_ends, locked = later.locked
+-- NULL is the latest end. A rule that still erases keeps its date. A clause is known by what it says, since one that
+-- ends leaves the list. If none says the same now, it may have become any that is new.
+UPDATE rules SET expires_at = later.expires_at, clause_ends = later.clause_ends, locked = later.locked, by_upload = later.by_upload
 FROM (
-    SELECT r.id, r.locked OR new.locked AS locked,
-        CASE WHEN r.erases OR r.expires_at IS NULL OR r.expires_at > new.expires_at THEN r.expires_at
-             ELSE new.expires_at END AS expires_at,
-        CASE WHEN r.clauses <> new.clauses::jsonb THEN r.clause_ends ELSE (
-            SELECT array_agg(CASE WHEN was > became THEN was WHEN was <= became THEN became END ORDER BY n)
-            FROM unnest(r.clause_ends, new.clause_ends::timestamptz[]) WITH ORDINALITY ends (was, became, n)
-            HAVING count(was - became) > 0) END AS clause_ends
-    FROM unnest($1::uuid[], $2::timestamptz[], $3::text[], $4::text[], $5::bool[])
-        new (uuid, expires_at, clauses, clause_ends, locked)
-    JOIN rules r USING (uuid) WHERE NOT r.ended AND r.did >> 48 = (SELECT id FROM this_cell)) later
-WHERE rules.id = later.id
-    AND (rules.expires_at, rules.clause_ends, rules.locked) IS DISTINCT FROM (later.expires_at, later.clause_ends, later.locked)
+    SELECT r.id, r.locked OR new.locked AS locked, r.by_upload AND new.by_upload AS by_upload, whole.expires_at, (
+        SELECT array_agg(ends ORDER BY n) FROM unnest(r.clause_ends) WITH ORDINALITY old (was, n),
+            LATERAL (SELECT coalesce(max(until) FILTER (WHERE clause = r.clauses -> n::int - 1),
+                                     max(until) FILTER (WHERE NOT r.clauses @> jsonb_build_array(clause)), was) AS became
+                     FROM (SELECT clause, coalesce((new.clause_ends::timestamptz[])[m], new.expires_at, 'infinity') AS until
+                           FROM jsonb_array_elements(new.clauses::jsonb) WITH ORDINALITY its (clause, m)
+                           WHERE m = n OR r.clauses <> new.clauses::jsonb) newer) matched,
+            LATERAL (SELECT CASE WHEN was >= became THEN was
+                                 WHEN was < became AND became < coalesce(whole.expires_at, 'infinity') THEN became END AS ends) its
+        HAVING count(ends) > 0) AS clause_ends
+    FROM unnest($1::uuid[], $2::timestamptz[], $3::text[], $4::text[], $5::bool[], $6::bool[])
+        new (uuid, expires_at, clauses, clause_ends, locked, by_upload)
+    JOIN rules r USING (uuid),
+        LATERAL (SELECT CASE WHEN r.erases OR r.expires_at IS NULL OR r.expires_at > new.expires_at THEN r.expires_at
+                             ELSE new.expires_at END AS expires_at) whole
+    WHERE NOT r.ended AND r.did >> 48 = (SELECT id FROM this_cell)) later
+WHERE rules.id = later.id AND (rules.expires_at, rules.clause_ends, rules.locked, rules.by_upload)
+    IS DISTINCT FROM (later.expires_at, later.clause_ends, later.locked, later.by_upload)
 RETURNING rules.id;
 
 -- name: datasets_of

@@ -26,7 +26,11 @@ class Witnesses:
     @property
     def blind(self) -> bool:
         """Whether anything at all may have been spared without their knowing."""
-        return not self.restore.trusted and not all(one.covered for one in self.unreadable)
+        return not self.restore.trusted and self.has_gaps
+
+    @property
+    def has_gaps(self) -> bool:
+        return not all(one.covered for one in self.unreadable)
 
     def after(self, restore: Restore) -> "Witnesses":
         later = Witnesses(self.restore)

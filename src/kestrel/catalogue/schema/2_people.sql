@@ -86,7 +86,7 @@ CREATE TABLE account_labels (
 CREATE TABLE revocations (
     identity text NOT NULL,  -- By name, since one that has left every account is forgotten. Or ISS=URL, or empty for anybody.
     at       timestamptz NOT NULL,
-    account  integer NOT NULL DEFAULT 0,  -- 0 for any.
+    account  text NOT NULL DEFAULT '',  -- By name, since a restore may lack it. Empty for any.
     -- Until an administrator lifts it: no group gives that person that account, and a sign-in with no date is refused.
     stands   boolean NOT NULL DEFAULT false,
     PRIMARY KEY (identity, account)
@@ -149,7 +149,7 @@ END $$;
 CREATE VIEW usable_memberships AS
 SELECT m.* FROM memberships m WHERE (SELECT status FROM accounts WHERE id = m.account) = 'active' AND NOT is_shut_out(m.identity);
 
-CREATE FUNCTION revoke_sign_ins(whose text, as_account integer, standing boolean) RETURNS void LANGUAGE sql AS $$
+CREATE FUNCTION revoke_sign_ins(whose text, as_account text, standing boolean) RETURNS void LANGUAGE sql AS $$
     INSERT INTO revocations AS r VALUES (whose, wall_clock(), as_account, standing)
     ON CONFLICT (identity, account) DO UPDATE SET at = excluded.at, stands = r.stands OR excluded.stands;
 $$;
@@ -157,7 +157,7 @@ $$;
 CREATE FUNCTION revoke_people(people integer[], standing boolean) RETURNS void LANGUAGE sql AS $$
     DELETE FROM tokens WHERE identity = ANY(people);
     DELETE FROM tokens WHERE minter = ANY(people);
-    SELECT count(revoke_sign_ins(name, 0, standing)) FROM identities WHERE id = ANY(people) AND name LIKE 'SUB=%';
+    SELECT count(revoke_sign_ins(name, '', standing)) FROM identities WHERE id = ANY(people) AND name LIKE 'SUB=%';
 $$;
 
 -- Tokens are deleted, and not merely refused, so that giving a right back revives none of them.
@@ -262,7 +262,7 @@ CREATE TRIGGER revoked AFTER DELETE ON memberships EXECUTE FUNCTION after_loss_o
 
 CREATE FUNCTION note_closing() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM revoke_sign_ins('', OLD.id, false) FROM this_cell WHERE id = 0;
+    PERFORM revoke_sign_ins('', OLD.name, false) FROM this_cell WHERE id = 0;
     RETURN NULL;
 END $$;
 
@@ -271,7 +271,8 @@ EXECUTE FUNCTION note_closing();
 
 CREATE FUNCTION note_departure() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM revoke_sign_ins(name, OLD.account, true) FROM identities WHERE id = OLD.identity AND name LIKE 'SUB=%';
+    PERFORM revoke_sign_ins(i.name, a.name, true) FROM identities i, accounts a
+    WHERE (i.id, a.id) = (OLD.identity, OLD.account) AND i.name LIKE 'SUB=%';
     RETURN NULL;
 END $$;
 

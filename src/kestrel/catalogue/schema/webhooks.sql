@@ -27,3 +27,5 @@ END $$;
 CREATE TRIGGER begun BEFORE INSERT ON webhooks FOR EACH ROW WHEN (NEW.from_start) EXECUTE FUNCTION begin_at_start();
 CREATE TRIGGER copied AFTER INSERT OR UPDATE OR DELETE ON webhooks FOR EACH ROW
 EXECUTE FUNCTION note_grid_change('after_tx', 'after_id', 'added_in', 'sender', 'due', 'failures', 'error');
+CREATE TRIGGER last_change AFTER UPDATE OF url, secret OR DELETE ON webhooks FOR EACH ROW
+EXECUTE FUNCTION note_last_change('webhooks', 'id');

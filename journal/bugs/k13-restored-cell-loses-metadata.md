@@ -1,0 +1,15 @@
+# A restored cell got a dataset's newer rule back, and silently showed its old metadata
+
+**Partly fixed:** the loss is reported, and cannot be prevented.
+
+**Found by** a reading of the manual's limits, and then shown on real processes, by a model. The list of losses was empty.
+
+**Cause.** Only a collection's home has its metadata. When that cell is lost, no survivor has the writes since its backup.
+
+**Fix.** The restore says so, and lists each collection that is otherwise up to date as a `possible metadata change`.
+
+**Cost.** The list names every spread collection of that cell, changed or not.
+
+**Not tried.** Copying metadata to the parts. Each change would need all their cells, and a collection or file in one cell would still lose it, like every write since a lost cell's backup.
+
+**Test.** `test_a_lost_home_calls_off_an_erasure_that_it_got_from_a_part_and_gives_its_rules_back` in `tests/launcher/test_restoring_cells.py`. The find's script demands the metadata itself, and still fails. A copy that also accepts the dataset's row in the list passes.

@@ -1,0 +1,13 @@
+# A second restore revoked access that nobody had revoked
+
+**Fixed.**
+
+**Found by** an independent test of restores, by a model. The first had gone too far back. All members, rights and webhooks from between the two moments went.
+
+**Cause.** Whatever a replaced catalogue lacked counted as revoked, even if that had never had it.
+
+**Fix.** A catalogue's word counts only on [what it changed](../what-a-restore-keeps.md).
+
+**Cost.** A row is written with each such change. With a backup of 0.4, or a catalogue missing, the record is not whole, and all that one lacks still counts as revoked.
+
+**Test.** `test_a_second_restore_takes_only_what_somebody_took` in `tests/launcher/test_restore_grants_nothing.py`, which fails without the fix.
