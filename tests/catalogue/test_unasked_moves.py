@@ -5,6 +5,7 @@ from functools import partial
 
 import pytest
 
+from kestrel.catalogue.admin import draining
 from kestrel.catalogue.admin.rebalancing import choosing, starting
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy import revision, rules
@@ -148,8 +149,26 @@ async def test_the_upgrade_brings_a_rule_back_to_tape(world):
 
 async def test_a_last_copy_that_no_rule_wants_keeps_to_its_medium(world):
     await world.rig.remove_rule(await keep(world, "set", "T", at="T"))
-    await drain(world, "T", to="B|C|D|U")
+    await begin_to_drain(world.rig, "T", to="B|C|D|U")
+    await world.rig.db.run(partial(draining.end_moves, after=0))
     assert await rest(world) == {"U"}
+
+
+async def begin_to_drain(rig, name, to):
+    await rig.db.run(partial(draining.start, name=name, destination=to, move_rules=False, dead=False))
+    await rig.db.refresh_grid()
+    await settle(rig)
+    await draining.advance(rig.db)
+
+
+async def test_the_rule_that_carried_a_last_copy_does_not_block_the_next_drain(world):
+    await begin_to_drain(rig := world.rig, "A", to="B")
+    await world.copy()
+    await begin_to_drain(rig, "B", to="C")
+    assert await rest(world) == {"B"}
+    await rig.db.run(partial(draining.end_moves, after=0))
+    await drain(world, "B", to="C", move_rules=False)
+    assert await rest(world) == {"C"}
 
 
 @GROUPINGS

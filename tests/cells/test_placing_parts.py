@@ -2,6 +2,7 @@
 
 import asyncio
 from functools import partial
+from unittest.mock import patch
 
 import pytest
 
@@ -140,6 +141,24 @@ async def test_a_drain_moves_every_part_to_an_heir_and_keeps_two_rules_apart(spr
     assert len(heirs[0]) == 1
     assert heirs == [heirs[0]] * 3
     assert "moving" not in heirs[0][0]
+
+
+async def test_a_drained_rule_is_announced_when_the_last_cell_has_swept_the_store(spread):
+    await spread.add_rule("d", "A|B")
+    await copy(spread)
+    await change_grid(spread.rigs, lambda tx: draining.start(tx, "A", "B", move_rules=False, dead=False))
+    for rig in spread.rigs[:2]:
+        await evaluator.follow_stores(rig.db)
+
+    async def without_sweeping():
+        for rig in 3 * spread.rigs:
+            await rig.evaluate()
+
+    with patch.object(spread, "evaluate", without_sweeping):
+        await copy(spread)
+    assert await events(spread, "rule.ok") == [0, 1, 0]
+    await spread.evaluate()
+    assert await events(spread, "rule.ok") == [0, 2, 0]
 
 
 async def test_a_rule_that_is_stuck_in_a_part_alone_is_announced_and_placed_again_by_its_home(spread):

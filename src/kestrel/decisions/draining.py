@@ -29,10 +29,9 @@ def for_last_copies(source: Store, destination: str, grid: Grid) -> str:
     open_to = [
         one for id_ in grid.index.matching(destination) if (one := grid.stores[id_]).takes_rules and not one.draining
     ]
-    if 0 < len(alike := [store for store in open_to if store.tape == source.tape]) < len(open_to):
-        open_to, destination = alike, f"({destination})&type={'tape' if source.tape else 'disk'}"
-    caches = sorted(store.name for store in open_to if store.cache)
-    return f"({destination})\\({'|'.join(caches)})" if 0 < len(caches) < len(open_to) else destination
+    drawbacks = {store.name: (store.tape != source.tape, store.cache) for store in open_to}
+    worse = sorted(name for name, own in drawbacks.items() if own > min(drawbacks.values()))
+    return f"({destination})\\({'|'.join(worse)})" if worse else destination  # `review_moves` knows both forms.
 
 
 def is_at(file: File, store: int) -> bool:

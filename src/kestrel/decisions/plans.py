@@ -146,9 +146,9 @@ def _arranged(grouping: Grouping, units: list[Unit], groups: list[Group], budget
         for arrangement in _tries(units, groups, budget, placer):
             try:
                 made = _packed(arrangement, groups, budget, placer)
-            except InsufficientAccountLimit:
+            except InsufficientAccountLimit as refusal:
                 if placer.stays and grouping is Grouping.DATASET:
-                    raise
+                    raise _refusal_in_place(units, groups, budget, placer) or refusal from None
                 continue
             made.files, made.bytes, made.counted = whole.files, whole.bytes, whole.counted
             return made
@@ -156,6 +156,17 @@ def _arranged(grouping: Grouping, units: list[Unit], groups: list[Group], budget
     if grouping is not Grouping.ALL:
         made.placements, made.stores = dict.fromkeys((unit.id for unit in units), made.stores or ()), None
     return made
+
+
+def _refusal_in_place(
+    units: list[Unit], groups: list[Group], budget: Budget, placer: Placer
+) -> InsufficientAccountLimit | None:
+    """For all the datasets together, each at the stores that it has."""
+    kept = {unit.id: placer.keeps(unit) or () for unit in units}
+    cost = _by_store(
+        (group, {id_ for key in group.keys for id_ in kept.get(key, ())} - {*group.held}) for group in groups
+    )
+    return budget.refusal_of([(placer.stores[id_], size) for id_, size in cost.items()])
 
 
 def _tries(units: list[Unit], groups: list[Group], budget: Budget, placer: Placer) -> Iterator[list[Unit]]:

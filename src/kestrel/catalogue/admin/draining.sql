@@ -72,7 +72,7 @@ SELECT EXISTS (SELECT FROM drifts WHERE store = $1) OR EXISTS (SELECT FROM set_a
 -- With EXISTS in place of the arrays, the planner may read all replicas for each page.
 SELECT m.file, m.rule, coalesce(r.ended, true) OR (r.clauses -> 0 ->> 'expression' = d.destination
         OR starts_with(r.clauses -> 0 ->> 'expression', '(' || d.destination || ')\(')) IS NOT TRUE
-    OR NOT ARRAY(SELECT store FROM replicas WHERE file = m.file AND state = 'available') && ARRAY(SELECT store FROM drains)
+    OR m.store <> ALL(ARRAY(SELECT store FROM replicas WHERE file = m.file AND state = 'available'))
 FROM (SELECT * FROM drain_moves WHERE file > $1 ORDER BY file LIMIT $2) m
 LEFT JOIN rules r ON r.id = m.rule LEFT JOIN drains d ON d.store = m.store ORDER BY m.file;
 

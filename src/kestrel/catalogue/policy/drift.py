@@ -54,7 +54,8 @@ class Drift:
 class Page(NamedTuple):
     drift: int
     store: int
-    rules: list[int]
+    rules: list[int]  # Those that it concerns, and whose home is here.
+    others: list[int]  # Those of other homes. They too were pending here, so their homes must hear of them.
     next_rule: int | None  # None if it is the last.
 
 
@@ -67,9 +68,11 @@ async def next_pages(tx: Tx) -> list[Page]:
         concerned = [
             rule
             for rule, ended, clauses, weight, stores, moves in rows
-            if not ended and parts.is_home(tx, rule) and drift.concerns(clauses, weight, stores, moves_of(moves))
+            if not ended and drift.concerns(clauses, weight, stores, moves_of(moves))
         ]
-        pages.append(Page(id_, change[0], concerned, rows[-1]["id"] + 1 if len(rows) == PAGE else None))
+        own = [rule for rule in concerned if parts.is_home(tx, rule)]
+        others = [rule for rule in concerned if not parts.is_home(tx, rule)]
+        pages.append(Page(id_, change[0], own, others, rows[-1]["id"] + 1 if len(rows) == PAGE else None))
     return pages
 
 
@@ -79,4 +82,4 @@ async def pass_page(tx: Tx, page: Page) -> None:
         await tx.execute(SQL.finish, page.drift)
     else:
         await tx.execute(SQL.advance, page.drift, page.next_rule)
-    tx.stirred.update(page.rules)
+    tx.stirred.update(page.rules, page.others)

@@ -118,8 +118,9 @@ def _progress(row: asyncpg.Record, grid: Grid, closed: Closures) -> Progress:
         count[status], size[status] = files, bytes_
     ok, replicating, lost, unplaced = count
     record = rule_rows.moves_of(row["moves"])
-    if due := row["unfollowed"] is None and any(move.state is MoveState.DUE for move in record):
-        replicating, unplaced = replicating + unplaced, 0  # It has yet to look for other stores.
+    due = row["unfollowed"] is None and any(move.state is MoveState.DUE for move in record)
+    if due or (row["walking"] and not row["shortfall"]):
+        replicating, unplaced = replicating + unplaced, 0  # It has yet to look for other stores, or to go to them.
     failing = min(replicating, (row["failing"] or 0) + (row["hindered"] or 0) + (row["buffered"] or 0))
     error = None
     if lost:
@@ -188,7 +189,7 @@ async def _announce(tx: Tx, ids: list[int]) -> None:
             if moving.ended(record, reasons := set(Reason) if met else {Reason.REVIEW}) != record:
                 arrived[row["id"]] = (row["updated_at"], record), reasons
         short = any(status == LockStatus.UNPLACED and files for status, files, _ in row["locks"])
-        short = short or bool(row["walking"] and row["shortfall"])  # The reason may come before the locks.
+        short = bool(row["shortfall"]) if row["walking"] else short  # The reason comes and goes before the locks.
         completes = at_home and progress.complete and not row["completed"]
         if completes or progress.state != row["announced"] or short != bool(row["shortfall"]):
             changed.append((row["id"], progress.state, short, UNPLACED, row["shortfall"], completes))

@@ -36,6 +36,7 @@ from kestrel.decisions.planner import Snapshot, Task
 from kestrel.decisions.plans import Group, Plan
 from kestrel.model.errors import (
     DuplicateRule,
+    InvalidRSEExpression,
     Lengthy,
     UnsupportedOperation,
 )
@@ -93,6 +94,8 @@ async def revise(
     narrower = moving.narrowed(rule.terms, new.terms)
     for after, before in narrower.items():  # The old words may name stores that have gone.
         tx.grid.index.spelled("*|" + after.expression[len(before.expression) + 1 :])
+        if not tx.grid.named_by(after.expression):
+            raise InvalidRSEExpression(f"{after.expression!r} matches no store.")
     rules.check_terms(new.terms, tx.grid, changed(rule.terms, clauses=(*rule.terms.clauses, *narrower)))
     if twin := await rules.twin_of(tx, new):
         raise DuplicateRule(f"The account already has such a rule there: {twin.hex}.", rule=twin.hex)
@@ -247,6 +250,8 @@ async def _place_again(
     if was is not Grouping.NONE:
         had = (placed.get(unit.id) if old.stores is None else old.stores for unit in units)
         units = [changed(unit, current=own or (), placed=own is not None) for unit, own in zip(units, had, strict=True)]
+    if not following and was is grouping is Grouping.DATASET:  # The others still get their stores with their files.
+        units = [unit for unit in units if unit.files or unit.placed]
     company: dict[str, Any] = {}
     if following and (tx.grid.closed or clashes or new.came_back):
         asked = [unit for unit in units if _may_move(tx, new, unit, clashes)]
