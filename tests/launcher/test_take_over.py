@@ -8,14 +8,22 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from functools import partial
+from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
+from uuid import uuid4
 
 import pytest
 
 from kestrel.catalogue.db.primary import Lookout, Server
+from kestrel.catalogue.db.verdicts import Branch
 from kestrel.launcher import roster
 from kestrel.launcher.deployment import deploy
-from kestrel.launcher.ha.node import NODE_NAMES
+from kestrel.launcher.ha import eras
+from kestrel.launcher.ha.eras import Era, Stage
+from kestrel.launcher.ha.node import NODE_NAMES, Address
+from kestrel.launcher.plan import Plan
+from kestrel.launcher.take_over import finish, protect
+from kestrel.model.node import ALL_ROLES
 from tests.launcher.test_after_restore import upload
 from tests.launcher.test_deploy import some_ports, write
 from tests.support.cluster import Cluster, wait_until
@@ -250,6 +258,77 @@ def test_the_machine_that_took_over_can_be_replaced_and_another_take_over(site, 
     assert lose_all_but(site, site.roles()[0]).json(*VOUCHED)["complete"]
     site.admin.client.download("demo:set", to=tmp_path / "back")
     assert {path.name for path in (tmp_path / "back").rglob("*") if path.is_file()} == {"alone", "failed-over"}
+
+
+@pytest.mark.slow
+def test_an_interim_outlasts_old_and_broken_disks(site, tmp_path):
+    heir, first, second = site.roles()
+    (machine := lose_all_but(site, heir)).cli(*VOUCHED)
+    data, log = machine.directory.postgres_data(heir), partial(machine.log, f"{heir}-patroni")
+    site.lose(heir)
+    snapshot = shutil.copytree(machine.dir, tmp_path / "snapshot", symlinks=True)
+    site.replace(first)
+    site.boot(heir)
+    site.boot(first)
+    wait_until(lambda: roster.Roster.load(machine.directory).ready, 120)
+    wait_until(lambda: machine.sql("SELECT FROM pg_stat_replication WHERE sync_state = 'quorum'"), 120)
+    machine.sql("CREATE TABLE acknowledged AS SELECT 1 AS one")
+
+    site.lose(heir)
+    data.rename(sound := tmp_path / "sound")
+    shutil.copytree(snapshot / data.relative_to(machine.dir), data)
+    site.boot(heir)
+    wait_until(lambda: f"its disk lacks writes that {first} holds" in log(), 120)
+    assert f"{first} is up, and holds writes" in machine.cli(*VOUCHED, check=False).stderr
+    site.lose(heir, first)
+    shutil.rmtree(data)
+    sound.rename(data)
+
+    (site.nodes[first].directory.postgres_data(first) / "postgresql.conf").write_text("it cannot start on this")
+    site.replace(second)
+    for name in NODE_NAMES:
+        site.boot(name)
+    assert site.roles()[0] == heir
+
+    site.lose(heir)
+    shutil.rmtree(machine.dir)
+    snapshot.rename(machine.dir)
+    site.boot(heir)
+    assert site.roles()[0] != heir
+    assert machine.sql("SELECT one FROM acknowledged") == [{"one": 1}]
+
+
+@pytest.mark.slow
+def test_a_prepared_crossing_does_not_hold_up_a_take_over(start_cluster):
+    """One server stands in for each cell's survivor."""
+    cluster = start_cluster(grid=GRID, cells=2)
+    groups = Plan.load(cluster.directory).groups(cluster.directory)
+
+    def prepare(cell):
+        branch = Branch(uuid4(), 1 - cell, cell, 1)
+        cluster.sql("INSERT INTO verdicts VALUES (%s, %s, '{}')", [branch.verdict, [cell]], cell=branch.leader)
+        change = "CREATE TABLE crossed (); LOCK settings, this_cell IN SHARE MODE"
+        cluster.sql(f"BEGIN; {change}; PREPARE TRANSACTION '{branch}'", cell=cell)
+
+    def take_over(cell, *, complete):
+        group = groups[cell]
+        node = SimpleNamespace(
+            directory=group.directory, file=group.directory.home.joinpath, admin_url=lambda _: group.admin_url
+        )
+        eras.enter(node, Era(5, "heir", complete=complete, trusted=True), Stage.BEGUN)
+        private = Address("heir", "127.0.0.1", group.catalogue.port, 0, 0, 0)
+        asyncio.run(asyncio.wait_for(protect(group, node, private), 90))
+        return eras.of(node).complete, bool(cluster.sql("SELECT FROM pg_class WHERE relname = 'crossed'", cell=cell))
+
+    with cluster.held(*ALL_ROLES):
+        prepare(0)
+        assert take_over(0, complete=True) == (True, True)
+        cluster.sql("DROP TABLE crossed", cell=0)
+        prepare(0)
+        with cluster.held("cell1-catalogue"):
+            assert take_over(0, complete=True) == (False, False)
+    wait_until(lambda: not isinstance(asyncio.run(finish(groups, [0])), list))
+    cluster.check()
 
 
 @pytest.mark.slow

@@ -1160,7 +1160,7 @@ MUTATIONS = {
     ),
     "old-etcd-disk-votes": Mutation(
         "launcher/ha/odometer.py",
-        "return _read(self.record) > _read(self.on_disk)",
+        "return bool(record) and _read(self.on_disk) not in (record, record + 1)",
         "return False",
         "launcher/test_returning_disks.py::test_an_old_disk_does_not_vote_with_a_node_that_was_away_since",
     ),
@@ -1377,6 +1377,36 @@ MUTATIONS = {
         " and not self.heard",
         "",
         "launcher/test_take_over.py::test_the_machine_that_took_over_can_be_replaced_and_another_take_over",
+    ),
+    "replacement-founds-etcd": Mutation(
+        "launcher/ha/etcd.py",
+        "not silent or await words.are_blank(node, silent)",
+        "True",
+        "launcher/test_trusting_disks.py::test_a_new_machine_votes_as_a_founder_only_on_the_word_of_both_others",
+    ),
+    "old-primary-catches-up": Mutation(
+        "launcher/ha/disk_check.py",
+        'if not (node.data / "standby.signal").exists():',
+        "if False:",
+        "launcher/test_trusting_disks.py::test_a_former_primarys_disk_rejoins_only_if_it_has_all_that_it_wrote",
+    ),
+    "wal-of-another-history": Mutation(
+        "launcher/ha/catch_up.py",
+        "not ours or ours != theirs",
+        "False",
+        "launcher/test_trusting_disks.py::test_a_standby_takes_the_others_wal_only_if_that_continues_its_own",
+    ),
+    "nobody-is-ahead": Mutation(
+        "launcher/ha/words.py",
+        "word.has_copy and is_ahead(word)",
+        "False",
+        "launcher/test_trusting_disks.py::test_a_node_takes_over_only_if_none_that_waits_is_ahead_of_it",
+    ),
+    "era-is-forgotten": Mutation(
+        "catalogue/db/primary.py",
+        "seen_eras.latest(system)",
+        "0",
+        "launcher/test_trusting_disks.py::test_a_machine_that_restarts_goes_back_to_no_earlier_era_or_interim",
     ),
     "no-earlier-era": Mutation(
         "catalogue/db/primary.py",

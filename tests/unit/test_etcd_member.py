@@ -1,6 +1,5 @@
 import signal
 import subprocess
-from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import psutil
@@ -9,25 +8,27 @@ import pytest
 from kestrel.launcher import roster
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.ha import etcd
-from kestrel.launcher.ha.odometer import Odometer
+from kestrel.launcher.ha.node import Address, Node
 from tests.support.cluster import wait_until
 
 NO_ROOM = '{"level":"fatal","error":"no space left on device"}\n'
 OLD_DISK = "panic: tocommit(9) is out of range\n"
 
 
+class Roomy(Node):
+    disk_is_full = False
+
+
 def node_in(directory):
-    odometer = Odometer(directory.etcd_data("one") / "count", directory.root / "one.etcd-count")
-    address, file = SimpleNamespace(https=str, etcd_peer=1), directory.root.joinpath
-    return SimpleNamespace(
-        name="one",
-        directory=directory,
-        address=address,
-        group=[address],
-        disk_is_full=False,
-        file=file,
-        odometer=odometer,
-    )
+    group = [Address(name, name, 1, 2, 3, 4) for name in ("one", "two", "three")]
+    (node := Roomy(directory, group[0], group, "127.0.0.1", "")).file("joined").touch()
+    return node
+
+
+def members(**own):
+    others = AsyncMock(**{"membership.return_value": [{"peerURLs": ["https://one:4"], **own}]})
+    others.only = lambda member: others
+    return others
 
 
 @pytest.mark.parametrize(("said", "kept"), [(NO_ROOM, True), (OLD_DISK, False), (NO_ROOM + OLD_DISK, False)])
@@ -37,7 +38,7 @@ async def test_a_member_that_ended_for_want_of_room_keeps_its_disk_once_there_is
     (log := directory.log("one-etcd")).parent.mkdir()
     log.write_text(said)
     node = node_in(directory)
-    others = AsyncMock(**{"membership.return_value": [{"id": 1, "peerURLs": ["1"], "clientURLs": ["2"]}]})
+    others = members(id=1, clientURLs=["2"])
     assert await etcd._way_in(node, others, gave_up=True) == ("existing" if kept else None)
     assert wal.exists() == kept
 
@@ -50,9 +51,9 @@ async def test_a_member_whose_folder_is_a_link_joins_afresh_and_leaves_its_neigh
     link.symlink_to(target)
     node = node_in(directory)
     node.odometer.record.write_bytes((9).to_bytes(8) * 2)  # The disk was put back.
-    others = AsyncMock(**{"membership.return_value": [{"id": 1, "peerURLs": ["1"], "clientURLs": ["2"]}]})
+    others = members(id=1, clientURLs=["2"])
     assert await etcd._way_in(node, others, gave_up=False) is None
-    others.membership.return_value = [{"id": 2, "peerURLs": ["1"]}]
+    others = members(id=2)
     assert await etcd._way_in(node, others, gave_up=False) == "existing"
     node.odometer.advance()
     assert not wal.exists() and not node.odometer.was_put_back()
@@ -71,6 +72,18 @@ def test_a_member_ends_with_its_odometer(tmp_path):
         wait_until(lambda: record.read_bytes() > first)
         odometer.kill()
     assert roster.wait_until_gone([member], 20)
+
+
+def test_the_count_goes_on_although_its_process_is_paused(tmp_path):
+    with counting(tmp_path, "echo; exec sleep 600") as odometer:
+        try:
+            odometer.stdout.readline()
+            for _ in range(4):
+                before = (record := tmp_path / "one.etcd-count").read_bytes()
+                wait_until(lambda before=before, record=record: record.read_bytes() > before, 20)
+                odometer.send_signal(signal.SIGSTOP)
+        finally:
+            odometer.kill()
 
 
 @pytest.mark.parametrize(("script", "status"), [("exit 2", 2), ("kill $$", -signal.SIGKILL)])

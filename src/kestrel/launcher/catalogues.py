@@ -12,7 +12,7 @@ import msgspec
 from kestrel.launcher import belonging, postgres, stalls
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
-from kestrel.launcher.ha import eras, etcd, leaving, patroni
+from kestrel.launcher.ha import eras, etcd, leaving, patroni, words
 from kestrel.launcher.ha.consensus import Consensus, Unanswered
 from kestrel.launcher.ha.node import Address, Node, tls_url
 from kestrel.launcher.postgres import ADMIN, OWNER, Sizing
@@ -218,7 +218,7 @@ def _manager(node: Node, sizing: Sizing) -> Callable[[bool], Awaitable[list[str]
     async def command(gave_up: bool) -> list[str]:
         nonlocal has_asked
         if not has_asked:
-            await eras.learn(node)
+            await words.learn(node)
             has_asked = True
         return await (patroni.command(node, sizing, gave_up) if eras.is_whole(node) else interim(gave_up))
 

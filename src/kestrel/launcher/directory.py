@@ -60,6 +60,10 @@ class Directory:
         return self.root / "processes.json"
 
     @property
+    def seen_eras(self) -> Path:
+        return self.root / "eras"
+
+    @property
     def catalogue_id(self) -> Path:
         return self.home / "catalogue.id"
 

@@ -161,6 +161,7 @@ class Plan(msgspec.Struct, kw_only=True):
         return {
             "KESTREL_DATABASE_URL": self.database_url(directory),
             "KESTREL_CATALOGUE_ID": belonging.recorded(directory) or "",
+            "KESTREL_ERAS": str(directory.seen_eras),
             "KESTREL_CA_FILE": str(directory.identity.ca_file),
             "KESTREL_TLS_CERT": str(directory.identity.cert_file),
             "KESTREL_TLS_KEY": str(directory.identity.key_file),

@@ -3,17 +3,19 @@
 import asyncio
 import threading
 import time
-from collections.abc import Callable, Collection, Sequence
-from contextlib import suppress
+from collections.abc import AsyncIterator, Callable, Collection, Sequence
+from contextlib import asynccontextmanager, suppress
 from datetime import UTC, datetime
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
 import asyncpg
+import msgspec
 
 from kestrel.catalogue.cells import grid_changes
-from kestrel.catalogue.db.migrate import migrate
+from kestrel.catalogue.db import verdicts
+from kestrel.catalogue.db.migrate import migrate, reach_from
 from kestrel.catalogue.db.primary import Server, at_server
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.restoring import mending, taking_over
@@ -24,15 +26,19 @@ from kestrel.launcher.comparison import Comparison, compare
 from kestrel.launcher.directory import cell_folder
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.group import Group
-from kestrel.launcher.ha import eras, half_rewound, last_contact
+from kestrel.launcher.ha import eras, half_rewound, heirs, last_contact, words
 from kestrel.launcher.ha.eras import Era, Stage
 from kestrel.launcher.ha.node import Address, Node
+from kestrel.launcher.ha.words import Word
 from kestrel.launcher.postgres import connected
-from kestrel.launcher.roster import Roster
+from kestrel.launcher.roster import Roster, find_postmaster
+from kestrel.model.errors import ServiceUnavailable
 
 T = TypeVar("T")
 
 _FAILED_STARTS = 5
+_HELD_UP_BY_A_BRANCH = "SELECT true FROM pg_locks WHERE NOT granted AND 0 = ANY(pg_blocking_pids(pid))"
+_TO_DECIDE = 10.0  # Seconds. A primary that has lost its standbys answers, and commits nothing.
 _TO_NOTICE = 6.0  # Seconds, for the watchdog, if the others have only just gone.
 
 
@@ -41,9 +47,36 @@ class Survivor(NamedTuple):
     node: Node
     complete: bool
     finding: str  # What it holds, and how that is known.
+    done: bool = False  # It has taken over, and nothing has been lost since.
 
 
-def examine(group: Group, node: Node, backups: Path | None, *, stopped_first: bool) -> Survivor:
+def objection(node: Node, heard: dict[str, Word]) -> str | None:
+    """Why this node must not take over. `heard` must have the others' ends."""
+    era, called = eras.of(node).number, node.directory.program
+    peers = {name: word for name, word in heard.items() if word.era >= era and word.has_copy}
+    ahead = words.ahead_of(node, peers)
+    # Of an interim whose heir is lost, one follower may take over although the other lives.
+    managed = [word for word in peers.values() if word.managed]
+    in_company = any(word.runs for word in managed) and find_postmaster(node.data)
+    if any(word.leads for word in peers.values()) or (not ahead and (in_company or len(managed) == len(node.others))):
+        return (
+            f"another node still answers: {', '.join(map(called, peers))}. "
+            "Two nodes need no take-over. If they do not serve, see docs/failover.md."
+        )
+    if ahead and peers[ahead[0]].end:
+        return f"{called(ahead[0])} is up, and holds writes that {called(node.name)} lacks. Only it may take over."
+    if ahead:
+        return f"{called(ahead[0])} is up, and cannot say yet what it holds. Try again, or stop Kestrel on its machine."
+    return None
+
+
+async def last_objection(survivors: Sequence[Survivor]) -> str | None:
+    """Examining them takes seconds, in which the others may have come back."""
+    heard = await asyncio.gather(*(words.of_others(one.node, with_end=True) for one in survivors))
+    return next(filter(None, map(objection, (one.node for one in survivors), heard)), None)
+
+
+def examine(group: Group, node: Node, backups: Path | None, heard: dict[str, Word], *, stopped_first: bool) -> Survivor:
     """Changes nothing.
 
     Nothing here can show that a survivor is complete: it receives the same whether the others stop, or are cut off and
@@ -54,8 +87,9 @@ def examine(group: Group, node: Node, backups: Path | None, *, stopped_first: bo
     if not found or not end or found.system != belonging.recorded(node.directory) or half_rewound.is_spoilt(node.data):
         raise LaunchError(f"{name} has no whole copy of the catalogue in {node.data}. Restore a backup instead.")
     era = eras.of(node)
-    if era.is_led_by(node):
-        return Survivor(group, node, era.complete, f"{name} has already taken over.")
+    followed = not era.paired or any(word.era == era.number for word in heard.values())
+    if era.is_led_by(node) and (era.stage is Stage.BEGUN or (followed and not heirs.hindrance(node, heard))):
+        return Survivor(group, node, era.complete, f"{name} has already taken over.", done=True)
     end_of_wait = time.monotonic() + _TO_NOTICE
     while not (contact := last_contact.recorded(node)) and time.monotonic() < end_of_wait:
         time.sleep(0.1)
@@ -103,7 +137,7 @@ def _later_backup(folder: Path | None, system: str, reached: datetime | None) ->
 def begin(survivor: Survivor, *, trusted: bool) -> None:
     """The supervisor does the rest, also if it is stopped and started meanwhile."""
     node, before = survivor.node, eras.of(survivor.node)
-    if not before.is_led_by(node):
+    if not survivor.done:
         number = max(before.number + 1, int(time.time()))  # So two take-overs that know nothing of each other differ.
         eras.enter(node, Era(number, node.name, complete=survivor.complete, trusted=trusted), Stage.BEGUN)
 
@@ -131,7 +165,54 @@ async def wait_until_serving(survivor: Survivor, say: Callable[[str], None]) -> 
 
 async def protect(group: Group, node: Node, private: Address) -> None:
     """What must be in force before the first call is served."""
-    era, url = eras.of(node), at_server(group.url, Server(private.host, private.postgres))
+    url = at_server(group.url, Server(private.host, private.postgres))
+    while True:
+        protecting = asyncio.create_task(_protect(group, node, private, url))
+        try:
+            async with connected(url) as watching:
+                while not protecting.done() and not await watching.fetchval(_HELD_UP_BY_A_BRANCH):
+                    await asyncio.wait([protecting], timeout=0.2)
+        finally:
+            protecting.cancel()
+            await asyncio.wait([protecting])
+        held_up = protecting.cancelled() or isinstance(protecting.exception(), ServiceUnavailable)  # As a migration is.
+        if not (held_up and await _end_crossings(node, url)):
+            return protecting.result()
+
+
+async def _end_crossings(node: Node, url: str) -> bool:
+    """Returns whether there were any. No steward can reach this server, and a leader may await its own take-over.
+
+    A branch whose leader cannot decide it is given up. The cell then lacks a write, and is mended as after a restore.
+    """
+    async with connected(url) as own:
+        others = reach_from(url, own)
+
+        @asynccontextmanager
+        async def reach(cell: int) -> AsyncIterator[asyncpg.Connection]:
+            if cell == node.directory.cell:
+                yield own
+                return
+            async with asyncio.timeout(_TO_DECIDE), others(cell) as leader:
+                if await leader.fetchval("SELECT restored_with IS NOT NULL FROM this_cell"):
+                    raise ConnectionError("it has gone back itself")
+                yield leader
+
+        silent = set[int]()
+        for branch in (branches := await verdicts.prepared(own)):
+            if branch.leader not in silent:
+                with suppress(*words.SERVER_ERRORS):
+                    await verdicts.settle(reach, branch)
+                    continue
+            silent.add(branch.leader)
+            if (era := eras.of(node)).complete:  # Then nobody was told of that write, so it undid and revoked nothing.
+                eras.enter(node, msgspec.structs.replace(era, complete=False, trusted=True), era.stage)
+            await verdicts.conclude(own, branch, commit=False)
+    return bool(branches)
+
+
+async def _protect(group: Group, node: Node, private: Address, url: str) -> None:
+    era = eras.of(node)
     await migrate(url)
     async with connected(url) as connection:
         reached = await connection.fetchval("SELECT reading FROM clock")

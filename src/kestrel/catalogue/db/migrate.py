@@ -83,8 +83,8 @@ async def held_off(url: str) -> AsyncIterator[None]:
         connection.terminate()
 
 
-async def _settle_crossings(url: str, connection: asyncpg.Connection) -> None:
-    """A prepared transaction keeps its locks, and no steward may be running."""
+def reach_from(url: str, connection: asyncpg.Connection) -> verdicts.Reach:
+    """From one cell to the others, whatever their schemas' versions."""
 
     @asynccontextmanager
     async def reach(cell: int) -> AsyncIterator[asyncpg.Connection]:
@@ -95,9 +95,14 @@ async def _settle_crossings(url: str, connection: asyncpg.Connection) -> None:
         finally:
             other.terminate()
 
+    return reach
+
+
+async def _settle_crossings(url: str, connection: asyncpg.Connection) -> None:
+    """A prepared transaction keeps its locks, and no steward may be running."""
     for branch in await verdicts.prepared(connection):
         try:
-            await verdicts.settle(reach, branch)
+            await verdicts.settle(reach_from(url, connection), branch)
         except (OSError, asyncpg.PostgresError) as error:
             raise ServiceUnavailable(
                 f"The migration must first finish a change that cell {branch.leader} has led: {error}. "

@@ -3,10 +3,12 @@
 A deposed primary still calls itself one, and a frozen one keeps its clients waiting. So every server is asked all
 the time, each on its own, and the primary is the one on the latest timeline. This only saves time: it is the fence
 that keeps a wrong choice from giving a wrong answer. Two nodes from before a take-over would pass the fence together,
-so a server of an earlier era than any other has named is never chosen.
+so a server of an earlier era than any that this machine has met is never chosen. Nor is an heir that still serves
+alone, once its era has had a primary under Patroni.
 """
 
 import asyncio
+import logging
 import socket
 import struct
 import time
@@ -20,6 +22,10 @@ from urllib.parse import urlsplit
 import asyncpg
 from asyncpg.connect_utils import SessionAttribute
 
+from kestrel.catalogue.db import seen_eras
+
+log = logging.getLogger(__name__)
+
 CONNECT_TIMEOUT = 5.0
 # Whoever takes a lock reads again, and must then see what its last holder did, whatever the server's default is.
 ISOLATION = {"default_transaction_isolation": "read committed"}
@@ -29,7 +35,11 @@ _TO_CONNECT = 4.0  # That takes seven round trips.
 _ROUND_TRIP = struct.Struct("=68xI")  # In Linux's tcp_info, in microseconds.
 _STRAGGLERS = 1.0
 ERA = "coalesce(current_setting('kestrel.era', true), '0')::bigint"  # Each take-over begins a later one.
-_TIMELINE = f"SELECT CASE WHEN NOT pg_is_in_recovery() THEN left(pg_walfile_name(pg_current_wal_lsn()), 8) END, {ERA}"
+MANAGED = "(current_setting('synchronous_standby_names') <> '' AND current_setting('kestrel.interim', true) IS NULL)"
+# Each era counts twice here, since its interim comes before the rest of it.
+_TIMELINE = f"""SELECT CASE WHEN NOT pg_is_in_recovery() THEN left(pg_walfile_name(pg_current_wal_lsn()), 8) END,
+    2 * {ERA} + ({ERA} > 0 AND {MANAGED} AND NOT pg_is_in_recovery())::int"""
+_WITH_SYSTEM = f"{_TIMELINE}, system_identifier::text FROM pg_control_system()"
 
 
 class Server(NamedTuple):
@@ -123,28 +133,42 @@ class Lookout:
                     self._url, host=server.host, port=server.port, timeout=_TO_CONNECT, server_settings=self._settings
                 )
                 try:
-                    while True:
-                        [row] = await connection.fetch(_TIMELINE, timeout=_PATIENCE)
-                        self._note(server, *row)
-                        if server == self._primary:
-                            self._round_trips.append(round_trip_of(connection))
-                        await asyncio.sleep(_EVERY)
+                    await self._listen(server, connection)
                 finally:
                     connection.terminate()
             self._note(server, None)
             await asyncio.sleep(_EVERY)
 
-    def _note(self, server: Server, timeline: str | None, era: int = 0) -> None:
-        self._unheard.discard(server)
-        if not self._unheard:
-            self._all_heard.set()
-        self._timelines.pop(server, None)
+    async def _listen(self, server: Server, connection: asyncpg.Connection) -> None:
+        [(timeline, era, system)] = await connection.fetch(_WITH_SYSTEM, timeout=_PATIENCE)
+        self._enter(recorded := seen_eras.latest(system))
+        shunned = False
+        while True:
+            if era > recorded and seen_eras.note(system, era):
+                recorded = era
+            if timeline and era < self._era and not shunned:
+                shunned = True
+                log.warning("The primary at %s:%d is not used: a take-over has left it behind.", *server)
+            self._note(server, timeline, era)
+            if server == self._primary:
+                self._round_trips.append(round_trip_of(connection))
+            await asyncio.sleep(_EVERY)
+            [(timeline, era)] = await connection.fetch(_TIMELINE, timeout=_PATIENCE)
+
+    def _enter(self, era: int) -> None:
         if era > self._era:
             self._era = era
             self._timelines.clear()
             if self._primary:
                 self._primary = None
                 self._on_change()
+
+    def _note(self, server: Server, timeline: str | None, era: int = 0) -> None:
+        self._unheard.discard(server)
+        if not self._unheard:
+            self._all_heard.set()
+        self._timelines.pop(server, None)
+        self._enter(era)
         if timeline and era == self._era:
             self._timelines[server] = timeline
         if self._timelines:

@@ -30,7 +30,15 @@ class ServerCommand(Command):
                 f"`{ctx.command_path}` needs the server, and only the client is installed. "
                 "Install kestrel-dm again with its extra: in a clone, pip install '.[server]'"
             )
+        _remember_eras(ctx.params.get("directory"))
         return super().invoke(ctx)
+
+
+def _remember_eras(directory: Directory | None) -> None:
+    from kestrel.catalogue.db import seen_eras
+
+    folder = os.environ.get("KESTREL_ERAS") or (directory and directory.plan.exists() and directory.seen_eras)
+    seen_eras.keep_in(Path(folder) if folder else None)
 
 
 directory_option = click.option(

@@ -45,7 +45,7 @@ def take_over(
     it first says what may be missing, and protects the data as a restore does.
     """
     from kestrel.launcher import take_over as steps
-    from kestrel.launcher.ha import eras
+    from kestrel.launcher.ha import eras, words
     from kestrel.launcher.plan import Plan
     from kestrel.launcher.roster import Roster
 
@@ -55,34 +55,42 @@ def take_over(
         raise LaunchError(f"This machine has no replicated catalogue node{'' if cell is None else f' of cell {cell}'}.")
     if not Roster.load(directory).find_supervisor():
         raise LaunchError("Kestrel is not running on this machine. Start it, and take over while it waits.")
-    survivors, answering = [], list[str]()
-    for group in groups:
-        if not (node := group.nodes.get(name or " ".join(group.nodes))):
-            raise click.UsageError(f"Name the survivor with --node. This machine has {', '.join(group.nodes)}.")
-        words, era = asyncio.run(eras.words_of_others(node)), eras.of(node)
-        # Of an interim whose heir is lost, one follower may take over although the other lives.
-        if rivals := [key for key, one in words.items() if one.era >= era.number and (one.managed or key == one.heir)]:
-            answering += map(group.directory.program, rivals)
-        else:
-            survivors.append(steps.examine(group, node, plan.options["backup.to"], stopped_first=stopped_first))
-    if not survivors:
-        raise LaunchError(
-            f"Nothing was changed, since another node still answers: {', '.join(answering)}. "
-            "Two nodes need no take-over. If they do not serve, see docs/failover.md."
-        )
+
+    def look() -> list[steps.Survivor]:
+        found, objections = [], []
+        for group in groups:
+            if not (node := group.nodes.get(name or " ".join(group.nodes))):
+                raise click.UsageError(f"Name the survivor with --node. This machine has {', '.join(group.nodes)}.")
+            if why := steps.objection(node, heard := asyncio.run(words.of_others(node, with_end=True))):
+                objections.append(why)
+            else:
+                found.append(steps.examine(group, node, plan.options["backup.to"], heard, stopped_first=stopped_first))
+        if not found:
+            raise LaunchError(f"Nothing was changed, since {objections[0]}")
+        return found
+
+    survivors = look()
     for survivor in survivors:
         output.warn(survivor.finding)
     if not yes:
         if not (trust_survivor or all(survivor.complete for survivor in survivors)):
             output.warn(_PRICE)
         click.confirm("Whatever only the other two nodes hold will be given up. Go on?", abort=True, err=True)
+        if [(one.node, one.complete, one.done) for one in look()] != [
+            (one.node, one.complete, one.done) for one in survivors
+        ]:
+            raise LaunchError("Nothing was changed, since that no longer holds. Run the command again.")
+    if why := asyncio.run(steps.last_objection(survivors)):
+        raise LaunchError(f"Nothing was changed, since {why}")
     for survivor in survivors:
         steps.begin(survivor, trusted=trust_survivor)
     for survivor in survivors:
         in_catalogue(steps.wait_until_serving(survivor, output.warn))
     lines = ["Took over. The catalogue has no standby until the lost machines are replaced."]
     notes, listed = [survivor.finding for survivor in survivors], None
-    complete = all(survivor.complete for survivor in survivors)
+    complete = all(eras.of(survivor.node).complete for survivor in survivors)
+    if not complete and all(survivor.complete for survivor in survivors):
+        lines.append("A change across cells was under way, and had to be given up. It had not been acknowledged.")
     outcome = in_catalogue(steps.finish(plan.groups(directory), [one.group.cell for one in survivors]))
     if isinstance(outcome, list):
         silent = ", ".join(map(str, outcome))

@@ -16,15 +16,25 @@ import asyncpg
 _ASKING_SECONDS = 1
 _FETCHING_SECONDS = 3
 _POSITION = "SELECT greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn()) WHERE pg_is_in_recovery()"
+# The segment that ends at or holds that position, on the latest timeline, and its content up to there.
+_WAL_BEFORE = """SELECT name, sha256(pg_read_binary_file('pg_wal/' || name, 0, last % 16777216 + 1))
+    FROM pg_ls_waldir(), (SELECT $1::bigint - 1) AS byte(last)
+    WHERE name ~ '^[0-9A-F]{24}$' AND lower(right(name, 16))
+        = lpad(to_hex(last >> 32), 8, '0') || lpad(to_hex(last >> 24 & 255), 8, '0')
+    ORDER BY name DESC LIMIT 1"""
 _FOLLOW = "SELECT format('ALTER SYSTEM SET primary_conninfo = %L', $1::text)"
 
 
 async def catch_up(own_url: str, other_urls: list[str]) -> None:
     async with asyncio.timeout(_ASKING_SECONDS):
-        url, goal = await _other_standby(other_urls)
+        url, other, goal = await _other_standby(other_urls)
         own = await asyncpg.connect(own_url)
-        if await own.fetchval(_POSITION) >= goal:
+        if (position := await own.fetchval(_POSITION)) >= goal:
             return
+    async with asyncio.timeout(_FETCHING_SECONDS):  # A receiver writes its segment again from the start.
+        ours, theirs = await asyncio.gather(*(each.fetchrow(_WAL_BEFORE, position) for each in (own, other)))
+    if not ours or ours != theirs:
+        raise ValueError("its history is not this node's")
     try:
         async with asyncio.timeout(_FETCHING_SECONDS):
             await _configure(own, await own.fetchval(_FOLLOW, url), "ALTER SYSTEM SET primary_slot_name = ''")
@@ -35,16 +45,16 @@ async def catch_up(own_url: str, other_urls: list[str]) -> None:
         await _configure(own, "ALTER SYSTEM RESET primary_conninfo", "ALTER SYSTEM RESET primary_slot_name")
 
 
-async def _other_standby(urls: list[str]) -> tuple[str, int]:
-    async def ask(url: str) -> tuple[str, int | None]:
+async def _other_standby(urls: list[str]) -> tuple[str, asyncpg.Connection, int]:
+    async def ask(url: str) -> tuple[str, asyncpg.Connection, int] | None:
         with suppress(OSError, asyncpg.PostgresError, asyncpg.InterfaceError):
-            return url, await (await asyncpg.connect(url)).fetchval(_POSITION)
-        return url, None
+            if position := await (connection := await asyncpg.connect(url)).fetchval(_POSITION):
+                return url, connection, position
+        return None
 
     for answer in asyncio.as_completed([ask(url) for url in urls]):
-        url, position = await answer
-        if position:
-            return url, position
+        if found := await answer:
+            return found
     raise ConnectionError("no other standby is up")
 
 

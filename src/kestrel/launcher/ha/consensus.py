@@ -38,12 +38,20 @@ class View:
         """The catalogue's system identifier. It is empty until one has been founded."""
         return self.values.get("initialize", b"").decode()
 
+    @property
+    def history(self) -> list[list[Any]]:
+        """Each line begins with a timeline that has ended, and the position at which the next one left it."""
+        return msgspec.json.decode(self.values.get("history") or b"[]", type=list[list[Any]])
+
 
 class Consensus:
     def __init__(self, session: aiohttp.ClientSession, members: Sequence[Address]) -> None:
         self._session = session
         self._members = members
         self._favourite = members[0]
+
+    def only(self, member: Address) -> "Consensus":
+        return Consensus(self._session, [member])
 
     async def view(self, *, stale: bool = False) -> View:
         """Unless it may be `stale`, it is answered only by a member in touch with a majority."""
@@ -109,7 +117,7 @@ class Consensus:
         """
         first, second = (standby, view.last_primary) if to_follow else (view.last_primary, standby)
         sync = {"leader": first, "quorum": 0, "sync_standby": second}
-        ended = [line for line in msgspec.json.decode(view.values.get("history") or b"[]") if line[0] < timeline]
+        ended = [line for line in view.history if line[0] < timeline]
         return await self._change(
             view,
             {"request_put": _pair("sync", msgspec.json.encode(sync))},

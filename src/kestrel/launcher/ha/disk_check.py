@@ -7,7 +7,7 @@ from contextlib import suppress
 
 from kestrel.launcher import belonging, data_folder
 from kestrel.launcher.data_folder import Control, WalEnd
-from kestrel.launcher.ha import giving_up, half_rewound, holders, lending
+from kestrel.launcher.ha import giving_up, half_rewound, holders, lending, words
 from kestrel.launcher.ha.consensus import Consensus, Unanswered, View
 from kestrel.launcher.ha.node import Node
 
@@ -28,23 +28,28 @@ def mark_of(node: Node, view: View, backed_up: bool) -> int:
     """How much WAL this node's disk must hold.
 
     Etcd's mark is the position of the node's slot. That jumps ahead when the slot overflows and is made again, so a
-    node that was long away fails too. With a backup to catch up from, it is let in if the other two hold every commit.
-    It is then a standby that lags, and cannot be promoted before it has caught up.
+    node that was long away fails too. With a backup to catch up from, a standby is let in if the other two hold every
+    commit. It then lags, and cannot be promoted before it has caught up.
+
+    A primary's disk can never catch up: its crash recovery writes WAL of its own, which may link up with the next
+    timeline. So it must also reach the point at which that began.
     """
+    mark = view.marks.get(node.name, 0)
+    if not (node.data / "standby.signal").exists():
+        end = data_folder.end_of_wal(node.data) or WalEnd(0, 0)
+        return max([mark, *(fork for timeline, fork, *_ in view.history if timeline == end.timeline)])
     others_hold_all = {view.leader, view.synchronous} == {address.name for address in node.others}
-    return 0 if backed_up and others_hold_all and view.last_primary == view.leader else view.marks.get(node.name, 0)
+    return 0 if backed_up and others_hold_all and view.last_primary == view.leader else mark
 
 
 class _DiskCheck:
-    """Each step returns what it waits for, if anything."""
+    """Each step returns what it waits for, if anything. Each look reads the disk anew, since it may have changed."""
 
     def __init__(self, node: Node, consensus: Consensus, backed_up: bool) -> None:
         self._node, self._consensus, self._backed_up = node, consensus, backed_up
         self._looks = 0
         self._question = 0
-        self._held_mark = -1
         self._own_claim = 0
-        self._end: WalEnd | None = None
 
     async def run(self) -> None:
         said = None
@@ -96,18 +101,26 @@ class _DiskCheck:
             belonging.require(node.directory, found.system, "its disk")  # It is from before such records were kept.
         belonging.require(node.directory, system, "the one that the other nodes have")
         if await asyncio.to_thread(data_folder.is_empty, node.data):
-            return await self._set_aside(view, "is empty") if giving_up.was_given_up(node, view) else None
+            if not await self._is_led(view):  # Patroni would wait too, and then trust a disk that had turned up.
+                return "its disk is empty, and is filled once another node leads"
+            if giving_up.was_given_up(node, view):
+                await asyncio.to_thread(giving_up.keep, node, view)
+            return None
         if await asyncio.to_thread(half_rewound.is_spoilt, node.data):
             return await self._set_aside(view, "was being rewound")
         if flaw := self._flaw(found, view):
             if view.leader in (None, node.name) or view.last_primary != view.leader:
                 return f"its disk {flaw}, and is left alone until another node leads"
             return await self._set_aside(view, flaw)
-        if (mark := mark_of(node, view, self._backed_up)) > self._held_mark:
-            if not await asyncio.to_thread(data_folder.holds_wal, node.data, mark):
-                return await self._set_aside(view, "lacks writes that it once held")
-            self._held_mark = mark
+        mark = await asyncio.to_thread(mark_of, node, view, self._backed_up)
+        if not await asyncio.to_thread(data_folder.holds_wal, node.data, mark):
+            return await self._set_aside(view, "lacks writes that it once held")
         return await self._compare(view)
+
+    async def _is_led(self, view: View) -> bool:
+        """By another node. A lease outlives its holder."""
+        leader = next((each for each in self._node.others if each.name == view.leader), None)
+        return bool(leader and (word := await words.of(self._node, leader)) and word.leads)
 
     def _flaw(self, found: Control | None, view: View) -> str | None:
         if not found:
@@ -123,31 +136,30 @@ class _DiskCheck:
         if not self._question or self._looks % _LOOKS_A_QUESTION == 0:
             latest = await holders.ask(self._consensus)
             self._question = self._question or latest
-        self._end = self._end or await asyncio.to_thread(data_folder.end_of_wal, node.data) or WalEnd(0, 0)
+        own = await asyncio.to_thread(data_folder.end_of_wal, node.data) or WalEnd(0, 0)
         answers = holders.answers(node, view, self._question)
-        ahead = {name: end for name, end in answers.items() if end and end > self._end}
+        ahead = {name: end for name, end in answers.items() if end and end > own}
         if ahead and node.name == view.last_primary:
-            if not self._was_never_promoted(view, max(ahead.values())):
+            if not self._was_never_promoted(view, own, max(ahead.values())):
                 return await self._set_aside(view, f"lacks writes that {min(ahead)} holds")
             if others <= answers.keys():
-                return await self._hand_over(view, max(ahead, key=ahead.__getitem__), self._end.timeline)
+                return await self._hand_over(view, max(ahead, key=ahead.__getitem__), own.timeline)
         elif ahead.keys() & others:  # A primary is often ahead. This node is named again once it has caught up.
             [primary] = others
             if not view.leader and holders.lacks_room(primary, view):
-                await self._borrow(self._end, ahead[primary])
+                await self._borrow(own, ahead[primary])
             return f"{primary} has later writes, and must lead first"
         if silent := sorted(others - answers.keys()):
             return f"it was not stopped in good order, and must first compare its disk with {' and '.join(silent)}"
         return None
 
     async def _borrow(self, start: WalEnd, goal: WalEnd) -> None:
-        self._end = None
         if await lending.borrow(self._node, self._consensus, start, goal):
             log.warning("%s has taken later writes from a primary whose disk is full.", self._node.name)
 
-    def _was_never_promoted(self, view: View, furthest: WalEnd) -> bool:
+    def _was_never_promoted(self, view: View, own: WalEnd, furthest: WalEnd) -> bool:
         """Patroni notes a new primary before it promotes it. Others may then be ahead with what nobody confirmed."""
-        same_timeline = self._end is not None and self._end.timeline == furthest.timeline
+        same_timeline = own.timeline == furthest.timeline
         return same_timeline and not view.synchronous and (self._node.data / "standby.signal").exists()
 
     async def _hand_over(self, view: View, successor: str, timeline: int) -> str:
@@ -156,9 +168,9 @@ class _DiskCheck:
         await self._consensus.name_successor(view, successor, timeline, to_follow=True)
         return f"{successor} has later writes, and must lead first"
 
-    async def _set_aside(self, view: View, flaw: str) -> str | None:
+    async def _set_aside(self, view: View, flaw: str) -> str:
         await asyncio.to_thread(giving_up.set_aside, self._node, view, flaw)
-        return None
+        return f"its disk {flaw}"
 
 
 def _consent(name: str) -> str:

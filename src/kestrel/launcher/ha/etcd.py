@@ -11,23 +11,27 @@ from typing import Any
 
 from kestrel.client.private_files import write_private
 from kestrel.launcher import binaries
-from kestrel.launcher.ha import eras
+from kestrel.launcher.ha import eras, words
 from kestrel.launcher.ha.consensus import Consensus, Unanswered
 from kestrel.launcher.ha.eras import Stage
-from kestrel.launcher.ha.node import Node
+from kestrel.launcher.ha.node import Address, Node
 from kestrel.launcher.ha.stepping_out import wait_until_in
 
 log = logging.getLogger(__name__)
 
 _SILENCE = 10.0
 _WAITING = (
-    "%s does not start: its etcd member has no disk, and can join again only while both others run. If two disks are "
+    "%s does not start: its etcd member has no disk, and can join only while both others run. If two disks are "
     "lost for good, run `kestrel take-over` on the third machine."
 )
 _REPLACED = "%s does not start: another host has its place in etcd, until both others run with this one in their plan."
 _PUT_BACK = (
     "%s does not start: its etcd member's disk is older than when it last ran, and can catch up only while both others "
     "run. If you have put back all three disks, and give up what was written since, remove %s on each machine."
+)
+_UNKNOWN = (
+    "%s does not start: its etcd member's disk has never run with this machine's folder, and can catch up only while "
+    "both others run. If you know that the disk is the latest that the node had, create the empty file %s."
 )
 
 
@@ -57,7 +61,12 @@ async def _say_why(node: Node, others: Consensus) -> None:
     with suppress(Unanswered):
         if _namesake(node, await others.membership()):
             return log.warning(_REPLACED, node.name)
-    log.warning(*(_PUT_BACK, node.name, node.odometer.record) if _has_log(node) else (_WAITING, node.name))
+    if not node.has_etcd_log:
+        log.warning(_WAITING, node.name)
+    elif _has_run_here(node):
+        log.warning(_PUT_BACK, node.name, node.odometer.record)
+    else:
+        log.warning(_UNKNOWN, node.name, node.file("joined"))
 
 
 async def wait_for_majority(node: Node) -> None:
@@ -74,20 +83,19 @@ async def wait_for_majority(node: Node) -> None:
 
 async def _way_in(node: Node, others: Consensus, gave_up: bool) -> str | None:
     data = node.directory.etcd_data(node.name)
-    has_disk = _has_log(node) and not await asyncio.to_thread(node.odometer.was_put_back)
+    has_disk = node.has_etcd_log and _has_run_here(node) and not await asyncio.to_thread(node.odometer.was_put_back)
     # All three disks may fill at once, and the members must not then all start afresh.
     if has_disk and (not gave_up or node.disk_is_full or _ran_out_of_room(node)):
         return "existing"
     try:
         members = await others.membership()
     except Unanswered:
-        first_start = not node.file("joined").exists()
-        return "existing" if has_disk else "new" if first_start else None
+        return "existing" if has_disk else "new" if await _is_new(node, others) else None
     if namesake := _namesake(node, members):
         await _remove_if_replaced(node, others, namesake)
         return None
     own = _own_record(node, members)
-    if own and not own.get("clientURLs") and not _has_log(node):  # This identity has never run, or promised anything.
+    if own and not own.get("clientURLs") and await _is_new(node, others):
         return "new" if own.get("name") else "existing"
     try:
         await others.view()
@@ -103,6 +111,28 @@ async def _way_in(node: Node, others: Consensus, gave_up: bool) -> str | None:
     return None
 
 
+async def _is_new(node: Node, others: Consensus) -> bool:
+    """Whether this identity has never run, and so has promised nothing.
+
+    A replacement's folder looks just like a founder's, and one member alone may have been away ever since. So it takes
+    the word of both others: each has never had a log itself, or has not seen this member run.
+    """
+    if node.has_etcd_log:
+        return False
+
+    async def has_seen_it(other: Address) -> bool | None:
+        with suppress(Unanswered):
+            own = _own_record(node, await others.only(other).membership())
+            return not own or bool(own.get("clientURLs"))
+        return None
+
+    seen = await asyncio.gather(*map(has_seen_it, node.others))
+    silent = [other for other, said in zip(node.others, seen, strict=True) if said is None]
+    if any(seen) or (len(silent) == len(seen) and node.file("joined").exists()):  # Its disk may just be unmounted.
+        return False
+    return not silent or await words.are_blank(node, silent)
+
+
 def _namesake(node: Node, members: list[dict[str, Any]]) -> dict[str, Any] | None:
     """The member that has this node's place, at another host. One that has never run has no name."""
     urls = {each.https(each.etcd_peer) for each in node.group}
@@ -112,7 +142,7 @@ def _namesake(node: Node, members: list[dict[str, Any]]) -> dict[str, Any] | Non
 
 async def _remove_if_replaced(node: Node, others: Consensus, namesake: dict[str, Any]) -> None:
     """By the word of both other nodes, or a machine that was replaced could return and take its place back."""
-    hosts = [word.hosts for word in (await eras.words_of_others(node)).values()]
+    hosts = [word.hosts for word in (await words.of_others(node)).values()]
     if hosts != [node.hosts] * len(node.others):
         return await asyncio.sleep(1)
     with suppress(Unanswered):
@@ -120,8 +150,9 @@ async def _remove_if_replaced(node: Node, others: Consensus, namesake: dict[str,
         log.warning("%s takes the place in etcd that it had at %s.", node.name, namesake["peerURLs"][0])
 
 
-def _has_log(node: Node) -> bool:
-    return (node.directory.etcd_data(node.name) / "member" / "wal").exists()
+def _has_run_here(node: Node) -> bool:
+    """A new folder cannot tell how old a disk is. Versions before 0.3 kept no count."""
+    return node.odometer.record.exists() or node.file("joined").exists()
 
 
 def _ran_out_of_room(node: Node) -> bool:

@@ -46,6 +46,10 @@ def recorded(node: Node) -> Contact | None:
     return None
 
 
+def record(node: Node, contact: Contact) -> None:
+    write_private(node.file("last-contact"), msgspec.json.encode(contact))
+
+
 def forget(node: Node) -> None:
     node.file("last-contact").unlink(missing_ok=True)
 
@@ -90,4 +94,4 @@ class Recorder:
         enough = patience.primary if view.last_primary == self._node.name else patience.standby
         paused = self._woke_at.get(enough, 0) > at - _UNDER_WAY or not 0 <= missed_at - at < _LATELY
         contact = msgspec.structs.replace(_in_view(self._node, view, at), paused=paused)
-        await asyncio.to_thread(write_private, self._node.file("last-contact"), msgspec.json.encode(contact))
+        await asyncio.to_thread(record, self._node, contact)

@@ -78,15 +78,26 @@ class Node:
     def odometer(self) -> Odometer:
         return Odometer(self.directory.etcd_data(self.name) / "count", self.file("etcd-count"))
 
+    @property
+    def has_etcd_log(self) -> bool:
+        return (self.directory.etcd_data(self.name) / "member" / "wal").exists()
+
     def admin_url(self, address: Address) -> str:
         return tls_url(ADMIN, self.admin_password, [address], self.directory)
 
+    def tls(self, *, server: bool = False) -> ssl.SSLContext:
+        """Either end shows a catalogue machine's certificate."""
+        identity = self.directory.consensus_identity
+        purpose = ssl.Purpose.CLIENT_AUTH if server else ssl.Purpose.SERVER_AUTH
+        tls = ssl.create_default_context(purpose, cafile=identity.ca_file)
+        tls.verify_mode = ssl.CERT_REQUIRED
+        tls.load_cert_chain(identity.cert_file, identity.key_file)
+        return tls
+
     def session(self) -> aiohttp.ClientSession:
         """For etcd and Patroni."""
-        identity = self.directory.consensus_identity
-        tls = ssl.create_default_context(cafile=identity.ca_file)
-        tls.load_cert_chain(identity.cert_file, identity.key_file)
-        return aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=tls), timeout=aiohttp.ClientTimeout(total=2))
+        connector = aiohttp.TCPConnector(ssl=self.tls())
+        return aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout(total=2))
 
 
 async def ask_patroni(

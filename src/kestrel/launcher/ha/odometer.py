@@ -5,6 +5,7 @@ itself finds an old disk only if it has a leader, and an old member and one that
 The process that counts runs the member as its tethered child, so the member cannot outlive it.
 """
 
+import ctypes
 import fcntl
 import os
 import signal
@@ -12,6 +13,7 @@ import subprocess
 import sys
 import threading
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -34,13 +36,15 @@ class Odometer:
         return self.record.with_suffix(".etcd-lock")
 
     def was_put_back(self) -> bool:
-        return _read(self.record) > _read(self.on_disk)
+        """One that is well ahead of the record was counted with another, as by a machine that this one replaced."""
+        record = _read(self.record)
+        return bool(record) and _read(self.on_disk) not in (record, record + 1)
 
     def advance(self) -> None:
         """The disk is never behind unless it has lost what it had synced."""
         with suppress(OSError):  # A disk that is full or broken is left as far as it has come.
             self.on_disk.parent.mkdir(0o700, parents=True, exist_ok=True)
-            count = max(_read(self.on_disk), _read(self.record)) + 1
+            count = (_read(self.record) or _read(self.on_disk) or time.time_ns()) + 1
             _write(self.on_disk, count)
             _write(self.record, count)
 
@@ -61,14 +65,26 @@ def _run(odometer: Odometer, member: list[str]) -> NoReturn:
     odometer.advance()
     child = subprocess.Popen(tether.command(*member), pass_fds=[turn])
     signal.signal(signal.SIGTERM, lambda number, _: child.send_signal(number))
-    threading.Thread(target=_keep_counting, args=[odometer], daemon=True).start()
+    threading.Thread(target=_keep_counting, args=[odometer, _alarm()], daemon=True).start()
     if (status := child.wait()) < 0:  # The supervisor tells a signal from a failure.
         os.kill(os.getpid(), signal.SIGKILL)
     os._exit(status)
 
 
-def _keep_counting(odometer: Odometer) -> None:
+def _alarm() -> Callable[[], object]:
+    """Once it is wound, the kernel sends this process SIGCONT twice a second. So no member outruns a paused count."""
+    system, timer = ctypes.CDLL("librt.so.1", use_errno=True), ctypes.c_void_p()
+    signal.signal(signal.SIGCONT, lambda *_: None)  # A timer whose signal is ignored does not repeat.
+    event = (ctypes.c_int * 16)(0, 0, signal.SIGCONT)  # A struct sigevent, with SIGEV_SIGNAL.
+    if system.timer_create(time.CLOCK_MONOTONIC, event, ctypes.byref(timer)):
+        raise OSError(ctypes.get_errno(), "Cannot create a timer")
+    times = (ctypes.c_long * 4)(*divmod(int(_EVERY * 10**9), 10**9) * 2)
+    return lambda: system.timer_settime(timer, 0, times, None)
+
+
+def _keep_counting(odometer: Odometer, wind_alarm: Callable[[], object]) -> None:
     while True:
+        wind_alarm()
         time.sleep(_EVERY)
         if not odometer.was_put_back():
             odometer.advance()

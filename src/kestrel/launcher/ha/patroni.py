@@ -11,7 +11,7 @@ import msgspec
 
 from kestrel.client.private_files import write_private
 from kestrel.launcher import binaries, postgres, unprivileged
-from kestrel.launcher.ha import catch_up, clone, disk_check, eras, etcd, rewind
+from kestrel.launcher.ha import catch_up, clone, disk_check, eras, etcd, rewind, words
 from kestrel.launcher.ha.consensus import SCOPE
 from kestrel.launcher.ha.node import Node, ask_patroni
 from kestrel.launcher.ha.stepping_out import wait_until_in
@@ -36,12 +36,13 @@ _PATIENCE = {
 
 
 async def command(node: Node, sizing: postgres.Sizing, gave_up: bool) -> list[str]:
-    await wait_until_in(node)
-    if not find_postmaster(node.data):  # If only Patroni died, it must be back at once, and the disk is the same.
-        await asyncio.to_thread(clear_remains, node.data)
-        await etcd.wait_for_majority(node)
-        node.data.parent.mkdir(exist_ok=True)
-        await disk_check.wait_until_fit(node, sizing.backed_up)
+    async with words.answering(node):
+        await wait_until_in(node)
+        if not find_postmaster(node.data):  # If only Patroni died, it must be back at once, and the disk is the same.
+            await asyncio.to_thread(clear_remains, node.data)
+            await etcd.wait_for_majority(node)
+            node.data.parent.mkdir(exist_ok=True)
+            await disk_check.wait_until_fit(node, sizing.backed_up)
     password_file(node)
     _write_script(node, "rewind", sys.executable, "-P", "-m", rewind.__name__, str(binaries.program("pg_rewind")))
     _write_script(node, "clone", sys.executable, "-P", "-m", clone.__name__, *clone_command())
@@ -164,6 +165,7 @@ def _configuration(node: Node, sizing: postgres.Sizing) -> dict[str, Any]:
             "pg_hba": postgres.ONLY_TLS,
         },
         "watchdog": {"mode": "off"},
+        "tags": eras.of(node).parameters(node.hosts),
         "kestrel": {"standby_patience": sizing.standby_patience, "own_etcd": address.https(address.etcd)},
     }
 

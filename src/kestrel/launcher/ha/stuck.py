@@ -30,7 +30,9 @@ _WAITING = "SELECT pid, query_start FROM pg_stat_activity WHERE wait_event = 'Sy
 
 
 async def end_stuck_processes(node: Node, leader: Callable[[], Address | None]) -> None:
-    await asyncio.gather(stalls.tend(node.data), _end_orphans(node), _end_senders(node), _end_copies(node, leader))
+    await asyncio.gather(
+        stalls.tend(node.data), _end_orphans(node), end_senders_and_commits(node), _end_copies(node, leader)
+    )
 
 
 async def _end_orphans(node: Node) -> None:
@@ -42,7 +44,7 @@ async def _end_orphans(node: Node) -> None:
             log.warning("Backends of %s outlived their server, and were ended.", node.name)
 
 
-async def _end_senders(node: Node) -> None:
+async def end_senders_and_commits(node: Node) -> None:
     """A stuck WAL sender keeps its standby's slot, and its place as the one that commits wait for.
 
     Its server ends with it, which costs one failover. The standby cannot be the cause: for its silence, a sender ends.

@@ -20,7 +20,7 @@ import asyncpg
 
 from kestrel.decisions.fitness import BEAT
 from kestrel.launcher import belonging, data_folder, roster
-from kestrel.launcher.ha import eras, etcd_lead, holders, last_contact, lending, relaying, replaying, stuck
+from kestrel.launcher.ha import eras, etcd_lead, holders, last_contact, lending, relaying, replaying, stuck, words
 from kestrel.launcher.ha.consensus import Consensus, Unanswered, View
 from kestrel.launcher.ha.copying import copies_into
 from kestrel.launcher.ha.node import Address, Node, ask_patroni
@@ -41,13 +41,13 @@ _LOOKS_WITHOUT_SERVER = 30  # While Patroni tries to start one.
 
 async def watch(node: Node, silence: timedelta, standby_silence: timedelta, role: str, api_urls: list[str]) -> None:
     if not eras.is_whole(node):
-        return await eras.keep_learning(node)
+        await asyncio.gather(words.keep_learning(node), stuck.end_senders_and_commits(node))
     patience = last_contact.Patience(silence.total_seconds(), standby_silence.total_seconds())
     async with node.session() as session:
         watchdog = _Watchdog(node, session)
         stepping_out = SteppingOut(node, silence, Consensus(session, node.others), lambda: watchdog.view)
         await asyncio.gather(
-            eras.keep_learning(node),
+            words.keep_learning(node),
             watchdog.follow_etcd(),
             watchdog.contact.run(stepping_out.reports.latest, patience),
             watchdog.speak_for_disk(),
