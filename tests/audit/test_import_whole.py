@@ -5,6 +5,10 @@ from datetime import timedelta
 
 import pytest
 
+from kestrel.client.importing import descriptions
+from kestrel.client.importing.dates import spelt_like
+from kestrel.client.importing.job import Job
+from kestrel.client.importing.ledger import Ledger
 from kestrel.client.transport import route
 from tests.support.released import RELEASE_0_3, ReleasedCluster
 from tests.support.small_rucio import DAY, date, small_rucio
@@ -69,6 +73,24 @@ def test_a_lifetime_follows_rucio_unless_it_was_changed_here(rucio):
     assert rucio.run() == {}
     set_meta(rucio, lifetime=None)
     assert (list(rucio.run()), meta(rucio)["expired_at"]) == ([f"lifetime of {rucio.name}:run"], None)
+
+
+@pytest.mark.parametrize("later", [None, 400], ids=["cancelled", "extended"])
+def test_a_lifetime_follows_rucio_although_the_import_that_set_it_was_interrupted(rucio, later):
+    class Interrupted(Job):
+        def post(self, path, body=None):
+            super().post(path, body)
+            raise InterruptedError
+
+    assert rucio.run() == {}
+    job, did = Interrupted(None, rucio.cluster.client, Ledger(print)), f"{rucio.name}:run"
+    record = meta(rucio)
+    with pytest.raises(InterruptedError):
+        descriptions._follow_lifetimes(job, {did: record | {"expired_at": date(10 * DAY)}}, {did: record})
+    assert meta(rucio)["expired_at"]
+    rucio.fields["run"] = {"expired_at": (end := later and date(later * DAY))}
+    assert rucio.run() == {}
+    assert spelt_like(meta(rucio)["expired_at"], [], end) == (end or "")
 
 
 def test_an_outage_is_not_taken_for_a_change_of_a_lifetime(rucio):

@@ -55,16 +55,21 @@ def _description(job: Job, did: str, record: dict[str, Any]) -> dict[str, Any]:
 
 
 def _follow_lifetimes(job: Job, theirs: Records, ours: Records) -> None:
-    followed, changes, moves = {}, {}, cache(job.moves)
+    """Each is noted before it is set as well as after, so that no interruption makes it pass for Kestrel's own."""
+    followed, changes, beforehand, moves = {}, {}, {}, cache(job.moves)
     for did, record in theirs.items():
         thing, end = f"lifetime of {did}", record.get("expired_at") or ""
-        if not (last := job.taken.get(thing, "")) and not end:
+        last, meant = job.taken.get(thing, ""), job.taken.get(f"next {thing}", "")
+        if not (last or meant or end):
             continue
-        here = spelt_like(ours.get(did, {}).get("expired_at"), moves(), end, last)
-        if job.may_follow(thing, end, here):
-            followed[thing] = end
+        here = spelt_like(ours.get(did, {}).get("expired_at"), moves(), end, last, meant)
+        if meant and here == meant:
+            beforehand[thing] = meant
+        if thing in beforehand or job.may_follow(thing, end, here):
+            followed[thing] = beforehand[f"next {thing}"] = end
             if here != end:
                 changes[thing] = named(did) | {"meta": {"lifetime": max(1.0, seconds_until(end)) if end else None}}
+    job.taken.note(beforehand)
     for some in batches(changes, AT_ONCE):
         with job.ledger.trying(some[0]):
             job.post("/dids/bulkdidsmeta", {"dids": [changes[thing] for thing in some]})
