@@ -9,15 +9,14 @@ from collections.abc import Callable
 from contextlib import ExitStack
 
 import asyncpg
-import msgspec
 
-from kestrel.client.private_files import write_private
 from kestrel.launcher import local
 from kestrel.launcher.credentials import issue_certificates, write_client_config
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.locks import locked
 from kestrel.launcher.machine import Machine
+from kestrel.launcher.own_options import OwnOptions
 from kestrel.launcher.plan import Plan
 from kestrel.launcher.roster import Roster, Running
 from kestrel.model.errors import KestrelError
@@ -31,19 +30,18 @@ def up(
     if detach and running.ready and running.find_supervisor() and changes_nothing:
         return announce(local.revise(Plan.load(directory), request)[0])
     previous = Plan.load(directory) if directory.plan.exists() else None
-    own_options = _own_options(directory)
+    own_options = OwnOptions(directory, previous.given_options if previous else {})
     if previous and previous.deployed:
         # In the order in which they are stored: a full disk can take the plan only if no byte changes.
-        previous.given_options |= own_options | previous.given_options
+        previous.given_options |= own_options.values
     plan, changes = local.revise(previous, request)
     let_go = _detach(directory) if detach else lambda: None
     if let_go is None:
         return
 
     def on_ready() -> None:
-        if plan.deployed and request.settings:
-            changed = {key: plan.given_options[key] for key in request.settings}
-            write_private(directory.own_options, msgspec.json.encode(own_options | changed))
+        if plan.deployed:
+            own_options.save(plan.given_options, request.settings)
         announce(plan)
         let_go()
 
@@ -67,15 +65,6 @@ def up(
             if previous:  # So that a plain `kestrel up` brings back what worked.
                 previous.save(directory)
             raise error if isinstance(error, KestrelError) else LaunchError(f"The catalogue refused: {error}") from None
-
-
-def _own_options(directory: Directory) -> dict[str, str]:
-    try:
-        return msgspec.json.decode(directory.own_options.read_bytes(), type=dict[str, str])
-    except FileNotFoundError:
-        return {}
-    except msgspec.DecodeError as error:
-        raise LaunchError(f"{directory.own_options} is damaged: {error}") from None
 
 
 def _detach(directory: Directory) -> Callable[[], None] | None:
