@@ -1,14 +1,18 @@
 """Which moment a restore chooses in a folder that is not whole, and settings that are refused."""
 
 import shutil
+from contextlib import nullcontext
 from datetime import UTC, datetime, timedelta
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
 
 from kestrel.decisions.backups import SEGMENT, Base, Cut, segment_name
 from kestrel.launcher.archive import replay
+from kestrel.launcher.archive.claiming import claim
 from kestrel.launcher.archive.folder import next_series
+from kestrel.launcher.archive.source import Kinship
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.local import Request, revise
 from kestrel.model.errors import KestrelError
@@ -22,13 +26,22 @@ def at(seconds):
 
 @pytest.fixture
 def series(tmp_path):
+    return filled(next_series(tmp_path, None, 7))
+
+
+def filled(series, start=0, every=20):
     """A base in segment 1, and a cut every 20 s, each in a segment of its own. The ninth is being received."""
-    (series := next_series(tmp_path, None, 7)).make()
+    series.make()
     (series.bases / "first").mkdir()
-    (series.bases / "first/base.json").write_bytes(msgspec.json.encode(Base("first", 1, SEGMENT, SEGMENT + 9, at(0))))
+    (series.bases / "first/base.json").write_bytes(
+        msgspec.json.encode(Base("first", 1, SEGMENT, SEGMENT + 9, at(start)))
+    )
     (stream := series.streams / "catalogue.a").mkdir()
     for number in range(1, 10):
-        name, cut = segment_name(HISTORY, number), Cut(number, at(20 * number), number * SEGMENT + 99, HISTORY)
+        name, cut = (
+            segment_name(HISTORY, number),
+            Cut(number, at(start + every * number), number * SEGMENT + 99, HISTORY),
+        )
         (series.archived(name) if number < 9 else stream / f"{name}.partial").touch()
         series.note_cut(stream, cut)
         series.log_cut(stream, cut)
@@ -75,6 +88,28 @@ def test_of_two_clusters_series_one_must_be_named(series, tmp_path):
     with pytest.raises(LaunchError, match=r"several clusters(.|\n)*0001-7(.|\n)*0001-8"):
         chosen(tmp_path)
     assert replay.choices(other, None)[0].series.root == other
+
+
+@pytest.mark.parametrize("every", [1, 50], ids=["ends first", "ends last"])
+def test_a_trials_series_does_not_pass_for_the_one_that_went_on_beside_it(series, tmp_path, every):
+    trial = filled(next_series(tmp_path, series, 8), 100, every)
+    with pytest.raises(LaunchError, match=r"several clusters(.|\n)*0001-7(.|\n)*0002-8"):
+        chosen(tmp_path)
+    assert chosen(series.root) == at(180)
+
+    filled(next_series(tmp_path, trial, 9), 1000)  # The cluster that was then restored.
+    assert [chosen(tmp_path), chosen(tmp_path, at(50))] == [at(1180), at(50)]
+    with pytest.raises(LaunchError, match="several clusters"):
+        chosen(tmp_path, at(105))
+
+
+@pytest.mark.parametrize(("start", "goes_on"), [(100, True), (200, False)], ids=["a trial", "a successor"])
+async def test_a_cluster_takes_up_its_series_again_unless_that_has_been_succeeded(series, tmp_path, start, goes_on):
+    filled(next_series(tmp_path, series, 8), start, 1)
+    source = AsyncMock(history=HISTORY)
+    source.kinship.side_effect = lambda one: Kinship.OWN if one == series else Kinship.FOREIGN
+    with nullcontext() if goes_on else pytest.raises(LaunchError, match="another cluster"):
+        assert await claim(source, tmp_path, "catalogue", "") == series
 
 
 @pytest.mark.parametrize(

@@ -1,5 +1,6 @@
 """`kestrel restore`, from either kind of folder. A continuous backup is first turned into a dump of the moment."""
 
+import math
 import shutil
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
@@ -132,6 +133,7 @@ async def _dumped(
     chosen = replay.choices(folder, to)[0].series  # It refuses what cannot be done.
     beside = series_in(chosen.root.parents[1]) or found  # A series that is named need not be the folder's last.
     ends = {one: [*one.cuts()] for one in beside if one == chosen or one.number > chosen.number}
+    ends = dict(sorted(ends.items(), key=lambda one: max((cut.at.timestamp() for cut in one[1]), default=math.inf)))
     unseen = await _unseen(admin_url := plan.groups(directory)[directory.cell].admin_url, ends)
     if unseen and not trusted:
         say(_UNSEEN.format("" if directory.cell else ", and only root will be able to sign in"))

@@ -8,7 +8,7 @@ from pathlib import Path
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.restoring import reports
 from kestrel.decisions import backups
-from kestrel.launcher.archive.folder import GROUP, Series, next_series, series_in
+from kestrel.launcher.archive.folder import GROUP, Series, contenders, next_series, series_in
 from kestrel.launcher.archive.source import Kinship, Source
 from kestrel.launcher.errors import LaunchError
 
@@ -20,8 +20,9 @@ async def claim(source: Source, folder: Path, writer: str, url: str) -> Series:
             f"The folder has lost the backup that was in it. Is it mounted? To begin anew, make {folder / GROUP}."
         )
     last = None
-    for last in (series for series in found if series.number == found[-1].number):
-        if (kinship := await source.kinship(last)) is not Kinship.FOREIGN:
+    for last in await asyncio.to_thread(contenders, found):
+        kinship = await source.kinship(last)
+        if kinship is Kinship.OWN or (kinship is Kinship.INHERITED and last.number == found[-1].number):
             break
     else:
         kinship = Kinship.FOREIGN if found else Kinship.INHERITED
@@ -32,7 +33,7 @@ async def claim(source: Source, folder: Path, writer: str, url: str) -> Series:
         )
     if last and kinship is Kinship.OWN and backups.disagree(source.history, await asyncio.to_thread(last.histories)):
         await source.inherit(last)  # WAL is named by its timeline's number, so two histories would mix.
-        kinship = Kinship.INHERITED
+        kinship, last = Kinship.INHERITED, found[-1]
     while not last or kinship is Kinship.INHERITED:  # In another folder, a series of that name may have ended.
         await source.begin(last := next_series(folder, last, await source.system()))
         kinship = await source.kinship(last)

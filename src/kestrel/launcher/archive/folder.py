@@ -206,6 +206,13 @@ class Series:
     def ended_before(self, horizon: datetime) -> bool:
         return all(cut.at < horizon for cut in self.cuts())
 
+    def went_on_beside(self, later: "Series") -> bool:
+        """One cluster's machines each change series in their own time, so there it must have outlasted the other."""
+        held = later.contents()
+        moments = [one.at for one in held.bases] + [one.at for one in held.cuts]
+        same_system = self.name.partition("-")[2] == later.name.partition("-")[2]
+        return bool(moments) and not self.ended_before(max(moments) if same_system else min(moments))
+
     def remove_if_older(self, horizon: datetime) -> None:
         with suppress(BlockingIOError), self._unread():
             if self.ended_before(horizon):
@@ -232,6 +239,12 @@ def series_in(folder: Path) -> list[Series]:
         return [Series(folder)]
     found = (Series(root) for root in _children(folder / GROUP) if _SERIES_NAME.fullmatch(root.name))
     return sorted(found, key=lambda series: (series.number, series.name))
+
+
+def contenders(found: list[Series]) -> list[Series]:
+    """Those that may be the cluster's present. A higher number ends no series that went on, as beside a trial."""
+    newest = [series for series in found if series.number == found[-1].number]
+    return newest + [one for one in found if one not in newest and any(map(one.went_on_beside, newest))]
 
 
 def next_series(folder: Path, last: Series | None, system: int) -> Series:

@@ -21,7 +21,7 @@ from kestrel.decisions import backups
 from kestrel.decisions.backups import Cut, Span
 from kestrel.launcher import backup, binaries, postgres, roster, tether, unprivileged
 from kestrel.launcher.archive import bases, fetching
-from kestrel.launcher.archive.folder import Series, series_in, unarchived, zstd
+from kestrel.launcher.archive.folder import Series, contenders, series_in, unarchived, zstd
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.postgres import ADMIN, OWNER, Sizing
 from kestrel.launcher.tools import ToolFailed
@@ -64,6 +64,7 @@ def choices(folder: Path, to: datetime | None) -> list[Choice]:
     """The ways to reach the moment, the quickest first. Without one, the ways to the last cut."""
     every, last = _survey(folder)
     if to and (exact := [one._replace(to=to) for one in every if one.span.base.at <= to < one.span.cut.at]):
+        _require_one(folder, exact)
         return exact
     if at_end := [one for one in every if one.span.cut.at == to]:
         return at_end
@@ -89,15 +90,20 @@ def _survey(folder: Path) -> tuple[list[Choice], Cut]:
     every = [Choice(series, span, None) for series, held in found.items() for span in held.spans]
     if not every:
         raise LaunchError(f"{folder} has no whole base backup with its WAL, so nothing was changed.")
-    if len(rivals := {one.series for one in every if one.series.number == max(o.number for o in found)}) > 1:
-        held = (f"{one.root}, to {stamp(max(span.cut.at for span in found[one].spans))}" for one in rivals)
-        raise LaunchError(
-            "\n  ".join(
-                [f"{folder} holds the backups of several clusters, so nothing was changed. Name one:", *sorted(held)]
-            )
-        )
+    rivals = contenders(list(found))
+    _require_one(folder, [one for one in every if one.series in rivals])
     every.sort(key=lambda one: (one.series.number, one.span.cut.number, one.span.base.start), reverse=True)
-    return every, [max(held.cuts) for held in found.values() if held.cuts][-1]
+    lasts = {series: max(held.cuts) for series, held in found.items() if held.cuts}
+    return every, max([*lasts.values()][-1:] + [lasts[one] for one in rivals if one in lasts], key=lambda cut: cut.at)
+
+
+def _require_one(folder: Path, ways: list[Choice]) -> None:
+    if len(rivals := {one.series for one in ways}) > 1:
+        ends = {series: max(one.span.cut.at for one in ways if one.series == series) for series in rivals}
+        held = sorted(f"{series.root}, to {stamp(end)}" for series, end in ends.items())
+        raise LaunchError(
+            "\n  ".join([f"{folder} holds the backups of several clusters, so nothing was changed. Name one:", *held])
+        )
 
 
 def stamp(moment: datetime) -> str:
