@@ -40,7 +40,7 @@ class Etcd:
 class Primary:
     """It has what `Naming` uses of Patroni's objects."""
 
-    name = OWN
+    name, listed = OWN, 2**60
 
     def __init__(self, server, stack):
         self._url, self._stack, self.data_dir = server.url(), stack, server.data
@@ -66,7 +66,7 @@ class Primary:
 
     def get_member(self, name, fallback_to_leader):
         return name in self.statuses and SimpleNamespace(
-            is_running=True, api_url=name, data={"timeline": 1}, replay_lsn=2**60
+            is_running=True, api_url=name, data={"timeline": 1}, replay_lsn=self.listed, receive_lsn=None
         )
 
     def fetch_node_status(self, member):
@@ -242,6 +242,44 @@ def test_a_standby_that_is_not_fed_is_named_only_with_all_that_it_confirmed(prim
         OLD,
         OLD,
     ]
+
+
+def cut_inside_a_record(primary):
+    """Returns how far the standby can replay."""
+    primary.lose(OLD)
+    primary.db.execute(WRITE)
+    ends = "SELECT (pg_logical_emit_message(false, '', repeat('x', %s), true) - '0/0')::bigint"
+    [(end,)] = primary.db.execute(ends, [100_000])
+    cut, query = end - end % 8192 - 8192, primary.query
+    primary.query = lambda statement, *values, retry: (
+        [(cut,)] if statement == naming._SLOT else query(statement, *values, retry=retry)
+    )
+    primary.db.execute("CREATE EXTENSION pg_walinspect")
+    [(whole,)] = primary.db.execute(
+        """SELECT (max(end_lsn) - '0/0')::bigint FROM pg_replication_slots,
+        pg_get_wal_records_info(restart_lsn, '0/0'::pg_lsn + %s) WHERE end_lsn - '0/0' <= %s""",
+        [end, cut],
+    )
+    return whole
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+def test_a_running_standby_keeps_its_name_although_its_wal_ends_inside_a_record(primary, monkeypatch, restarted):
+    monkeypatch.setattr(naming, "_MOURNING", 0)
+    primary.listed, primary.statuses[OLD] = cut_inside_a_record(primary), {}
+    if restarted:
+        primary.naming = Naming(primary, 0.1)
+    assert [primary.round() for _ in range(3)] == [OLD] * 3
+
+
+def test_a_standby_that_returns_is_named_again_by_a_patroni_that_was_restarted(primary, monkeypatch):
+    monkeypatch.setattr(naming, "_MOURNING", 0)
+    whole = cut_inside_a_record(primary)
+    wait_until(lambda: not primary.round())
+    primary.naming = Naming(primary, 0.1)
+    for position, named in (whole - 1, None), (whole, OLD):
+        primary.statuses[OLD] = {"timeline": 1, "xlog": {"replayed_location": position}}
+        assert primary.round() == named
 
 
 def test_patroni_never_leaves_the_settings_half_written(tmp_path):

@@ -77,18 +77,9 @@ def test_a_primary_that_feeds_neither_standby_is_replaced_although_none_was_name
 
 @pytest.mark.slow
 def test_a_third_node_that_is_behind_catches_up_from_the_standby_while_the_primary_feeds_neither(cluster):
-    primary, standby, spare = (nodes := Nodes(cluster)).settle()
+    primary, _, spare = (nodes := Nodes(cluster)).settle()
     rules = cluster.directory.postgres_data(primary) / "pg_hba.conf"
     allowing = rules.read_text()
-
-    def cuts_between_records(admin):
-        """A standby whose WAL ends inside a record loses its name. That can be only at the end of a page."""
-        rules.write_text(allowing)
-        admin.execute("SELECT pg_reload_conf(), pg_logical_emit_message(true, '', '')")
-        rules.write_text(f"hostssl replication all all reject\n{allowing}")
-        admin.execute("SELECT pg_reload_conf(), pg_terminate_backend(pid, 60000) FROM pg_stat_replication")
-        whole = "SELECT FROM pg_replication_slots WHERE slot_name = %s AND mod(restart_lsn - '0/0', 8192) > 0"
-        return admin.execute(whole, [standby.replace("-", "_")]).rowcount
 
     def spare_has(position):
         with suppress(psycopg.OperationalError), psycopg.connect(nodes.admin_url(spare)) as db:
@@ -97,7 +88,8 @@ def test_a_third_node_that_is_behind_catches_up_from_the_standby_while_the_prima
     with cluster.held(f"{primary}-watchdog"), psycopg.connect(nodes.admin_url(primary), autocommit=True) as admin:
         with cluster.held(spare):
             [(end,)] = admin.execute("SELECT pg_logical_emit_message(true, '', repeat('x', 40000000))")
-            cluster.wait_until(lambda: cuts_between_records(admin))
+            rules.write_text(f"hostssl replication all all reject\n{allowing}")
+            admin.execute("SELECT pg_reload_conf(), pg_terminate_backend(pid) FROM pg_stat_replication")
         try:
             cluster.wait_until(lambda: spare_has(end), 120)
         finally:

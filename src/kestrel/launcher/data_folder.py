@@ -13,6 +13,7 @@ from kestrel.decisions.backups import SEGMENT, parse_position, segment_name, seg
 from kestrel.launcher import binaries
 
 SEGMENT_NAMES = "[0-9A-F]" * 24  # As a pattern for glob.
+_READ_TO = re.compile(r"WAL statistics between \S+ and (\S+):")
 _PAGE_ADDRESS = struct.Struct("=8xQ")  # In the header of each page of WAL.
 
 
@@ -83,9 +84,18 @@ def end_of_wal(data: Path) -> WalEnd | None:
     for file in reversed(written):  # The last may hold nothing but a part of a record.
         timeline = int(file.name[:8], 16)
         said = _read_wal(data, timeline, segment_number(file.name) * SEGMENT, ends[file.name[:8]])
-        if found := re.search(r"WAL statistics between \S+ and (\S+):", said.stdout):
+        if found := _READ_TO.search(said.stdout):
             return WalEnd(timeline, parse_position(found[1]))
     return None
+
+
+def whole_up_to(data: Path, timeline: int, position: int) -> int:
+    """Where the last whole record before that position ends. If that is not nearby, the position itself."""
+    for segment in (last := (position - 1) // SEGMENT), last - 1:
+        said = _read_wal(data, timeline, max(segment, 0) * SEGMENT, position)
+        if not said.returncode and (found := _READ_TO.search(said.stdout)):
+            return parse_position(found[1])
+    return position
 
 
 def last_commit(data: Path) -> datetime | None:

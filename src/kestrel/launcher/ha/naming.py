@@ -7,10 +7,15 @@ once that has all earlier WAL; commits wait for it alone. The argument is in jou
 
 import logging
 import time
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple
 
+import msgspec
+
+from kestrel.client.private_files import write_private
 from kestrel.decisions.standbys import Chooser, Follower
+from kestrel.launcher import data_folder
 from kestrel.launcher.ha import wishes
 from kestrel.launcher.ha.node import NODE_NAMES
 
@@ -46,6 +51,13 @@ class _Look(NamedTuple):
     followers: dict[str, Follower]
 
 
+class _Dropped(NamedTuple):
+    version: int  # Of etcd's key. Nothing is acknowledged while it stays so.
+    timeline: int
+    name: str  # The last to be named,
+    confirmed: int  # and the end of what it had confirmed.
+
+
 def _waiting_for(*names: str) -> str:
     quoted = ", ".join(f'"{name}"' for name in sorted(set(names)))
     return f"2 ({quoted})" if len(set(names)) > 1 else quoted
@@ -58,10 +70,10 @@ class Naming:
         self._last_look: _Look | None = None
         self._seen: dict[str, int] = {}  # The furthest that each standby has been.
         self._settled = False
+        self._dropped = data_folder.beside(Path(self._server.data_dir), "dropped")  # So that it outlives Patroni.
         # These hold for one version of the key.
         self._barrier: _Look | None = None  # From when its setting had taken effect.
         self._missed_at: float | None = None
-        self._dropped: tuple[str, int] | None = None  # The last to be named, and the end of what it had confirmed.
 
     @property
     def is_urgent(self) -> bool:
@@ -119,22 +131,37 @@ class Naming:
         if named in look.followers:
             self._missed_at = None
         elif named and self._has_mourned(look):
-            due = self._confirmed_by(named, self._hold_commits(NOBODY))
-            if not self._is_listed_with(named, look.timeline, due):
+            least, most = self._confirmed_by(named, look.timeline, self._hold_commits(NOBODY))
+            if not self._is_listed_with(named, look.timeline, least):
                 self._record(None)
-                self._dropped = named, due
-        elif self._dropped and not look.followers and self._holds(self._dropped[0], look.timeline, self._dropped[1]):
-            self._name(self._dropped[0])
+                dropped = _Dropped(int(self._sync.version), look.timeline, named, most)
+                with suppress(OSError):
+                    write_private(self._dropped, msgspec.json.encode(dropped), durable=False)
+        elif not named and not look.followers and (returned := self._returned(look.timeline)):
+            self._name(returned)
+
+    def _returned(self, timeline: int) -> str | None:
+        try:
+            last = msgspec.json.decode(self._dropped.read_bytes(), type=_Dropped)
+        except (OSError, msgspec.DecodeError):
+            return None
+        current = (last.version, last.timeline) == (int(self._sync.version), timeline)
+        return last.name if current and self._holds(last.name, timeline, last.confirmed) else None
 
     def _has_mourned(self, look: _Look) -> bool:
         self._missed_at = self._missed_at or time.monotonic()
         feeding = look.followers and self._last_look and look.followers != self._last_look.followers
         return time.monotonic() - self._missed_at >= (_SHORT_MOURNING if feeding else _MOURNING)
 
-    def _confirmed_by(self, name: str, at_most: int) -> int:
-        """Its slot moves with each of its replies, unless it was made anew or not used."""
-        slot = next((position for (position,) in self._server.query(_SLOT, name, retry=False)), None)
-        return slot if slot and slot >= self._seen.get(name, at_most) else at_most
+    def _confirmed_by(self, name: str, timeline: int, at_most: int) -> tuple[int, int]:
+        """At least, and at most. Its slot moves with each of its replies, unless it was made anew or not used.
+
+        A part of a record confirms nothing, and can never be replayed.
+        """
+        if not (slot := next((position for (position,) in self._server.query(_SLOT, name, retry=False)), None)):
+            return at_most, at_most
+        whole = data_folder.whole_up_to(Path(self._server.data_dir), timeline, slot)
+        return whole, whole if slot >= self._seen.get(name, at_most) else at_most
 
     def _is_listed_with(self, name: str, timeline: int, position: int) -> bool:
         """By its Patroni's last word in etcd, which is enough to keep a name."""
@@ -143,7 +170,7 @@ class Naming:
             member
             and member.is_running
             and member.data.get("timeline") == timeline
-            and (member.replay_lsn or 0) >= position
+            and max(member.replay_lsn or 0, member.receive_lsn or 0) >= position
         )
 
     def _holds(self, name: str, timeline: int, position: int) -> bool:
@@ -172,7 +199,7 @@ class Naming:
 
     def _adopt(self, sync: Any) -> None:
         if self._sync is None or sync.version != self._sync.version:
-            self._barrier = self._missed_at = self._dropped = None
+            self._barrier = self._missed_at = None
         self._sync = sync
 
     def _enforce(self, setting: str) -> _Look:
