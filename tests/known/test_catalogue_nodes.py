@@ -1,6 +1,5 @@
 """Open bugs of the replicated catalogue and its backup."""
 
-from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, suppress
 
 import psycopg
@@ -46,22 +45,6 @@ def test_a_whole_old_machine_and_a_node_that_was_away_since_do_not_serve_without
         away.close()
         if takes_writes(cluster) and not cluster.sql("SELECT FROM pg_tables WHERE tablename = 'acknowledged'"):
             pytest.fail("The catalogue serves, and lacks an acknowledged write.")
-
-
-@pytest.mark.xfail(raises=FAILS, reason="half-cut-primary-keeps-lead")
-def test_a_new_primary_that_has_never_fed_a_standby_is_replaced(start_cluster):
-    first, primary, spare = (nodes := Nodes(cluster := start_cluster(**CLUSTER))).settle()
-    rules = cluster.directory.postgres_data(primary) / "pg_hba.conf"
-    with cluster.held(spare), cluster.held(first), psycopg.connect(nodes.admin_url(primary), autocommit=True) as admin:
-        wait_until(lambda: cluster.primary() == primary)
-        rules.write_text(f"hostssl replication all all reject\n{rules.read_text()}")
-        admin.execute("SELECT pg_reload_conf()")
-    with ThreadPoolExecutor(1) as thread:
-        written = thread.submit(cluster.sql, "SELECT pg_logical_emit_message(true, '', '')")
-        stuck = wait([written], 60).not_done
-        cluster.kill(primary)  # That ends the commit's wait.
-    if stuck:
-        pytest.fail("Nobody takes over.")
 
 
 @pytest.mark.xfail(raises=FAILS, reason="KL9-long-failure-leaves-gap")

@@ -75,6 +75,29 @@ def test_an_old_disk_does_not_vote_with_a_node_that_was_away_since(cluster, node
         assert not cluster.processes(f"{primary}-etcd") and not cluster.processes(primary)
 
 
+def test_three_disks_that_are_put_back_on_purpose_serve_although_the_thirds_is_the_latest(cluster, nodes):  # noqa: F811
+    *holders, third = nodes.settle()
+    for name in holders:
+        nodes.copy_disk(name)
+    cluster.sql("CREATE TABLE latest AS SELECT 1 AS one")
+    [end] = cluster.sql("SELECT (pg_current_wal_flush_lsn() - '0/0')::bigint AS mark")
+    cluster.wait_until(lambda: all(nodes.view().marks.get(name, 0) >= end["mark"] for name in NODE_NAMES))
+    with ExitStack() as last:
+        with cluster.held(*NODE_NAMES):
+            roles = {"leader": holders[0], "quorum": 0, "sync_standby": holders[1]}  # A copy may have moved them.
+            nodes.note("sync", json.dumps(roles).encode())
+            nodes.show_roles_to(third)
+            last.enter_context(cluster.held(f"{holders[0]}-etcd"))  # The third's member must be among the first two.
+            with cluster.held(f"{holders[1]}-etcd", f"{third}-etcd", "watchdog"):
+                for name in holders:
+                    nodes.put_back_old_disk(name)
+                for name in NODE_NAMES:
+                    (cluster.dir / f"{name}.etcd-count").unlink()
+        nodes.view()
+    assert nodes.settle(240)[0] == third
+    assert cluster.sql("SELECT one FROM latest") == [{"one": 1}]
+
+
 def put_back_uncounted_disk(cluster, name):
     """Copies etcd's, and later puts it back, while supervisor and watchdog stand still. Returns whether it passes."""
     (supervisor := Roster.load(cluster.directory).find_supervisor()).suspend()

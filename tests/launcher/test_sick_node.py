@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, closing, suppress
 
 import psutil
@@ -73,6 +74,23 @@ def test_a_primary_that_feeds_neither_standby_is_replaced_although_none_was_name
         rules.write_text(allowing)
         probe.wait_for_writes()
     assert not probe.lost() and not probe.stale_reads
+
+
+@pytest.mark.slow
+def test_a_new_primary_that_has_never_fed_a_standby_is_replaced(start_cluster):
+    first, primary, spare = (nodes := Nodes(cluster := start_cluster(**CLUSTER))).settle()
+    cluster.sql("CREATE TABLE before_it AS SELECT 1 AS one")
+    rules = cluster.directory.postgres_data(primary) / "pg_hba.conf"
+    with cluster.held(spare), cluster.held(first), psycopg.connect(nodes.admin_url(primary), autocommit=True) as admin:
+        cluster.wait_until(lambda: cluster.primary() == primary)
+        rules.write_text(f"hostssl replication all all reject\n{rules.read_text()}")
+        admin.execute("SELECT pg_reload_conf()")
+    with ThreadPoolExecutor(1) as thread:
+        written = thread.submit(cluster.sql, "SELECT pg_logical_emit_message(true, '', '')")
+        stuck = wait([written], 60).not_done
+        cluster.kill(primary)  # That ends the commit's wait.
+    assert not stuck
+    assert nodes.settle()[0] != primary and cluster.sql("SELECT one FROM before_it") == [{"one": 1}]
 
 
 @pytest.mark.slow

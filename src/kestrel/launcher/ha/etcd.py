@@ -53,6 +53,8 @@ async def command(node: Node, gave_up: bool) -> list[str]:
                 speak_at = math.inf
                 await _say_why(node, others)
             await asyncio.sleep(0.2)
+    if node.has_etcd_log and node.odometer.on_disk.exists() and not node.odometer.record.exists():
+        write_private(node.file("put-back"), "")  # The operator's word, until the node's server runs.
     program = await asyncio.to_thread(binaries.program, "etcd")
     return node.odometer.command(program, *_options(node), f"--initial-cluster-state={state}")
 

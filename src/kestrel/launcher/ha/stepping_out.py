@@ -8,7 +8,7 @@ import asyncio
 import fcntl
 import logging
 import math
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from datetime import timedelta
 from functools import partial
@@ -31,14 +31,17 @@ from kestrel.launcher.ha.consensus import Consensus, Unanswered, View
 from kestrel.launcher.ha.disk_probe import DiskProbe
 from kestrel.launcher.ha.node import Node
 from kestrel.launcher.ha.node_reports import NodeReports
+from kestrel.launcher.ha.succession import successor_of_unfollowed
 
 log = logging.getLogger(__name__)
 
 _SICK_DISK = "its disk has hung or slowed to a crawl"
+_UNFOLLOWED = "neither standby has been able to follow it since its promotion"
 _SECOND = int(1 / BEAT)  # These are all in beats.
 _FAILOVER = 10 * _SECOND  # If the other two have not settled after so long, a sick node is better than none.
 # For which the disk must be quick before the node returns. Its rewind would slow a new primary that is catching up.
 _FIRST_REST, _LONGEST_REST = 15 * _SECOND, 120 * _SECOND
+_TO_FOLLOW = 30 * _SECOND  # With both standbys running. Giving up costs a clone.
 _FORGIVEN_AFTER = 60 * _SECOND
 
 
@@ -63,6 +66,7 @@ class SteppingOut:
         self.reports = NodeReports(node, lambda: self._disk.quick, lambda: view().synchronous)
         self._processes: dict[str, psutil.Process | None] = {}
         self._beats = 0
+        self._succession: Callable[[], Awaitable[bool]] | None = None
         self._replicating_at = -math.inf  # Both others. A sick primary may have stopped feeding them by now.
 
     async def run(self) -> None:
@@ -126,11 +130,16 @@ class SteppingOut:
 
     async def _await_reason(self) -> str:
         flawed, patience = 0, max(self._patience - _SECOND, 2 * _SECOND)  # It takes a second to miss a caller.
-        complaint = Complaint(patience)
+        complaint, unfollowed, self._succession = Complaint(patience), 0, None
         while True:
             able, view = await self._beat(), self._view()
             if complaint.stands(self._latest_complaint(view)):
                 return OUT_OF_REACH
+            unfollowed = unfollowed + 1 if able and self._is_unfollowed(view) else 0
+            due = unfollowed >= _TO_FOLLOW and not unfollowed % _SECOND
+            if due and (successor := await successor_of_unfollowed(self._node)):
+                self._succession = partial(self._consensus.name_successor, view, *successor)
+                return _UNFOLLOWED
             flaw = self._flaw_as_primary(view)
             flawed = flawed + 1 if flaw else 0
             # Standbys that have only just started get longer to connect.
@@ -143,6 +152,11 @@ class SteppingOut:
             relay_due = flaw == FEEDS_NOBODY and self._one_is_far_behind()
             if flaw and flawed >= (max(patience, _FAILOVER) if relay_due else patience):
                 return flaw
+
+    def _is_unfollowed(self, view: View) -> bool:
+        others = [self.reports.latest.get(other.name) for other in self._node.others]
+        alone = view.leader == view.last_primary == self._node.name and not view.synchronous
+        return alone and all(other and other.has_room and not other.replicating for other in others)
 
     def _could_follow_successor(self) -> bool:
         return all(report.reaches_successor for report in self.reports.latest.values())
@@ -166,6 +180,9 @@ class SteppingOut:
         if (view := self._view()).leader == self._node.name:
             for _ in range(_FAILOVER):  # Our etcd member may have been the leader, so a request may be lost.
                 with suppress(Unanswered, TimeoutError):
+                    if self._succession:  # It fails if a standby was named meanwhile. The successor ends the lease.
+                        await self._succession()
+                        return
                     async with asyncio.timeout(2 * BEAT):
                         await self._consensus.end_lease(view, futile=True)
                     return

@@ -3,6 +3,7 @@
 Between synchronous standbys, either standby may confirm a commit, and Patroni would promote neither. But each
 acknowledged commit is then on one of the two, so whichever is further ahead has them all. Only the old primary can
 know for certain that it will commit no more, so only it decides.
+So does a new primary that no standby has been able to follow.
 """
 
 import asyncio
@@ -12,7 +13,8 @@ from contextlib import suppress
 import aiohttp
 import asyncpg
 
-from kestrel.launcher import belonging
+from kestrel.decisions.backups import parse_history
+from kestrel.launcher import belonging, data_folder
 from kestrel.launcher.ha import giving_up, holders
 from kestrel.launcher.ha.consensus import Consensus, View
 from kestrel.launcher.ha.node import Address, Node, ask_patroni
@@ -42,6 +44,52 @@ async def name_successor_if_due(
             log.warning(
                 "%s has lost its disk, and names %s, which holds all that was acknowledged.", node.name, successor
             )
+
+
+async def name_third_if_due(node: Node, session: aiohttp.ClientSession, consensus: Consensus, view: View) -> None:
+    """When all three disks were put back on purpose, the third node's may be the only one that is new enough."""
+
+    def forget_once_serving() -> None:
+        if node.file("put-back").exists() and find_postmaster(node.data):
+            node.file("put-back").unlink()
+
+    await asyncio.to_thread(forget_once_serving)
+    standby = view.synchronous
+    if view.leader or view.last_primary != node.name or not standby:
+        return
+    if not await asyncio.to_thread(holders.was_put_back_in_vain, node):
+        return
+    [third] = [other for other in node.others if other.name != standby]
+    if not holders.says_put_back_in_vain(standby, view):
+        await holders.ask(consensus)
+    elif (standing := await _standing(node, session, third)) and await consensus.name_successor(
+        view, third.name, standing[0]
+    ):
+        log.warning("Of the three disks that were put back, that of %s is the latest, and leads.", third.name)
+
+
+async def successor_of_unfollowed(node: Node) -> tuple[str, int] | None:
+    """A standby, and its timeline, if that has all that this primary had at its promotion, and neither follows it.
+
+    A standby confirms commits only on the primary's timeline, so this primary has then acknowledged nothing.
+    """
+    async with node.session() as session:
+        standings = {other.name: found for other in node.others if (found := await _standing(node, session, other))}
+    if len(standings) < len(node.others) or not (fork := await asyncio.to_thread(_fork_of, node)):
+        return None
+    successor = max(standings, key=standings.__getitem__)
+    timeline, position = standings[successor]
+    return (successor, timeline) if timeline == fork[0] and position >= fork[1] else None
+
+
+def _fork_of(node: Node) -> tuple[int, int] | None:
+    """The timeline before its own, and where it left that."""
+    with suppress(FileNotFoundError):
+        if end := data_folder.end_of_wal(node.data):
+            text = (node.data / "pg_wal" / f"{end.timeline:08X}.history").read_text()
+            *_, (parent, _), (_, fork) = parse_history(end.timeline, text)
+            return parent, fork
+    return None
 
 
 async def _standing(node: Node, session: aiohttp.ClientSession, standby: Address) -> tuple[int, int] | None:
