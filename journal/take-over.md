@@ -9,7 +9,7 @@ The documented way, a new cluster and a restore, lost 53 and 45 of some 900 uplo
 |---|---|
 | Dump it, and restore into a new cluster | Not built. It takes as long as the catalogue is large, and needs two new machines first |
 | Force a new etcd of one member, and grow it | Not built. The old two are a majority of the old etcd, at addresses that Patroni and the watchdog ask. One answer from them names another leader, and Patroni would rewind the survivor to it |
-| Run PostgreSQL with neither etcd nor Patroni, until both other addresses hold nodes that have given up their past | Chosen (`launcher/ha/interim.py`). The new etcd can meet no old member, and the code for failover is unchanged. The price: one replacement gives only an asynchronous copy |
+| Run PostgreSQL with neither etcd nor Patroni, until both other addresses hold nodes that have given up their past | Chosen (`launcher/ha/interim.py`). The new etcd can meet no old member, and the code for failover is unchanged. One replacement at first gave [only an asynchronous copy](bugs/k08-interim-commits-on-one-disk.md) |
 
 ## Keeping the old two out
 

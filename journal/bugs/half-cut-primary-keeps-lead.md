@@ -1,6 +1,6 @@
 # A network fault at the primary alone stopped all writes, and nothing failed over
 
-**Status:** fixed in the three forms that were found, and in [two more](closed-port-keeps-lead.md). Open for a primary that has had no standby since its promotion.
+**Status:** fixed in the three forms that were found, and in [two more](closed-port-keeps-lead.md). A primary that has had no standby since its promotion was fixed last.
 
 **Found by:** an independent test of failover and upgrades, by a model.
 
@@ -18,9 +18,10 @@
 **Test:** `test_a_primary_whose_wal_reaches_neither_standby_hands_over` in `tests/launcher/test_sick_node.py`, and the last two of `tests/unit/test_fitness.py`. The reproducing script is clean in its three forms.
 
 **If the name was dropped:** A standby that returns with all that it confirmed is now [named again](../replacing-a-standby.md), although it is not fed, and one that runs keeps its name. The primary then steps out as above.
-The test is `test_a_primary_that_feeds_neither_standby_is_replaced_although_none_was_named`. It does not help if the primary's Patroni was restarted meanwhile, since that forgets the position,
-or if the position lies inside a WAL record.
+The test is `test_a_primary_that_feeds_neither_standby_is_replaced_although_none_was_named`. At first [it did not help](k44-unfed-primary-drops-its-standby.md) after a restart of Patroni, or
+if the position lay inside a WAL record.
 
-**What is left:** A new primary that no standby has ever followed. It has acknowledged nothing, but both others are on the timeline before, and Patroni promotes neither.
-It could give up its disk, as one that cannot start does. We did not build that: two standbys that wait for a rewind look the same, and the mistake would cost a whole copy.
-The expected failure is in `tests/known/test_catalogue_nodes.py`.
+**A new primary that no standby has ever followed (K43):** It has acknowledged nothing, but both others are on the timeline before, and Patroni promotes neither.
+After 30 s in which both run unfed, it checks that the furthest is on that timeline and has reached the fork. It then kills its servers and names that one its successor, which etcd refuses if a standby was named meanwhile.
+It gives up its disk, as one that cannot start does. We had held back because two standbys that wait for a rewind look the same. The mistake would cost a clone, and no write.
+The former expected failure is now `test_a_new_primary_that_has_never_fed_a_standby_is_replaced` in `tests/launcher/test_sick_node.py`.

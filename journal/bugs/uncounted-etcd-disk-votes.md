@@ -15,7 +15,7 @@ copied. After five more rules the other two lost power, and the copy was put bac
 supervisor nor watchdog. The member inherits a lock, so the next one does not meet the ports of one that is slow to die, and give up its disk for that.
 `kestrel ps` shows the member's own id, so a signal that is meant for etcd reaches etcd.
 
-**What is left.** If that one process alone is paused while its child runs, nothing outside the disk changes. That is
+**What was left,** and was [fixed later](k07-paused-counter-hides-old-disk.md). If that one process alone is paused while its child runs, nothing outside the disk changes. That is
 [a whole machine that steps back](kl6-short-step-back.md). A kernel timer that kills a paused counter was weighed: it would also restart the member
 of every machine that freezes for a while. So was keeping all of etcd in the machine's folder, which only renames the disk that must not step back.
 

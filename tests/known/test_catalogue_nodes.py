@@ -6,6 +6,7 @@ import psycopg
 import pytest
 
 from tests.launcher.test_continuous_backup import backed_up  # noqa: F401
+from tests.launcher.test_take_over import lose_all_but, site  # noqa: F401
 from tests.support.backups import backup_problems, now, wait_until_backed_up, write_wal
 from tests.support.cluster import wait_until
 from tests.support.nodes import STEADY_ROLES, Nodes
@@ -45,6 +46,17 @@ def test_a_whole_old_machine_and_a_node_that_was_away_since_do_not_serve_without
         away.close()
         if takes_writes(cluster) and not cluster.sql("SELECT FROM pg_tables WHERE tablename = 'acknowledged'"):
             pytest.fail("The catalogue serves, and lacks an acknowledged write.")
+
+
+@pytest.mark.xfail(raises=FAILS, reason="k09-cut-off-nodes-work-on")
+def test_two_nodes_that_cannot_hear_of_a_take_over_acknowledge_nothing(site):  # noqa: F811
+    *old, survivor = site.roles()
+    lose_all_but(site, survivor).cli("take-over", "--yes")
+    site.lose(survivor)  # To them, it is the same as a cut.
+    for name in old:
+        site.boot(name)
+    if takes_writes(site.nodes[old[0]]):
+        pytest.fail("They commit what will be given up.")
 
 
 @pytest.mark.xfail(raises=FAILS, reason="KL9-long-failure-leaves-gap")

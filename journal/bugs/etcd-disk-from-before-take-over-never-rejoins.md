@@ -1,0 +1,14 @@
+# An etcd disk from before a take-over did not show as old
+
+**Found by** an independent test of old and empty disks, by a model.
+
+**How it showed.** Its member never joined, and the next single failure stopped the catalogue.
+
+**Cause.** The take-over began the count anew, and only a disk with a lower count was old.
+
+**Fix.** The count goes on across a take-over. A disk must match the record, and not merely reach it. That also covers folders that took over under
+0.4, and the disk of a machine that was replaced.
+
+**Cost.** A machine's folder that alone is put back makes its member join afresh.
+
+**Test.** `test_a_disk_does_not_vote_with_a_new_folder_or_after_a_take_over` in `tests/launcher/test_trusting_disks.py`.
