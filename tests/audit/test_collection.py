@@ -1,7 +1,11 @@
 """When the auditor fetches a store's next dump."""
 
+import pytest
+
 from kestrel.catalogue.audit import dumps
+from kestrel.daemons.auditor import collecting
 from kestrel.daemons.auditor.judging import judge
+from kestrel.storage.errors import Failure, StorageError
 
 
 async def test_no_dump_is_collected_while_the_auditor_is_behind_with_the_last(rig, audit):
@@ -21,3 +25,14 @@ async def test_no_dump_is_collected_while_the_auditor_is_behind_with_the_last(ri
     assert not await due()
     await judge(rig.context, store)
     assert await due()
+
+
+async def test_a_download_that_breaks_off_leaves_nothing_in_the_catalogue(rig, audit, monkeypatch):
+    async def breaking(store):
+        yield bytes(collecting.PART)
+        raise StorageError("silent", store=None, kind=Failure.TIMEOUT)
+
+    monkeypatch.setattr(rig.context.driver, "dump", breaking)
+    with pytest.raises(StorageError):
+        await collecting.collect(rig.context, rig.store("A"))
+    assert await audit.sql("SELECT FROM dumps UNION ALL SELECT FROM dump_parts") == []

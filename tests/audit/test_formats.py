@@ -82,6 +82,14 @@ def test_a_quoted_value_may_hold_the_delimiter(tmp_path, heading):
     assert read(tmp_path, data.encode()) == [("a/b,c", 9, 0x0A1B2C3D), *FILES, ("a/d", None, 0x0A1B2C3D)]
 
 
+@pytest.mark.parametrize("folders", [2, 20_000])
+@pytest.mark.parametrize(
+    ("folder", "file"), [("a/some/folder/", "{0}|{1}"), (f"drwx {WHEN} 4096 /a/folder", f"-rw- {WHEN} {{1}} /{{0}}")]
+)
+def test_folders_before_the_files_do_not_decide_the_layout(tmp_path, folders, folder, file):
+    assert read(tmp_path, lines(file, f"{folder}\n" * folders).encode()) == [(*one[:2], None) for one in FILES]
+
+
 def test_odd_lines_spoil_no_others(tmp_path):
     data = b'a/with space.root\na/\xff\xfe\na/"quoted\na/x\x01y\na/comma,s\n' + lines("{}").encode()
     found = {path for path, *_ in read(tmp_path, data)}

@@ -4,7 +4,9 @@ import gzip
 import os
 import shutil
 import zlib
+from contextlib import suppress
 from datetime import timedelta
+from unittest.mock import patch
 
 import duckdb
 import pytest
@@ -16,6 +18,7 @@ from kestrel.daemons.auditor import judging
 from kestrel.daemons.auditor.comparing import OWN_PATH
 from kestrel.model.names import replica_path
 from kestrel.standin.spec import TapeSpec
+from kestrel.storage.errors import Failure, StorageError
 from tests.support.audit import Audit
 from tests.support.rig import eventually, only, running_rig
 
@@ -154,6 +157,20 @@ async def test_a_large_gap_in_a_dump_is_sampled_before_all_of_it_is_probed(rig, 
     rig.on_disk("f1")["A"].unlink()
     assert (await audit.judge("A", b"")).note is None
     assert len(await audit.sql("SELECT FROM probes")) == 5
+
+
+async def test_a_sample_that_the_store_does_not_answer_is_tried_again(rig, audit, monkeypatch):
+    monkeypatch.setattr(judging, "MANY_MISSING", 2)
+    await dataset_at(rig, "A", 5)
+    with (
+        patch.object(judging, "fault_of", side_effect=StorageError("silent", store=None, kind=Failure.TIMEOUT)),
+        suppress(StorageError),
+    ):
+        await audit.judge("A", b"")
+    assert await audit.sql("SELECT FROM probes") == []
+    await judging.judge(rig.context, rig.store("A"))
+    [(state, note)] = await audit.sql("SELECT state, note FROM dumps")
+    assert state == "judged" and "incomplete" in note
 
 
 async def test_a_packed_dump_that_breaks_off_late_is_refused_whole(rig, audit):

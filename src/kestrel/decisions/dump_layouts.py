@@ -7,6 +7,7 @@ import re
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
+HEADING_WITHIN = 20  # Lines.
 _MOST = 0.8  # The share of lines that must agree.
 _SIZE = re.compile(r"\d[\d.,\s]*(E\+\d+)?")  # Also as spreadsheets spoil it, so that no later column is taken for it.
 _CHECKSUM = re.compile(r"(?i)(?:(?:ad|adler32)[:=]|0x)?[0-9a-f]{1,8}")
@@ -48,9 +49,13 @@ _PATTERNS = (
 _LISTED_FOLDER = re.compile(r"d[-rwx]{3,9} ")
 
 
+def may_name_a_file(line: str) -> bool:
+    bare = line.strip(" \t|,;")
+    return bool(bare) and not (line.startswith("#") or bare.endswith("/") or _LISTED_FOLDER.match(bare))
+
+
 def layout_of(head: Sequence[str]) -> Layout:
-    lines = [line.strip(" ") for line in head if line.strip(" \t|,;") and not line.startswith("#")]
-    files = [line for line in lines if not _LISTED_FOLDER.match(line)]
+    files = [line.strip(" ") for line in head if may_name_a_file(line)]
     lines = [line for line in files if "/" in line] or files
     for pattern in _PATTERNS:
         if _mostly(lines, re.compile(pattern.path).search):
@@ -85,7 +90,7 @@ def _mostly(items: Sequence[object], holds: Callable[..., object]) -> bool:
 
 
 def _by_heading(head: Sequence[str], delimiter: str | None) -> Delimited | None:
-    for number, line in enumerate(head[:20], start=1):
+    for number, line in enumerate(head[:HEADING_WITHIN], start=1):
         words = [re.sub(r"[^a-z0-9/]", "", field.lower()) for field in _split(line.lstrip("# "), delimiter)]
         found = {
             what: next((column for column, word in enumerate(words) if word in names), None)

@@ -44,6 +44,10 @@ async def begin(tx: Tx, store: int, name: str, taken_at: datetime | None = None,
     return int(await tx.value(SQL.begin, store, name, tx.actor, taken_at, prefix))
 
 
+async def abandon(tx: Tx, id_: int) -> None:
+    await tx.execute(SQL.abandon, id_)
+
+
 async def get(tx: Tx, id_: int) -> Dump:
     if not (row := await tx.row(SQL.get, id_)):
         raise NotFound(f"There is no dump {id_}.")

@@ -1,5 +1,10 @@
 -- name: forget_abandoned
-DELETE FROM dumps WHERE state = 'receiving' AND received_at < catalogue_now() - $1::interval;
+-- Each may have gigabytes, so only a few go at a time.
+DELETE FROM dumps WHERE id IN (
+    SELECT id FROM dumps WHERE state = 'receiving' AND received_at < catalogue_now() - $1::interval LIMIT 2 FOR UPDATE SKIP LOCKED);
+
+-- name: abandon
+DELETE FROM dumps WHERE id = $1 AND state = 'receiving';
 
 -- name: begin
 INSERT INTO dumps (store, name, sender, earliest, latest, prefix) VALUES ($1, $2, $3, $4, $4, $5) RETURNING id;

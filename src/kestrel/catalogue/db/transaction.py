@@ -63,6 +63,7 @@ class Gate(IntEnum):
     STORE_FILES = 62
     CHECK = 63
     WEBHOOKS = 86
+    METADATA = 140
 
 
 def _keys(ids: Iterable[int]) -> list[int]:

@@ -8,7 +8,7 @@ from typing import Any
 
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
-from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.catalogue.names import parts
 from kestrel.catalogue.names.dids import Author, Entry
 from kestrel.model.errors import KeyNotFound, RequestTooLarge
@@ -73,10 +73,13 @@ async def put(tx: Tx, entry: Entry, values: Mapping[str, object], author: Author
     if not values:
         return
     rows = [(entry.id, key, encoded(key, values[key])) for key in sorted(values)]
+    await tx.lock(Gate.METADATA, [entry.id])
+    before = await tx.value(SQL.count, entry.id)
     await tx.for_all(SQL.put, (row for row in rows if row[2] != "null"))
     if removed := [key for key, value in values.items() if value is None]:
         await tx.execute(SQL.remove, entry.id, removed)
-    check_count(await tx.value(SQL.count, entry.id))
+    if (after := await tx.value(SQL.count, entry.id)) > before:
+        check_count(after)
     await tx.execute(SQL.offer, entry.id, False)
     tx.events.append(_change(entry.id, {key: value for _, key, value in rows}, author))
 

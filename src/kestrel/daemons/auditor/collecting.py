@@ -46,9 +46,13 @@ async def _save(context: Context, store: Store, path: str, chunks: AsyncIterator
     db, parts = context.db, _in_parts(chunks)
     part: bytes | None = await anext(parts)
     id_, count = await db.run(lambda tx: dumps.begin(tx, store.id, path)), 0
-    while part is not None:
-        await db.run(partial(dumps.add_part, id_=id_, number=count, data=part))
-        part, count = await anext(parts, None), count + 1
+    try:
+        while part is not None:
+            await db.run(partial(dumps.add_part, id_=id_, number=count, data=part))
+            part, count = await anext(parts, None), count + 1
+    except Exception:
+        await db.run(partial(dumps.abandon, id_=id_), long=True)
+        raise
     await db.run(lambda tx: dumps.finish(tx, id_, count))
 
 

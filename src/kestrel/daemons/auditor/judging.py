@@ -92,9 +92,7 @@ class Judgement:
 
     async def _suspect_missing(self, counts: Counts) -> None:
         if counts.missing > max(MANY_MISSING, counts.matched / 20) and not await self._sample_shows_loss():
-            self._notes.append(
-                f"{dumps.INCOMPLETE}: of the replicas that it lacks, all {SAMPLE} tried are at the store."
-            )
+            self._notes.append(f"{dumps.INCOMPLETE}: of {SAMPLE} replicas that it lacks, the store has lost none.")
         else:
             await self._suspect(self._comparison.missing(), Job.CHECK, "lacks it")
 
@@ -103,7 +101,11 @@ class Judgement:
         found = await self._db.everywhere(lambda cell: cell.read(lambda tx: files.look(tx, ids)))
         sample = (file for own in found.values() for file in own.values())
         replicas = ((file, replica) for file in sample for replica in file.at(self._store.id, ReplicaState.AVAILABLE))
-        return any(await asyncio.gather(*(fault_of(self._context, *pair) for pair in replicas), return_exceptions=True))
+        outcomes = await asyncio.gather(*(fault_of(self._context, *pair) for pair in replicas), return_exceptions=True)
+        errors = [one for one in outcomes if isinstance(one, BaseException)]
+        if not (loss := any(one for one in outcomes if one not in errors)) and 2 * len(errors) > len(outcomes):
+            raise errors[0]  # The dump is judged again later.
+        return loss
 
     async def _suspect_differing(self, counts: Counts) -> int:
         """These are really read, because the store may answer a check from its cache."""

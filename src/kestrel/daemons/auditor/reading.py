@@ -6,13 +6,22 @@ import gzip
 import lzma
 import zlib
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from functools import partial
 from io import BufferedIOBase
 from itertools import chain
 from pathlib import Path
 from xml.parsers import expat
 
-from kestrel.decisions.dump_layouts import Delimited, Layout, Patterned, field_pattern, layout_of
+from kestrel.decisions.dump_layouts import (
+    HEADING_WITHIN,
+    Delimited,
+    Layout,
+    Patterned,
+    field_pattern,
+    layout_of,
+    may_name_a_file,
+)
 from kestrel.model.errors import InvalidObject
 
 HEAD = 1 << 18
@@ -40,7 +49,7 @@ class DumpReader:
             )
         self.head = start.decode(errors="replace")
         self._xml = self.head.lstrip().startswith("<")
-        self.first_lines = next(self._lines(HEAD), b"")
+        self.first_lines = self._first_lines()
         lines = self.first_lines.decode(errors="replace").split("\n")
         self.layout: Layout = Delimited("\t", 0, 1, 2) if self._xml else layout_of(lines)
 
@@ -72,6 +81,17 @@ class DumpReader:
                     ELSE regexp_replace(checksum, '(?i)^((ad|adler32)[:=]|0x)', '') END AS UINTEGER) END AS adler32
             FROM trimmed"""
 
+    def _first_lines(self) -> bytes:
+        """If the first block has hardly any files, those of later ones are added."""
+        blocks = self._lines(HEAD)
+        lines = next(blocks, b"").split(b"\n")
+        lacking = HEADING_WITHIN + 1 - len(_files_among(lines))
+        with suppress(InvalidObject):  # The file may hold only the dump's start.
+            while lacking > 0 and (block := next(blocks, None)) is not None:
+                lines += (more := _files_among(block.split(b"\n")))
+                lacking -= len(more)
+        return b"\n".join(lines)
+
     def _lines(self, size: int) -> Iterator[bytes]:
         blocks = self._unpacked(size)
         return _from_xml(blocks) if self._xml else _whole_lines(blocks)
@@ -85,6 +105,10 @@ class DumpReader:
             if isinstance(error, OSError) and error.errno:
                 raise  # Our own disk's fault.
             raise InvalidObject(f"The dump is cut short or damaged: {error}.") from None
+
+
+def _files_among(lines: list[bytes]) -> list[bytes]:
+    return [line for line in lines if may_name_a_file(line.decode(errors="replace"))]
 
 
 def _whole_lines(blocks: Iterator[bytes]) -> Iterator[bytes]:
