@@ -21,6 +21,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Reads that let a daemon give work up](fencing-the-daemons.md)
 - [One clock](one-clock.md)
 - [Waits across cells](waits-across-cells.md)
+- [Several orders on one DID](several-orders.md)
 - [The event feed's cursor](event-feed.md)
 - [Packed rows and shards](packed-and-sharded.md)
 - [A thousand rules on one dataset](crowds.md)

@@ -45,7 +45,11 @@ class Order:
     ended: dict = field(default_factory=dict)
     given: int = field(default_factory=MOMENTS.__next__)
     withdrawn: bool = False
-    displaced: "Order | None" = None  # A lifetime.
+    behind: list["Order"] = field(default_factory=list)  # The other orders on the same thing.
+    ends: set = field(default_factory=set)  # The rules that it has ended, or would have if another had not.
+
+    def is_like(self, other):
+        return (self.cause, self.owner, self.giver) == (other.cause, other.owner, other.giver)
 
 
 @dataclass
@@ -105,10 +109,16 @@ class Model:
         if parent in self.orders:
             self.orders[parent].clear_since = None
         own = account in self.owners(child) | self.admins and self.owners(child) & self.owners(parent)
-        if own and child in self.orders and self.orders[child].begins <= self.now:
-            self.orders[child].withdrawn = True
-            if (lifetime := self.orders[child].displaced) and lifetime.begins <= self.now:
-                self.orders[child].displaced = None
+        self.keep(child)
+        for order in self.orders_on(child) if own else ():
+            order.withdrawn |= order.begins <= self.now
+
+    def keep(self, name):
+        for order in self.orders_on(name):
+            order.withdrawn |= order.cause == WITH_DATASET
+
+    def orders_on(self, name):
+        return [self.orders[name], *self.orders[name].behind] if name in self.orders else []
 
     def may_write_off(self, name, account):
         kept = any(rule.locked or rule.account != account for rule in self.covering(name))
@@ -123,26 +133,39 @@ class Model:
                 old.ended,
                 old.clear_since if old.owner == owner and not old.withdrawn else None,
             )
+            new.behind = [one for one in self.orders_on(name) if not one.is_like(new)]
         self.orders[name] = new
 
-    def order_unless_begun(self, name, order):
-        if name not in self.orders or self.orders[name].begins > self.now:
-            self.orders[name] = replace(order, begins=self.now, ended={}, displaced=self.orders.get(name))
+    def add_order(self, name, order):
+        new, others = replace(order, begins=self.now, ended={}, behind=[], ends=set()), self.orders_on(name)
+        if not others or others[0].begins > self.now:
+            self.orders[name], new.behind = new, others
+        elif new.cause == "delete after" or not any(map(new.is_like, others)):
+            others[0].behind.append(new)
 
-    def take_back(self, name):
-        lifetime = self.orders[name].displaced
-        self.call_off(name)
-        if lifetime and self.has_right(lifetime, name):
-            self.orders[name] = lifetime
+    def take_back(self, name, chosen, lapsed=False):
+        """The other orders stand, and the rules that they would have ended stay so."""
+        if not any(map(chosen, self.orders_on(name))):
+            return
+        left, first = [one for one in self.orders_on(name) if not chosen(one)], self.orders.pop(name)
+        for uuid in [uuid for uuid in first.ended if not any(uuid in one.ends for one in left)]:
+            self.rules[uuid] = rule = first.ended.pop(uuid)
+            rule.erases &= lapsed
+            self.keep(name)
+        if left and left[0] is not first:
+            left.sort(key=lambda one: (not one.begun, 0 if one.begun else one.begins, -one.given))
+            left[0].ended, left[0].clear_since = first.ended, None
+        if left:
+            self.orders[name], left[0].behind = left[0], left[1:]
 
     def call_off(self, name):
         for uuid, rule in self.orders.pop(name).ended.items() if name in self.orders else ():
             self.rules[uuid], rule.erases = rule, False
 
-    def begin(self, name):
-        order = self.orders[name]
+    def begin(self, name, order=None):
+        ended, order = self.orders[name].ended, order or self.orders[name]
         order.begun = True
-        for uuid, rule in list(self.rules.items()):
+        for uuid, rule in (self.rules | ended).items():
             named = order.cause in ("erase", "lifetime") or (order.cause == "delete after" and rule.by_upload)
             if (
                 named
@@ -150,7 +173,17 @@ class Model:
                 and not rule.locked
                 and rule.gained < order.given
             ):
-                order.ended[uuid] = self.rules.pop(uuid)
+                ended[uuid] = self.rules.pop(uuid, rule)
+                order.ends.add(uuid)
+
+    def lapse(self, name):
+        thing = self.things[name]
+        kept = thing.parents or thing.written_off or self.covering(name)
+
+        def is_void(order):
+            return (kept and order.cause == WITH_DATASET) or order.withdrawn or not self.has_right(order, name)
+
+        self.take_back(name, is_void, lapsed=True)
 
     def watch_windows(self):
         for name, order in self.orders.items():
@@ -168,14 +201,12 @@ class Model:
                 if rule.erases and self.has_right(rule.order, rule.on):
                     expired.append(rule)
         for rule in sorted(expired, key=lambda rule: -rule.order.given):
-            self.order_unless_begun(rule.on, rule.order)
-        for name, order in list(self.orders.items()):
-            thing = self.things[name]
-            kept = order.cause == WITH_DATASET and (thing.parents or thing.written_off or self.covering(name))
-            if kept or order.withdrawn or not self.has_right(order, name):
-                self.take_back(name)
-            if (order := self.orders.get(name)) and not order.begun and order.begins <= self.now:
-                self.begin(name)
+            self.add_order(rule.on, rule.order)
+        for name in list(self.orders):
+            self.lapse(name)
+            for order in self.orders_on(name):
+                if not order.begun and order.begins <= self.now:
+                    self.begin(name, order)
         self.watch_windows()
 
     def is_ripe(self, name):
@@ -208,7 +239,7 @@ class Model:
                         "cause": WITH_DATASET,
                         "clear_since": thing.released,
                     }
-                    self.order_unless_begun(name, replace(order, **own))
+                    self.add_order(name, replace(order, **own))
                 elif not (late and name in self.orders and self.orders[name].begun):
                     assert not (rights and all(rights)), f"{name} outlived its datasets"
         self.forget(gone)
@@ -235,8 +266,8 @@ class Model:
     def retire(self, leaver, heir):
         self.active.discard(leaver)
         self.admins.discard(leaver)
-        for name in [name for name, order in self.orders.items() if order.owner == leaver]:
-            self.take_back(name)
+        for name in list(self.orders):
+            self.take_back(name, lambda order: order.owner == leaver)
         for scope in [scope for scope, owner in self.scopes.items() if owner == leaver]:
             self.give_scope(scope, heir)
         for thing in self.things.values():

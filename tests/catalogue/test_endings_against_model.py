@@ -155,6 +155,7 @@ class History:
         rule.erases &= account in self.model.owners(name)
         rule.order = Order("delete after", account, account, self.model.now)
         self.model.rules[self.uuids[-1]] = rule
+        self.model.keep(name)
 
     def rule(self):
         return self.uuids[self.pick([n for n, uuid in enumerate(self.uuids) if uuid in self.model.rules])]
@@ -209,16 +210,15 @@ class History:
         found, _ = await self.run(lambda tx: held.erase(tx, held.Selection(self.ids[owner]), 0, self.author(giver)))
         for name in (file.did.partition(":")[2] for file in found.values()):
             assert self.model.things[name].maker == owner and not self.model.covering(name)
-            if name in self.model.orders and self.model.orders[name].withdrawn:
-                self.model.take_back(name)
-            self.model.order_unless_begun(name, Order("held", owner, giver, self.model.now))
+            if any(order.withdrawn for order in self.model.orders_on(name)):
+                self.model.lapse(name)
+            self.model.add_order(name, Order("held", owner, giver, self.model.now))
 
     async def undo_held(self):
         owner = self.someone()
         await self.run(lambda tx: held.undo(tx, held.Selection(self.ids[owner]), 0, self.author(owner)))
-        for name, order in list(self.model.orders.items()):
-            if (order.cause, order.owner) == ("held", owner):
-                self.model.take_back(name)
+        for name in list(self.model.orders):
+            self.model.take_back(name, lambda order: (order.cause, order.owner) == ("held", owner))
 
     async def lose(self):
         name = self.thing("file")

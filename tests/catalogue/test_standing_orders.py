@@ -168,7 +168,7 @@ async def test_a_lifetime_outlasts_an_order_that_took_its_place(rig, way):
         await rig.remove_rule(rule)
         await pass_time(rig, 2 * DAY)
         await expire(rig)
-        assert [one.cause for one in await under_way(rig)] == ["with its dataset"]
+        assert [one.cause for one in await under_way(rig)] == ["with its dataset", "lifetime"]
         await rig.add_rule("f", "A")
         await pass_time(rig, 2 * DAY)
         await expire(rig)

@@ -1142,8 +1142,8 @@ MUTATIONS = {
     ),
     "restore-later-orders": Mutation(
         "catalogue/restoring/reprieves.py",
-        "return threat.displaces or not",
-        "return True or not",
+        "return not restore.first_serial or",
+        "return True or",
         "launcher/test_restoring_cells.py::test_an_erasure_that_is_asked_for_once_the_cell_is_open_again_stands",
     ),
     "restore-orders-from-parts": Mutation(

@@ -76,6 +76,7 @@ async def pass_time(rig, minutes):
     for table, columns in {
         "rules": ["expires_at"],
         "erasures": ["due", "asked_at", "window_from"],
+        "queued_orders": ["due"],
         "window_restarts": ["at"],
         "former_windows": ["until"],
         "rights_given": ["at"],
@@ -86,8 +87,6 @@ async def pass_time(rig, minutes):
     }.items():
         earlier = ", ".join(f"{column} = {column} - $1::interval" for column in columns)
         await sql(rig, f"UPDATE {table} SET {earlier}", timedelta(minutes=minutes))
-    due = "jsonb_build_object('due', (displaced ->> 'due')::timestamptz - $1::interval)"
-    await sql(rig, f"UPDATE erasures SET displaced = displaced || {due}", timedelta(minutes=minutes))
 
 
 # Makes every erasure due, as if its undo window had begun long ago. What has restarted one since then still counts.

@@ -4,13 +4,18 @@ from itertools import repeat
 from uuid import UUID
 
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.erasure import erasures
+from kestrel.catalogue.erasure import erasures, forecast, orders
 from kestrel.catalogue.names import dids
+from kestrel.decisions import ending
+from kestrel.decisions.ending import Cause
 from kestrel.model.erasure import WHAT_GOES
+from kestrel.model.files import DidKind
 from kestrel.model.rules import RuleRequest
 from kestrel.model.settings import ERASURE_WINDOW
 from kestrel.model.units import format_duration
 from kestrel.net.clock import clock
+
+MOST_NAMED = 10
 
 
 async def understood(tx: Tx, request: RuleRequest) -> list[str]:
@@ -21,20 +26,46 @@ async def understood(tx: Tx, request: RuleRequest) -> list[str]:
         lines.append(", ".join(filter(None, (copies, one.apartness, ends))) + ".")
     if len(lines) > 1:
         lines.append(f"That is {request.terms.copies} copies in all, each at a store of its own.")
+    others = await other_orders(tx, request)
     if request.lifetime is None:
-        return [*lines, "The rule never ends, and erases nothing."]
+        return [
+            *lines,
+            "The rule has no end of its own." if others else "The rule never ends, and erases nothing.",
+            *others,
+        ]
     ends = f"The rule ends in {format_duration(request.lifetime)}, on {now + request.lifetime:%F %R} UTC"
     lines.append(f"{ends}{', unless it is still locked' * request.terms.locked}.")
     if not request.erases:
-        return [*lines, "Nothing is erased then: spare copies go, and the last copy of each file stays."]
-    return lines + await _erasure(tx, request, request.uuid)
+        return lines + (others or ["Nothing is erased then: spare copies go, and the last copy of each file stays."])
+    return lines + await _erasure(tx, request, request.uuid) + others
+
+
+async def other_orders(tx: Tx, request: RuleRequest) -> list[str]:
+    """What will erase the rule's data, or some of it, whatever the rule says."""
+    if not (entry := (await dids.find_part(tx, [request.did])).get(request.did)):
+        return []
+    [threats] = (await forecast.threats(tx, [entry.id])).values()
+    if entry.kind is not DidKind.FILE:
+        threats += await forecast.beneath(tx, entry.id, MOST_NAMED + 1)
+
+    def said(one: forecast.Threat, to_come: bool) -> str:
+        own = one.on == entry.id and not request.terms.locked
+        ends = own and to_come and ending.would_end(one.order, request.account, 0, request.by_upload)
+        effect = "That erasure ends this rule too" if ends else "This rule holds that erasure up only while it lasts"
+        return f"But {one.name} is to be ERASED ({one.order.cause}). {effect}. To cancel it: {one.remedy}"
+
+    to_come = await orders.to_come(tx, entry.id) if threats else set()
+    lasting = (one for one in threats if not one.final and one.order.cause is not Cause.WITH_DATASET)
+    lines = [said(one, bool(one.rule) or one.order.serial in to_come) for one in lasting if one.rule != request.uuid]
+    lines = list(dict.fromkeys(lines))
+    return lines[:MOST_NAMED] + ["There are more. See: kestrel erase --list"] * (len(lines) > MOST_NAMED)
 
 
 async def _erasure(tx: Tx, request: RuleRequest, rule: UUID) -> list[str]:
     entry = (await dids.find_part(tx, [request.did]))[request.did]
     erases, ends, waits_for = await erasures.foresee(tx, entry, request.account, rule)
     if not erases:
-        return [f"Nothing is erased then, since the account does not own {entry.did}. Only the rule's spare copies go."]
+        return [f"It erases nothing, since the account does not own {entry.did}. Only the rule's spare copies go."]
     window = format_duration(tx.grid[ERASURE_WINDOW])
     return [
         f"Then the {entry.kind} {entry.did} is ERASED, with {window} in which to undo it. {WHAT_GOES[entry.kind]}",

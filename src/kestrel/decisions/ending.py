@@ -149,14 +149,14 @@ def rules_ended(subject: Subject, order: Order) -> list[Cover]:
     """The rules that an erasure ends when it begins. It waits for all others."""
     if judge(subject, order).void:
         return []
-    own = [
-        rule
-        for rule in subject.rules
-        if (rule.did, rule.account) == (subject.id, order.account) and not rule.locked and rule.since <= order.serial
-    ]
-    if order.cause is Cause.DELETE_AFTER:
-        return [rule for rule in own if rule.by_upload]
-    return own if order.cause in (Cause.ERASE, Cause.LIFETIME) else []
+    own = (rule for rule in subject.rules if rule.did == subject.id and not rule.locked)
+    return [rule for rule in own if would_end(order, rule.account, rule.since, rule.by_upload)]
+
+
+def would_end(order: Order, account: int, since: float, by_upload: bool) -> bool:
+    """Of a rule on the order's DID that is not locked."""
+    named = order.cause in (Cause.ERASE, Cause.LIFETIME) or (order.cause is Cause.DELETE_AFTER and by_upload)
+    return named and account == order.account and since <= order.serial
 
 
 def for_members(order: Order) -> Order:
@@ -204,7 +204,8 @@ def _lost_right(subject: Subject, order: Order) -> str | None:
     if order.account not in owners:
         return f"{subject.name} has had another owner since it was asked for"
     if order.serial in subject.withdrawn:
-        return f"{subject.name} has been uploaded again, or attached to a dataset of its owner, since it was asked for"
+        how = "uploaded again, or attached to a dataset of its owner,"
+        return f"{subject.name} has been {'kept' if order.cause is Cause.WITH_DATASET else how} since it was asked for"
     return None
 
 

@@ -23,7 +23,7 @@ class Threat(NamedTuple):
     locked: bool = False  # Its rule does not expire meanwhile.
     final: bool = False
     serial: int | None = None
-    displaces: bool = False  # A lifetime, which comes back if this lapses.
+    queued: bool = False  # Behind another order.
 
     @property
     def order(self) -> Order:
@@ -41,6 +41,8 @@ def still_stands(threat: Threat, older: Subject, newer: Threatened | None) -> bo
     """False if it was undone, put off, or is held up by what the backup lacks. `newer` is None if it has ended."""
     if newer is None:
         return True
+    if threat.queued and all(later.serial != threat.serial for later in newer.threats):
+        return False
     known = set(_verdict(older, threat).obstacles)
     verdicts = (_verdict(newer.subject, later) for later in newer.threats if _is_no_later(later, threat))
     return any(not verdict.void and known.issuperset(verdict.obstacles) for verdict in verdicts)

@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 from datetime import datetime, timedelta
-from typing import Literal, NamedTuple
+from typing import Any, Literal, NamedTuple
 from uuid import UUID
 
 import msgspec
@@ -11,6 +11,12 @@ from kestrel.model.files import DidKind
 from kestrel.model.rules import Moves, Reason, Rule, Terms
 
 Stage = Literal["scheduled", "waiting", "window", "final"]
+
+
+class DeleteAfter(NamedTuple):
+    giver: int
+    person: str | None
+    serial: int
 
 
 class EndedRule(msgspec.Struct):
@@ -29,14 +35,17 @@ class EndedRule(msgspec.Struct):
     completed: bool = False
     paused: bool = False
     wall_ahead: timedelta | None = None  # As in `RuleRequest`.
+    gained: int = 0  # When it passed to its account, in the sequence of orders and rights.
+    order: DeleteAfter | None = None  # Its own, which only an undo cancels.
+    ended_by: tuple[int, ...] = ()  # The serials of the orders that ended it, or would have.
 
     @classmethod
-    def of(cls, rule: Rule, now: datetime, *, by_upload: bool, wall_ahead: timedelta | None = None) -> "EndedRule":
+    def of(cls, rule: Rule, now: datetime, *, by_upload: bool, **more: Any) -> "EndedRule":
         kept = rule.expires_at, rule.subscription, by_upload, rule.clause_ends, rule.stores, now
         unrecorded = bool(rule.came_back and rule.came_back.unrecorded)
         moves = tuple(move for move in rule.moves if move.reason in (Reason.DRAIN, Reason.DIVIDED))
-        marks = rule.worded_at, rule.completed, rule.paused, wall_ahead
-        return cls(rule.uuid, rule.account, rule.terms, *kept, unrecorded, moves, *marks)
+        marks = rule.worded_at, rule.completed, rule.paused
+        return cls(rule.uuid, rule.account, rule.terms, *kept, unrecorded, moves, *marks, **more)
 
 
 class Undoable(NamedTuple):

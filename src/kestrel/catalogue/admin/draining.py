@@ -231,7 +231,9 @@ async def _carry_away(tx: Tx, drain: Drain, last_copies: list[File]) -> None:
     account = await accounts.named(tx, ACCOUNT)
     where = draining.for_last_copies(store, drain.destination, tx.grid)
     terms = Terms((Clause(1, where),), activity="Drain", priority=2, comment=f"Draining {store.name}")
-    outcomes = await rules.add(tx, [RuleRequest(file.did, account.id, terms) for file in last_copies[:room]])
+    outcomes = await rules.add(
+        tx, [RuleRequest(file.did, account.id, terms) for file in last_copies[:room]], draining=True
+    )
     await tx.execute(SQL.add_moves, [one.uuid for one in outcomes if not isinstance(one, KestrelError)], drain.store)
     if refusals := [one for one in outcomes if isinstance(one, KestrelError) and not isinstance(one, DuplicateRule)]:
         await _note_refusal(tx, drain, Remainder(Cause.LAST_COPY), refusals[0])

@@ -1,6 +1,8 @@
 """The order of a rule that says "delete after". It lies on the rule until that expires, and lapses like any other."""
 
+from collections import defaultdict
 from collections.abc import Collection, Sequence
+from itertools import chain, zip_longest
 
 import asyncpg
 import msgspec
@@ -23,16 +25,19 @@ async def take_over(tx: Tx, expired: Collection[int]) -> None:
 
     The rules count among those that the erasure ended, so that it keeps their tape copies. An undo skips them.
     """
-    records = {}
+    records = defaultdict(list)
     standing = await _in_force(tx, await tx.rows(SQL.among, list(expired)))
-    for row, order in standing:
+    for row, order in reversed(standing):
         did, person = row["did"], row["order_person"]
-        records[did] = recording.Record(did, order, person)
+        records[did].append(recording.Record(did, order, person))
         tx.events.append(
             Event("erasure.asked", did, row["uuid"], detail="its rule said to delete it by now", actor=person)
         )
-    await recording.unless_begun(tx, records.values())
+    for one_of_each in zip_longest(*records.values()):
+        await recording.give(tx, filter(None, one_of_each))
     ended = await ended_rules.remember(tx, [row for row, _ in standing])
+    for rule in chain(*ended.values()):
+        rule.ended_by = (rule.order.serial,) if rule.order else ()
     await tx.for_all(SQL.add_ended, ((did, msgspec.json.encode(kept).decode()) for did, kept in ended.items()))
 
 

@@ -1,7 +1,7 @@
 """What an erasure remembers of the rules that it ends, and how they are stated again."""
 
 from collections import defaultdict
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping
 from dataclasses import replace
 from datetime import datetime, timedelta
 
@@ -12,7 +12,7 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import parts
 from kestrel.catalogue.policy import former_locks, rules, twins
-from kestrel.model.erasure import EndedRule
+from kestrel.model.erasure import DeleteAfter, EndedRule
 from kestrel.model.errors import KestrelError
 from kestrel.model.events import Event
 from kestrel.model.names import Did
@@ -45,28 +45,38 @@ async def remember(tx: Tx, taken: Collection[asyncpg.Record]) -> dict[int, list[
         now = await tx.now()
         for row in taken:
             rule, by_upload = rules.from_row(row), row["by_upload"] and not row["awaits_upload"]
-            ended[rule.did].append(EndedRule.of(rule, now, by_upload=by_upload, wall_ahead=row["wall_ahead"]))
+            one = EndedRule.of(rule, now, by_upload=by_upload, wall_ahead=row["wall_ahead"], gained=row["gained"] or 0)
+            if row["erases"] and row["order_giver"]:
+                one.order = DeleteAfter(row["order_giver"], row["order_person"], row["order_serial"] or 0)
+            ended[rule.did].append(one)
     return ended
 
 
-async def restate(tx: Tx, cancelled: Sequence[asyncpg.Record], person: str | None) -> tuple[list[str], list[str]]:
+def stored(erasure: asyncpg.Record) -> list[EndedRule]:
+    """Of the rules that 0.2 ended, only `asked_at` tells when. Up to 0.4, an erasure had one order."""
+    ended = msgspec.convert(erasure["ended"], list[EndedRule])
+    for one in ended:
+        one.ended_at, one.ended_by = one.ended_at or erasure["asked_at"], one.ended_by or (erasure["serial"],)
+    return ended
+
+
+async def restate(tx: Tx, cancelled: Mapping[int, list[EndedRule]], person: str | None) -> tuple[list[str], list[str]]:
     """Returns the ids of those that are back, and why each other one is not."""
     if not cancelled:
         return [], []
     placed: dict[object, Placements] = defaultdict(dict)
-    for rule, dataset, stores in await tx.for_all(SQL.take_placements, ((row["did"],) for row in cancelled)):
+    for rule, dataset, stores in await tx.for_all(SQL.take_placements, ((id_,) for id_ in cancelled)):
         placed[rule][dataset] = tuple(stores)
     wanted, now = [], await tx.value("SELECT catalogue_now()")
-    for id_, stored, began, name, _ in cancelled:
-        ended = msgspec.convert(stored, list[EndedRule])
-        due = [one for one in ended if not one.expires_at or one.expires_at > (one.ended_at or began)]
+    for id_, *name in await tx.rows(SQL.names, [id_ for id_, ended in cancelled.items() if ended]):
+        due = [one for one in cancelled[id_] if not one.expires_at or one.expires_at > (one.ended_at or now)]
         chosen = {one.uuid: set(one.stores or ()).union(*placed[one.uuid].values()) for one in due}
-        for one in due if name else ():
+        for one in due:
             taken = set[int]().union(*(stores for uuid, stores in chosen.items() if uuid != one.uuid))
             unknown = (other for other in due if other is not one and not chosen[other.uuid])
             rivals = tuple(clause for other in unknown for clause in other.terms.clauses)
             came_back = CameBack(one.unrecorded, tuple(sorted(taken)), rivals)
-            request = _request(Did(*name), one, then := one.ended_at or began, person, came_back, placed[one.uuid])
+            request = _request(Did(*name), one, then := one.ended_at or now, person, came_back, placed[one.uuid])
             if one.wall_ahead is not None:  # Its ends have moved, and their dates stay.
                 request = replace(request, wall_ahead=one.wall_ahead - (now - then))
             wanted.append((id_, request))
@@ -81,6 +91,12 @@ async def restate(tx: Tx, cancelled: Sequence[asyncpg.Record], person: str | Non
         else:
             restored.append(outcome.uuid.hex)
     return restored, refused
+
+
+async def rearm(tx: Tx, restated: Mapping[int, list[EndedRule]]) -> list[int]:
+    """Those that said "delete after" do so again. Returns their DIDs."""
+    armed = ((one.uuid, *one.order) for ended in restated.values() for one in ended if one.order)
+    return [did for (did,) in await tx.for_all(SQL.rearm, armed)]
 
 
 def _request(

@@ -11,9 +11,20 @@ INSERT INTO ended_placements SELECT did, rule, dataset, stores::int[]
 FROM unnest($1::bigint[], $2::uuid[], $3::bigint[], $4::text[]) new (did, rule, dataset, stores);
 
 -- name: take_placements
-DELETE FROM ended_placements WHERE did = ANY($1::bigint[]) RETURNING rule, dataset, stores;
+-- But for those of rules that stay ended.
+DELETE FROM ended_placements p WHERE did = ANY($1::bigint[]) AND NOT EXISTS (
+    SELECT FROM erasures WHERE did = p.did AND ended @> jsonb_build_array(jsonb_build_object('uuid', p.rule)))
+RETURNING rule, dataset, stores;
 
 -- name: free_rule_ids
 -- An ended rule's row lingers until its locks have gone.
 WITH forgotten AS (DELETE FROM stated_rules WHERE uuid = ANY($1::uuid[]))
 UPDATE rules SET uuid = gen_random_uuid() WHERE uuid = ANY($1::uuid[]) AND ended IS TRUE;
+
+-- name: names
+SELECT id, scope, name FROM names WHERE id = ANY($1::bigint[]);
+
+-- name: rearm
+UPDATE rules r SET erases = true, order_giver = giver, order_person = person, order_serial = serial
+FROM unnest($1::uuid[], $2::int[], $3::text[], $4::bigint[]) was (uuid, giver, person, serial)
+WHERE r.uuid = was.uuid AND r.uuid = ANY($1) AND r.ended IS NOT TRUE RETURNING did;

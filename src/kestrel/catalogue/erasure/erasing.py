@@ -45,7 +45,7 @@ async def review_orders(tx: Tx, share: Share = WHOLE) -> bool:
     if len(ids) == BATCH:
         await tx.execute(SQL.go_on_reviewing, review["account"], ids[-1])
     ids = [id_ for id_ in ids if parts.is_home(tx, id_)]
-    taken = await tx.column(SQL.take, ids)
+    taken = await erasures.take(tx, ids)
     await delete_after.review(tx, ids)
     await erasures.lapse(tx, await orders.cases(tx, taken))
     return True
@@ -54,7 +54,7 @@ async def review_orders(tx: Tx, share: Share = WHOLE) -> bool:
 async def review_withdrawn(tx: Tx, share: Share = WHOLE) -> bool:
     """Lets the orders on files that are wanted again lapse now. They have had no force since they were noted."""
     if notes := await share.take(tx, SQL.withdrawn, BATCH):
-        await erasures.lapse(tx, await orders.cases(tx, await tx.column(SQL.take, [did for did, _ in notes])))
+        await erasures.lapse(tx, await orders.cases(tx, await erasures.take(tx, [did for did, _ in notes])))
         await tx.for_all(SQL.forget_withdrawn, map(tuple, notes))
     return len(notes) == BATCH
 
@@ -66,21 +66,23 @@ async def _take_due(tx: Tx, share: Share, stage: Stage) -> list[asyncpg.Record]:
     return [row for row in due if row["did"] in reached]
 
 
-async def put_off(tx: Tx, lost: Mapping[int, timedelta]) -> None:
-    await tx.for_all(SQL.put_off, lost.items())
+async def put_off(tx: Tx, lost: Mapping[tuple[int, int], timedelta]) -> None:
+    """By DID and serial."""
+    await tx.for_all(SQL.put_off, ((*key, by) for key, by in lost.items()))
 
 
 async def begin_due(tx: Tx, share: Share = WHOLE) -> bool:
-    ids = [row["did"] for row in await _take_due(tx, share, "scheduled")]
-    if ids and tx.grid.cells and (early := await tx.rows(SQL.early, ids)):
-        await put_off(tx, dict(map(tuple, early)))
-        return True
-    due = await orders.cases(tx, ids)
-    if await erasures.lapse(tx, due):
-        return True
-    if due:
-        await erasures.begin(tx, due)
-    return len(due) == BATCH
+    if not (ids := {row["did"] for row in await _take_due(tx, share, "scheduled")}):
+        ids = await hearing.in_reach(tx, [did for (did,) in await share.take(tx, SQL.take_joined, BATCH, tx.grid.cell)])
+    if not ids or await erasures.lapse(tx, cases := await orders.cases(tx, ids)):
+        return bool(ids)
+    due = dict(map(tuple, await tx.rows(SQL.beginning, list(ids))))
+    if early := {key: lost for key, lost in due.items() if lost}:
+        await put_off(tx, early)
+    else:
+        given = [(id_, case.order) for id_, case in cases.items()] + await orders.queued(tx, ids)
+        await erasures.begin(tx, [(id_, order) for id_, order in given if (id_, order.serial) in due])
+    return True
 
 
 async def look_at_waiting(tx: Tx, share: Share = WHOLE) -> bool:
@@ -104,6 +106,8 @@ async def make_final(tx: Tx, share: Share = WHOLE) -> bool:
     due = await _take_due(tx, share, "window")
     if not (ids := [row["did"] for row in due]):
         return False
+    if await erasures.lapse(tx, await orders.cases(tx, dict(await orders.queued(tx, ids)))):
+        return True  # Rules may have come back.
     gates = set(await tx.column(SQL.gates, ids))
     await tx.lock_alone(Gate.COLLECTION, gates)
     collections = {row["did"]: row["kind"] for row in due if row["kind"] in (DidKind.DATASET, DidKind.CONTAINER)}
@@ -178,10 +182,11 @@ async def empty_datasets(tx: Tx, share: Share = WHOLE) -> bool:
             elif verdict.void:
                 windows.note_release(tx, [file.id])  # This window was no warning to its owner.
     own_windows = (recording.Record(id_, order, person, None, *released[id_]) for id_ in late)
-    for id_, until in (await recording.unless_begun(tx, own_windows)).items():
-        tx.events.append(
-            Event("erasure.due", id_, detail=f"can be undone until {tx.grid.timeline.to_wall(until):%F %T} UTC")
-        )
+    tx.events += [
+        Event("erasure.due", id_, detail=f"can be undone until {tx.grid.timeline.to_wall(until):%F %T} UTC")
+        for id_, until in (await recording.give(tx, own_windows)).items()
+        if until
+    ]
     await pending.add_files(tx, {dataset: [file.id for file in held.values() if file.locks]}, releasing=True)
     await tx.execute(SQL.yield_turn, dataset)
     return True

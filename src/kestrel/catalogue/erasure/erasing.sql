@@ -9,12 +9,26 @@ ORDER BY due LIMIT $2 FOR UPDATE SKIP LOCKED;
 SELECT DISTINCT c.id FROM above($1::bigint[] || ARRAY(SELECT DISTINCT dataset FROM contents WHERE file = ANY($1))) up
 JOIN collections c ON c.id = up.ancestor;
 
--- name: early
-SELECT did, lost FROM erasures, time_lost(did, timed_at) lost WHERE did = ANY($1::bigint[]) AND due + lost > catalogue_now();
+-- name: take_joined
+-- The erasures that have begun, and that a queued order is due to join.
+SELECT did FROM erasures WHERE stage::text <> 'scheduled' AND did = ANY(ARRAY(
+    SELECT did FROM queued_orders WHERE NOT begun AND due <= catalogue_now() AND did >> 48 = $2::int
+        AND in_share(ARRAY[did], $3, $4) AND NOT EXISTS (SELECT FROM hearings WHERE away AND needs_cell(did, cell))
+    ORDER BY due LIMIT $1))
+ORDER BY did FOR UPDATE SKIP LOCKED;
+
+-- name: beginning
+-- With the time that each has lost, if it is due only by that.
+SELECT (did, serial), CASE WHEN due + lost > catalogue_now() THEN lost END FROM all_orders, time_lost(did, timed_at) lost
+WHERE did = ANY($1::bigint[]) AND NOT begun AND due + interval '0' <= catalogue_now();
 
 -- name: put_off
-UPDATE erasures e SET due = due + lost, timed_at = catalogue_now() FROM unnest($1::bigint[], $2::interval[]) new (did, lost)
-WHERE e.did = new.did AND e.did = ANY($1);
+WITH new AS (SELECT * FROM unnest($1::bigint[], $2::bigint[], $3::interval[]) new (did, serial, lost)),
+queued AS (
+    UPDATE queued_orders q SET due = due + lost, timed_at = catalogue_now() FROM new
+    WHERE (q.did, q.serial) = (new.did, new.serial) AND q.did = ANY($1))
+UPDATE erasures e SET due = due + lost, timed_at = catalogue_now() FROM new
+WHERE (e.did, e.serial) = (new.did, new.serial) AND e.did = ANY($1);
 
 -- name: restart_ages
 SELECT did, catalogue_clock() - start, length FROM erasures e, restarts_of(e, $2) WHERE did = ANY($1::bigint[]) AND start IS NOT NULL;
@@ -36,6 +50,7 @@ RETURNING e.did, CASE WHEN later.restart > later.window_from THEN 'it changed, s
 -- name: erase_collections
 WITH erased AS (UPDATE dids SET state = 'erased' WHERE id = ANY($1::bigint[])),
 final AS (UPDATE erasures SET stage = 'final', due = catalogue_now(), ended = '[]' WHERE did = ANY($1)),
+queued AS (DELETE FROM queued_orders WHERE did = ANY($1)),
 placed AS (DELETE FROM ended_placements WHERE did = ANY($1)),
 from_parents AS (DELETE FROM links WHERE child = ANY($1) AND parent <> ALL($1))
 DELETE FROM links WHERE parent = ANY($1) RETURNING child, (SELECT monotonic FROM collections WHERE id = parent);
@@ -55,6 +70,7 @@ WITH collection AS (DELETE FROM collections WHERE id = ANY($1::bigint[]) RETURNI
 spent AS (
     INSERT INTO spent_orders SELECT did, account, giver, person, cause, serial FROM erasures
     WHERE did = ANY(ARRAY(TABLE collection)) AND EXISTS (SELECT FROM cells WHERE id > 0) ON CONFLICT DO NOTHING),
+queued AS (DELETE FROM queued_orders WHERE did = ANY($1)),
 described AS (DELETE FROM metadata WHERE did = ANY($1)),
 imported AS (DELETE FROM imported_dids WHERE did = ANY($1)),
 counted AS (DELETE FROM counters WHERE kind IN ('content', 'present') AND subject = ANY($1))
@@ -78,6 +94,7 @@ RETURNING account, after_did;
 -- name: orders_of
 (SELECT did FROM erasures WHERE account = $1 AND did > $2 ORDER BY account, did LIMIT $3)
 UNION (SELECT did FROM erasures WHERE giver = $1 AND giver <> account AND did > $2 ORDER BY giver, did LIMIT $3)
+UNION (SELECT DISTINCT did FROM queued_orders WHERE $1 IN (account, giver) AND did > $2 ORDER BY did LIMIT $3)
 UNION (SELECT DISTINCT did FROM rules WHERE account = $1 AND erases AND NOT ended AND did > $2 ORDER BY did LIMIT $3)
 UNION (SELECT DISTINCT did FROM rules WHERE order_giver = $1 AND order_giver <> account AND erases AND NOT ended AND did > $2
        ORDER BY did LIMIT $3)
@@ -91,6 +108,3 @@ DELETE FROM withdrawn_orders WHERE did = ANY($1) AND (did, serial) IN (SELECT * 
 
 -- name: go_on_reviewing
 INSERT INTO order_reviews (account, after_did) VALUES ($1, $2);
-
--- name: take
-SELECT did FROM erasures WHERE did = ANY($1::bigint[]) AND stage <> 'final' ORDER BY did FOR UPDATE;

@@ -3,7 +3,7 @@
 scheduled -> waiting (for other rules) <-> window (in which to undo it) -> final
 """
 
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from datetime import datetime, timedelta
 from typing import NamedTuple
 from uuid import UUID
@@ -13,14 +13,14 @@ import msgspec
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Retry, Tx
-from kestrel.catalogue.erasure import ended_rules, orders, subjects
+from kestrel.catalogue.erasure import delete_after, ended_rules, forecast, orders, recording, subjects
 from kestrel.catalogue.erasure.orders import Case
 from kestrel.catalogue.names import dids, parts
 from kestrel.catalogue.names.dids import Author, Entry
 from kestrel.catalogue.policy import rules
 from kestrel.decisions import ending
 from kestrel.decisions.ending import Cause, Giver, Order
-from kestrel.model.erasure import Stage
+from kestrel.model.erasure import EndedRule, Stage
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.names import Did
@@ -69,9 +69,11 @@ async def erase(tx: Tx, did: Did, author: Author, request: UUID | None = None) -
     entry = (await dids.find_part(tx, [did]))[did]
     entry.check_author(author)
     if request is None or await tx.value(SQL.note_request, request):
+        await recording.step_back(tx, [entry.id], even_if_begun=True)
         await _schedule(tx, entry, author, Cause.ERASE, timedelta(0))
+        await recording.drop_repeated(tx, [entry.id])
         if not tx.grid[DELETION_PAUSED]:
-            await begin(tx, await orders.cases(tx, [entry.id]))
+            await begin(tx, (await orders.of(tx, [entry.id])).items())
     if not (found := await describe(tx, await tx.rows(SQL.of_dids, [entry.id], tx.grid[ERASURE_WINDOW]))):
         raise UnsupportedOperation(f"This request was made before, and {did} is not being erased now. Use a new id.")
     sizes = [(await part.rows(SQL.size, entry.id))[0] for part in await parts.of(tx, entry.id)]
@@ -90,7 +92,7 @@ async def set_lifetime(tx: Tx, entry: Entry, lifetime: timedelta | None, author:
 async def _schedule(tx: Tx, entry: Entry, author: Author, cause: Cause, delay: timedelta) -> None:
     due = await tx.value(SQL.schedule, entry.id, _owner(entry, author), author.account, author.person, cause, delay)
     if due is None or entry.did not in await dids.find_part(tx, [entry.did]):
-        raise Retry("it was erased meanwhile")
+        raise Retry("it was erased, or given another order, meanwhile")
     tx.events.append(
         Event(
             "erasure.asked", entry.id, detail=f"begins {tx.grid.timeline.to_wall(due):%F %T} UTC", actor=author.person
@@ -98,16 +100,33 @@ async def _schedule(tx: Tx, entry: Entry, author: Author, cause: Cause, delay: t
     )
 
 
-async def begin(tx: Tx, taken: Mapping[int, Case]) -> None:
-    """Ends the rules that these erasures end, and keeps their terms for an undo."""
-    own = [rule.id for subject, _ in taken.values() if subject for rule in subject.rules if rule.did == subject.id]
+async def take(tx: Tx, ids: Collection[int]) -> list[int]:
+    """Locks those of these erasures that are not final."""
+    return await tx.column(SQL.take, list(ids))
+
+
+async def begin(tx: Tx, given: Collection[tuple[int, Order]]) -> None:
+    """Ends the rules that these orders end, and keeps their terms for an undo. Their DIDs' erasures are taken."""
+    found = await subjects.load(tx, ids := list({id_ for id_, _ in given}))
+    own = [rule.id for subject in found.values() for rule in subject.rules if rule.did == subject.id]
     # Judged again once the rules are taken, since one may just have been locked or given away.
     rows = {row["id"]: row for row in await tx.rows(SQL.take_rules, own)}
-    cases = (await orders.cases(tx, taken)).values()
-    covers = [cover for subject, order in cases if subject for cover in ending.rules_ended(subject, order)]
-    ended = await ended_rules.end(tx, [rows[cover.id] for cover in covers if cover.id in rows])
-    await tx.for_all(SQL.begin, ((id_, msgspec.json.encode(ended[id_]).decode()) for id_ in taken))
-    await reconsider(tx, await orders.cases(tx, taken))
+    found = await subjects.load(tx, ids)
+    going = {cover.id for id_, order in given if id_ in found for cover in ending.rules_ended(found[id_], order)}
+    ended = await ended_rules.end(tx, [row for id_, row in rows.items() if id_ in going])
+    for row in await tx.rows(SQL.with_ended, ids):
+        ended[row["did"]][:0] = ended_rules.stored(row)
+    for id_, order in given:
+        for rule in ended[id_]:
+            if ending.would_end(order, rule.account, rule.gained, rule.by_upload):
+                rule.ended_by += (int(order.serial),)
+    await _set_ended(tx, {id_: some for id_, some in ended.items() if some})
+    await tx.for_all(SQL.begin, ((id_, order.serial) for id_, order in given))
+    await reconsider(tx, await orders.cases(tx, ids))
+
+
+async def _set_ended(tx: Tx, ended: Mapping[int, list[EndedRule]]) -> None:
+    await tx.for_all(SQL.set_ended, ((id_, msgspec.json.encode(some).decode()) for id_, some in ended.items()))
 
 
 async def reconsider(tx: Tx, taken: Mapping[int, Case]) -> list[int]:
@@ -122,11 +141,12 @@ async def reconsider(tx: Tx, taken: Mapping[int, Case]) -> list[int]:
 
 
 async def lapse(tx: Tx, taken: Mapping[int, Case]) -> int:
-    """Calls off those of these erasures that have lost their force, and returns how many. Call it last."""
-    void = {id_: why for id_, case in taken.items() if (why := case.verdict.void)}
-    tx.events += [Event("erasure.lapsed", id_, detail=why) for id_, why in void.items() if taken[id_].subject]
-    if void:
-        await take_back(tx, void, None)
+    """Calls off the orders on these DIDs that have lost their force, and returns how many. Call it last."""
+    behind = [(id_, Case(taken[id_].subject, order)) for id_, order in await orders.queued(tx, taken)]
+    void = {(id_, case.order.serial): why for id_, case in (*taken.items(), *behind) if (why := case.verdict.void)}
+    tx.events += [Event("erasure.lapsed", id_, detail=why) for (id_, _), why in void.items() if taken[id_].subject]
+    if void and (armed := await ended_rules.rearm(tx, await _call_off(tx, void, None))):
+        await delete_after.review(tx, armed)
     return len(void)
 
 
@@ -154,24 +174,18 @@ async def undo(tx: Tx, did: Did, author: Author) -> Undone:
     if did not in found and await tx.value(SQL.was_erased, *did):
         raise UnsupportedOperation(f"The erasure of {did} is final, and cannot be undone.")
     undone = await _undo(tx, found[did], author)
-    erasing, datasets = await orders.threats(tx, found[did].id)
-    undone.threats = [
-        f"Rule {rule.hex} will erase {did} when it expires. "
-        f"To cancel that: kestrel rule update {rule.hex} --lifetime forever"
-        for rule in erasing
-    ] + [
-        f"{did} goes with {dataset.name}, which is to be erased. "
-        f"To keep it, attach it to another dataset, or: kestrel erase {dataset.name} --undo"
-        for dataset in datasets
-    ]
-    if erasing and not undone.cancelled:  # Only then, since a refusal would roll the undo back.
+    [threats] = (await forecast.threats(tx, [id_ := found[did].id])).values()
+    undone.threats = forecast.in_words(str(did), threats)
+    # Only if nothing was cancelled, since a refusal would roll the undo back.
+    if not undone.cancelled and any(one.rule and one.on == id_ for one in threats):
         raise UnsupportedOperation(" ".join(undone.threats))
     return undone
 
 
 async def _undo(tx: Tx, entry: Entry, author: Author) -> Undone:
     entry.check_author(author)
-    cancelled = await tx.rows(SQL.cancel, [entry.id])
+    cancelled = {row["did"]: ended_rules.stored(row) for row in await tx.rows(SQL.cancel, [entry.id])}
+    await tx.for_all(SQL.empty_queue, ((id_,) for id_ in cancelled))
     undone = Undone(bool(cancelled), *await ended_rules.restate(tx, cancelled, author.person))
     if entry.did not in await dids.find_part(tx, [entry.did]):
         raise Retry("it was erased meanwhile")
@@ -180,19 +194,38 @@ async def _undo(tx: Tx, entry: Entry, author: Author) -> Undone:
     return undone
 
 
-async def take_back(tx: Tx, ids: Collection[int], person: str | None) -> None:
-    """Calls off these orders and no others, so a lifetime whose place one took is in force again."""
-    rows = await tx.rows(SQL.cancel, list(ids))
-    await ended_rules.restate(tx, rows, person)
-    if displaced := [row["displaced"] for row in rows if row["displaced"]]:
-        await lapse(tx, await orders.cases(tx, await tx.column(SQL.put_back, displaced)))
+async def take_back(tx: Tx, ids: Collection[int], chosen: Callable[[Order], bool], person: str | None) -> list[int]:
+    """Calls off the chosen orders on these DIDs, and no others. Returns the DIDs that had one."""
+    ids = await take(tx, ids)
+    given = [*(await orders.of(tx, ids)).items(), *await orders.queued(tx, ids)]
+    off = {(id_, order.serial) for id_, order in given if chosen(order)}
+    return sorted(await _call_off(tx, off, person))
+
+
+async def _call_off(tx: Tx, off: Collection[tuple[int, float]], person: str | None) -> dict[int, list[EndedRule]]:
+    """Takes DIDs and serials. The rules that no other order has ended are stated again, and returned by DID."""
+    await tx.for_all(SQL.unqueue, off)
+    back, kept, replaced = {}, {}, []
+    for row in await tx.for_all(SQL.with_ended, {(id_,) for id_, _ in off}):
+        id_, ended = row["did"], ended_rules.stored(row)
+        standing = {serial for serial in (row["serial"], *row["queued"]) if (id_, serial) not in off}
+        back[id_] = [rule for rule in ended if standing.isdisjoint(rule.ended_by)]
+        if standing:
+            kept[id_] = [rule for rule in ended if not standing.isdisjoint(rule.ended_by)]
+            replaced += [] if row["serial"] in standing else [(id_,)]
+    await tx.for_all(SQL.cancel, ((id_,) for id_ in back.keys() - kept.keys()))
+    await tx.for_all(SQL.promote, replaced)
+    await _set_ended(tx, kept)
+    await ended_rules.restate(tx, back, person)
+    return back
 
 
 async def call_off_for_leaver(tx: Tx, account: int, most: int) -> int:
     """Calls off some of the erasures in the account's name, and returns how many. An heir inherits no order."""
-    ids = await tx.column(SQL.take_of_account, account, most, tx.grid.cell)
+    ids: list[int] = []
+    while not ids and (ordered := await tx.column(SQL.ordered_by, account, most, tx.grid.cell)):
+        ids = await take_back(tx, ordered, lambda order: order.account == account, None)
     tx.events += [Event("erasure.lapsed", id_, detail="its owner was retired") for id_ in ids]
-    await take_back(tx, ids, None)
     return len(ids)
 
 
@@ -207,7 +240,7 @@ async def page(tx: Tx, *, account: int | None, after: int, size: int) -> list[as
     Only the last page is short, although some end while it is read. A spread collection's is listed at its home.
     """
     rows: list[asyncpg.Record] = []
-    while wanted := size - len(rows):
+    while (wanted := size - len(rows)) > 0:
         ids = await tx.column(SQL.of_account if account else SQL.of_all, account, after, wanted, tx.grid.cell)
         rows += await tx.rows(SQL.of_dids, ids, tx.grid[ERASURE_WINDOW])
         if len(ids) < wanted:
@@ -218,14 +251,14 @@ async def page(tx: Tx, *, account: int | None, after: int, size: int) -> list[as
 
 async def concerning(tx: Tx, did: int) -> list[int]:
     """The DID, and the datasets with which it goes."""
-    return [did, *(dataset.id for dataset in (await orders.threats(tx, did)).datasets)]
+    return sorted({did, *(threat.on for threat in (await forecast.threats(tx, [did]))[did])})
 
 
 async def of(tx: Tx, ids: list[int]) -> list[Erasure]:
     """With those that a "delete after" will begin. Ask at the DIDs' home, whose dates alone count."""
     standing = await orders.in_force(tx, await subjects.load(tx, ids))
     own = await describe(tx, await tx.rows(SQL.of_dids, ids, tx.grid[ERASURE_WINDOW]))
-    return own + await _foretold(tx, [rule for given in standing.values() for rule in given if rule])
+    return own + await _foretold(tx, [rule for given in standing.values() for rule in given if isinstance(rule, UUID)])
 
 
 async def page_by_rules(
@@ -248,14 +281,16 @@ async def _foretold(tx: Tx, erasing: Sequence[UUID]) -> list[Erasure]:
 async def describe(tx: Tx, rows: Sequence[asyncpg.Record]) -> list[Erasure]:
     waits = await obstacles(tx, [row["id"] for row in rows if row["stage"] in ("waiting", "window")])
     paused = ["deletion to be resumed"] if tx.grid[DELETION_PAUSED] else []
-    return [
-        Erasure(
+
+    def one(row: asyncpg.Record) -> Erasure:
+        held_up = [] if row["stage"] == "scheduled" else waits.get(row["id"], [])
+        return Erasure(
             type=row["kind"],
             **{name: row[name] for name in ("did", "account", "cause")},
-            stage="waiting" if row["id"] in waits else row["stage"],
-            due=row["due"] if row["stage"] in ("scheduled", "window") and row["id"] not in waits else None,
-            waits_for=waits.get(row["id"], []) + paused,
+            stage="waiting" if held_up else row["stage"],
+            due=row["due"] if row["stage"] in ("scheduled", "window") and not held_up else None,
+            waits_for=held_up + paused,
             ended_rules=[UUID(rule["uuid"]).hex for rule in row["ended"]],
         )
-        for row in rows
-    ]
+
+    return list(map(one, rows))

@@ -8,7 +8,7 @@ import msgspec
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.erasure import erasures, orders, recording, subjects
+from kestrel.catalogue.erasure import erasures, forecast, orders, recording, subjects
 from kestrel.catalogue.names.dids import Author
 from kestrel.decisions.ending import Cause, Giver, Order
 from kestrel.model.events import Event
@@ -32,6 +32,8 @@ class HeldFile(msgspec.Struct):
     created_at: datetime
     datasets: list[str]
     erasing: bool
+    kept_by: str | None = None  # Why `erase` passes over it.
+    threats: list[str] = []  # After an undo: what will erase it all the same.
 
 
 HeldPage = tuple[dict[int, HeldFile], int | None]  # The files by id, and the id to go on after, if any.
@@ -64,19 +66,20 @@ async def page(tx: Tx, selection: Selection, after: int) -> HeldPage:
     }
     for id_ in await orders.doomed(tx, [id_ for id_, file in found.items() if file.datasets and not file.erasing]):
         found[id_].erasing = True
+    for id_, subject in (await subjects.load(tx, found)).items():
+        # Under a rule, it has no lock yet or the rule is stuck.
+        rule = next((str(rule) for rule in subject.rules if not rule.draining), None)
+        found[id_].kept_by = rule if selection.account in subject.owners() else "its owner, who is another account"
     return found, ids[-1] if len(ids) == PAGE else None
 
 
 async def erase(tx: Tx, selection: Selection, after: int, author: Author) -> HeldPage:
     """Erases a page. Such an erasure ends no rule, so it waits for one that a file gains meanwhile."""
-    found, last = await page(tx, selection, after)
-    for id_, subject in (await subjects.load(tx, found)).items():
-        # Under a rule, it has no lock yet or the rule is stuck.
-        if selection.account not in subject.owners() or any(not rule.draining for rule in subject.rules):
-            del found[id_]
+    listed, last = await page(tx, selection, after)
+    found = {id_: file for id_, file in listed.items() if not file.kept_by}
     await erasures.lapse(tx, await orders.cases(tx, await tx.column(SQL.take_withdrawn, list(found))))
     order = Order(Cause.HELD, selection.account, Giver(author.account))
-    asked = await recording.unless_begun(
+    asked = await recording.give(
         tx,
         (
             recording.Record(id_, order, author.person, tx.grid.store_named(file.store).id)
@@ -95,7 +98,9 @@ async def undo(tx: Tx, selection: Selection, after: int, author: Author) -> Held
         for id_, cause, did, store, size, made, datasets in rows
         if cause == Cause.HELD and selection.store in (None, store) and did and fnmatchcase(did, selection.pattern)
     }
-    undone = await tx.column(SQL.take_held, list(found))
-    await erasures.take_back(tx, undone, author.person)
+    own = Cause.HELD, selection.account
+    undone = await erasures.take_back(tx, found, lambda order: (order.cause, order.account) == own, author.person)
+    for id_, threats in (await forecast.threats(tx, undone)).items():
+        found[id_].erasing, found[id_].threats = bool(threats), forecast.in_words(found[id_].did, threats)
     tx.events += [Event("erasure.undone", id_, actor=author.person) for id_ in undone]
-    return {id_: found[id_] for id_ in undone}, rows[-1][0] if len(rows) == PAGE else None
+    return {id_: found[id_] for id_ in undone}, rows[-1][0] if len(rows) >= PAGE else None

@@ -21,9 +21,6 @@ WHERE f.id = ANY($1::bigint[]) AND coalesce(f.keeper, f.owner) = $2
         SELECT FROM replicas WHERE file = f.id AND store <> $3 AND state IN ('available', 'archiving', 'uploading'))))
     AND NOT EXISTS (SELECT FROM locks WHERE file = f.id AND store > 0) ORDER BY f.id;
 
--- name: take_held
-SELECT did FROM erasures WHERE did = ANY($1::bigint[]) AND cause = 'held' ORDER BY did FOR UPDATE;
-
 -- name: take_withdrawn
 SELECT did FROM erasures WHERE did = ANY(ARRAY(SELECT did FROM withdrawn_orders WHERE did = ANY($1::bigint[])))
 ORDER BY did FOR UPDATE;
@@ -31,5 +28,8 @@ ORDER BY did FOR UPDATE;
 -- name: ordered
 SELECT e.did, e.cause, f.scope || ':' || f.name, e.held_at, f.bytes, f.created_at,
     ARRAY(SELECT d.scope || ':' || d.name FROM contents c JOIN names d ON d.id = c.dataset WHERE c.file = e.did)
-FROM (SELECT * FROM erasures WHERE account = $1 AND did > $2 ORDER BY account, did LIMIT $3) e
+FROM ((SELECT did, cause, held_at FROM erasures WHERE account = $1 AND did > $2 ORDER BY account, did LIMIT $3)
+      UNION ALL (SELECT did, cause, held_at FROM queued_orders WHERE account = $1 AND did > $2 AND cause = 'held'
+                 ORDER BY did LIMIT $3)
+      ORDER BY did FETCH FIRST $3 ROWS WITH TIES) e
 LEFT JOIN names f ON f.id = e.did ORDER BY e.did;

@@ -13,9 +13,9 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import subjects
 from kestrel.catalogue.policy import former_locks
 from kestrel.decisions import ending, sparing
-from kestrel.decisions.ending import Cause, Giver, Order, Parent, Subject, Verdict
+from kestrel.decisions.ending import Cause, Giver, Order, Subject, Verdict
 from kestrel.model.erasure import EndedRule, Undoable
-from kestrel.model.files import DidKind, File
+from kestrel.model.files import File
 
 SQL = statements_beside(__file__)
 
@@ -31,21 +31,30 @@ class Case(NamedTuple):
 
 async def of(tx: Tx, ids: Collection[int]) -> dict[int, Order]:
     """For those of these DIDs that have one."""
-    return await _read(tx, ids, ())
+    return dict(await _read(tx, ids, (), ()))
 
 
 async def has_begun(tx: Tx, did: int) -> bool:
     return bool(await tx.value(SQL.has_begun, did))
 
 
+async def to_come(tx: Tx, did: int) -> set[int]:
+    """The serials of its orders that have yet to end their rules."""
+    return set(await tx.column(SQL.to_come, did))
+
+
 async def of_rules(tx: Tx, ids: Collection[int]) -> dict[int, Order]:
     """For those of these rules that say "delete after"."""
-    return await _read(tx, (), ids)
+    return dict(await _read(tx, (), ids, ()))
 
 
-async def _read(tx: Tx, dids: Collection[int], rules: Collection[int]) -> dict[int, Order]:
-    rows = await tx.rows(SQL.orders, list(dids), list(rules)) if dids or rules else ()
-    return {key: Order(Cause(cause), account, Giver(*giver), serial) for key, cause, account, serial, *giver in rows}
+async def queued(tx: Tx, ids: Collection[int]) -> list[tuple[int, Order]]:
+    return await _read(tx, (), (), ids)
+
+
+async def _read(tx: Tx, *ids: Collection[int]) -> list[tuple[int, Order]]:
+    rows = await tx.rows(SQL.orders, *map(list, ids)) if any(ids) else ()
+    return [(key, Order(Cause(cause), account, Giver(*giver), serial)) for key, cause, account, serial, *giver in rows]
 
 
 async def cases(tx: Tx, ids: Collection[int]) -> dict[int, Case]:
@@ -54,33 +63,17 @@ async def cases(tx: Tx, ids: Collection[int]) -> dict[int, Case]:
     return {id_: Case(found.get(id_), order) for id_, order in orders.items()}
 
 
-class Threats(NamedTuple):
-    """What will erase a DID sooner or later, besides an erasure of its own."""
-
-    rules: list[UUID]  # Its own that say "delete after".
-    datasets: list[Parent]  # With which it goes, if it is a file.
-
-
-async def in_force(tx: Tx, found: Mapping[int, Subject]) -> dict[int, dict[UUID | None, Order]]:
-    """For each, the orders that have force: those of its rules by id, and that of its erasure as None."""
+async def in_force(tx: Tx, found: Mapping[int, Subject]) -> dict[int, dict[UUID | float, Order]]:
+    """For each, the orders that have force: those of its rules by id, and the others by serial."""
     erasing = await tx.rows(SQL.erasing_rules, list(found))
     by_rule = await of_rules(tx, [id_ for id_, _, _ in erasing])
-    given = [(id_, None, order) for id_, order in (await of(tx, found)).items()]
+    given = [(id_, order.serial, order) for id_, order in await _read(tx, found, (), found)]
     given += [(on, uuid, by_rule[id_]) for id_, on, uuid in erasing if id_ in by_rule]
-    standing: dict[int, dict[UUID | None, Order]] = {id_: {} for id_ in found}
-    for on, uuid, order in given:
+    standing: dict[int, dict[UUID | float, Order]] = {id_: {} for id_ in found}
+    for on, key, order in given:
         if not Case(found[on], order).verdict.void:
-            standing[on][uuid] = order
+            standing[on][key] = order
     return standing
-
-
-async def threats(tx: Tx, did: int) -> Threats:
-    if not (subject := (await subjects.load(tx, [did])).get(did)):
-        return Threats([], [])
-    datasets = await subjects.load(tx, [parent.id for parent in subject.parents if parent.kind is DidKind.DATASET])
-    standing = await in_force(tx, datasets | {did: subject})
-    against = {id_: standing[id_].values() for id_ in datasets}
-    return Threats([rule for rule in standing[did] if rule], ending.will_take(subject, against))
 
 
 async def doomed(tx: Tx, file_ids: Collection[int]) -> set[int]:

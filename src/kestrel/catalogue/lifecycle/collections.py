@@ -143,6 +143,7 @@ async def attach(tx: Tx, requests: list[Attachment]) -> list[KestrelError | None
                 outcomes.append(None)
             except KestrelError as refusal:
                 outcomes.append(refusal)
+    windows.note_kept(tx, (id_ for ids in added.values() for id_ in ids))
     await rules.note_attached(tx, [held[id_] for ids in added.values() for id_ in ids])
     await pending.add_files(tx, added)
     return outcomes

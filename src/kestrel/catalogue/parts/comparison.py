@@ -54,6 +54,7 @@ async def _differences(home: Tx, part: Tx, ids: set[int]) -> list[str]:
         for row in *one.differing(within=timedelta.max), *one.gone:
             key = tuple(row[name] for name in one.table.key.split())
             ours, theirs = one.home.get(key), one.part.get(key)
-            if theirs or one.table is not rows.PLACEMENTS:  # A part asks for a placement when it needs one.
+            # A part asks for a placement when it needs one. An order that 0.4 queued comes with the next change.
+            if theirs or one.table not in (rows.PLACEMENTS, rows.QUEUED):
                 found.append(f"{one.table.name}: cell {home.grid.cell} has {ours}, cell {part.grid.cell} {theirs}.")
     return found

@@ -65,16 +65,17 @@ async def take_upward(source: Tx, home: Tx, ids: list[int]) -> None:
 
 async def _follow_own(home: Tx, part: Tx, ids: list[int], known: rows.Readings | None = None) -> None:
     await part.lock(Gate.FOLLOWING, ids)
-    tables = rows.DIDS, rows.COLLECTIONS, rows.ERASURES, rows.RULES, rows.CLASHES
-    names, status, erasures, stated, clashes = await rows.differences(home, part, tables, ids, known)
+    tables = rows.DIDS, rows.COLLECTIONS, rows.ERASURES, rows.QUEUED, rows.RULES, rows.CLASHES
+    names, status, erasures, queued, stated, clashes = await rows.differences(home, part, tables, ids, known)
     # Nothing joins or leaves a part that is closed, or whose window has opened, by rows that it has yet to commit.
     shut = {row["id"] for row in (*names.differing(["state"]), *status.differing())}
     shut.update(row["did"] for row in erasures.differing(["stage"]) if row["stage"] == "window")
     await part.lock_alone(Gate.COLLECTION, shut)
     await part.lock(Gate.COLLECTION, ids, shared=True)
-    for table in names, status, erasures, clashes:
+    for table in names, status, erasures, queued, clashes:
         await rows.put(part, table.table, table.differing())
     await rows.drop(part, rows.ERASURES, erasures.gone)
+    await rows.drop(part, rows.QUEUED, queued.gone)
     live = {row["id"] for row in stated.home.values()}
     await rows.drop(part, rows.CLASHES, (row for row in clashes.gone if row["rule"] in live))
     await _end_rules(home, part, [row["id"] for row in stated.gone])

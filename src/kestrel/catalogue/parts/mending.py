@@ -8,7 +8,7 @@ from collections import defaultdict
 from collections.abc import Collection, Mapping
 from datetime import UTC, datetime, timedelta
 from functools import partial
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
@@ -130,7 +130,7 @@ async def _leave_out_outages(home: Tx, source: Tx, ids: list[int]) -> None:
     """The deadlines have come from a part, whose clock ran on while the home's stood still."""
     ours, theirs, timeline = await home.now(), await source.now(), source.grid.timeline
 
-    async def lost(statement: str) -> dict[int, timedelta]:
+    async def lost(statement: str) -> dict[Any, timedelta]:
         found = {}
         for key, did, timed_at in await source.rows(statement, ids):
             since = home.grid.timeline.before(ours, timeline.age(timed_at, theirs))

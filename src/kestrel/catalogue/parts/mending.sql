@@ -36,7 +36,7 @@ DELETE FROM parts WHERE collection = ANY($1) AND (collection, cell) IN (SELECT *
 -- name: orders
 -- Those that may take files of this cell.
 SELECT did || ' ' || serial FROM (
-    SELECT did, serial FROM erasures WHERE did = ANY($1::bigint[])
+    SELECT did, serial FROM all_orders WHERE did = ANY($1::bigint[])
     UNION ALL SELECT did, coalesce(order_serial, 0) FROM rules WHERE did = ANY($1) AND erases AND NOT ended) given
 WHERE EXISTS (SELECT FROM contents WHERE dataset = did OFFSET 0);
 
@@ -60,7 +60,7 @@ UPDATE restores SET trusted = false WHERE NOT compared;
 SELECT id, did, timed_at FROM rules WHERE did = ANY($1::bigint[]) AND NOT ended AND num_nonnulls(expires_at, clause_ends) > 0;
 
 -- name: timed_orders
-SELECT did, did, timed_at FROM erasures WHERE did = ANY($1::bigint[]) AND stage::text = 'scheduled';
+SELECT (did, serial), did, timed_at FROM all_orders WHERE did = ANY($1::bigint[]) AND NOT begun;
 
 -- name: time_lost
 SELECT time_lost($1, $2);

@@ -42,7 +42,13 @@ ERASURES = Table(
     of="did = ANY($1)",
     copied="account person cause stage ended giver held_at serial",
     moments="asked_at due window_from timed_at",
-    local="displaced",
+)
+QUEUED = Table(
+    "queued_orders",
+    key="did serial",
+    of="did = ANY($1)",
+    copied="account giver person cause held_at begun",
+    moments="due timed_at",
 )
 RULES = Table(
     "rules",
@@ -71,7 +77,7 @@ PLACEMENTS = Table(
     copied="stores",
     moments="chosen_at",
 )
-SHARED = DIDS, COLLECTIONS, ERASURES, RULES, CLASHES, LINKS, PLACEMENTS
+SHARED = DIDS, COLLECTIONS, ERASURES, QUEUED, RULES, CLASHES, LINKS, PLACEMENTS
 
 
 class Difference(NamedTuple):

@@ -20,7 +20,7 @@ from kestrel.catalogue.grid import hearing
 from kestrel.catalogue.names import dids, parts
 from kestrel.catalogue.names.claims import Elsewhere
 from kestrel.catalogue.names.dids import Author, Entry
-from kestrel.catalogue.policy import moves, pending, placements, planning, quotas, room, rule_homes, rule_ids
+from kestrel.catalogue.policy import moves, pending, placements, planning, quotas, room, rule_homes, rule_ids, windows
 from kestrel.catalogue.policy.counting import Holdings
 from kestrel.catalogue.policy.rule_rows import from_row as from_row
 from kestrel.catalogue.queues.aside import WHOLE, Share
@@ -61,6 +61,7 @@ ENDS_AS_AN_UPLOADS = """It is an upload's, so a "delete after" would end it, and
 class Accepted(NamedTuple):
     uuid: UUID
     plan: Plan | None  # None if this request had been accepted before.
+    threatened: bool = True  # False if there is no order to erase its DID, or a dataset that has it.
 
 
 class Due(NamedTuple):
@@ -114,6 +115,7 @@ async def add(
     anyhow: bool = False,
     reworded: bool = False,
     left: dict[int, Budget] | None = None,
+    draining: bool = False,
 ) -> list[Accepted | KestrelError]:
     """Invariant: an accepted rule has its stores, and quota reserved for every file that was beneath it.
 
@@ -123,6 +125,7 @@ async def add(
     If it has grown too wide to plan, the evaluator places its datasets as it does those that join later.
     With `reworded`, the expressions are some that Kestrel has accepted before, perhaps in its own wording.
     A dry run that goes through several cells passes on the accounts' quota in `left`.
+    A rule that is `draining` a store saves no file from an erasure.
     """
     requests = rule_homes.with_marks(tx, requests)
     targets = await dids.find_steady(tx, (request.did for request in requests))
@@ -158,6 +161,7 @@ async def add(
     stated = {uuid: rule_ids.Stated(*asked or (None, None)) for key, uuid, asked in found if uuid == key[0]}
     twins = {key[1:]: uuid for key, uuid, _ in found if uuid != key[0]}
     digests = {uuid: asked[1] for _, uuid, asked in found if asked}
+    threatened = {key[1] for key, row in zip(keys, await earlier, strict=True) if row[4]}
     of_uploads = {row[0] for row in await earlier if row[2]}
     live = await get(tx, stated) if stated else {}
     moved = {row[0] for row in await earlier if row[3] and not anyhow} - stated.keys()
@@ -246,11 +250,12 @@ async def add(
         twins[key[1:]], stated[request.uuid] = request.uuid, rule_ids.Stated(target.id, rule_ids.digest(request))
         accepted.append((request, target, plan))
         replaced += [away] if away else []
-        outcomes.append(Accepted(request.uuid, plan))
+        outcomes.append(Accepted(request.uuid, plan, target.id in threatened))
     if dry_run:
         await quotas.confirm_tried(tx, ((request.account, plan) for request, _, plan in accepted))
     elif accepted:
         await _make_way(tx, replaced)
+        windows.note_kept(tx, (target.id for _, target, _ in accepted if target.id in held and not draining))
         for start in range(0, len(accepted), A_STATEMENT):
             await _store(tx, accepted[start : start + A_STATEMENT])
         charged = {(request.account, store) for request, _, plan in accepted for store in +plan.cost}

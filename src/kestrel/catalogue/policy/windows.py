@@ -1,6 +1,6 @@
 """What starts undo windows anew. A window is looked at only when it seems over, so these are noted as they happen."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
@@ -20,4 +20,9 @@ def note_growth(tx: Tx, datasets: Collection[int]) -> None:
 
 def note_wanted(tx: Tx, files: Collection[int]) -> None:
     """These held files have been confirmed anew, so an erasure of one that has begun loses its force."""
-    tx.defer(SQL.withdraw_orders, ((id_,) for id_ in files))
+    tx.defer(SQL.withdraw_orders, ((id_, True) for id_ in files))
+
+
+def note_kept(tx: Tx, files: Iterable[int]) -> None:
+    """These held files have gained a rule or a dataset. One that has outlived an erased dataset is saved for good."""
+    tx.defer(SQL.withdraw_orders, ((id_, False) for id_ in files))

@@ -6,9 +6,6 @@ INSERT INTO window_restarts (did) SELECT did FROM unnest($1::bigint[]) grown (di
 WHERE (SELECT stage FROM erasures e WHERE e.did = grown.did) = 'window';
 
 -- name: withdraw_orders
--- A lifetime that is over would have begun, had the other order not taken its place.
-INSERT INTO withdrawn_orders SELECT wanted.did, given.serial FROM unnest($1::bigint[]) wanted (did),
-    LATERAL (SELECT serial, stage, due, displaced FROM erasures WHERE did = wanted.did OFFSET 0) e,
-    LATERAL (VALUES (e.serial, e.stage <> 'scheduled' OR e.due <= catalogue_now()),
-        ((e.displaced ->> 'serial')::bigint, (e.displaced ->> 'due')::timestamptz <= catalogue_now())) given (serial, begun)
-WHERE begun;
+INSERT INTO withdrawn_orders SELECT wanted.did, given.serial FROM unnest($1::bigint[], $2::boolean[]) wanted (did, anew),
+    LATERAL (SELECT * FROM all_orders WHERE did = wanted.did OFFSET 0) given
+WHERE cause = 'with its dataset' OR anew AND (begun OR due <= catalogue_now());

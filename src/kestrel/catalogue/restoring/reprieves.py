@@ -72,7 +72,7 @@ async def _call_off_orders(db: Database, witnesses: Witnesses, note: Callable[[L
 
 def _is_older(threat: Threat, restore: Restore) -> bool:
     """The catalogue works while it is compared, and an order that it has acknowledged meanwhile stands."""
-    return threat.displaces or not restore.first_serial or (threat.serial or 0) < restore.first_serial
+    return not restore.first_serial or (threat.serial or 0) < restore.first_serial
 
 
 def _in_doubt(witnesses: Witnesses, name: str, answers: Iterable[Namesakes]) -> bool:
@@ -155,7 +155,9 @@ async def namesakes(tx: Tx, names: Iterable[str]) -> Namesakes:
     standing = await orders.in_force(tx, {subject.id: subject for subject, threats in alive.values() if threats})
     ended: Namesakes = dict.fromkeys(map(str, await erased(tx, wanted)))
     return ended | {
-        name: Threatened(subject, tuple(threat for threat in threats if threat.rule in standing[subject.id]))
+        name: Threatened(
+            subject, tuple(threat for threat in threats if (threat.rule or threat.serial) in standing[subject.id])
+        )
         for name, (subject, threats) in alive.items()
     }
 
@@ -164,6 +166,10 @@ async def _call_off(tx: Tx, did: Did, threat: Threat) -> list[str]:
     if threat.rule:
         await tx.execute(SQL.disarm, threat.rule)
         return [f"{did} was spared since the backup, so rule {threat.rule.hex} no longer erases it."]
+    if threat.queued:
+        ids = [entry.id for entry in (await dids.find_part(tx, [did])).values()]
+        off = await erasures.take_back(tx, ids, lambda order: order.serial == threat.serial, None)
+        return [f"{did} was spared since the backup, so one of its orders is called off: {threat.cause}."] * len(off)
     undone = await erasures.undo(tx, did, Author(0, admin=True))
     return [
         f"{did} was spared since the backup, so it is no longer to be erased.",

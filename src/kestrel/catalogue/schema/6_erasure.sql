@@ -15,7 +15,6 @@ CREATE TABLE erasures (
     window_from timestamptz,  -- When its undo window last began.
     held_at     integer,  -- The store at which it was chosen as a held copy.
     serial      bigint NOT NULL DEFAULT next_serial(),
-    displaced   jsonb,  -- The row of a lifetime whose place it took. That comes back if this lapses.
     timed_at    timestamptz NOT NULL DEFAULT catalogue_now()  -- `due` allows for other cells' outages until then.
 );
 CREATE INDEX erasures_due ON erasures (stage, due);
@@ -24,7 +23,28 @@ CREATE INDEX erasures_giver ON erasures (giver, did) WHERE giver <> account;
 -- Only these keep copies on disk.
 CREATE INDEX erasures_with_sources ON erasures (did) WHERE ended @? '$[*].terms.source_expression ? (@ != null)';
 
--- Likewise, so that a late request to erase cannot override an undo.
+-- A DID's other orders. Each ends its rules when its time comes, and one takes over if the erasure's own lapses.
+-- They change only under the lock of the erasure's row.
+CREATE TABLE queued_orders (
+    did      bigint NOT NULL,
+    serial   bigint NOT NULL,
+    account  integer NOT NULL,
+    giver    integer NOT NULL,
+    person   text,
+    cause    text NOT NULL,
+    held_at  integer,
+    due      timestamptz NOT NULL,
+    timed_at timestamptz NOT NULL,
+    begun    boolean NOT NULL,
+    PRIMARY KEY (did, serial)
+);
+CREATE INDEX queued_orders_due ON queued_orders (due) WHERE NOT begun;
+
+CREATE VIEW all_orders AS
+SELECT did, serial, account, giver, person, cause, held_at, due, timed_at, stage::text <> 'scheduled' AS begun FROM erasures
+UNION ALL TABLE queued_orders;
+
+-- So that a late request to erase cannot override an undo.
 CREATE TABLE erasure_requests (uuid uuid PRIMARY KEY);
 
 -- What starts anew the undo windows of a DID and of all beneath it. Writers only append here, so they neither wait for

@@ -82,7 +82,9 @@ BEGIN
         CREATE TRIGGER guard AFTER INSERT OR UPDATE OR DELETE ON placements FOR EACH ROW
         EXECUTE FUNCTION guard_shared_row('dataset');
         CREATE TRIGGER guard AFTER INSERT OR UPDATE OR DELETE ON erasures FOR EACH ROW
-        EXECUTE FUNCTION guard_shared_row('did', 'displaced');
+        EXECUTE FUNCTION guard_shared_row('did');
+        CREATE TRIGGER guard AFTER INSERT OR UPDATE OR DELETE ON queued_orders FOR EACH ROW
+        EXECUTE FUNCTION guard_shared_row('did');
     END IF;
     RETURN NULL;
 END $$;

@@ -1,9 +1,14 @@
-from collections.abc import Callable
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass, field
 from typing import Any
 
 import click
 
 from kestrel.cli import cli, connect, output
+from kestrel.cli.root import Exit
+
+NAMED = 10
 
 
 def selecting(command: Callable[..., None]) -> Callable[..., None]:
@@ -14,6 +19,31 @@ def selecting(command: Callable[..., None]) -> Callable[..., None]:
 
 def _selection(pattern: str, account: str | None, store: str | None) -> dict[str, Any]:
     return {"pattern": pattern, "account": account or connect().whoami(), "store": store}
+
+
+@dataclass
+class Remarks:
+    """On any number of files, of which only the first are named."""
+
+    files: int = 0
+    lines: list[str] = field(default_factory=list)
+
+    def add(self, lines: list[str]) -> None:
+        self.files += bool(lines)
+        self.lines += lines if self.files <= NAMED else []
+
+    def said(self, heading: str) -> str:
+        some = ", such as" * (self.files > NAMED)
+        return "\n  ".join([f"\n{heading}: {output.plural(self.files, 'file')}{some}", *self.lines]) * bool(self.files)
+
+
+def _noting(listed: Iterable[dict[str, Any]], kept: Remarks) -> Iterator[dict[str, Any]]:
+    """Those that can be erased."""
+    for file in listed:
+        if file["kept_by"]:
+            kept.add([f"{file['did']} is kept by {file['kept_by']}."])
+        else:
+            yield file
 
 
 @cli.group()
@@ -58,13 +88,15 @@ def files(pattern: str, account: str | None, store: str | None) -> None:
 def erase(pattern: str, account: str | None, store: str | None, yes: bool, undo: bool) -> None:
     """Erase held files in bulk, with the usual window in which to undo it."""
     client, selection = connect(), _selection(pattern, account, store)
+    listed = () if undo else client.stream("GET", "/v1/held/files", query=selection)
+    found: Iterable[dict[str, Any]] = _noting(listed, kept := Remarks())
     if undo or yes:
+        deque(found, maxlen=0)  # Only the list says what is passed over.
         found = client.stream("POST", f"/v1/held/{'undo' if undo else 'erase'}", selection)
-    else:
-        found = client.stream("GET", "/v1/held/files", query=selection)
-    count = size = 0
+    count, size, unsafe = 0, 0, Remarks()
     for file in found:
         count, size = count + 1, size + file["bytes"]
+        unsafe.add(file["threats"])
     what = f"{output.plural(count, 'held file')} ({output.size(size)})"
     if undo:
         text = f"Cancelled the erasure of {what}."
@@ -72,4 +104,10 @@ def erase(pattern: str, account: str | None, store: str | None, yes: bool, undo:
         text = f"Erasing {what}. To follow it: kestrel erase --list\nTo undo it, repeat this command with --undo."
     else:
         text = f"Would erase {what}. Nothing was changed: add --yes, or review them with `kestrel held files`."
-    output.show({"files": count, "bytes": size, "changed": undo or yes}, text)
+    text += kept.said("Left out, since they are not yours alone to erase") + unsafe.said("Not safe yet")
+    counts = {"files": count, "bytes": size, "changed": undo or yes}
+    output.show(
+        counts | {name: one.files for name, one in (("left_out", kept), ("not_safe", unsafe)) if one.files}, text
+    )
+    if unsafe.files:
+        click.get_current_context().exit(Exit.FAILED)

@@ -72,7 +72,7 @@ async def list_erasures(call: Call, query: ErasureFilter) -> AsyncIterator[list[
 
     async def page(tx: Tx, after: int) -> tuple[list[Erasure], int]:
         rows = await erasures.page(tx, account=await _account(tx, query.account), after=after, size=PAGE)
-        return await erasures.describe(tx, rows), rows[-1]["id"] if len(rows) == PAGE else 0
+        return await erasures.describe(tx, rows), rows[-1]["id"] if len(rows) >= PAGE else 0
 
     async def ordered(db: Database) -> AsyncIterator[list[Erasure]]:
         after = None

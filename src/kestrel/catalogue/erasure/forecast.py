@@ -1,0 +1,78 @@
+"""All that will erase a DID, sooner or later. Every answer that speaks of that asks here."""
+
+from collections.abc import Collection
+from typing import NamedTuple
+from uuid import UUID
+
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.erasure import orders, subjects
+from kestrel.catalogue.names import parts
+from kestrel.decisions import ending
+from kestrel.decisions.ending import Order
+from kestrel.model.files import DidKind
+
+SQL = statements_beside(__file__)
+
+SEARCHED = 10_000  # Files beneath a collection, and orders of any DID. The search is whole if either are fewer.
+
+
+class Threat(NamedTuple):
+    on: int  # The DID itself, or a dataset with which it goes.
+    name: str
+    order: Order
+    rule: UUID | None = None  # Whose "delete after" it is, until that expires.
+    final: bool = False
+
+    @property
+    def remedy(self) -> str:
+        if self.final:
+            return "attach it to another dataset, or state a rule on it"
+        if self.rule:
+            return f"kestrel rule update {self.rule.hex} --lifetime forever"
+        return f"kestrel erase {self.name} --undo"
+
+
+async def threats(tx: Tx, ids: Collection[int]) -> dict[int, list[Threat]]:
+    """Ids that name nothing live have none."""
+    found = await subjects.load(tx, ids)
+    datasets = {parent.id for one in found.values() for parent in one.parents if parent.kind is DidKind.DATASET}
+    known = found | await subjects.load(tx, datasets)
+    standing = await orders.in_force(tx, known)
+    against = {id_: given.values() for id_, given in standing.items()}
+    answer: dict[int, list[Threat]] = {id_: [] for id_ in ids}
+    for id_, subject in found.items():
+        for on in id_, *(dataset.id for dataset in ending.will_take(subject, against) if dataset.id in datasets):
+            for key, order in standing[on].items():
+                answer[id_].append(Threat(on, known[on].name, order, key if isinstance(key, UUID) else None))
+    emptying = await tx.rows(SQL.emptying, list(found))
+    final = await orders.of(tx, {dataset for _, dataset, _ in emptying})
+    for id_, dataset, name in emptying:
+        if dataset in final and ending.judge(found[id_], ending.for_members(final[dataset])).clear:
+            answer[id_].append(Threat(dataset, name, final[dataset], final=True))
+    return answer
+
+
+async def beneath(tx: Tx, collection: int, most: int) -> list[Threat]:
+    """The orders of some of the DIDs in it. The transaction must be able to reach its parts."""
+    found: list[Threat] = []
+    for part in await parts.of(tx, collection):
+        if ids := await part.column(SQL.ordered_beneath, collection, SEARCHED, most):
+            found += [one for id_, some in (await threats(part, ids)).items() for one in some if one.on == id_]
+    return list(dict.fromkeys(found))
+
+
+def in_words(name: str, found: list[Threat]) -> list[str]:
+    """For somebody who wants to keep that DID."""
+
+    def said(one: Threat) -> str:
+        if one.final:
+            return f"{name} is about to go with {one.name}, which has been erased. To keep it, {one.remedy}."
+        if one.name != name:
+            advice = f"To keep it, attach it to another dataset, or: {one.remedy}"
+            return f"{name} goes with {one.name}, which is to be erased. {advice}"
+        if one.rule:
+            return f"Rule {one.rule.hex} will erase {name} when it expires. To cancel that: {one.remedy}"
+        return f"{name} is to be erased by another order. To cancel that: {one.remedy}"
+
+    return list(dict.fromkeys(map(said, found)))
