@@ -6,7 +6,7 @@
 
 **Cause:** An undo needs every part, and only the home's clock counted.
 
-**Fix:** The home records the absences of its parts' cells, and adds them to the window. See [the decision](../waits-across-cells.md). The other way round, a file that joined a part lost the home's outage from its window, since its age came by the part's clock. `Timeline.before` now leaves that out.
+**Fix:** The home records the absences of its parts' cells, and adds them to the window. See [the decision](../waits-across-cells.md).
 
 **Cost:** Each expirer reads the cells in which its own has parts every 2 s.
 

@@ -35,6 +35,7 @@ WITHOUT_ITEMS = {
     "retrying.look_for_retries": "a part of the mechanism",
     "worker._claim": "each file of a task fails alone, and its batches are halved",
     "erasing.forget_restarts": "one statement",
+    "hearing.listen": "it has no queue, and each cell is heard by itself",
     "by_store.fold": "one statement, whose rows must go in order",
     "following.end_if_unused": "one statement",
     "expirer.trim_events": "one statement",

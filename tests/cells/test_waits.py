@@ -104,8 +104,9 @@ async def test_a_file_that_joined_a_part_loses_none_of_its_window_to_the_homes_o
     waiting = await window(spread)
     await spread.advance(WAIT)
     await spread.upload("late", "A", dataset="d", cell=2)
-    await spread.rig(1).leap(10 * HOUR)
-    await spread.rig(2).advance(10 * HOUR)
+    await spread.rig(1).leap(100 * HOUR)
+    await spread.rig(2).advance(100 * HOUR)
+    await spread.rig(2).db.run(erasing.forget_restarts)
     await spread.expire()
     await lasts(spread, waiting, WAIT)
 

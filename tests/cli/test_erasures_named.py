@@ -46,3 +46,18 @@ def test_held_erase_counts_what_it_does_and_says_what_it_leaves(cluster, tmp_pat
         rule = cluster.client.add_rule(dataset, where="LYON_DISK").id
         assert cluster.json("held", "erase", file)["files"] == 0
         assert rule in cluster.cli("held", "erase", file, "--yes").stdout
+
+
+@pytest.mark.parametrize("erased", ["dataset", "file", "nothing"])
+def test_removing_a_rule_names_the_erasures_that_waited_for_it(cluster, tmp_path, erased):
+    dataset, file = upload(cluster, tmp_path, f"removed-{erased}")
+    if did := {"dataset": dataset, "file": file}.get(erased):
+        cluster.cli("erase", did, "--yes")
+    (path := tmp_path / f"after-{erased}").write_bytes(b"more")
+    assert ("ERASED" in cluster.cli("upload", path, "--to", "LYON_DISK", "--dataset", dataset).stderr) == (
+        did == dataset
+    )
+    rule = cluster.client.add_rule(dataset, sentence="one copy on disk, delete after 30 days").id
+    for more in ["--dry-run"], []:
+        said = cluster.cli("rule", "remove", rule, *more).stdout
+        assert (f"{did} is to be ERASED" in said, "stays" in said) == (bool(did), not did)

@@ -5,7 +5,7 @@ from uuid import UUID
 
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import erasures, forecast, orders
-from kestrel.catalogue.names import dids
+from kestrel.catalogue.names import dids, parts
 from kestrel.decisions import ending
 from kestrel.decisions.ending import Cause
 from kestrel.model.erasure import WHAT_GOES
@@ -45,8 +45,8 @@ async def other_orders(tx: Tx, request: RuleRequest) -> list[str]:
     if not (entry := (await dids.find_part(tx, [request.did])).get(request.did)):
         return []
     [threats] = (await forecast.threats(tx, [entry.id])).values()
-    if entry.kind is not DidKind.FILE:
-        threats += await forecast.beneath(tx, entry.id, MOST_NAMED + 1)
+    for part in () if entry.kind is DidKind.FILE else await parts.of(tx, entry.id):
+        threats += await forecast.beneath(part, entry.id, MOST_NAMED + 1)
 
     def said(one: forecast.Threat, to_come: bool) -> str:
         own = one.on == entry.id and not request.terms.locked

@@ -251,7 +251,7 @@ async def page(tx: Tx, *, account: int | None, after: int, size: int) -> list[as
 
 async def concerning(tx: Tx, did: int) -> list[int]:
     """The DID, and the datasets with which it goes."""
-    return sorted({did, *(threat.on for threat in (await forecast.threats(tx, [did]))[did])})
+    return [did, *{threat.on for threat in (await forecast.threats(tx, [did]))[did]} - {did}]
 
 
 async def of(tx: Tx, ids: list[int]) -> list[Erasure]:

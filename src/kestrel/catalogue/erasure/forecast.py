@@ -7,7 +7,6 @@ from uuid import UUID
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import orders, subjects
-from kestrel.catalogue.names import parts
 from kestrel.decisions import ending
 from kestrel.decisions.ending import Order
 from kestrel.model.files import DidKind
@@ -54,12 +53,9 @@ async def threats(tx: Tx, ids: Collection[int]) -> dict[int, list[Threat]]:
 
 
 async def beneath(tx: Tx, collection: int, most: int) -> list[Threat]:
-    """The orders of some of the DIDs in it. The transaction must be able to reach its parts."""
-    found: list[Threat] = []
-    for part in await parts.of(tx, collection):
-        if ids := await part.column(SQL.ordered_beneath, collection, SEARCHED, most):
-            found += [one for id_, some in (await threats(part, ids)).items() for one in some if one.on == id_]
-    return list(dict.fromkeys(found))
+    """The orders of some of the DIDs that it has in this cell."""
+    ids = await tx.column(SQL.ordered_beneath, collection, SEARCHED, most)
+    return [one for id_, some in (await threats(tx, ids) if ids else {}).items() for one in some if one.on == id_]
 
 
 def in_words(name: str, found: list[Threat]) -> list[str]:

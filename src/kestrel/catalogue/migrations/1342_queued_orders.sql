@@ -16,8 +16,8 @@ CREATE TABLE queued_orders (
 CREATE INDEX queued_orders_due ON queued_orders (due) WHERE NOT begun;
 
 CREATE VIEW all_orders AS
-SELECT did, serial, account, giver, person, cause, held_at, due, timed_at, stage::text <> 'scheduled' AS begun FROM erasures
-UNION ALL TABLE queued_orders;
+SELECT did, serial, account, giver, person, cause, held_at, due, timed_at, stage::text <> 'scheduled' AS begun, asked_at
+FROM erasures UNION ALL SELECT *, timed_at FROM queued_orders;
 
 INSERT INTO queued_orders SELECT d.did, d.serial, d.account, d.giver, d.person, d.cause, d.held_at, d.due, d.timed_at, false
 FROM erasures e, jsonb_populate_record(NULL::erasures, e.displaced) d WHERE e.displaced IS NOT NULL AND e.stage::text <> 'final';

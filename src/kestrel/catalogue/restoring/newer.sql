@@ -9,15 +9,16 @@ WHERE d.id > $1 AND d.created_at > $2 AND d.state IN ('provisional', 'registered
 
 -- name: orders
 -- Giving one another date leaves `asked_at`. So all count that this catalogue did not begin with.
-SELECT e.did, e.serial, d.scope, d.name, a.name, e.cause, CASE WHEN stage = 'scheduled' AND due > catalogue_now() THEN due END
-FROM erasures e JOIN names d ON d.id = e.did JOIN accounts a ON a.id = e.account
+SELECT e.did, e.serial, d.scope, d.name, a.name, e.cause, CASE WHEN NOT begun AND due > catalogue_now() THEN due END
+FROM all_orders e JOIN names d ON d.id = e.did JOIN accounts a ON a.id = e.account
 WHERE (e.did, e.serial) > ($1, $2) AND e.did >= $1 AND e.did >> 48 = (SELECT id FROM this_cell)
     AND (e.asked_at > $3 OR e.serial >= (SELECT coalesce(max(first_serial), 0) FROM restores))
 ORDER BY 1, 2 LIMIT $4;
 
 -- name: same_orders
-SELECT d.scope, d.name, e.cause, CASE WHEN stage = 'scheduled' AND due > catalogue_now() THEN due END
-FROM unnest($1::text[], $2::text[]) w (scope, name) JOIN names d USING (scope, name) JOIN erasures e ON e.did = d.id;
+SELECT d.scope, d.name, e.cause, CASE WHEN NOT begun AND due > catalogue_now() THEN due END
+FROM unnest($1::text[], $2::text[]) w (scope, name) JOIN names d USING (scope, name),
+    LATERAL (SELECT * FROM all_orders WHERE did = d.id OFFSET 0) e;
 
 -- name: rules
 SELECT r.*, d.scope || ':' || d.name AS target, a.name AS owner

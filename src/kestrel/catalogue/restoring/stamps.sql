@@ -1,8 +1,10 @@
 -- name: put_back
 -- A restore starts every undo window anew, so none gets shorter by this.
 WITH windows AS (
-    UPDATE erasures SET window_from = $1, due = CASE stage WHEN 'window' THEN due - (window_from - $1) ELSE due END
-    WHERE window_from > $1),
+    UPDATE erasures SET timed_at = least(timed_at, $1), window_from = CASE WHEN window_from > $1 THEN $1 ELSE window_from END,
+        due = CASE WHEN stage = 'window' AND window_from > $1 THEN due - (window_from - $1) ELSE due END
+    WHERE greatest(window_from, timed_at) > $1),
+lifetimes AS (UPDATE rules SET timed_at = $1 WHERE timed_at > $1),
 restarts AS (UPDATE window_restarts SET at = $1 WHERE at > $1),
 rights AS (UPDATE rights_given SET at = $1 WHERE at > $1),
 reviews AS (UPDATE order_reviews SET due = $1 WHERE due > $1),

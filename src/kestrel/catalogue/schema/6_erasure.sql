@@ -41,8 +41,8 @@ CREATE TABLE queued_orders (
 CREATE INDEX queued_orders_due ON queued_orders (due) WHERE NOT begun;
 
 CREATE VIEW all_orders AS
-SELECT did, serial, account, giver, person, cause, held_at, due, timed_at, stage::text <> 'scheduled' AS begun FROM erasures
-UNION ALL TABLE queued_orders;
+SELECT did, serial, account, giver, person, cause, held_at, due, timed_at, stage::text <> 'scheduled' AS begun, asked_at
+FROM erasures UNION ALL SELECT *, timed_at FROM queued_orders;
 
 -- So that a late request to erase cannot override an undo.
 CREATE TABLE erasure_requests (uuid uuid PRIMARY KEY);

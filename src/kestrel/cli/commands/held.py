@@ -7,8 +7,7 @@ import click
 
 from kestrel.cli import cli, connect, output
 from kestrel.cli.root import Exit
-
-NAMED = 10
+from kestrel.cli.threats import NAMED
 
 
 def selecting(command: Callable[..., None]) -> Callable[..., None]:

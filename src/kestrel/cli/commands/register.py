@@ -4,7 +4,7 @@ from urllib.parse import urlsplit
 
 import click
 
-from kestrel.cli import cli, connect, failures, output
+from kestrel.cli import cli, connect, failures, output, threats
 from kestrel.cli.arguments import DID
 from kestrel.cli.progress import Progress
 from kestrel.client import Client, manifest
@@ -44,6 +44,8 @@ def register(
         output.listing(entries_read, manifest.Entry._fields[:4], lambda entry: list(entry.values())[:4])
         return
     rule_owed = dataset and client.prepare_dataset(dataset, store, not no_rule, account)
+    if dataset:
+        threats.warn_before_filling(dataset)
     new = size = 0
     failed: dict[str, str] = {}
     passing = True

@@ -6,7 +6,7 @@ from itertools import islice
 import click
 import msgspec
 
-from kestrel.cli import cli, connect, output
+from kestrel.cli import cli, connect, output, threats
 from kestrel.cli.arguments import DID, DURATION
 from kestrel.cli.progress import Progress
 from kestrel.cli.root import Exit
@@ -146,11 +146,13 @@ def remove(rule_id: str, dry_run: bool) -> None:
     """
     client = connect()
     one = client.rule(client.rule_id(rule_id))
+    erased = threats.to_be_erased(one.did, beneath=True, but_for=one.id)
+    rest = "".join(f"\n{line}" for line in erased) or " The last copy of each file stays."
     if not dry_run:
         client.remove_rule(one.id)
     output.show(
-        {"id": one.id, "removed": not dry_run},
+        {"id": one.id, "removed": not dry_run} | ({"threats": erased} if erased else {}),
         f"{'Would remove' if dry_run else 'Removed'} rule {one.id[:SHORT_ID]}: "
         f"{output.plural(one.copies, 'copy', 'copies')} of {one.did} at {one.where}, {output.size(one.bytes)}.\n"
-        "Copies that no other rule wants go. The last copy of each file stays.",
+        f"Copies that no other rule wants go.{rest}",
     )

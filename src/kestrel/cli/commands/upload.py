@@ -4,7 +4,7 @@ from pathlib import Path
 
 import click
 
-from kestrel.cli import cli, connect, failures, output
+from kestrel.cli import cli, connect, failures, output, threats
 from kestrel.cli.arguments import DID, DURATION, parallel_option
 from kestrel.cli.progress import Progress
 from kestrel.cli.root import Exit
@@ -49,6 +49,7 @@ def upload(
     The dataset gets a one-copy rule at the store. A file is named by its base name, and a folder's files by their
     paths within it. Exit code 0 means that every file is verified and saved. Repeat the command to resume.
     """
+    threats.warn_before_filling(dataset)
     started = time.monotonic()
     with Progress("Uploading") as progress:
         done = connect().upload(

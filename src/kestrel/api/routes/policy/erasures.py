@@ -14,10 +14,10 @@ from kestrel.catalogue.db import tries
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.interleaving import interleaved
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.erasure import erasures, held
+from kestrel.catalogue.erasure import erasures, forecast, held
 from kestrel.catalogue.erasure.erasures import Erasure, Undone
 from kestrel.catalogue.erasure.held import HeldFile, HeldPage, HeldTotal, Selection
-from kestrel.catalogue.names import homes
+from kestrel.catalogue.names import homes, parts
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.people import accounts
 from kestrel.model.cells import home_of
@@ -36,6 +36,7 @@ class Erasing(Input):
 class ErasureFilter(Input):
     account: str | None = None
     did: str | None = None
+    beneath: bool = False  # With `did`, also those of what is in it.
 
 
 class Whose(Input):
@@ -66,6 +67,9 @@ async def undo_erasure(call: Call, scope: str, name: str) -> Undone:
 async def list_erasures(call: Call, query: ErasureFilter) -> AsyncIterator[list[Erasure]]:
     if query.did:
         ids = await rule_cells.about(call, parse_did(query.did), lambda tx, entry: erasures.concerning(tx, entry.id))
+        if query.beneath:
+            found = await parts.read_each(call.context.db, ids[:1], lambda tx, own: forecast.beneath(tx, own[0], PAGE))
+            ids += [threat.on for some in found for threat in some]
         by_home = homes.by_cell({id_: home_of(id_) for id_ in ids}).items()
         yield [one for cell, own in by_home for one in await call.read(partial(erasures.of, ids=own), at=cell)]
         return

@@ -1,0 +1,24 @@
+"""For commands that would otherwise let data seem safe."""
+
+from contextlib import suppress
+
+from kestrel.cli import connect, output
+from kestrel.model.errors import DataIdentifierNotFound
+from kestrel.model.names import Did
+
+NAMED = 10
+
+
+def to_be_erased(did: Did | str, *, beneath: bool = False, but_for: str = "") -> list[str]:
+    """In words. `but_for` is a rule that is being removed, and its "delete after" with it."""
+    found = []
+    with suppress(DataIdentifierNotFound):
+        found = connect().get("/v1/erasures", did=str(did), beneath=beneath)
+    names = list(dict.fromkeys(one["did"] for one in found if one["rule"] != but_for))
+    lines = [f"{name} is to be ERASED, last copies included. See: kestrel erase --list {name}" for name in names]
+    return lines[:NAMED] + ["So are others. See: kestrel erase --list"] * (len(lines) > NAMED)
+
+
+def warn_before_filling(dataset: Did) -> None:
+    for line in to_be_erased(dataset):
+        output.warn(f"New files go with their dataset, and {line}")
