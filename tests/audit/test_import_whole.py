@@ -262,3 +262,36 @@ def test_a_repeat_brings_what_0_3_left_behind(tmp_path):
         assert (meta(rucio)["project"], meta(rucio)["created_at"]) == ("x", LONG_AGO)
         cluster.client.wait(rule["id"], timeout=60)
         assert {lock["rse"] for lock in cluster.client.get(f"/rules/{rule['id']}/locks")} == {"B"}
+
+
+def test_a_suspended_rule_arrives_paused_and_follows_rucio_unless_it_was_changed_here(rucio):
+    rule, client = rucio.add_rule(state="SUSPENDED"), rucio.cluster.client
+    for state in "SUSPENDED", "STUCK", "SUSPENDED":
+        rule["state"] = state
+        assert (rucio.run(), client.get(f"/rules/{rule['id']}")["paused"]) == ({}, state == "SUSPENDED")
+    client.put(f"/v1/rules/{rule['id']}", {"paused": False})
+    assert list(rucio.run()) == [f"state of rule {rule['id']}"]
+
+
+def test_what_rucio_opens_fills_in_or_lifts_is_followed_or_reported(rucio):
+    rucio.open, rucio.fields["first"] = False, {"guid": None}
+    rule = rucio.add_rule(source_replica_expression="A", purge_replicas=True)
+    theirs = rucio.add_subscription({}, AT_B, lifetime=date(5 * DAY))
+    assert rucio.run() == {}
+    rucio.open, rucio.fields["first"], theirs["lifetime"] = True, {"guid": "a" * 32}, None
+    rule |= {"source_replica_expression": None, "purge_replicas": False}
+    assert list(rucio.run()) == [f"rule {rule['id']}"]
+    assert "rule: purge_replicas, where Kestrel has another" in rucio.report["not_imported"]
+    assert (meta(rucio)["is_open"], meta(rucio, "first")["guid"]) == (True, "a" * 32)
+    assert rucio.cluster.client.get(f"/subscriptions/{rucio.name}/aod")[0]["lifetime"] is None
+    rucio.cluster.client.close_dataset(f"{rucio.name}:run")
+    assert f"state of {rucio.name}:run" in rucio.run() and not meta(rucio)["is_open"]
+
+
+def test_a_filter_matches_an_unset_column_as_it_did_in_rucio(rucio):
+    client, new = rucio.cluster.client, f"{rucio.name}:new"
+    rucio.add_subscription({"stream_name": "[^d].*", "transient": ["False"]}, AT_B)
+    rucio.add_subscription({"stream_name": "d.*"}, [{"copies": 1, "rse_expression": "A"}], name="other")
+    assert rucio.run() == rucio.run() == {}
+    client.create_dataset(new)
+    assert rucio.cluster.wait_until(lambda: [rule.where for rule in client.rules(new)]) == ["B"]

@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 from typing import Any, NamedTuple
+from uuid import UUID
 
 import msgspec
 
@@ -20,11 +21,14 @@ TAKEN = "SELECT did, metadata FROM imported_dids WHERE did = ANY($1::bigint[])"
 NOTE_DIDS = """INSERT INTO imported_dids AS old
     SELECT did, at, taken::jsonb FROM unnest($1::bigint[], $2::timestamptz[], $3::text[]) new (did, at, taken)
     ON CONFLICT (did) DO UPDATE SET metadata = excluded.metadata"""
+GIVE_GUIDS = """UPDATE dids d SET guid = new.guid FROM unnest($1::bigint[], $2::uuid[]) new (id, guid)
+    WHERE d.id = new.id AND d.kind = 'file' AND d.guid IS NULL"""
 
 
 class Description(NamedTuple):
     metadata: Mapping[str, Any]
     created_at: WallTime | None
+    guid: UUID | None = None
 
 
 class Refusal(msgspec.Struct):
@@ -63,6 +67,7 @@ async def describe(tx: Tx, theirs: Mapping[Did, Description], author: Author) ->
             notes.append((entry.id, theirs[did].created_at, msgspec.json.encode(last).decode()))
     await metadata.put_unseen(tx, changes, author)
     await tx.for_all(NOTE_DIDS, sorted(notes))
+    await tx.for_all(GIVE_GUIDS, sorted((entry.id, guid) for did, entry in found.items() if (guid := theirs[did].guid)))
     return refusals
 
 

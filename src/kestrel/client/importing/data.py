@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from typing import Any
+from uuid import UUID
 
 from kestrel.client import manifest
 from kestrel.client.batches import batches
@@ -89,6 +90,10 @@ class DataImport:
             # Either side may have handed it over. It has the same bytes, so it gets its datasets and rules anyhow.
             if (owner := files[did]["account"]) != one["account"]:
                 self._ledger.problems[f"file {did}"] = f"It is {owner}'s in Rucio, and {one['account']}'s in Kestrel."
+            if (guid := files[did]["guid"]) and one["guid"] and UUID(guid) != UUID(one["guid"]):
+                self._ledger.leave("DID: guid, where Kestrel has another", did)
+            if (md5 := files[did]["md5"]) and md5.lower() != one["md5"]:
+                self._ledger.leave("DID: md5, where Kestrel has another or none", did)
         import_descriptions(self._job, {did: files[did] for did in arrived}, ours)
         self._ledger.count("replicas", len(verified))
         self._ledger.count("files", len(arrived))
@@ -171,6 +176,7 @@ class DataImport:
     def _fill_collections(self, names: list[str]) -> None:
         """One that lacks a member stays open, so that a later import can complete it."""
         described = self._described(names, "DID_COLUMN")
+        self._follow_closings({did: one["is_open"] for did, one in described.items() if did not in self.left_out})
         for did in described.keys() - self.left_out:
             with self._ledger.trying(f"members of {did}"):
                 members = []
@@ -188,6 +194,22 @@ class DataImport:
                     self._ledger.problems[f"members of {did}"] = f"It lacks {lacking}, and was left open.{why}"
                 elif not described[did]["is_open"] and not self._job.dry_run:
                     self._kestrel.close_dataset(did)
+
+    def _follow_closings(self, open_in_rucio: dict[str, bool]) -> None:
+        """Notes those that are about to be closed, and opens again only what an import has closed."""
+        taken, notes = self._job.taken, {}
+        for did, ours in described_here(self._job, list(open_in_rucio)).items():
+            thing = f"state of {did}"
+            if not open_in_rucio[did]:
+                if ours["is_open"]:
+                    notes[thing] = "closed"
+            elif taken.get(thing):
+                with self._ledger.trying(thing):
+                    self._job.put(route("dids", *named(did).values(), "status"), {"open": True})
+                    notes[thing] = ""
+            elif not ours["is_open"]:
+                self._ledger.problems[thing] = "It is open in Rucio, and closed in Kestrel. Change either."
+        taken.note(notes)
 
     def _compare_events(self, names: list[str]) -> None:
         for did, one in described_here(self._job, names).items():

@@ -51,7 +51,7 @@ def _description(job: Job, did: str, record: dict[str, Any]) -> dict[str, Any]:
             encoded(key, value)
             fit[key] = value
     made = record.get("created_at")
-    return {"did": did, "metadata": fit, "created_at": made and parsedate_to_datetime(made)}
+    return {"did": did, "metadata": fit, "created_at": made and parsedate_to_datetime(made), "guid": record.get("guid")}
 
 
 def _follow_lifetimes(job: Job, theirs: Records, ours: Records) -> None:

@@ -15,11 +15,13 @@ from kestrel.client.importing.job import Job
 from kestrel.client.importing.source import did_of
 from kestrel.client.transport import route
 from kestrel.model.errors import InvalidObject
-from kestrel.model.rules import NOTIFICATIONS, meta_text
+from kestrel.model.rules import DEFAULT_ACTIVITY, DEFAULT_PRIORITY, NOTIFICATIONS, meta_text
 
 BATCH = 500
+SUSPENDED = "SUSPENDED"
 EXPRESSIONS = {"where": "rse_expression", "source": "source_replica_expression"}
 NOT_FOLLOWED = ("grouping", "activity", "priority", "purge_replicas", "comments")
+IF_UNSET = {"activity": DEFAULT_ACTIVITY, "priority": DEFAULT_PRIORITY}
 
 Rule = dict[str, Any]  # In Rucio's form, which Kestrel answers in too.
 
@@ -37,6 +39,8 @@ class RuleImport:
             "expires_at",
             "notification",
             "meta",
+            "paused",
+            "weight",
             *EXPRESSIONS.values(),
             *NOT_FOLLOWED,
         )
@@ -46,7 +50,9 @@ class RuleImport:
                 if rule["id"] not in ours and did_of(rule) in left_out:  # That name may be of other data here.
                     self._report(rule, f"It is on {did_of(rule)}, which was left out.")
             rules = list(filter(self._may_be_imported, batch))
-            self._note([rule for rule in rules if rule["id"] not in ours])
+            self._note(new := [rule for rule in rules if rule["id"] not in ours])
+            taken = self._job.taken
+            taken.note({thing: state for thing, state in map(_pause, new) if state or thing in taken})
             # Any difference in a rule without a record may have been made in Kestrel.
             self._note([rule for rule in rules if f"rule {rule['id']}" not in self._job.taken])
             requests = []
@@ -67,6 +73,8 @@ class RuleImport:
                 self._ledger.leave_rest("rule", rule["id"], rule)
                 if f"rule {rule['id']}" not in self._ledger.problems:
                     self._ledger.count("rules")
+                    if rule["state"] == SUSPENDED:
+                        self._ledger.count("paused rules")
 
     def _note(self, rules: list[Rule]) -> None:
         self._job.taken.note({f"rule {rule['id']}": _terms(rule) for rule in rules})
@@ -122,12 +130,20 @@ class RuleImport:
             self._report(rule, f"It is {rule['account']}'s in Rucio, and {ours['account']}'s in Kestrel.")
         if ours["copies"] < rule["copies"]:
             self._report(rule, f"It asks for {rule['copies']} copies in Rucio, and for {ours['copies']} in Kestrel.")
-        for key in NOT_FOLLOWED:
-            if rule[key] and rule[key] != ours[key]:
+        elif ours["copies"] > rule["copies"]:
+            self._ledger.leave("rule: copies, where Kestrel has more", rule["id"])
+        theirs = rule | {"weight": rule["weight"] and self._expressions.renaming.key(rule["weight"])}
+        for key in (*NOT_FOLLOWED, "weight"):
+            if (theirs[key] or IF_UNSET.get(key)) != (ours[key] or None):
                 self._ledger.leave(f"rule: {key}, where Kestrel has another", rule["id"])
+        (thing, state), here = _pause(rule), SUSPENDED * ours["paused"]
+        if state or here or thing in self._job.taken:
+            self._job.follow(thing, state, here, lambda: self._job.put(path, {"paused": bool(state)}), recorded=True)
         for option, key in EXPRESSIONS.items():
             if rule[key]:
                 self._follow_expression(rule, option, rule[key], ours[key] or "*")
+            elif ours[key]:
+                self._report(rule, f"It has no {option} in Rucio, and {ours[key]} in Kestrel. Change either.")
 
     def _follow_expression(self, rule: Rule, option: str, theirs: str, ours: str) -> None:
         """Earlier versions took Rucio's words as they were, whatever they meant here."""
@@ -149,6 +165,7 @@ class RuleImport:
             "purge": bool(rule["purge_replicas"]),
             "comment": rule["comments"],
             "lifetime": _lifetime(rule),
+            "paused": rule["state"] == SUSPENDED,
             **self._for_the_workflow(rule),
         }
 
@@ -182,6 +199,10 @@ def _end(rule: Rule) -> datetime | None:
 
 def _lifetime(rule: Rule) -> str | None:
     return f"{seconds_until(rule['expires_at']):.0f}s" if _end(rule) else None
+
+
+def _pause(rule: Rule) -> tuple[str, str]:
+    return f"state of rule {rule['id']}", SUSPENDED * (rule["state"] == SUSPENDED)
 
 
 def _terms(rule: Rule) -> str:

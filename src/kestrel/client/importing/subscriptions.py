@@ -16,6 +16,7 @@ from kestrel.client.importing.job import Job
 from kestrel.client.importing.source import named
 from kestrel.client.transport import route
 from kestrel.model.errors import InvalidObject, SubscriptionNotFound
+from kestrel.model.filters import as_rucio_reads
 from kestrel.model.rules import NOTIFICATIONS
 from kestrel.model.subscriptions import Template
 
@@ -57,17 +58,19 @@ class SubscriptionImport:
         options = _options(
             theirs, [self._template(theirs, one) for one in _decoded(theirs["replication_rules"], RULES)]
         )
+        options["filter"] = as_rucio_reads(options["filter"])
         end = theirs["lifetime"] if _is_live(theirs) and theirs["lifetime"] else ""
 
         def lifetime() -> dict[str, float]:
-            return {"lifetime": max(1.0, seconds_until(end)) / DAY} if end else {}
+            return {"lifetime": max(1.0, seconds_until(end)) / DAY if end else False}
 
         here = _version(_options(ours, json.loads(ours["replication_rules"]))) if ours else ""
         take = partial(job.put if ours else job.post, path, {"options": options | ({} if ours else lifetime())})
         if here not in (_version(options), job.taken.get(thing, "")):
             raise InvalidObject(f"It is {'otherwise' if ours else 'gone'} in Kestrel. Change either.")
         job.follow(thing, _version(options), here, take, recorded=True)
-        if end and thing not in self._ledger.problems:
+        dated = end or (_is_live(theirs) and ours and ours["lifetime"])
+        if dated and thing not in self._ledger.problems:
             thing = f"lifetime of {thing}"
             here = spelt_like(ours["lifetime"], job.moves(), end, job.taken.get(thing, "")) if ours else end
             job.follow(thing, end, here, lambda: job.put(path, {"options": lifetime()}), recorded=True)

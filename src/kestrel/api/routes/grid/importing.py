@@ -4,6 +4,7 @@ from collections.abc import AsyncIterator
 from functools import partial
 from itertools import chain
 from typing import Annotated, Any, Literal
+from uuid import UUID
 
 import msgspec
 
@@ -141,6 +142,7 @@ class Described(Input):
     did: str
     metadata: dict[str, Any]
     created_at: Annotated[WallTime, msgspec.Meta(tz=True)] | None = None
+    guid: UUID | None = None  # For a file that has none.
 
 
 class Descriptions(Input):
@@ -151,7 +153,7 @@ class Descriptions(Input):
 @route("POST", "/v1/import/descriptions", Who.ADMIN)
 async def import_descriptions(call: Call, body: Descriptions) -> list[imported.Refusal]:
     """Gives DIDs their metadata and their dates. A key that was changed here since an import took it is refused."""
-    wanted = {parse_did(one.did): imported.Description(one.metadata, one.created_at) for one in body.dids}
+    wanted = {parse_did(one.did): imported.Description(one.metadata, one.created_at, one.guid) for one in body.dids}
 
     async def work(tx: Tx) -> list[imported.Refusal]:
         return [
