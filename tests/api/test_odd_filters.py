@@ -42,3 +42,13 @@ def test_a_subscription_to_an_enormous_number_is_refused(root):
 @pytest.mark.parametrize("path", ["/subscriptions/root//rules", "/subscriptions//one/rules", "/subscriptions///rules"])
 def test_an_empty_segment_names_nothing(root, path):
     assert root("GET", path).status_code == 404
+
+
+def test_a_deeply_nested_value_is_refused_or_can_be_read_again(root):
+    for depth in range(930, 1000, 3):
+        value = b"[" * depth + b"]" * depth
+        assert root("POST", "/dids/s/d/meta/deep", data=b'{"value": %b}' % value).status_code in (201, 400)
+        assert root("GET", "/dids/s/d/meta").status_code == 200
+        change = b'{"options": {"filter": {"n": %b}}}' % value
+        assert root("PUT", "/subscriptions/root/one", data=change).status_code in (201, 400)
+        assert root("GET", "/subscriptions").status_code == 200

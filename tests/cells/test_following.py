@@ -11,7 +11,7 @@ import pytest
 from kestrel.catalogue.admin import draining
 from kestrel.catalogue.audit import dark
 from kestrel.catalogue.audit import following as long_checks
-from kestrel.catalogue.cells import comparison, following, grid_changes, lending
+from kestrel.catalogue.cells import comparison, copying, following, grid_changes, lending
 from kestrel.catalogue.db import database
 from kestrel.catalogue.erasure import erasures
 from kestrel.catalogue.grid import settings, space_reports, store_removal, stores
@@ -223,6 +223,17 @@ async def test_each_cell_applies_a_subscription_by_its_own_cursors(cells):
     assert await matched() == ["new"]
     await changing(retroactive=True)
     assert await matched() == ["new", "old", "unwanted"]
+
+
+async def test_a_cell_that_leaps_applies_a_new_subscription_to_its_existing_data(cells):
+    await cells[2].create("old")
+    fields = {"filter": {}, "rules": [Template(copies=1, rse_expression="A")], "retroactive": True}
+    await cells[0].db.run(lambda tx: subscriptions.add(tx, 1, "all", **fields))
+    wanted = await cells[0].db.read(copying.export)
+    await cells[2].db.run(partial(following.leap_to, wanted=wanted))
+    while await evaluator.apply_subscriptions(cells[2].db):
+        pass
+    assert await value(cells[2], "SELECT count(*) FROM rules") == 1
 
 
 async def test_a_copied_moment_is_as_far_off_by_each_cells_clock(cells):

@@ -245,7 +245,7 @@ def test_a_file_that_ends_after_it_was_listed_stops_no_other(cluster, run, monke
 def test_a_subscription_is_added_once_after_a_lost_answer(cluster, monkeypatch):
     monkeypatch.setattr(Client, "configured", lambda: Client(cluster.profile))
     lost = lose_one_answer(monkeypatch, lambda method, path, _: method == "POST" and "subscriptions" in path)
-    result = CliRunner().invoke(cli, ["subscription", "add", "once", "one copy at SPARE", "--match", "scope=none"])
+    result = CliRunner().invoke(cli, ["subscription", "add", "once", "one copy at SPARE", "--match", "scope=none$"])
     assert lost and result.exit_code == 0
 
 

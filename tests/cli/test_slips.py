@@ -1,81 +1,86 @@
-"""What people type before they have read the manual, and what they are told."""
+"""A command that succeeds has done what it says, and a slip is refused or pointed out."""
+
+import json
 
 import pytest
 
-from kestrel.cli import progress
+CLUSTER = {"grid": '[stores.A]\n[stores.B]\n[accounts.root]\nscopes = ["demo", "demo2"]\nquotas = { "*" = "1GB" }'}
 
 
-@pytest.fixture
-def did(cluster, run):
-    assert not cluster.client.upload([run.folder], to="GENEVA_DISK", dataset=run.did).failed
-    return run.did
+def refusal(cluster, *words):
+    done = cluster.cli(*words, check=False)
+    assert done.returncode
+    return done.stderr
 
 
-@pytest.mark.parametrize(
-    ("typed", "told"),
-    [
-        ("help upload", "Did you mean kestrel --help?"),
-        ("ls", "Did you mean kestrel dataset list?"),
-        ("uplaod", "Did you mean upload?"),
-        ("rule rm 1234", "Did you mean remove?"),
-        ("rule create demo:a", "Did you mean add?"),
-        ("dataset delete demo:a", "Did you mean kestrel erase?"),
-        ("replica where", "There are: bad, list, suspect, urls."),
-        ("store show GENEVA", "Did you mean GENEVA_DISK or GENEVA_TAPE?"),
-        ("dataset list run7", "To see the scopes: kestrel scope list"),
-        ("rule wait demo:run7", "kestrel rule list demo:run7"),
-    ],
-)
-def test_a_slip_is_answered_with_the_way_on(cluster, typed, told):
-    result = cluster.cli(*typed.split(), check=False)
-    assert result.returncode in (1, 2)
-    assert told in result.stderr
+def subscribe(cluster, name, account="root", **options):
+    options |= {"filter": {"pattern": name}, "replication_rules": [{"copies": 1, "rse_expression": "A"}]}
+    cluster.client.post(path := f"/subscriptions/{account}/{name}", {"options": options})
+    return path
 
 
-def test_a_sentence_needs_no_quotes(cluster, did):
-    made = cluster.json("rule", "add", did, "two", "copies", "on", "tape,", "for", "3", "days")
-    assert sorted(made["stores"]) == ["CHICAGO_TAPE", "GENEVA_TAPE"]
-    assert cluster.json("rule", "update", made["id"], "one", "in", "Lyon")["stores"] == ["LYON_DISK"]
+def test_a_subscriptions_lifetime_can_be_taken_away_or_ended(cluster):
+    def state():
+        [one] = cluster.client.get(path)
+        return one["state"], bool(one["lifetime"])
+
+    path = subscribe(cluster, "timed", lifetime=0)
+    assert state() == ("ACTIVE", False)
+    for days, *after in (1, "ACTIVE", True), (None, "ACTIVE", True), (False, "ACTIVE", False), (0, "INACTIVE", True):
+        cluster.client.put(path, {"options": {"lifetime": days}})
+        assert list(state()) == after
 
 
-def test_a_search_for_a_file_says_how_to_find_files(cluster, did):
-    assert "--type file" in cluster.cli("search", f"{did}-a").stdout
-    assert f"{did}-a" in cluster.cli("search", f"{did}-a", "--type", "file").stdout
+def test_a_deleted_accounts_subscription_can_be_stopped_and_removed(cluster):
+    cluster.client.post("/accounts/omar", {"type": "USER"})
+    path = subscribe(cluster, "left", "omar")
+    cluster.client.delete("/accounts/omar")
+    cluster.client.put(path, {"options": {"state": "I"}})
+    assert cluster.client.get(path)[0]["state"] == "INACTIVE"
+    cluster.cli("subscription", "remove", "left", "--account", "omar")
+    assert "omar" not in [one["account"] for one in cluster.client.get("/subscriptions")]
 
 
-def test_a_search_with_two_equals_signs_is_refused(cluster):
-    assert "is not a condition" in cluster.cli("search", "demo", "energy==13", check=False).stderr
-
-
-def test_erasing_says_that_spare_copies_do_not_wait(cluster, did):
-    assert "Copies that no other rule wants go now" in cluster.cli("erase", did, "--yes").stdout
+def test_a_scopes_name_means_that_scope_alone(cluster):
+    cluster.cli("subscription", "add", "raw", "one copy at B", "--match", "scope=demo", "--match", "pattern=raw.*")
+    for did in "demo2:raw", "demo:raw":
+        cluster.client.create_dataset(did)
+    cluster.wait_until(lambda: list(cluster.client.rules("demo:raw")))
+    assert not list(cluster.client.rules("demo2:raw"))
 
 
 @pytest.mark.parametrize(
-    ("text", "told"),
+    ("words", "said"),
     [
-        ("did,path,bytes,adler32\n", "no files below it"),
-        ("Run 7\npath;size\na;1\n", "line 2 of the manifest has no column adler32"),
+        (["--match", "scope=dmeo"], "No scope matches"),
+        (["--match", "pattern=run*"], "for any text"),
+        (["three copies on disk"], "places for 2"),
+        (["two copies on disk, one at A"], "too few stores"),
     ],
 )
-def test_an_incomplete_manifest_is_refused_with_its_cause(cluster, run, tmp_path, text, told):
-    (manifest := tmp_path / "manifest.csv").write_text(text)
-    assert told in cluster.cli("register", manifest, "--at", "LYON_DISK", "--dataset", run.did, check=False).stderr
-    assert cluster.json("dataset", "show", run.did, check=False)["error"] == "DataIdentifierNotFound"
+def test_a_subscription_that_would_not_do_what_it_says_is_refused(cluster, words, said):
+    before = cluster.client.get(path := subscribe(cluster, said))
+    assert said in refusal(cluster, "subscription", "update", said, *words)
+    assert cluster.client.get(path) == before
 
 
-def test_work_that_is_stuck_shows_no_time_left(monkeypatch, capsys):
-    monkeypatch.setattr(progress, "LOG_EVERY", 0)
-    with progress.Progress("Verified", 10, 1000) as line:
-        line.reach(0, 0)
-        line.reach(5, 500)
-        line.note = "STUCK: TOKYO_DISK is down"
-        line.reach(5, 500)
-    _, moving, stuck = capsys.readouterr().err.splitlines()
-    assert ("left" in moving, "left" in stuck) == (True, False)
+def test_a_pause_of_an_activity_that_no_rule_has_is_refused_or_pointed_out(cluster):
+    cluster.client.create_dataset("demo:tidy")
+    cluster.cli("rule", "add", "demo:tidy", "--where", "A", "--activity", "Consolidation")
+    assert "'Consolidation'" in refusal(cluster, "activity", "pause", "Consolidaton")
+    assert "No rule has" in cluster.cli("activity", "pause", "Export").stderr
+    assert "'Export'" in refusal(cluster, "activity", "resume", "export")
+    assert not cluster.cli("activity", "pause", "Consolidation").stderr
 
 
-def test_a_rule_that_is_waited_for_may_be_stated_again_but_not_with_other_terms(cluster, did):
-    words = ["rule", "add", did, "--where", "LYON_DISK", "--wait", "--lifetime"]
-    assert cluster.json(*words, "14d")["id"] == cluster.json(*words, "14d")["id"]
-    assert cluster.cli(*words, "15d", check=False).returncode == 1
+def test_a_search_names_a_key_that_no_data_has(cluster):
+    cluster.client.post("/dids/demo/muons", {"type": "DATASET", "meta": {"stream": "muon"}})
+    assert "'strem'" in refusal(cluster, "search", "demo", "strem=muon")
+    assert "demo:" not in cluster.cli("search", "demo", "stream=tau", "length>1").stdout
+
+
+def test_the_search_for_cold_data_finds_what_was_never_read(cluster):
+    cluster.client.create_dataset("demo:cold")
+    for key, year, found in ("lt", 2200, ["cold"]), ("lt", 2000, []), ("gt", 2000, []):
+        filters = json.dumps([{"name": "cold", f"accessed_at.{key}": f"{year}-01-01"}])
+        assert (cluster.client.get("/dids/demo/dids/search", filters=filters) or []) == found

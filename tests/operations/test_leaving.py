@@ -145,7 +145,7 @@ def test_an_heir_gets_everything_and_the_leaver_nothing(site, upload):
     twin = omar.add_rule(shared.did, where="HOME").id
     assert as_group.whoami() == "higgs"
     for account in ("mei", "omar"):
-        site.cli("subscription", "add", "raw", "one copy on tape", "--match", "scope=none", "--account", account)
+        site.cli("subscription", "add", "raw", "one copy on tape", "--match", "scope=none$", "--account", account)
     mei.post("/v1/erasures/" + held.did.replace(":", "/"))
     writes = len(site.store_log("HOME"))
 

@@ -51,7 +51,10 @@ def check_settable(key: str) -> None:
 def encoded(key: str, value: object) -> str:
     """The JSON of a value that may be stored under this key."""
     check_settable(key)
-    text = msgspec.json.encode(value)
+    try:
+        text = msgspec.json.encode(value)
+    except RecursionError:
+        raise InvalidObject(f"The value of {key} is nested too deeply.") from None
     if len(text) > LARGEST_VALUE or b"\\u0000" in text:
         raise InvalidObject(f"The value of {key} may have {LARGEST_VALUE:,} bytes, and no NUL.")
     return text.decode()

@@ -138,7 +138,7 @@ async def _after(tx: Tx, run: list[Change]) -> None:
                 await tx.execute(draining.SQL.hasten_rescues, one.row["store"])
         case "subscriptions":
             for one in run:
-                if one.alters("walks"):
+                if one.becomes and one.becomes["walks"] != one.was.get("walks", 0):  # A leap inserts it whole.
                     await tx.execute(SQL.begin_walk, one.row["id"])
 
 

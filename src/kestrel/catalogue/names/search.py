@@ -170,7 +170,10 @@ class _Statement:
             own = (
                 f"SELECT ({self._value(one)}) IS TRUE FROM metadata m WHERE did = d.id AND key = {self._given(one.key)}"
             )
-            return f"coalesce(({own}), d.kind = 'dataset' AND {column} {one.relation} {self._parsed(one, parse)[1]})"
+            test = f"{column} {one.relation} {self._parsed(one, parse)[1]}"
+            if one.key == "accessed_at" and one.relation in ("<", "<="):  # What was never read is the coldest.
+                test = f"coalesce({test}, {self._test(one._replace(key='created_at'), only_files)})"
+            return f"coalesce(({own}), d.kind = 'dataset' AND {test})"
         return f"d.id IN (SELECT did FROM metadata m WHERE m.key = {self._given(one.key)} AND {self._value(one)})"
 
     def _parsed(self, one: Condition, parse: Callable[[str], object]) -> tuple[object, str]:

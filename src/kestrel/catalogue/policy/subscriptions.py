@@ -6,7 +6,7 @@ from dataclasses import replace
 from datetime import datetime, timedelta
 from functools import partial
 from itertools import chain
-from typing import Any, NamedTuple
+from typing import Any, Literal, NamedTuple
 
 import asyncpg
 import msgspec
@@ -15,11 +15,18 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import metadata
 from kestrel.catalogue.policy import rules
-from kestrel.model.errors import InvalidObject, KestrelError, SubscriptionDuplicate, SubscriptionNotFound
+from kestrel.model.errors import (
+    InsufficientTargetRSEs,
+    InvalidObject,
+    KestrelError,
+    SubscriptionDuplicate,
+    SubscriptionNotFound,
+)
 from kestrel.model.events import Event
 from kestrel.model.filters import OWN_KEYS, Filter, check_spelling, fault_of
 from kestrel.model.grid import Grid
 from kestrel.model.measures import Refused
+from kestrel.model.rules import Terms
 from kestrel.model.subscriptions import Reading, Subscription, Template
 from kestrel.model.sums import folded
 
@@ -108,9 +115,14 @@ async def add(tx: Tx, account: int, name: str, **fields: Any) -> int:
 
 
 async def change(
-    tx: Tx, old: Subscription, *, lifetime: timedelta | None = None, retroactive: bool = False, **fields: Any
+    tx: Tx,
+    old: Subscription,
+    *,
+    lifetime: timedelta | Literal[False] | None = None,
+    retroactive: bool = False,
+    **fields: Any,
 ) -> int:
-    """Sets fields of a taken subscription. The rules that it has made stay as they are."""
+    """Sets fields of a taken subscription. The rules that it has made stay as they are. False is for no lifetime."""
     new = replace(old, **fields)
     if "filter" in fields or retroactive:
         keys = Filter(new.filter).metadata_keys
@@ -126,8 +138,11 @@ async def change(
     texts = [msgspec.json.encode(value).decode() for value in (new.filter, new.rules, new.readings, new.comment)]
     if any("\\u0000" in text for text in texts):
         raise InvalidObject("A subscription's text may not hold a NUL.")
+    timing = None if lifetime is False else lifetime, start
     await tx.execute(SQL.pass_over, new.id)
-    await tx.execute(SQL.change, new.id, *texts[:2], new.comment, new.priority, new.active, lifetime, start, texts[2])
+    await tx.execute(
+        SQL.change, new.id, *texts[:2], new.comment, new.priority, new.active, *timing, texts[2], lifetime is False
+    )
     tx.events.append(Event("subscription.changed", detail=f"{new.name}: {texts[0]} -> {texts[1]}"[:1000]))
     return new.id
 
@@ -145,7 +160,22 @@ def _read(templates: list[Template], old: Subscription, grid: Grid, now: datetim
         terms, _ = template.meaning(reading, grid, now)
         # Its clauses have been checked, but may name a store that has gone since.
         rules.check_terms(terms, grid, replace(terms, source_expression=None))
+        if template not in old.rules:
+            _check_enough_stores(terms, grid)
     return [_dated(reading, old, now) for reading in readings] if old.readings else readings
+
+
+def _check_enough_stores(terms: Terms, grid: Grid) -> None:
+    """Stores that are full or switched off count, since a match can wait for them."""
+    each = [grid.stores_for(clause, anyway=True) & grid.stores.keys() for clause in terms.clauses]
+    for clause, ids in zip(terms.clauses, each, strict=True):
+        if (places := len({clause.place_of(grid.stores[id_]) for id_ in ids})) < clause.copies:
+            raise InsufficientTargetRSEs(
+                f"The rule asks for {clause.copies} of {clause.expression!r}, which has separate places for {places}. "
+                "So no data would get it."
+            )
+    if len(set[int]().union(*each)) < terms.copies:
+        raise InsufficientTargetRSEs(f"There are too few stores for {terms.copies} separate copies.")
 
 
 def _dated(reading: Reading, old: Subscription, now: datetime) -> Reading:

@@ -25,7 +25,8 @@ WHERE s.id = $1 AND live.until < catalogue_clock();
 
 -- name: change
 UPDATE subscriptions SET filter = $2::text::jsonb, rules = $3::text::jsonb, comment = $4, priority = $5, active = $6,
-    expires_at = coalesce(catalogue_now() + $7::interval, expires_at), updated_at = catalogue_now(),
+    expires_at = CASE WHEN NOT $10 THEN coalesce(catalogue_now() + $7::interval, expires_at) END,
+    updated_at = catalogue_now(),
     active_until = CASE WHEN active AND NOT $6 THEN catalogue_clock() ELSE active_until END,
     filter_version = filter_version + (filter <> $2::text::jsonb)::int,
     next_did = coalesce($8, next_did), first_did = coalesce($8, first_did),

@@ -5,7 +5,7 @@ CREATE TABLE webhooks (
     kinds         text[] NOT NULL,  -- Kinds or nouns. None means all.
     secret        text NOT NULL,
     from_start    boolean NOT NULL,
-    -- The last event that it has taken or passed over. No later one is trimmed.
+    -- The last event that it has taken or passed over. No later one of its kinds is trimmed.
     after_tx      xid8 NOT NULL DEFAULT pg_snapshot_xmin(pg_current_snapshot()),
     after_id      bigint NOT NULL DEFAULT 0,
     -- What had committed when it was added is not sent.

@@ -62,5 +62,7 @@ def resume(name: str) -> None:
 
 
 def _change(body: dict[str, object], text: str) -> None:
-    connect().put("/v1/activities", body)
+    answer = connect().put("/v1/activities", body)
     output.show(body, text)
+    if answer["unused"]:
+        output.warn(f"No rule has the activity {body['name']!r} yet.")

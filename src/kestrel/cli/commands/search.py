@@ -53,7 +53,7 @@ def list_matches(scopes: list[str], kind: str, wanted: dict[str, str], *, empty:
 
 
 def _matches(scope: str, kind: str, wanted: dict[str, str]) -> Iterator[dict[str, Any]]:
-    query = {"type": kind, "long": True, "filters": repr([wanted])}
+    query = {"type": kind, "long": True, "known_keys": True, "filters": repr([wanted])}
     found = connect().stream("GET", route("dids", scope, "dids", "search"), query=query)
     if first := next(found, None):
         yield first

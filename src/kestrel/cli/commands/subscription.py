@@ -1,4 +1,5 @@
 import json
+import re
 from collections import defaultdict
 from functools import partial
 from typing import Any
@@ -8,6 +9,10 @@ import click
 from kestrel.cli import cli, connect, output
 from kestrel.cli.arguments import PAIR
 from kestrel.client import route
+from kestrel.model.errors import ScopeNotFound
+
+_PLAIN_NAME = re.compile(r"[\w.-]+")
+_SHELLS_WILDCARD = re.compile(r"(?<!\\)[\w/-]\*")
 
 account_option = click.option("--account", help="Whose subscription, if not yours. That account pays for its rules.")
 match_option = partial(
@@ -23,8 +28,22 @@ match_option = partial(
 def _filter(matches: tuple[tuple[str, str], ...]) -> dict[str, list[str]]:
     wanted = defaultdict(list)
     for key, value in matches:
-        wanted[key].append(value)
+        if slip := _SHELLS_WILDCARD.search(value):
+            raise click.UsageError(
+                f"{value!r} is a regular expression, in which {slip[0]} is any number of {slip[0][0]!r}, even none. "
+                "Write .* for any text, or {0,} for that repeat."
+            )
+        wanted[key].append(_scope_pattern(value) if key == "scope" and _PLAIN_NAME.fullmatch(value) else value)
     return wanted
+
+
+def _scope_pattern(name: str) -> str:
+    """A scope's name means that scope alone."""
+    if name in (scopes := connect().get("/scopes")):
+        return name.replace(".", "\\.") + "$"
+    if not any(re.match(name, scope) for scope in scopes):
+        raise ScopeNotFound(f"No scope matches {name!r}. For one that is yet to come, write 'scope={name}$'.")
+    return name
 
 
 def _unused(one: dict[str, Any]) -> str | None:

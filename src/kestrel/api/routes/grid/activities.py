@@ -1,5 +1,7 @@
 """Activities' weights and pauses, and the shares that they have had."""
 
+import asyncio
+import difflib
 from collections import Counter
 from datetime import timedelta
 
@@ -13,9 +15,15 @@ from kestrel.catalogue.people import accounts
 from kestrel.catalogue.queues import traffic
 from kestrel.catalogue.views import activities
 from kestrel.model.activities import Name, Names, Weight
-from kestrel.model.errors import InvalidObject
+from kestrel.model.errors import InvalidObject, ServiceUnavailable
 from kestrel.model.settings import ACTIVITY_ACCOUNTS, ACTIVITY_WEIGHTS, PAUSED_ACTIVITIES
 from kestrel.model.units import parse_duration
+
+CHECKING = 5.0  # Seconds.
+
+
+class Changed(msgspec.Struct):
+    unused: bool  # It was paused or resumed, though no rule has it.
 
 
 class ActivityChange(Input):
@@ -67,13 +75,34 @@ async def list_activities(call: Call, query: Span) -> list[ActivityShare]:
 
 
 @route("PUT", "/v1/activities", Who.ADMIN)
-async def set_activity(call: Call, body: ActivityChange) -> None:
+async def set_activity(call: Call, body: ActivityChange) -> Changed:
     """What is not given stays as it is."""
     if body.weight is None and body.paused is None and body.accounts is None:
         raise InvalidObject("Give a weight or accounts, or say whether the activity is paused.")
+    unused = body.paused is not None and body.weight is None and await _is_unused(call, body.name, body.paused)
 
     async def change(tx: Tx) -> None:
         await accounts.require(tx, body.accounts or [])
         await settings.change_activity(tx, body.name, body.weight, body.paused, body.accounts)
 
     await call.change_grid(change)
+    return Changed(unused)
+
+
+async def _is_unused(call: Call, name: str, pausing: bool) -> bool:
+    """Refuses a slip for a known activity. A pause may be urgent, so it goes unchecked if the cells are slow."""
+    grid = await call.current_grid()
+    known = {*grid[ACTIVITY_WEIGHTS], *(() if pausing else grid[PAUSED_ACTIVITIES])}
+    if name in known:
+        return False
+    try:
+        async with asyncio.timeout(CHECKING):
+            known.update(*await call.everywhere(lambda tx: activities.like(tx, name)))
+    except (ServiceUnavailable, TimeoutError):
+        return False
+    spellings = {one.lower(): one for one in known}
+    if name not in known and (close := difflib.get_close_matches(name.lower(), spellings, n=1, cutoff=0.8)):
+        raise InvalidObject(
+            f"No rule has the activity {name!r}. Did you mean {spellings[close[0]]!r}? If not, give it a weight first."
+        )
+    return name not in known

@@ -9,8 +9,8 @@ from kestrel.api import name_cells
 from kestrel.api.call import Call
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.names import metadata, search
-from kestrel.model.errors import InvalidObject, UnsupportedOperation
-from kestrel.model.metadata import KEPT_BY_RUCIO, Condition, condition
+from kestrel.model.errors import InvalidObject, KeyNotFound, UnsupportedOperation
+from kestrel.model.metadata import BUILT_IN, KEPT_BY_RUCIO, Condition, condition
 
 
 class SearchQuery(Input):
@@ -18,6 +18,7 @@ class SearchQuery(Input):
     filters: str = "[]"  # A Python literal, such as [{'name': 'run*', 'length.gt': '1'}].
     long: bool = False
     recursive: bool = False
+    known_keys: bool = False  # If nothing matches, a key that no data has is refused.
 
 
 @route("GET", "/dids/{scope}/dids/search", Who.USER, unbounded=True)
@@ -27,18 +28,26 @@ async def search_dids(call: Call, scope: str, query: SearchQuery) -> AsyncIterat
     An unknown scope has no matches: Rucio's client searches for each name of a download, and stops at any error.
     """
     wanted = search.Search(scope, query.type, _alternatives(query.filters), query.recursive)
-    columns = {one.key for conditions in wanted.alternatives for one in conditions} & KEPT_BY_RUCIO
-    columns -= wanted.keys_of_reads
-    if unknown := columns and columns.difference(*await call.everywhere(lambda tx: metadata.keys_in_use(tx, columns))):
+    keys = {one.key for conditions in wanted.alternatives for one in conditions} - {*BUILT_IN, *wanted.keys_of_reads}
+    if unknown := await _unused(call, keys & KEPT_BY_RUCIO):
         raise UnsupportedOperation(f"Kestrel does not keep {min(unknown)!r} as Rucio does, and no data has that key.")
     named = call.grid.cells and wanted.only_names
     cells = set((await name_cells.locate(call, wanted.only_names)).values()) if named else None
-    if query.long:
-        async for page in search.pages(call.context.db, wanted, cells):
+    pages: AsyncIterator[list[search.Hit] | list[str]]
+    db, found = call.context.db, False
+    pages = search.pages(db, wanted, cells) if query.long else search.names(db, wanted, cells)
+    async for page in pages:
+        found = found or bool(page)
+        if found or not query.known_keys:
             yield page
-    else:
-        async for names in search.names(call.context.db, wanted, cells):
-            yield names
+    if query.known_keys and not found:
+        if unknown := await _unused(call, keys):
+            raise KeyNotFound(f"No data has the metadata key {min(unknown)!r}, so nothing matches.")
+        yield []
+
+
+async def _unused(call: Call, keys: set[str]) -> set[str]:
+    return keys and keys.difference(*await call.everywhere(lambda tx: metadata.keys_in_use(tx, keys)))
 
 
 def _alternatives(text: str) -> list[list[Condition]]:

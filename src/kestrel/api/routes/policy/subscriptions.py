@@ -31,7 +31,7 @@ class Options(Input):
     comments: str | None = None
     priority: int | None = None
     state: Literal["A", "I", "ACTIVE", "INACTIVE"] | None = None
-    lifetime: float | bool | None = None  # In days, as in Rucio.
+    lifetime: float | bool | None = None  # In days, as in Rucio. False is for none. 0 ends one that exists.
     retroactive: bool | None = None
     dry_run: bool | None = None
 
@@ -47,7 +47,9 @@ class Options(Input):
             "comment": self.comments,
             "priority": self.priority,
             "active": self.state and self.state.startswith("A"),
-            "lifetime": lifetime_of(self.lifetime * DAY) if self.lifetime else None,
+            "lifetime": lifetime_of(self.lifetime * DAY)
+            if self.lifetime is not None and self.lifetime is not False
+            else self.lifetime,
             "retroactive": self.retroactive,
         }
         return {name: value for name, value in given.items() if value is not None}
@@ -80,6 +82,8 @@ class SubscriptionInfo(msgspec.Struct, kw_only=True):
 async def add_subscription(call: Call, account: str, name: str, body: Order) -> Response:
     """With `retroactive`, it is also applied to the collections that exist. The answer is its id, as bare text."""
     fields = body.options.fields()
+    if not body.options.lifetime:  # Rucio's users give a new one 0 for none.
+        fields["lifetime"] = False
 
     async def work(tx: Tx) -> int:
         return await subscriptions.add(tx, (await accounts.named(tx, account)).id, name, **fields)
@@ -87,12 +91,17 @@ async def add_subscription(call: Call, account: str, name: str, body: Order) -> 
     return text(201, rucio_id(await call.change_grid(tries.once(call.numbered_try, int, work))))
 
 
+async def _owner(tx: Tx, name: str) -> int:
+    """A deleted account's subscriptions stay, as its rules do."""
+    return ((await accounts.find(tx, [name])).get(name) or await accounts.named(tx, name)).id
+
+
 @route("PUT", "/subscriptions/{account}/{name}", Who.ADMIN, status=201)
 async def change_subscription(call: Call, account: str, name: str, body: Order) -> None:
     fields = body.options.fields()
 
     async def work(tx: Tx) -> None:
-        old = await subscriptions.take(tx, (await accounts.named(tx, account)).id, name)
+        old = await subscriptions.take(tx, await _owner(tx, account), name)
         await subscriptions.change(tx, old, **fields)
 
     await call.change_grid(work)
@@ -103,14 +112,14 @@ async def remove_subscription(call: Call, account: str, name: str) -> None:
     """The rules that it made stay."""
 
     async def work(tx: Tx) -> None:
-        await subscriptions.remove(tx, await subscriptions.take(tx, (await accounts.named(tx, account)).id, name))
+        await subscriptions.remove(tx, await subscriptions.take(tx, await _owner(tx, account), name))
 
     await call.change_grid(work)
 
 
 async def _find(call: Call, account: str | None, name: str | None) -> list[Standing]:
     async def work(tx: Tx) -> list[Standing]:
-        return await subscriptions.listed(tx, (await accounts.named(tx, account)).id if account else None, name)
+        return await subscriptions.listed(tx, await _owner(tx, account) if account else None, name)
 
     found = subscriptions.of_all(await call.everywhere(work))
     if name and not found:
