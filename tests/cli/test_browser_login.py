@@ -10,7 +10,10 @@ from html import unescape
 import msgspec
 import pytest
 import requests
+from click.testing import CliRunner
 
+from kestrel.cli import cli
+from kestrel.cli.commands import logout
 from kestrel.client import Client, Profile, browser_login
 from kestrel.model.errors import AccessDenied, CannotAuthenticate, InvalidObject
 from tests.support.providers import providing
@@ -158,3 +161,14 @@ def test_bad_input_is_refused(cluster, provider):
         cluster.client.anonymously("POST", "/v1/login/device", {"issuer": "127"})
     with pytest.raises(CannotAuthenticate, match="no sign-in through"):
         cluster.client.anonymously("POST", "/v1/login/renew", {"issuer": f"{provider.url}/x", "refresh_token": "x"})
+
+
+def test_a_logout_says_that_the_issuer_refused_to_revoke(cluster, provider, tmp_path, monkeypatch):
+    profile = sign_in(cluster, provider, "ida", "/exp").profile
+    monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path))
+    monkeypatch.setattr(logout, "saved_login", lambda: profile)
+    cluster.client.put("/v1/settings", {"oidc.client": "unknown"})
+    try:
+        assert "was not revoked" in CliRunner().invoke(cli, ["logout"]).stderr
+    finally:
+        cluster.client.put("/v1/settings", {"oidc.client": "kestrel-cli"})

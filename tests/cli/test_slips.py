@@ -4,7 +4,10 @@ import json
 
 import pytest
 
-CLUSTER = {"grid": '[stores.A]\n[stores.B]\n[accounts.root]\nscopes = ["demo", "demo2"]\nquotas = { "*" = "1GB" }'}
+CLUSTER = {
+    "grid": '[stores.A]\n[stores.B]\n[stores.OLD]\ntype = "tape"\n'
+    '[accounts.root]\nscopes = ["demo", "demo2"]\nquotas = { "*" = "1GB" }'
+}
 
 
 def refusal(cluster, *words):
@@ -84,3 +87,18 @@ def test_the_search_for_cold_data_finds_what_was_never_read(cluster):
     for key, year, found in ("lt", 2200, ["cold"]), ("lt", 2000, []), ("gt", 2000, []):
         filters = json.dumps([{"name": "cold", f"accessed_at.{key}": f"{year}-01-01"}])
         assert (cluster.client.get("/dids/demo/dids/search", filters=filters) or []) == found
+
+
+def test_rucios_usage_has_held_bytes_and_outlasts_a_store(cluster, tmp_path):
+    client = cluster.client
+    (tmp_path / "f").write_bytes(bytes(500))
+    cluster.cli("upload", tmp_path / "f", "--to", "A", "--dataset", "demo:held")
+    client.remove_rule(next(client.rules("demo:held")).id)
+    cluster.wait_until(
+        lambda: [(one["used"], one["held"]) for one in client.get("/v1/quotas", account="root")] == [(0, 500)]
+    )
+    for kind in "local", "global":
+        usage = client.get(f"/accounts/root/usage/{kind}")
+        assert [(one["bytes"], one["bytes_remaining"]) for one in usage] == [(500, 10**9 - 500)]
+    client.delete("/rses/OLD")
+    assert not any(day["used"] for day in client.get("/rses/OLD/usage/history") or [])

@@ -123,6 +123,7 @@ class StandIn(Provider):
             return {"error": "authorization_pending"}
         self._refresh_tokens[new] = person
         claims = {"preferred_username": person, "wlcg.groups": self._groups[person]}
+        claims["aud"] = form.get("audience", "https://wlcg.cern.ch/jwt/v1/any")  # As INDIGO IAM does.
         return {"access_token": bearer(self, person, **claims), "refresh_token": new}
 
 

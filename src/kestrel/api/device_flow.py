@@ -76,11 +76,14 @@ class DeviceFlow:
         return await self._ask((await self._endpoints(issuer)).device_authorization_endpoint, form, DeviceCode)
 
     async def redeem(self, issuer: str, device_code: str) -> Granted:
-        form = self._form(issuer, grant_type=DEVICE_GRANT, device_code=device_code)
-        return await self._ask((await self._endpoints(issuer)).token_endpoint, form, Granted)
+        return await self._grant(issuer, grant_type=DEVICE_GRANT, device_code=device_code)
 
     async def renew(self, issuer: str, refresh_token: str) -> Granted:
-        form = self._form(issuer, grant_type="refresh_token", refresh_token=refresh_token)
+        return await self._grant(issuer, grant_type="refresh_token", refresh_token=refresh_token)
+
+    async def _grant(self, issuer: str, **fields: str) -> Granted:
+        """INDIGO IAM takes the audience from this request alone."""
+        form = self._form(issuer, audience=self._db.grid[OIDC_AUDIENCE], **fields)
         return await self._ask((await self._endpoints(issuer)).token_endpoint, form, Granted)
 
     async def revoke(self, issuer: str, refresh_token: str) -> None:

@@ -1,3 +1,5 @@
+from contextlib import suppress
+
 from kestrel.cli import cli, output
 from kestrel.client import Client
 from kestrel.client.profile import login_file, saved_login
@@ -15,9 +17,8 @@ def logout() -> None:
             if profile.refresh_token:
                 client.anonymously("POST", "/v1/login/revoke", client.renewal())
             else:
-                client.post("/v1/logout")
-    except CannotAuthenticate:
-        pass
+                with suppress(CannotAuthenticate):  # It is dead already. An issuer says that with a success.
+                    client.post("/v1/logout")
     except KestrelError as error:
         output.warn(f"The token was not revoked, and lasts until it expires. {error.message}")
     forget_sessions(session_file)

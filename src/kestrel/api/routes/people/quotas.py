@@ -1,6 +1,7 @@
 """Limits and usage. Kestrel has one kind of limit; Rucio's "local" one is a limit whose expression names a store."""
 
 import math
+from collections import Counter
 from collections.abc import AsyncIterator
 from typing import Annotated, Any
 
@@ -74,8 +75,13 @@ async def _limits(call: Call, account: str) -> tuple[Standing, Grid]:
     return await call.read(work)
 
 
+def _used(standing: Standing) -> Counter[int]:
+    """By store, what counts against a new rule. Rucio has one figure, so it includes held bytes."""
+    return standing.bytes + (standing.held - standing.spare)
+
+
 def _room(standing: Standing, grid: Grid) -> dict[str, float]:
-    counting = standing.bytes + (standing.held - standing.spare)
+    counting = _used(standing)
     return {
         expression: math.inf if size is None else size - total(counting, grid.index.matching(expression))
         for expression, size in standing.limits.items()
@@ -84,23 +90,23 @@ def _room(standing: Standing, grid: Grid) -> dict[str, float]:
 
 def _local_usage(standing: Standing, grid: Grid, wanted: list[Store]) -> list[Usage]:
     """Each store is shown with the limit that leaves it the least room. With none, it has no room."""
-    room = _room(standing, grid)
+    room, sizes = _room(standing, grid), _used(standing)
     found = []
     for store in wanted:
         covering = [expression for expression in room if store.id in grid.index.matching(expression)]
         tightest = min(covering, key=room.__getitem__, default=None)
         limit, left = (standing.limits[tightest], room[tightest]) if tightest else (0, 0)
-        used = standing.files[store.id], standing.bytes[store.id]
+        used = standing.files[store.id], sizes[store.id]
         found.append(Usage(*used, _amount(limit), _amount(left), store.name, rucio_id(store.id)))
     return found
 
 
 def _global_usage(standing: Standing, grid: Grid, expressions: list[str]) -> list[Usage]:
-    room = _room(standing, grid)
+    room, sizes = _room(standing, grid), _used(standing)
     return [
         Usage(
             files=total(standing.files, grid.index.matching(expression)),
-            bytes=total(standing.bytes, grid.index.matching(expression)),
+            bytes=total(sizes, grid.index.matching(expression)),
             bytes_limit=_amount(standing.limits[expression]),
             bytes_remaining=_amount(room[expression]),
             rse_expression=expression,
@@ -140,7 +146,8 @@ async def list_quotas(call: Call, query: QuotaFilter) -> list[Quota]:
 @route("GET", "/accounts/{account}/usage/local", Who.USER)
 async def list_usage_by_store(call: Call, account: str) -> AsyncIterator[list[Usage]]:
     standing, grid = await _standing(call, account)
-    stores = [store for store in grid.stores.values() if store.name in standing.limits or standing.files[store.id]]
+    in_use = standing.files + _used(standing)
+    stores = [store for store in grid.stores.values() if store.name in standing.limits or store.id in in_use]
     yield _local_usage(standing, grid, stores)
 
 

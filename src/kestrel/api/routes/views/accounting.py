@@ -128,7 +128,9 @@ async def _history(call: Call, kind: Holder, name: str, store: str) -> list[Acco
 @route("GET", "/rses/{rse}/usage/history", Who.USER)
 async def list_rse_usage_history(call: Call, rse: str, query: HistoryFilter) -> AsyncIterator[list[RseUsageThen]]:
     """One for each day, the newest first. Past capacities are not kept, so `total` is `used`."""
-    id_ = rucio_id((await call.store(rse)).id)
+    grid = await call.current_grid()
+    ever = {store.name: store for _, store in sorted((grid.former | grid.stores).items())}
+    id_ = rucio_id((ever.get(rse) or await call.store(rse)).id)
     days = await _history(call, "store", rse, ALL) if query.source == "rucio" else []
     yield [RseUsageThen(rse, id_, "rucio", one.files, one.bytes, one.bytes, 0, one.updated_at) for one in days[::-1]]
 
