@@ -9,7 +9,7 @@ from functools import partial
 
 import pytest
 
-from kestrel.catalogue.views import feed, webhooks
+from kestrel.catalogue.views import feed, history, webhooks
 from kestrel.model.errors import Duplicate, InvalidObject
 from kestrel.model.events import Event
 from kestrel.model.webhooks import SIGNATURE, Webhook
@@ -160,3 +160,44 @@ async def test_a_receiver_that_takes_no_connection_has_failed(rig, monkeypatch):
         await happen(rig, 1)
         await send(rig)
     assert "not reached" in (await rig.db.read(webhooks.standing))[0].error
+
+
+async def test_one_large_event_fits_a_body(rig, receiver):
+    await add(rig, receiver.url)
+    await happen(rig, '"é' * 40_000, "next")
+    await send(rig)
+    assert max(len(body) for _, body in receiver.requests) <= sending.LARGEST_BODY
+    assert [text[:4] for text in details(receiver)] == ['"é"é', "next"]
+
+
+async def test_asking_for_the_past_is_no_repeat_of_an_add_without_it(rig, receiver):
+    await add(rig, receiver.url)
+    with pytest.raises(Duplicate, match="without the past"):
+        await add(rig, receiver.url, from_start=True)
+    assert len({await add(rig, f"{receiver.url}x", from_start=True) for _ in range(2)}) == 1
+
+
+@pytest.mark.parametrize("kind", ["dump", "dump.judged"])
+async def test_a_webhook_that_is_behind_keeps_only_its_own_kinds_from_being_trimmed(rig, receiver, kind):
+    async def left():
+        while await rig.db.read(lambda tx: feed.begins_old(tx, timedelta(days=1))):
+            await rig.db.run(lambda tx: feed.trim(tx, timedelta(days=1)))
+        return await rig.db.read(lambda tx: tx.column("SELECT detail FROM events ORDER BY id"))
+
+    await add(rig, receiver.url, [kind])
+    for n in range(4):
+        await happen(rig, n, kind="key.added" if n % 2 else "dump.judged")
+    await rig.advance(timedelta(days=2))
+    assert await left() == ["0", "2"]
+    await send(rig)
+    assert (details(receiver), await left()) == (["0", "2"], [])
+
+
+@pytest.mark.parametrize("cell", [32, 33, 1000])
+async def test_ids_stay_apart_for_a_receiver_that_reads_numbers_as_doubles(rig, receiver, monkeypatch, cell):
+    first = history._ids_from(cell)
+    monkeypatch.setattr(history, "_ids_from", lambda _: first)
+    await add(rig, receiver.url)
+    await happen(rig, *range(10))
+    await send(rig)
+    assert len({one["id"] for _, body in receiver.requests for one in json.loads(body, parse_int=float)}) == 10

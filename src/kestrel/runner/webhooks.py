@@ -9,6 +9,7 @@ import msgspec
 
 from kestrel.catalogue.queues import steps
 from kestrel.catalogue.views import webhooks
+from kestrel.catalogue.views.history import Happening
 from kestrel.catalogue.views.webhooks import Place, Stretch
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.webhooks import SIGNATURE, Webhook
@@ -88,12 +89,19 @@ class Sender:
             return f"It was not reached: {error}."
 
 
+def _encoded(event: Happening) -> bytes:
+    """It fits a body. Only its detail has no small bound, and the feed has that whole."""
+    while len(text := msgspec.json.encode(event)) + len("[]") > LARGEST_BODY and event.detail:
+        event = msgspec.structs.replace(event, detail=event.detail[: len(event.detail) // 2])
+    return text
+
+
 def _bodies(stretch: Stretch) -> Iterator[tuple[bytes, Place]]:
     """Each with the place that it reaches. The only one is empty if nothing in the stretch is wanted."""
     texts: list[bytes] = []
     size, reached = 1, stretch.end
     for place, event in stretch.events:
-        text = msgspec.json.encode(msgspec.structs.replace(event, at=clock.to_wall(event.at)))
+        text = _encoded(msgspec.structs.replace(event, at=clock.to_wall(event.at)))
         if texts and size + len(text) >= LARGEST_BODY:
             yield b"[%b]" % b",".join(texts), reached
             texts, size = [], 1

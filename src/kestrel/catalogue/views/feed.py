@@ -168,7 +168,8 @@ async def trim(tx: Tx, age: timedelta) -> bool:
         return False
     landing = await settings.token_life(tx) + longest_overrun(tx.grid.stores.values())
     last = await tx.row(SQL.last_old, *trimmed, age, TRIMMED_AT_ONCE, landing)
-    return last is not None and await tx.value(SQL.trim, *trimmed, *last) == TRIMMED_AT_ONCE
+    sent = await tx.value(SQL.trim_sent, *trimmed, TRIMMED_AT_ONCE)
+    return TRIMMED_AT_ONCE in (sent, last and await tx.value(SQL.trim, *trimmed, *last))
 
 
 async def renumber(tx: Tx) -> None:

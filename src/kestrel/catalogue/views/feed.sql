@@ -20,27 +20,42 @@ SELECT epoch, pg_snapshot_xmin(pg_current_snapshot()) FROM feed;
 SELECT trimmed_tx, trimmed_id FROM feed FOR UPDATE SKIP LOCKED;
 
 -- name: last_old
--- The end of the run of old events with which the feed begins. Deletions are not old before $5, nor is what a webhook awaits.
+-- The end of the run of old events with which the feed begins. Deletions are not old before $5.
 SELECT tx, id FROM (
     SELECT tx, id, bool_and(old) OVER (ORDER BY tx, id) AS all_old FROM (
         SELECT tx, last_id AS id,
-            at < catalogue_now() - $3::interval AND (at < catalogue_now() - $5::interval OR NOT words ? 'replica.deleted')
-                AND NOT EXISTS (SELECT FROM webhooks WHERE (after_tx, after_id) < (tx, last_id)) AS old
+            at < catalogue_now() - $3::interval AND (at < catalogue_now() - $5::interval OR NOT words ? 'replica.deleted') AS old
         FROM event_batches WHERE (tx, last_id) > ($1::xid8, $2::bigint)
             AND tx < pg_snapshot_xmin(pg_current_snapshot())
         ORDER BY tx, last_id LIMIT $4) first) run
 WHERE all_old ORDER BY tx DESC, id DESC LIMIT 1;
 
 -- name: begins_old
-SELECT at < catalogue_now() - $1::interval AND (tx, last_id) <= ALL(SELECT after_tx, after_id FROM webhooks) FROM event_batches
-WHERE (tx, last_id) > ((SELECT trimmed_tx FROM feed), (SELECT trimmed_id FROM feed)) ORDER BY tx, last_id LIMIT 1;
+-- Or something before its beginning was kept for a webhook, and is not awaited any more.
+SELECT (SELECT at < catalogue_now() - $1::interval FROM event_batches
+        WHERE (tx, last_id) > (trimmed_tx, trimmed_id) ORDER BY tx, last_id LIMIT 1)
+    OR (SELECT (tx, last_id) <= (trimmed_tx, trimmed_id) AND (tx, last_id) <= ALL(SELECT after_tx, after_id FROM webhooks)
+        FROM event_batches ORDER BY tx, last_id LIMIT 1)
+FROM feed;
+
+-- name: trim_sent
+-- The first $3 batches up to the feed's beginning, as far as every webhook has passed them.
+WITH gone AS (
+    DELETE FROM event_batches b USING (SELECT tx, last_id FROM event_batches ORDER BY tx, last_id LIMIT $3) first
+    WHERE (b.tx, b.last_id) = (first.tx, first.last_id) AND (first.tx, first.last_id) <= ($1::xid8, $2::bigint)
+        AND (first.tx, first.last_id) <= ALL(SELECT after_tx, after_id FROM webhooks)
+    RETURNING 1)
+SELECT count(*) FROM gone;
 
 -- name: trim
+-- A batch stays, before the feed's beginning, while it has a kind that a webhook awaits. Returns how many were passed.
 WITH gone AS (
     DELETE FROM event_batches WHERE (tx, last_id) > ($1::xid8, $2::bigint) AND (tx, last_id) <= ($3::xid8, $4::bigint)
-    RETURNING 1),
+        AND NOT EXISTS (
+            SELECT FROM webhooks WHERE (after_tx, after_id) < (tx, last_id) AND (kinds = '{}' OR EXISTS (
+                SELECT FROM jsonb_array_elements_text(words) word WHERE kinds && ARRAY[word, split_part(word, '.', 1)])))),
 moved AS (UPDATE feed SET trimmed_tx = $3, trimmed_id = $4)
-SELECT count(*) FROM gone;
+SELECT count(*) FROM event_batches WHERE (tx, last_id) > ($1, $2) AND (tx, last_id) <= ($3, $4);
 
 -- name: renumber
 -- Another server's transaction ids may lie in this one's future. Events are then in the order of their ids, and each

@@ -32,7 +32,7 @@ Place = tuple[int, int]  # A file, and the last of its events that has been read
 class Happening(msgspec.Struct):
     """An event, with names in the place of ids."""
 
-    id: int
+    id: int | str  # Text where a double could not hold the number, which is above cell 32.
     at: datetime
     kind: str
     did: str | None
@@ -44,12 +44,16 @@ class Happening(msgspec.Struct):
 
 
 def _ids_from(cell: int) -> int:
-    """What is added to a cell's event ids. Up to cell 32 the sum is below 2^53, and so exact in JavaScript."""
+    """What is added to a cell's event ids."""
     return cell and (1 << 52) + ((cell - 1) << 47)
 
 
+def _shown_id(own: int, cell: int) -> int | str:
+    return id_ if (id_ := own + _ids_from(cell)) < 2**53 else str(id_)
+
+
 def _cell_of(event: Happening) -> int:
-    return max(0, 1 + ((event.id - _ids_from(1)) >> 47))
+    return max(0, 1 + ((int(event.id) - _ids_from(1)) >> 47))
 
 
 async def describe(tx: Tx, rows: Sequence[asyncpg.Record]) -> list[Happening]:
@@ -57,7 +61,7 @@ async def describe(tx: Tx, rows: Sequence[asyncpg.Record]) -> list[Happening]:
     return [
         Happening(
             *(
-                row["id"] + _ids_from(tx.grid.cell),
+                _shown_id(row["id"], tx.grid.cell),
                 row["at"],
                 row["kind"],
                 names.get(row["did"]),
@@ -144,7 +148,7 @@ def _in_order(
         after = 0
         while found := await own.read(partial(page, after=after)):
             yield found
-            after = found[-1].id - _ids_from(own.grid.cell)
+            after = int(found[-1].id) - _ids_from(own.grid.cell)
 
     return interleaved(db, of_cell, lambda one: clock.to_wall(one.at), cells)
 

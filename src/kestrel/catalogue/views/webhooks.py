@@ -36,6 +36,11 @@ async def add(tx: Tx, url: str, kinds: list[str], secret: str, *, from_start: bo
     others, new = await _hold(tx), Webhook(secrets.token_hex(4), url, sorted(set(kinds)), secret)
     for one in others:
         if replace(new, id=one.id) == one:
+            if from_start and not await tx.value(SQL.from_start, one.id):
+                raise Duplicate(
+                    f"Webhook {one.id} has that URL already, without the past events. "
+                    f"To get them, add it again after: kestrel webhook remove {one.id}"
+                )
             return one.id
     _check(new, others)
     if len(others) >= MOST:

@@ -4,6 +4,9 @@ SELECT id, url, kinds, secret FROM webhooks ORDER BY id;
 -- name: add
 INSERT INTO webhooks (id, url, kinds, secret, from_start) VALUES ($1, $2, $3, $4, $5);
 
+-- name: from_start
+SELECT from_start FROM webhooks WHERE id = $1;
+
 -- name: change
 UPDATE webhooks SET url = $2, kinds = $3, secret = $4 WHERE id = $1;
 

@@ -1,0 +1,15 @@
+# A dead webhook kept all history
+
+**Found by** the writers of the webhooks, and shown by a model's independent test.
+
+**How it showed.** With one event waiting for a receiver that was gone, no event of any kind was trimmed.
+
+**Cause.** Trimming stopped at the earliest webhook's place.
+
+**Fix.** The feed's beginning moves on regardless. Only batches with a kind that a webhook awaits stay behind it, until every webhook has passed them.
+
+**Cost.** A dead webhook still keeps the events of its own kinds, which are all if it names none.
+
+**Test.** `tests/catalogue/test_webhooks.py`: `test_a_webhook_that_is_behind_keeps_only_its_own_kinds_from_being_trimmed`.
+
+**Tried or weighed.** Giving a webhook up after `history.keep` would bound that too, but breaks the promise that each event comes at least once. No design has both.
