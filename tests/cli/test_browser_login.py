@@ -163,12 +163,10 @@ def test_bad_input_is_refused(cluster, provider):
         cluster.client.anonymously("POST", "/v1/login/renew", {"issuer": f"{provider.url}/x", "refresh_token": "x"})
 
 
+@pytest.mark.skipif("KESTREL_TEST_PROVIDER" in os.environ, reason="only the stand-in can be made to refuse")
 def test_a_logout_says_that_the_issuer_refused_to_revoke(cluster, provider, tmp_path, monkeypatch):
     profile = sign_in(cluster, provider, "ida", "/exp").profile
     monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path))
     monkeypatch.setattr(logout, "saved_login", lambda: profile)
-    cluster.client.put("/v1/settings", {"oidc.client": "unknown"})
-    try:
-        assert "was not revoked" in CliRunner().invoke(cli, ["logout"]).stderr
-    finally:
-        cluster.client.put("/v1/settings", {"oidc.client": "kestrel-cli"})
+    monkeypatch.setattr(provider, "revokes", False)
+    assert "was not revoked" in CliRunner().invoke(cli, ["logout"]).stderr

@@ -62,8 +62,8 @@ def test_a_scopes_name_means_that_scope_alone(cluster):
     ],
 )
 def test_a_subscription_that_would_not_do_what_it_says_is_refused(cluster, words, said):
-    before = cluster.client.get(path := subscribe(cluster, said))
-    assert said in refusal(cluster, "subscription", "update", said, *words)
+    before = cluster.client.get(path := subscribe(cluster, name := said.replace(" ", "-")))
+    assert said in refusal(cluster, "subscription", "update", name, *words)
     assert cluster.client.get(path) == before
 
 

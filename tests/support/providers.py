@@ -83,6 +83,8 @@ class Handler(BaseHTTPRequestHandler):
 
 
 class StandIn(Provider):
+    revokes = True
+
     @contextmanager
     def running(self):
         self.keys, self._codes, self._refresh_tokens = [new_signing_key()], {}, {}
@@ -107,7 +109,7 @@ class StandIn(Provider):
         if path == "/jwks_uri":
             public = load_pem_private_key(self.keys[0].private_pem.encode(), None).public_key()
             return {"keys": [ECAlgorithm.to_jwk(public, as_dict=True) | {"kid": self.keys[0].id}]}
-        if form["client_id"] != "kestrel-cli":
+        if form["client_id"] != "kestrel-cli" or (path == "/revocation_endpoint" and not self.revokes):
             return {"error": "invalid_client"}
         new = secrets.token_hex()
         if path == "/device_authorization_endpoint":

@@ -60,6 +60,15 @@ def encoded(key: str, value: object) -> str:
     return text.decode()
 
 
+def is_deeper(value: object, levels: int) -> bool:
+    level = [value]
+    for _ in range(levels):
+        nested = (one.values() if isinstance(one, dict) else one for one in level if isinstance(one, dict | list))
+        if not (level := [inner for one in nested for inner in one]):
+            return False
+    return True
+
+
 def as_text(value: object) -> str:
     return value if isinstance(value, str) else msgspec.json.encode(value).decode()
 

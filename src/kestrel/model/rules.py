@@ -13,6 +13,7 @@ from msgspec import Struct
 
 from kestrel.model.directory import draw_id
 from kestrel.model.errors import InvalidObject
+from kestrel.model.metadata import is_deeper
 from kestrel.model.names import Did
 from kestrel.model.stores import Store
 from kestrel.model.timeline import Timeline
@@ -28,12 +29,7 @@ NOTIFICATIONS: dict[Notify, str] = {"N": "NO", "Y": "YES", "C": "CLOSE"}  # As R
 
 def meta_text(meta: object) -> str | None:
     """A caller's own note on a rule, as Rucio keeps it. Every reader of the feed must be able to parse it."""
-    level = [meta]
-    for _ in range(DEEPEST_META):
-        nested = (one.values() if isinstance(one, dict) else one for one in level if isinstance(one, dict | list))
-        if not (level := [inner for one in nested for inner in one]):
-            break
-    if level or len(text := json.dumps(meta)) > LONGEST_META:
+    if is_deeper(meta, DEEPEST_META) or len(text := json.dumps(meta)) > LONGEST_META:
         raise InvalidObject(f"A rule's meta may have {LONGEST_META:,} characters as JSON, in {DEEPEST_META} levels.")
     return None if meta is None else text
 

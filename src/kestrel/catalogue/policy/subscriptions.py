@@ -26,6 +26,7 @@ from kestrel.model.events import Event
 from kestrel.model.filters import OWN_KEYS, Filter, check_spelling, fault_of
 from kestrel.model.grid import Grid
 from kestrel.model.measures import Refused
+from kestrel.model.metadata import is_deeper
 from kestrel.model.rules import Terms
 from kestrel.model.subscriptions import Reading, Subscription, Template
 from kestrel.model.sums import folded
@@ -33,6 +34,7 @@ from kestrel.model.sums import folded
 SQL = statements_beside(__file__)
 
 MOST_RULES = 20
+DEEPEST_FILTER = 100
 KEYS_COMPARED = 2000  # With one that may be misspelt.
 _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_. -]{0,63}")
 
@@ -124,6 +126,8 @@ async def change(
 ) -> int:
     """Sets fields of a taken subscription. The rules that it has made stay as they are. False is for no lifetime."""
     new = replace(old, **fields)
+    if is_deeper(fields.get("filter"), DEEPEST_FILTER):
+        raise InvalidObject(f"A filter may have {DEEPEST_FILTER} levels.")
     if "filter" in fields or retroactive:
         keys = Filter(new.filter).metadata_keys
         if unused := set(keys) - old.filter.keys() - await metadata.keys_in_use(tx, keys):

@@ -47,9 +47,7 @@ class Options(Input):
             "comment": self.comments,
             "priority": self.priority,
             "active": self.state and self.state.startswith("A"),
-            "lifetime": lifetime_of(self.lifetime * DAY)
-            if self.lifetime is not None and self.lifetime is not False
-            else self.lifetime,
+            "lifetime": days if (days := self.lifetime) is None or days is False else lifetime_of(days * DAY),
             "retroactive": self.retroactive,
         }
         return {name: value for name, value in given.items() if value is not None}
