@@ -14,6 +14,8 @@ from kestrel.decisions import plans
 from kestrel.decisions.plans import Plan
 from kestrel.model.grid import Grid
 from kestrel.model.rules import Grouping, Terms
+from kestrel.model.units import format_size
+from kestrel.net.clock import clock
 
 MOST_NOTES = 10
 
@@ -27,7 +29,7 @@ class Placed(msgspec.Struct):
     quota_left: dict[str, int | None] = {}  # Afterwards, under each limit on those stores. None if unlimited.
     understood: list[str] = []  # What a sentence was taken to mean.
     at_most: bool = False  # The figures may count a file once for each of its datasets.
-    notes: list[str] = []  # On terms of its expressions that no store matches.
+    notes: list[str] = []  # On what its copies would wait for, and on terms that no store matches.
     error: Failure | None = None
 
 
@@ -44,6 +46,25 @@ def notes_on(grid: Grid, terms: Terms) -> list[str]:
     return [f"No store has {term} at present." for term in idle][:MOST_NOTES]
 
 
+def _obstacles(grid: Grid, plan: Plan) -> list[str]:
+    """What its copies would wait for."""
+    if not (moving := +plan.to_move):
+        return []
+    now, notes = clock.of(grid.cell).now(), []
+    for id_, size in moving.items() if moving.keys() >= set(plan.open_to) else ():
+        if size > plan.room.get(id_, math.inf) or grid.stores[id_].is_full(now):
+            needs = f"{'up to ' * plan.may_share}{format_size(size)}"
+            notes.append(f"{grid.stores[id_].name} has no room at present for the {needs} that it would get.")
+    holders = [grid.stores[id_] for id_ in +plan.present if id_ in grid.stores]
+    if sum(plan.present[store.id] for store in holders if store.readable(now)) < plan.bytes:
+        notes += (
+            f"{one.name} has data to be copied, and cannot be read at present."
+            for one in holders
+            if not one.readable(now)
+        )
+    return notes
+
+
 def placed(grid: Grid, id_: UUID, plan: Plan | None, held: Mapping[int, int] | None = None) -> Placed:
     """`held` is what the account will hold beside the rule, if that may be less than it holds now."""
     if not plan:
@@ -54,5 +75,8 @@ def placed(grid: Grid, id_: UUID, plan: Plan | None, held: Mapping[int, int] | N
     left = {expression: None if room == math.inf else max(0, int(room)) for expression, room in rooms.items()}
     if plan.budget.uncounted is not None:  # A cell is silent.
         left = {expression: room for expression, room in left.items() if room is None}
+    notes = _obstacles(grid, plan)[:MOST_NOTES]
     names = sorted(grid.stores[store].name for store in stores)
-    return Placed(id_.hex, names, plan.files, plan.bytes, sum(plan.to_move.values()), left, at_most=plan.may_share)
+    return Placed(
+        id_.hex, names, plan.files, plan.bytes, sum(plan.to_move.values()), left, at_most=plan.may_share, notes=notes
+    )

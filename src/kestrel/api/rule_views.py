@@ -19,7 +19,7 @@ from kestrel.catalogue.policy.readings import Reading
 from kestrel.model.cells import home_of
 from kestrel.model.grid import Grid
 from kestrel.model.names import Did
-from kestrel.model.rules import NOTIFICATIONS, Progress, Reason, Rule, RuleState
+from kestrel.model.rules import NOTIFICATIONS, Progress, Reason, Rule, shown_state
 from kestrel.net.clock import clock
 
 
@@ -131,7 +131,7 @@ def _info(rule: Rule, now: Progress, grid: Grid, account: str, did: Did, did_typ
         did_type=did_type,
         rse_expression=terms.expression,
         copies=terms.copies,
-        state="SUSPENDED" if rule.paused and now.state is not RuleState.OK else now.state,
+        state=shown_state(now.state, paused=rule.paused),
         error=now.error,
         locks_ok_cnt=now.ok,
         locks_replicating_cnt=now.replicating,

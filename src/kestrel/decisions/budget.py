@@ -3,9 +3,9 @@
 import math
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
-from typing import Any
+from typing import Any, cast
 
-from kestrel.model.errors import InsufficientAccountLimit
+from kestrel.model.errors import InsufficientAccountLimit, KestrelError
 from kestrel.model.funds import Uncounted
 from kestrel.model.stores import Store
 from kestrel.model.units import exact_size, format_size
@@ -139,6 +139,10 @@ class Budget:
         held = " Its uploads and held copies count too. To see them: kestrel held files" if burdened else ""
         message = f"Not enough quota: it {' It also '.join(sentences[:MOST_NAMED])}{more}{held}"
         return InsufficientAccountLimit(message, **details[0], short=details)
+
+
+def limits_named(refusal: KestrelError) -> int:
+    return len(cast("list[object]", refusal.details["short"]))
 
 
 def _total(charges: Charges) -> int:

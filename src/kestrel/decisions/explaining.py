@@ -56,6 +56,7 @@ class Explanation(Struct):
     stuck_since: datetime | None
     seconds_left: float | None  # None if there is nothing to go by.
     groups: list[Group]
+    paused: bool = False
 
 
 def pause_of(grid: Grid, activity: str, *, paused: bool) -> str | None:
@@ -91,7 +92,15 @@ def explain(
     left = 0.0 if progress.state is RuleState.OK else max(known) if foreseeable else None
     unfinished = progress.replicating + progress.stuck
     return Explanation(
-        rule.uuid.hex, progress.state, progress.ok, unfinished, progress.pending, rule.stuck_since, left, groups
+        rule.uuid.hex,
+        progress.state,
+        progress.ok,
+        unfinished,
+        progress.pending,
+        rule.stuck_since,
+        left,
+        groups,
+        rule.paused,
     )
 
 

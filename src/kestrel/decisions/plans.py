@@ -38,10 +38,13 @@ class Plan:
     moves: Moves = ()
     may_share: bool = False  # It is of several datasets, so its figures may count a file twice.
     pieces: Mapping[int, Piece] = field(default_factory=dict)  # By cell, if its files lie in several.
+    present: Counter[int] = field(default_factory=Counter)  # Bytes that are available, by store.
+    room: dict[int, float] = field(default_factory=dict)  # What the chosen stores could take without this plan.
 
     def add(self, unit: Unit, stores: Stores) -> Stores:
         self.files += unit.files
         self.bytes += unit.bytes
+        self.present.update(unit.present)
         for store in stores:
             self.to_move[store] += max(0, unit.bytes - unit.present.get(store, 0))
             if cost := unit.cost(store):
@@ -99,9 +102,13 @@ def from_totals(grouping: Grouping, units: list[Unit], budget: Budget, placer: P
 def _place(made: Plan, unit: Unit, placer: Placer) -> Stores:
     placer.filling = made.to_move
     try:
-        return made.add(unit, placer.place(unit, made.budget))
+        stores = made.add(unit, placer.place(unit, made.budget))
     finally:
         placer.filling = {}
+    made.room |= {
+        id_: placer.room_for(Unit(0, 0, 0), id_) for id_ in stores if id_ not in made.room and id_ in placer.stores
+    }
+    return stores
 
 
 def from_groups(grouping: Grouping, units: list[Unit], groups: list[Group], budget: Budget, placer: Placer) -> Plan:

@@ -34,6 +34,10 @@ def meta_text(meta: object) -> str | None:
     return None if meta is None else text
 
 
+def shown_state(state: str, *, paused: bool) -> str:
+    return "SUSPENDED" if paused and state != RuleState.OK else state
+
+
 class Grouping(StrEnum):
     """The unit that stays together."""
 

@@ -19,6 +19,7 @@ from kestrel.decisions.closures import closures
 from kestrel.model.cells import ID_BITS, home_of
 from kestrel.model.counts import LockStatus
 from kestrel.model.measures import Amount, Cause, Lost, SpreadStuck, Stuck
+from kestrel.model.rules import shown_state
 from kestrel.model.sums import added_by_key
 from kestrel.model.tasks import STUCK_AFTER
 from kestrel.net.clock import clock
@@ -135,10 +136,11 @@ async def described(tx: Tx, ids: list[int]) -> dict[int, tuple[Reading, str, str
 
 
 def summary(whole: Reading, did: str, account: str) -> RuleSummary:
-    rule = whole.rule
+    rule, progress = whole.rule, asdict(whole.progress)
+    progress["state"] = shown_state(progress["state"], paused=rule.paused)
     return RuleSummary(
         *(rule.uuid.hex, did, account, rule.terms.copies, rule.terms.expression, rule.created_at, rule.expires_at),
-        **asdict(whole.progress),
+        **progress,
     )
 
 

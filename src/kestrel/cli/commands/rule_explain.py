@@ -6,6 +6,7 @@ import click
 from kestrel.cli import connect, output
 from kestrel.cli.commands.rule import SHORT_ID, rule
 from kestrel.client import route
+from kestrel.model.rules import shown_state
 from kestrel.model.units import format_duration
 
 MOST_GROUPS = 20
@@ -21,7 +22,8 @@ def explain(rule_id: str) -> None:
 
 def _describe(why: dict[str, Any]) -> None:
     total = output.plural(why["ok"] + why["unfinished"], "file copy", "file copies")
-    output.say(f"Rule {why['id'][:SHORT_ID]} is {why['state']}: {why['ok']:,} of {total} verified.")
+    state = shown_state(why["state"], paused=why.get("paused", False))
+    output.say(f"Rule {why['id'][:SHORT_ID]} is {state}: {why['ok']:,} of {total} verified.")
     if why["pending"]:
         output.say("More copies are still being worked out.")
     if why["stuck_since"] and why["state"] != "OK":

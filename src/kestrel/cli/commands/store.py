@@ -66,6 +66,8 @@ def list_stores(where: str | None) -> None:
         matching = {one["rse"] for one in connect().get("/rses/", expression=where)}
         stores = [one for one in stores if one["name"] in matching]
     output.listing(stores, STORE_HEADINGS, store_row, empty="No stores.")
+    for cell in stores[0].get("silent_cells", ()) if stores else ():
+        output.warn(f"Cell {cell} is not answering, so the stores' totals are unknown.")
 
 
 @store.command()
@@ -73,7 +75,7 @@ def list_stores(where: str | None) -> None:
 def show(name: str) -> None:
     """Show a store and its attributes."""
     one = connect().store(name)
-    holds, passing = "unknown while a cell is silent", 0
+    holds, passing = f"unknown while a cell is silent ({', '.join(map(str, one.get('silent_cells', ())))})", 0
     if one["files"] is not None:
         holds = f"{output.plural(one['files'], 'file')}, {output.size(one['bytes'])}"
         passing = one["used_bytes"] - one["bytes"]

@@ -61,10 +61,15 @@ export const orRefusal = (answer) =>
 const remembered = new Map();
 let oldestReuse = Infinity;
 
+async function allAnswer() {
+  const silent = (await get("/v1/status")).cells.find((one) => !one.answers);
+  if (silent) throw new Refusal(503, `Cell ${silent.cell} is not answering.`);
+}
+
 // For an answer that is costly and changes slowly.
 export async function getSeldom(path) {
   if (!(Date.now() < remembered.get(path)?.at + 30000)) remembered.set(path, { answer: await get(path), at: Date.now() });
-  else await send("/ready"); // Otherwise a page that asks for nothing else would not notice that Kestrel has gone.
+  else await allAnswer(); // Otherwise a page that asks for nothing else would not notice an outage.
   oldestReuse = Math.min(oldestReuse, remembered.get(path).at);
   return remembered.get(path).answer;
 }

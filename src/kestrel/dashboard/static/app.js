@@ -3,8 +3,8 @@
 // A view is an async function from the address's parameters to {title, command, body}. `still: true` stops the
 // refreshing, for a search. A form gives `renew`, which brings its figures up to date and leaves the rest alone.
 
-import { fetchedAt, get, post, signedIn, signOut, useToken } from "./api.js";
-import { go, present } from "./dom.js";
+import { fetchedAt, get, orRefusal, post, signedIn, signOut, useToken } from "./api.js";
+import { address, go, present } from "./dom.js";
 import { duration } from "./format.js";
 import { banner } from "./parts.js";
 import { dataset, datasets } from "./views/datasets.js";
@@ -19,7 +19,7 @@ import { transfers } from "./views/transfers.js";
 import { usage } from "./views/usage.js";
 
 const VIEWS = new Map(Object.entries({
-  "": overview, rules, rule, transfers, stores, store, datasets, dataset, quotas, usage, findings, "new-rule": newRule,
+  "": overview, rules, rule, transfers, stores, store, datasets, dataset, quotas, usage, findings, find, "new-rule": newRule,
 }));
 const REFRESH_MS = 4000;
 const LATE_MS = 6000; // After it was due to be renewed.
@@ -84,6 +84,7 @@ async function draw(again = false) {
     const shown = form;
     if (!(again && document.hidden)) page = await (shown ? shown.renew().then(() => shown) : view(query));
     if (mine !== turn) return;
+    if (page?.leadsTo) return location.replace(page.leadsTo);
     const cost = Math.min(lastTook, Date.now() - started); // One slow answer does not make a view costly.
     if (page) [failure, lastTook] = ["", Date.now() - started];
     rest = Math.min(Math.max(REFRESH_MS, REST * cost), LONGEST_REST_MS);
@@ -111,20 +112,18 @@ function leave() {
   draw();
 }
 
-async function find(text) {
-  const found = (path, query) => get(path, query).catch(() => null);
-  const [ruleFound, storeFound] = await Promise.all([
-    /^[0-9a-f-]{4,36}$/i.test(text) && found("/v1/rule-id", { prefix: text.toLowerCase().replaceAll("-", "") }),
-    found("/v1/stores").then((all) => all?.find(({ name }) => name.toLowerCase() === text.toLowerCase())),
-  ]);
-  if (storeFound) go("store", { name: storeFound.name });
-  else if (ruleFound) go("rule", { id: ruleFound.id });
-  else go("datasets", { q: text });
+// A view like any other, so that a look-up that fails is shown and tried again. It only leads on to what was found.
+async function find({ q = "" }) {
+  const storeFound = (await get("/rses/")).find(({ rse }) => rse.toLowerCase() === q.toLowerCase());
+  if (storeFound) return { leadsTo: address("store", { name: storeFound.rse }) };
+  const prefix = q.toLowerCase().replaceAll("-", "");
+  const { id } = /^[0-9a-f]{4,32}$/.test(prefix) && await orRefusal(get("/v1/rule-id", { prefix }));
+  return { leadsTo: id ? address("rule", { id }) : address("datasets", { q }) };
 }
 
 search.addEventListener("submit", (event) => {
   event.preventDefault();
-  find(search.q.value.trim());
+  go("find", { q: search.q.value.trim() });
   search.reset();
   search.q.blur();
 });

@@ -32,6 +32,9 @@ export function queryString(values) {
 
 export const address = (view, values = {}) => `#/${view}${queryString(values)}`;
 
+// Going where one is already asks afresh.
 export function go(view, values) {
+  const before = location.hash;
   location.hash = address(view, values);
+  if (location.hash === before) dispatchEvent(new HashChangeEvent("hashchange"));
 }

@@ -1,6 +1,6 @@
 // The pieces that pages are made of.
 
-import { address, h, present } from "./dom.js";
+import { address, go, h, present } from "./dom.js";
 import { percent, size } from "./format.js";
 
 const TONES = {
@@ -51,17 +51,18 @@ export const bar = (label, whole, ...parts) =>
 export function fill(used, limit) {
   if (limit === null) return h("span.dim", "no limit");
   const tone = used >= limit ? "bad" : used >= NEARLY_FULL * limit ? "warn" : "busy";
-  return bar(`${size(used)} of ${size(limit)}, ${percent(used, limit)}`, limit || 1, [tone, used]);
+  return bar(`${size(used)} of ${size(limit)}, ${percentFull(used, limit)}`, limit || 1, [tone, used]);
 }
 
-export const fullness = (used, limit) => (limit === null ? -1 : limit ? used / limit : Math.min(used, 1));
+export const fullness = (used, limit) => (limit === null ? -1 : limit ? used / limit : used);
+export const percentFull = (used, limit) => limit !== null && (limit ? percent(used, limit) : used ? "over" : "full");
 export const descending = (measure) => (a, b) => measure(b) - measure(a);
 
 // A row of inputs whose values go into the view's address.
 export function filters(view, query, ...inputs) {
   const submit = (event) => {
     event.preventDefault();
-    location.hash = address(view, { ...query, before: null, ...Object.fromEntries(new FormData(event.target)) });
+    go(view, { ...query, before: null, ...Object.fromEntries(new FormData(event.target)) });
   };
   return h("form.row", { onsubmit: submit },
     inputs.map(([name, hint]) => h("input", { name, value: query[name], placeholder: hint, "aria-label": hint })),

@@ -51,6 +51,7 @@ class StoreInfo(msgspec.Struct):
     move_problem: str | None  # Why the store, or one of its data servers, does not seal by a move.
     fresh_sums: bool
     syncs: bool
+    silent_cells: Sequence[int]  # For want of which its totals are null.
 
 
 class CellInfo(msgspec.Struct):
@@ -90,13 +91,13 @@ def _state(store: Store, time: datetime) -> tuple[StoreState, str | None]:
     return ("off", f"no {', '.join(off)}") if off else ("ok", None)
 
 
-def _stores(grid: Grid, contents: Mapping[int, Contents] | None, time: datetime) -> list[StoreInfo]:
+def _stores(grid: Grid, contents: Mapping[int, Contents], silent: Sequence[int], time: datetime) -> list[StoreInfo]:
     return [
         StoreInfo(
             *(store.name, store.url, store.read_urls, "tape" if store.tape else "disk"),
             *(store.site, store.attributes, store.limit, store.capacity),
             *(store.reported_capacity, store.reported_at, store.report_problem, store.space_report),
-            *(_UNKNOWN if contents is None else contents[store.id]),
+            *(_UNKNOWN if silent else contents[store.id]),
             *_state(store, time),
             store.kind,
             store.token_base,
@@ -104,6 +105,7 @@ def _stores(grid: Grid, contents: Mapping[int, Contents] | None, time: datetime)
             store.move_problem,
             store.sums_afresh,
             store.syncs,
+            silent,
         )
         for store in sorted(grid.stores.values(), key=lambda store: store.name)
     ]
@@ -124,9 +126,10 @@ async def list_stores(call: Call) -> list[StoreInfo]:
                 raise
             return None
 
-    answers = (await call.context.db.everywhere(unless_away)).values()
-    grids, contents, times = zip(*filter(None, answers), strict=True)
-    return _stores(summing.grid(grids), added_by_key(contents) if all(answers) else None, times[0])
+    answers = await call.context.db.everywhere(unless_away)
+    silent = [cell for cell, answer in answers.items() if not answer]
+    grids, contents, times = zip(*filter(None, answers.values()), strict=True)
+    return _stores(summing.grid(grids), added_by_key(contents), silent, times[0])
 
 
 @route("GET", "/v1/status", Who.USER)
@@ -137,7 +140,7 @@ async def show_status(call: Call) -> Status:
         kestrel.__version__,
         [msgspec.structs.replace(problem, cases=problem.cases[:MOST_CASES]) for problem in problems(now)],
         now.deletion_paused,
-        _stores(now.grid, None if now.silent else now.stored, now.time),
+        _stores(now.grid, now.stored, sorted(now.silent), now.time),
         now.workers,
         None if now.silent else now.queues,
         None if now.silent else now.stuck_rules,

@@ -67,12 +67,15 @@ const erasures = async (did) => (await get("/v1/erasures", { did })).map(erasure
 
 async function whereFileIs([scope, name]) {
   const [{ states }] = await post("/replicas/list", { dids: [{ scope, name }], all_states: true, ignore_availability: true });
+  const unwell = new Map((await get("/v1/stores")).filter((one) => one.state !== "ok").map((one) => [one.name, one]));
+  const trouble = ([store]) => unwell.has(store) && ["The store is ", badge(unwell.get(store).state), " ", unwell.get(store).reason];
   const any = (...wanted) => Object.values(states).some((state) => wanted.includes(state));
   const lost = !any("TEMPORARY_UNAVAILABLE") && (any("BAD") || !any("COPYING"));
   return {
     warning: !any("AVAILABLE") &&
       (lost ? banner("bad", "It is lost: no good copy is left. ", link("See why", "findings")) : banner("warn", "No copy can be read now.")),
-    places: table(Object.entries(states), "No store has it.", ["Store", ([store]) => storeLink(store)], ["State", ([, state]) => badge(state)]),
+    places: table(Object.entries(states), "No store has it.", ["Store", ([store]) => storeLink(store)], ["State", ([, state]) => badge(state)],
+      ["", trouble, "prose"]),
   };
 }
 

@@ -22,8 +22,8 @@ const lossTable = (rows, empty, command) => [
 
 const seenIn = (dumps) => dumps.length > 0 && [plural(dumps.length, "dump"), h("span.dim", ` (no. ${dumps.join(" and ")})`)];
 
-const darkTable = (rows, command) => [
-  table(rows, "The dumps show nothing that the catalogue lacks.",
+const darkTable = (rows, judged, command) => [
+  table(rows, judged ? "The dumps show nothing that the catalogue lacks." : "Unknown: no dump of this store has been judged.",
     ["Path", (one) => h("code", one.path), "prose"], ["Size", (one) => one.bytes !== null && size(one.bytes), "figure"],
     ["State", (one) => badge(one.state)], ["Since", (one) => when(one.changed_at), "figure"],
     ["Seen in", (one) => seenIn([one.first_dump, one.second_dump].filter(Boolean))],
@@ -39,7 +39,7 @@ async function atStore(store) {
     title(["Findings at ", link(store, "store", { name: store })]),
     audit.waiting.map((text) => banner("warn", text)),
     card("Replicas found missing or wrong", null, lossTable(losses, "None.", `kestrel audit losses ${quoted(store)}`)),
-    card("Dark files", null, darkTable(dark, `kestrel audit dark ${quoted(store)}`)),
+    card("Dark files", null, darkTable(dark, audit.last_judged, `kestrel audit dark ${quoted(store)}`)),
   ];
   return { title: `Findings at ${store}`, command: `kestrel audit show ${quoted(store)}`, body };
 }

@@ -31,9 +31,12 @@ async function send(request, dryRun) {
   return answer;
 }
 
+// For what needs every cell, which a rule may not.
+const unknown = (what) => (error) => (error.status === 503 ? banner("warn", `${what} is unknown. ${error.message}`) : Promise.reject(error));
+
 // What would keep an accepted rule from being satisfied.
 async function obstacles(did, chosen) {
-  const [stores, losses] = await Promise.all([get("/v1/stores"), unreadable(did)]);
+  const [stores, losses] = await Promise.all([get("/v1/stores"), unreadable(did).catch(unknown("Whether any file is lost"))]);
   const unwell = stores.filter((one) => chosen.includes(one.name) && one.state !== "ok");
   return [losses, unwell.map((one) => banner(one.state === "sick" ? "bad" : "warn", storeLink(one.name), " ", badge(one.state), " ", one.reason))];
 }
@@ -49,7 +52,8 @@ export async function newRule(query) {
   let edits = 0;
 
   async function renew() {
-    quotas.replaceChildren(quotaTable(await get("/v1/quotas", { account })));
+    await get("/accounts/whoami"); // The whole form is marked only if Kestrel itself is away.
+    quotas.replaceChildren(await get("/v1/quotas", { account }).then(quotaTable, unknown("The quota")));
     age.textContent = when(triedAt);
   }
 

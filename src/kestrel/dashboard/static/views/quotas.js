@@ -1,7 +1,7 @@
 import { get, getSeldom, orRefusal } from "../api.js";
 import { h } from "../dom.js";
-import { percent, quoted, size } from "../format.js";
-import { card, descending, fill, filters, fullness, link, refusedFilter, shortened, table, title } from "../parts.js";
+import { quoted, size } from "../format.js";
+import { card, descending, fill, filters, fullness, link, percentFull, refusedFilter, shortened, table, title } from "../parts.js";
 
 const MOST = 200;
 
@@ -12,7 +12,7 @@ export const quotaTable = (list) =>
     ["Account", (one) => link(one.account, "rules", { state: "all", account: one.account })],
     ["Where", (one) => link(one.expression === "*" ? "all stores" : h("code", one.expression), "stores", { where: one.expression }), "name"],
     ["Use", (one) => fill(taken(one), one.limit), "wide"],
-    ["", (one) => one.limit !== null && percent(taken(one), one.limit), "figure"],
+    ["", (one) => percentFull(taken(one), one.limit), "figure"],
     ["Used", (one) => size(one.used), "figure"],
     ["Limit", (one) => one.limit !== null && size(one.limit), "figure"],
     ["Held", (one) => one.held > 0 && size(one.held), "figure"]);

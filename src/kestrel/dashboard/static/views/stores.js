@@ -1,8 +1,8 @@
 import { get, orRefusal } from "../api.js";
 import { h } from "../dom.js";
-import { count, percent, plural, quoted, size } from "../format.js";
+import { count, plural, quoted, size } from "../format.js";
 import {
-  badge, banner, card, columns, descending, facts, fill, filters, fullness, link, refusedFilter, shortened, storeLink, table, title,
+  badge, banner, card, columns, descending, facts, fill, filters, fullness, link, percentFull, refusedFilter, shortened, storeLink, table, title,
 } from "../parts.js";
 import { linksCard, throughputCard, trafficFor } from "./transfers.js";
 
@@ -20,7 +20,7 @@ export const storeTable = (list, brief = false) =>
     !brief && ["Site", (one) => one.site],
     ["State", (one) => badge(one.state)],
     ["Fill", (one) => one.used_bytes !== null && fill(one.used_bytes, one.capacity), "wide"],
-    ["", (one) => one.used_bytes !== null && one.capacity && percent(one.used_bytes, one.capacity), "figure"],
+    ["", (one) => one.used_bytes !== null && percentFull(one.used_bytes, one.capacity), "figure"],
     ["Holds", (one) => one.bytes !== null && size(one.bytes), "figure"],
     ["Files", (one) => one.files !== null && count(one.files), "figure"],
     !brief && ["Why", (one) => h("span", { title: one.reason }, one.reason), "name"],
@@ -34,6 +34,7 @@ export async function stores(query) {
   const list = byNeed(all.filter((one) => !names || names.has(one.name)));
   const body = [
     title("Stores", h(".end", form)),
+    all[0]?.silent_cells.map((cell) => banner("bad", `Cell ${cell} is not answering, so the stores' totals are unknown.`)),
     card(null, null, storeTable(list.slice(0, MOST)), shortened(MOST, list.length, "Narrow them with an expression.")),
   ];
   return { title: "Stores", command: `kestrel store list${query.where ? ` --where ${quoted(query.where)}` : ""}`, body };

@@ -3,7 +3,7 @@
 import { getSeldom, orRefusal } from "../api.js";
 import { byDay } from "../chart.js";
 import { h, queryString } from "../dom.js";
-import { count, percent, quoted, size, when } from "../format.js";
+import { count, percent, plural, quoted, size, when } from "../format.js";
 import { bar, card, didLink, filters, key, link, refusedFilter, table, tabs, title } from "../parts.js";
 
 const KINDS = { store: "Stores", account: "Accounts", scope: "Scopes", activity: "Activities", link: "Links", reads: "Reads" };
@@ -39,9 +39,10 @@ async function held(query, by, days) {
   const report = await fetched("/v1/usage", { by, name, store, days, limit: MOST });
   if (report instanceof Error) return { form, refusal: report };
   const measure = query.measure === "files" ? "files" : "bytes";
+  const latest = report.total[measure].at(-1);
   const controls = [tabs("usage", query, "measure", measure, { bytes: "Bytes", files: "Files" }), " ", tabs("usage", query, "days", days, SPANS)];
   const cards = [
-    card(`${name ? `Held by ${name}` : "Held"}${store ? ` at ${store}` : ""}: ${size(report.total.bytes.at(-1))}`, controls, plot(report, measure)),
+    card(`${name ? `Held by ${name}` : "Held"}${store ? ` at ${store}` : ""}: ${measure === "files" ? plural(latest, "file") : size(latest)}`, controls, plot(report, measure)),
     card(null, null,
       table(report.series, "Nothing is stored.",
         [KINDS[by], (one) => [key(tone(report.series.indexOf(one)), ""), link(one.name, "usage", { ...query, name: one.name })], "name"],
