@@ -58,7 +58,7 @@ def test_a_scopes_name_means_that_scope_alone(cluster):
         (["--match", "scope=dmeo"], "No scope matches"),
         (["--match", "pattern=run*"], "for any text"),
         (["three copies on disk"], "places for 2"),
-        (["two copies on disk, one at A"], "too few stores"),
+        (["two copies on disk plus one at A"], "too few stores"),
     ],
 )
 def test_a_subscription_that_would_not_do_what_it_says_is_refused(cluster, words, said):
