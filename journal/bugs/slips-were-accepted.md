@@ -6,7 +6,7 @@
 
 **Cause.** Nothing compared the words with what exists.
 
-**Fix.** To the command, a scope's name means that scope. The others are refused, except the pause of an activity that resembles no known one. That may be for rules to come, so it is only pointed out.
+**Fix.** To the command, a scope's name means that scope. The others are refused, except a search's unknown key, and the pause of an activity that resembles no known one. Those may be for data or rules to come, so they are only pointed out.
 
 **Cost.** A pause reads the rules, for up to 5 s. After that, or with a cell away, it goes ahead unchecked.
 

@@ -78,8 +78,8 @@ def test_a_pause_of_an_activity_that_no_rule_has_is_refused_or_pointed_out(clust
 
 def test_a_search_names_a_key_that_no_data_has(cluster):
     cluster.client.post("/dids/demo/muons", {"type": "DATASET", "meta": {"stream": "muon"}})
-    assert "'strem'" in refusal(cluster, "search", "demo", "strem=muon")
-    assert "demo:" not in cluster.cli("search", "demo", "stream=tau", "length>1").stdout
+    assert "'strem'" in cluster.cli("search", "demo", "strem=muon").stderr
+    assert "No data has" not in cluster.cli("search", "demo", "stream=tau", "length>1").stderr
 
 
 def test_the_search_for_cold_data_finds_what_was_never_read(cluster):

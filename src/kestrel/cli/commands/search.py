@@ -6,7 +6,7 @@ import click
 
 from kestrel.cli import cli, connect, output
 from kestrel.client import route
-from kestrel.model.errors import ScopeNotFound
+from kestrel.model.errors import KeyNotFound, ScopeNotFound
 
 _CONDITION = re.compile(r"([^<>=!]+)(<=|>=|!=|[<>=])(?!=)(.*)")
 _SUFFIXES = {"=": "", "!=": ".ne", "<": ".lt", "<=": ".lte", ">": ".gt", ">=": ".gte"}
@@ -54,8 +54,13 @@ def list_matches(scopes: list[str], kind: str, wanted: dict[str, str], *, empty:
 
 def _matches(scope: str, kind: str, wanted: dict[str, str]) -> Iterator[dict[str, Any]]:
     query = {"type": kind, "long": True, "known_keys": True, "filters": repr([wanted])}
-    found = connect().stream("GET", route("dids", scope, "dids", "search"), query=query)
-    if first := next(found, None):
+    try:
+        found = connect().stream("GET", route("dids", scope, "dids", "search"), query=query)
+        first = next(found, None)
+    except KeyNotFound as slip:  # It may also be a key that is yet to be set.
+        output.warn(slip.message)
+        first = None
+    if first:
         yield first
         yield from found
     elif scope not in connect().get("/scopes"):
