@@ -14,7 +14,7 @@ from typing import Any, NamedTuple, cast
 import re2
 
 from kestrel.model.errors import InvalidObject, KestrelError, UnsupportedOperation
-from kestrel.model.metadata import BUILT_IN, KEPT_BY_RUCIO, as_text, check_settable
+from kestrel.model.metadata import BUILT_IN, as_text, check_settable
 
 LARGEST_PROGRAM = 20_000  # RE2's instructions for one pattern.
 OWN_KEYS = ("pattern", "excluded_pattern", "scope", "account", "did_type")
@@ -22,12 +22,6 @@ OWN_KEYS = ("pattern", "excluded_pattern", "scope", "account", "did_type")
 _USUAL_KEYS = ("project", "datatype", "run_number", "stream_name", "prod_step", "version", "campaign", "phys_group")
 _UNSUPPORTED = {"min_avg_file_size", "max_avg_file_size", "split_rule", *BUILT_IN} - {"account"}
 _UNSET = "None"
-# What Rucio matches a pattern against, where nobody has set one of its columns.
-_UNSET_IN_RUCIO = {
-    **dict.fromkeys((*_USUAL_KEYS, *KEPT_BY_RUCIO), _UNSET),
-    **dict.fromkeys(("task_id", "panda_id", "lumiblocknr", "provenance", "events", "eol_at"), _UNSET),
-    **dict.fromkeys(("hidden", "obsolete", "suppressed", "transient"), "False"),
-}
 _FLAGS = ("true", "True"), ("false", "False")
 _READ_OTHERWISE = re.compile(r"\{,\d*\}")  # A repeat to Python, and plain text to RE2.
 
@@ -43,7 +37,8 @@ class Candidate(NamedTuple):
     def texts(self) -> dict[str, tuple[str, ...]]:
         """The spellings of each key's value."""
         facts = dict(zip(OWN_KEYS, (self.name, self.name, self.scope, self.account, self.kind), strict=True))
-        spelt = {key: _spellings(as_text(value)) for key, value in self.metadata.items()}
+        values = {key: as_text(value) for key, value in self.metadata.items()}
+        spelt = {key: next((both for both in _FLAGS if text in both), (text,)) for key, text in values.items()}
         return spelt | {key: (text,) for key, text in facts.items()}
 
 
@@ -70,19 +65,6 @@ class Filter:
     @property
     def metadata_keys(self) -> list[str]:
         return [key for key in self.patterns if key not in OWN_KEYS]
-
-
-def as_rucio_reads(given: Mapping[str, Any]) -> dict[str, Any]:
-    """The filter that matches here what this one does in Rucio, where even an unset column has a value."""
-    ours, meant = Filter(given), dict(given)
-    for key in (ours.patterns.keys() & _UNSET_IN_RUCIO.keys()) - ours.if_unset:
-        if any(re2.match(one, text) for one in ours.patterns[key] for text in _spellings(_UNSET_IN_RUCIO[key])):
-            meant[key] = [*(given[key] if isinstance(given[key], list) else [given[key]]), f"{_UNSET}$"]
-    return meant
-
-
-def _spellings(text: str) -> tuple[str, ...]:
-    return next((both for both in _FLAGS if text in both), (text,))
 
 
 def fault_of(given: Mapping[str, Any]) -> str | None:

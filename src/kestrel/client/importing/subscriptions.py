@@ -1,6 +1,7 @@
 """Imports subscriptions. They come last, and get only the collections that Rucio's own have not looked at yet."""
 
 import json
+import re
 from contextlib import suppress
 from functools import partial
 from hashlib import blake2b
@@ -16,7 +17,7 @@ from kestrel.client.importing.job import Job
 from kestrel.client.importing.source import named
 from kestrel.client.transport import route
 from kestrel.model.errors import InvalidObject, SubscriptionNotFound
-from kestrel.model.filters import as_rucio_reads
+from kestrel.model.metadata import KEPT_BY_RUCIO
 from kestrel.model.rules import NOTIFICATIONS
 from kestrel.model.subscriptions import Template
 
@@ -26,6 +27,13 @@ RULES = list[dict[str, Any]]
 LIVE = ("ACTIVE", "UPDATED")
 # Options of a subscription's rule that change neither where its copies go nor who pays. Any other is refused.
 PASSED_OVER = ("asynchronous", "ignore_availability", "delay_injection", "wildcard")
+# What Rucio matches a filter against, where nobody has set one of its columns.
+UNSET_IN_RUCIO = {
+    **dict.fromkeys(("project", "datatype", "run_number", "stream_name", "prod_step", "version", "campaign"), "None"),
+    **dict.fromkeys(("phys_group", "task_id", "panda_id", "lumiblocknr", "provenance", "events", "eol_at"), "None"),
+    **dict.fromkeys(KEPT_BY_RUCIO - {"availability", "is_new", "updated_at"}, "None"),
+    **dict.fromkeys(("hidden", "obsolete", "suppressed", "transient"), "False"),
+}
 
 
 class SubscriptionImport:
@@ -58,7 +66,7 @@ class SubscriptionImport:
         options = _options(
             theirs, [self._template(theirs, one) for one in _decoded(theirs["replication_rules"], RULES)]
         )
-        options["filter"] = as_rucio_reads(options["filter"])
+        options["filter"] = {key: _as_rucio_reads(key, given) for key, given in options["filter"].items()}
         end = theirs["lifetime"] if _is_live(theirs) and theirs["lifetime"] else ""
 
         def lifetime() -> dict[str, float]:
@@ -100,6 +108,15 @@ class SubscriptionImport:
                     "/dids/bulkdidsmeta", {"dids": [named(did) | {"meta": {"is_new": True}} for did in some]}
                 )
                 self._job.taken.record(*(f"offer of {did}" for did in some))
+
+
+def _as_rucio_reads(key: str, given: Any) -> Any:
+    """Here, only a pattern that spells None matches a key that is not set."""
+    values = given if isinstance(given, list) else [given]
+    with suppress(re.error):  # Kestrel refuses it, with the reason.
+        if key in UNSET_IN_RUCIO and (met := [one for one in map(str, values) if re.match(one, UNSET_IN_RUCIO[key])]):
+            return given if any("None" in one for one in met) else [*values, "None$"]
+    return given
 
 
 def _is_live(subscription: dict[str, Any]) -> bool:
