@@ -2,12 +2,15 @@
 
 import asyncio
 from datetime import UTC, datetime, timedelta
+from itertools import cycle, islice
 
 import pytest
 
+from kestrel.catalogue.db import database, timekeeping
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.policy import revision, rules
 from kestrel.model.subscriptions import Template
+from kestrel.net.clock import steady
 from tests.catalogue.test_subscriptions import ruled, subscribe
 from tests.support.orders import give_lifetime
 from tests.support.rig import only
@@ -151,3 +154,17 @@ async def test_a_rule_that_comes_back_still_waits_for_its_date(rig, words):
     ends = "SELECT coalesce(expires_at, clause_ends[1]) + wall_ahead FROM rules WHERE NOT ended"
     [(end,)] = await sql(rig, f"{ends} AND clauses::text LIKE '%B%'")
     assert abs(end - date) < NEARLY
+
+
+@pytest.mark.parametrize("steps", [[5], [10, -6], [3600, -3600]], ids=["fast", "wobbling", "swinging"])
+async def test_a_clock_that_steps_ahead_again_and_again_gains_only_seconds_in_all(rig, monkeypatch, steps):
+    """Each round takes two seconds by the steady clock, in which the time of day makes a step."""
+    began, start, passed = await rig.db.read(Tx.now), steady(), 0
+    for module in database, timekeeping:
+        monkeypatch.setattr(module, "steady", lambda: steady() + passed)
+    for step in islice(cycle(steps), 90):
+        await sql(rig, "UPDATE clock SET reading = wall_clock() - $1::interval", timedelta(seconds=step))
+        passed += timekeeping.KEPT_EVERY
+        await rig.db.keep_time()
+    counted = (await rig.db.read(Tx.now) - began).total_seconds()
+    assert passed - 10 < counted < passed + (steady() - start) + 30

@@ -9,6 +9,8 @@ BUILT_IN = re.compile(
     r"(?<![\w.])(?<!def )(now|(clock|statement|transaction)_timestamp)\(\)|\b(current_timestamp|localtimestamp)\b", re.I
 )
 MAY_READ_IT = {
+    "db/timekeeping.py": "the catalogue's clock runs with it",
+    "migrations/1343_fast_clocks.sql": "likewise",
     "db/transaction.py": "Tx.wall",
     "grid/hearing.sql": "a cell's outage shows in how far its clock has fallen behind it",
     "grid/signing_keys.py": "stores judge tokens by it",

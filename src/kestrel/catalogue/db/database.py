@@ -103,7 +103,7 @@ class Database:
         self.on_wake: Callable[[set[str]], None] = lambda queues: None
         self._loading_grid = asyncio.Lock()
         self._prepared: WeakSet[asyncpg.Connection] = WeakSet()
-        self._time_kept = -math.inf
+        self._keeper, self._time_kept = timekeeping.Keeper(), -math.inf
         # Brings the other cells up to what a transaction has changed. It is run before a commit that may need it.
         self.send: Work[None] = _nothing
         self.directory = Directory(self.reach, self.know_of, lambda: self.grid)
@@ -276,7 +276,7 @@ class Database:
 
     async def _keep_time(self, connection: asyncpg.Connection) -> None:
         if steady() - self._time_kept > timekeeping.KEPT_EVERY:
-            await timekeeping.keep(connection, self.clock)
+            await self._keeper.keep(connection, self.clock)
             self._time_kept = steady()
 
     def close(self) -> None:

@@ -1,5 +1,6 @@
 """Keeps the catalogue's clock going, and this process's `clock` in step with it. See docs/clocks.md."""
 
+import math
 from datetime import UTC, datetime, timedelta
 from typing import NamedTuple
 
@@ -9,6 +10,12 @@ from kestrel.model.timeline import Gap, Timeline, WallTime
 from kestrel.net.clock import CellClock, steady
 
 KEPT_EVERY = 2.0  # Seconds. The catalogue's clock stops after ten in which no process has kept it.
+DRIFT = 1.001  # Sound clocks differ by less in their speeds.
+LEAST_GAIN, LARGEST_GAIN = 1.0, 10.0  # Seconds. More at once means that this machine was frozen, steady clock and all.
+_KEEP = "SELECT keep_time(), counted + time_counted(wall_clock() - reading), gained FROM clock"
+# It is the total, so a gain that several processes see counts once.
+_REPORT = """UPDATE clock SET gained = $1 FROM set_config('synchronous_commit', 'off', true)
+    WHERE gained < $1 AND EXISTS (SELECT FROM clock FOR UPDATE SKIP LOCKED) RETURNING true"""
 _EPOCH, _MICROSECOND = datetime(2000, 1, 1, tzinfo=UTC), timedelta(microseconds=1)  # Of PostgreSQL's times.
 _INFINITE = {2**63 - 1: datetime.max, -(2**63): datetime.min}  # As asyncpg has them.
 
@@ -21,14 +28,29 @@ class Reading(NamedTuple):
     gaps: list[Gap]
 
 
-async def keep(connection: asyncpg.Connection, clock: CellClock) -> None:
-    """Outside any transaction."""
-    await _note(connection, clock, "SELECT keep_time()")
+class Keeper:
+    """Also times the catalogue's clock by the steady one, which SQL lacks, and reports what it gains."""
+
+    def __init__(self) -> None:
+        self._lead = math.inf  # The least by which the time that it has rightly counted was ahead of the steady clock.
+
+    async def keep(self, connection: asyncpg.Connection, clock: CellClock) -> None:
+        """Outside any transaction."""
+        asked = steady()
+        [(now, counted, gained)] = await connection.fetch(_KEEP)
+        clock.note_catalogue(now, asked, answered := steady())
+        rightly = (counted - gained).total_seconds()
+        if (gain := min(rightly - answered * DRIFT - self._lead, LARGEST_GAIN)) > LEAST_GAIN:
+            if await connection.fetchval(_REPORT, gained + timedelta(seconds=gain)):
+                self._lead = rightly - gain - answered * DRIFT
+        else:  # A gain may make up for what a step back has lost, but not for an outage.
+            self._lead = min(self._lead, rightly - asked * DRIFT + 1.5 * KEPT_EVERY)
 
 
 async def follow(connection: asyncpg.Connection, clock: CellClock) -> Timeline:
     clock.timeline = Timeline(await _gaps(connection))
-    await _note(connection, clock, "SELECT catalogue_clock()")
+    asked = steady()
+    clock.note_catalogue(await connection.fetchval("SELECT catalogue_clock()"), asked, steady())
     return clock.timeline
 
 
@@ -68,8 +90,3 @@ async def take_over(connection: asyncpg.Connection, other: Reading) -> None:
 
 async def _gaps(connection: asyncpg.Connection) -> list[Gap]:
     return [Gap(*row) for row in await connection.fetch("SELECT moment, wall FROM clock_gaps ORDER BY id")]
-
-
-async def _note(connection: asyncpg.Connection, clock: CellClock, statement: str) -> None:
-    asked = steady()
-    clock.note_catalogue(await connection.fetchval(statement), asked, steady())

@@ -6,7 +6,11 @@ CREATE TABLE migrations (name text PRIMARY KEY, additive boolean, applied_at tim
 CREATE TABLE clock (
     reading   timestamptz NOT NULL,
     restarted timestamptz,  -- When all windows last started anew.
-    moment    timestamptz NOT NULL  -- The catalogue's time when the time of day was `reading`.
+    moment    timestamptz NOT NULL,  -- The catalogue's time when the time of day was `reading`.
+    counted   interval NOT NULL DEFAULT '0',  -- The sum of `time_counted` until then.
+    gained    interval NOT NULL DEFAULT '0',  -- How much of that never passed, by the processes' steady clocks.
+    repaid    interval NOT NULL DEFAULT '0',  -- How much has been left out of `moment` for it.
+    pace      float8 NOT NULL DEFAULT 1  -- Until the next reading.
 );
 
 -- At that moment of the catalogue's, the time of day went on from `wall`. So a stamp is shown as it was when it was made.
@@ -23,7 +27,7 @@ RETURN least(greatest(step, '0'), '10 seconds');
 -- In the place of clock_timestamp().
 CREATE FUNCTION catalogue_clock() RETURNS timestamptz LANGUAGE plpgsql AS $$
 BEGIN
-    RETURN (SELECT moment + time_counted(clock_timestamp() - reading) FROM clock);
+    RETURN (SELECT moment + time_counted(wall_clock() - reading) * pace FROM clock);
 END $$;
 
 CREATE FUNCTION raise_grid_version() RETURNS trigger LANGUAGE plpgsql AS $$

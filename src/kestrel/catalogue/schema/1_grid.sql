@@ -190,13 +190,16 @@ CREATE FUNCTION keep_time() RETURNS timestamptz LANGUAGE plpgsql AS $$
 DECLARE
     last clock;
     wall timestamptz;
+    whole interval;
     step interval;
+    owed float8;
 BEGIN
-    SELECT * INTO last FROM clock WHERE clock_timestamp() - reading NOT BETWEEN '0' AND '2 seconds' FOR UPDATE SKIP LOCKED;
+    SELECT * INTO last FROM clock WHERE wall_clock() - reading NOT BETWEEN '0' AND '2 seconds' FOR UPDATE SKIP LOCKED;
     IF FOUND THEN
         PERFORM set_config('synchronous_commit', 'off', true);
-        wall := clock_timestamp();
-        step := time_counted(wall - last.reading);
+        wall := wall_clock();
+        whole := time_counted(wall - last.reading);
+        step := whole * last.pace;
         IF step <> wall - last.reading THEN
             PERFORM FROM grid_version FOR UPDATE SKIP LOCKED;
             IF NOT FOUND THEN
@@ -204,7 +207,10 @@ BEGIN
             END IF;
             INSERT INTO clock_gaps (moment, wall) VALUES (last.moment + step, wall);
         END IF;
-        UPDATE clock SET reading = wall, moment = last.moment + step;
+        -- One jump's gain is let be. Beyond that it runs the slower the more it owes, and never stands or goes back.
+        owed := extract(epoch FROM last.gained - last.repaid - (whole - step));
+        UPDATE clock SET reading = wall, moment = last.moment + step, counted = counted + whole,
+            repaid = repaid + (whole - step), pace = CASE WHEN owed > 10 THEN least(0.5, (10 / owed) ^ 2) ELSE 1 END;
     END IF;
     RETURN catalogue_clock();
 END $$;
