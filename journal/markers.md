@@ -33,7 +33,7 @@ And the replacing began with the restore, so a rehearsal that reached the real s
 
 | Question | Answer | Why not otherwise |
 |---|---|---|
-| When is the claim made? | When deletion is resumed | Nothing tells a trial from a real restore before that, and it is a step that every real one already takes. The price: an old cluster that is left running deletes until then |
+| When is the claim made? | The notices [before the first new file](bugs/k04-old-cluster-deletes-successors-upload.md), the rest when deletion is resumed | Nothing tells a trial from a real restore before that. The price: an old cluster that is left running deletes until then |
 | How does it reach a store that the backup lacks? | It does not. The old cluster asks all its stores for a notice (`runner/successors.py`) | A missing marker alone may be a lost mount, which must not stop deletion everywhere |
 | Whom does a notice name? | The marker | A cluster's id would need a migration, which the old cluster and the restore would each run with another result |
 | Who asks? | Each process, before it deletes | A daemon that polls would race the reaper when the old machine boots |
@@ -44,8 +44,6 @@ And the replacing began with the restore, so a rehearsal that reached the real s
 It costs a process that is deleting one PROPFIND for each store every 5 s, off the path of its deletions. The first after a rest waits for the slowest store.
 
 ## What cannot be caught
-- **An old cluster that hears from no claimed store.** To it they are in an outage ([the proof](bugs/unheard-claim.md)). It can then delete only where its marker is left, and with no witness at those.
 - **A marker that is made on a bare mount point,** by a site or when a single server is added. Every answer of such a server is one that a mounted, empty server gives, so no client can tell them apart.
   When the mount returns the marker is gone, and the store is no longer trusted.
 - **A store within another, beyond the search.** WebDAV shows nothing above a root, so only a walk of the outer store can find the inner one, and a tree of links has no end. Registration and deletion still see it by the markers.
-- **Two restores of one backup into different new clusters.** The second finds the marker gone, and trusts nothing. An operator who then accepts the stores lets both run.

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager, nullcontext, suppress
 from datetime import timedelta
 from functools import partial
 from unittest.mock import AsyncMock
@@ -10,10 +10,13 @@ from unittest.mock import AsyncMock
 import pytest
 
 from kestrel.catalogue.db.migrate import MIGRATIONS
+from kestrel.catalogue.lifecycle import lost_files
 from kestrel.catalogue.restoring import markers as restored
-from kestrel.model.markers import SEEN_FOR, what_to_replace
+from kestrel.model.errors import UnsupportedOperation
+from kestrel.model.markers import SEEN_FOR, notice_for, what_to_replace
 from kestrel.model.settings import DELETION_PAUSED
 from kestrel.runner import successors
+from kestrel.runner.notices import require_no_deaf_predecessor
 from kestrel.runner.successors import PATIENCE
 from kestrel.standin.faults import set_fault
 from kestrel.storage.errors import Failure, StorageError
@@ -138,9 +141,7 @@ async def test_nor_one_that_finds_every_name(rig, kind):
     assert not gone.exists() and not rig.db.grid[DELETION_PAUSED]
 
 
-@pytest.mark.parametrize(
-    "silence", [4, pytest.param(3600, marks=pytest.mark.xfail(raises=AssertionError, reason="unheard-claim"))]
-)
+@pytest.mark.parametrize("silence", [4, 3600])
 async def test_a_replaced_cluster_deletes_nothing_while_the_claimed_stores_are_silent(rig, silence):
     async with replaced(rig):
         await sql(rig, "UPDATE stores SET can_write = false, can_delete = false WHERE name <> 'B'")
@@ -176,7 +177,54 @@ async def test_a_silent_store_costs_one_short_lived_token_however_seldom_they_co
     async with asyncio.timeout(60):
         while rig.context.successors._heard_at < long_after:
             await asyncio.sleep(0.05)
-    await rig.context.successors.require_none(expires=0)
+    await rig.context.successors.require_none(rig.store("A"), expires=0)
+
+
+async def test_a_store_that_was_once_closed_needs_only_one_that_was_open_then(rig):
+    await change_store(rig, "A", can_write=False)
+    gone = rig.sites["A"].plant("new/f", b"physics")
+    set_fault(rig.sites["B"].state, "down")
+    await rig.context.driver.delete(rig.store("A"), "new/f", time.time() + 60)
+    assert not gone.exists()
+
+
+@pytest.mark.parametrize("way", ["accepting", "resuming", "taking a file"])
+async def test_every_claim_also_stops_a_cluster_that_was_restored_from_the_same_backup(rig, way):
+    (rival := rig.sites["A"].root / ".kestrel-0123456789abcdef").mkdir()
+    await rig.set("deletion.paused", "false" if way == "resuming" else "true")
+    if way == "accepting":
+        await rig.db.run(partial(lost_files.accept_as_it_is, store=rig.store("A")))
+        await rig.db.refresh_grid()
+        await markers.mark_new_stores(rig.context)
+    else:
+        await renew(rig)
+    if way == "taking a file":
+        await markers.Renewal(rig.context).require_notice(rig.store("B"))
+    await steps(rig, markers.Renewal(rig.context))
+    assert rival.with_name(notice_for(rival.name)).is_dir()
+    assert not rival.with_name(notice_for(rig.store("A").marker)).exists()
+
+
+@pytest.mark.parametrize(("version", "refused"), [("0.3.0", True), ("0.4.0", False)])
+async def test_no_claim_is_made_while_a_release_answers_that_would_not_heed_it(rig, version, refused):
+    async def answer(reader, writer):
+        await reader.readuntil(b"\r\n\r\n")
+        writer.write(f'HTTP/1.1 200 OK\r\nContent-Length: 19\r\n\r\n{{"version":"{version}"}}'.encode())
+        writer.close()
+
+    await rig.set("deletion.paused", "true")
+    async with await asyncio.start_server(answer, "127.0.0.1") as server:
+        url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        await rig.set("tokens.issuer", url)
+        await rig.db.run(
+            partial(restored.note_predecessor, lacked=[one.stem for one in MIGRATIONS if one.stem > "0411"])
+        )
+        await rig.db.refresh_grid()
+        with pytest.raises(UnsupportedOperation, match="still answers") if refused else nullcontext():
+            await require_no_deaf_predecessor(rig.db.grid)
+        with pytest.raises(UnsupportedOperation, match="kestrel deletion resume"):
+            await rig.set("deletion.paused", "false")
+    await require_no_deaf_predecessor(rig.db.grid)
 
 
 async def test_a_restore_claims_nothing_until_it_may_delete(rig):

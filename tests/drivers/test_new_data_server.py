@@ -215,8 +215,8 @@ async def test_a_successors_notice_is_found_though_the_redirector_was_asked_befo
     store = replace(sites[0].store, marker=roll.marker, marked_at=roll.shown, kind=StoreKind.XROOTD_CLUSTER)
     db = Mock(grid=Mock(stores={store.id: store}))
     with patch("kestrel.runner.successors.grid_changes.note", AsyncMock()):
-        await Successors(db, driver).require_none(float("inf"))
+        await Successors(db, driver).require_none(store, float("inf"))
         assert not await driver.has_folder(store, notice_for(roll.marker))
         await driver.pass_marker_on(store, roll.marker, notice_for(roll.marker))
         with pytest.raises(StorageError, match="has claimed the stores"):
-            await Successors(db, driver).require_none(float("inf"))
+            await Successors(db, driver).require_none(store, float("inf"))

@@ -72,6 +72,22 @@ def test_a_trial_leaves_the_stores_to_the_old_cluster_and_a_successor_takes_them
     upload(old.client, tmp_path, "demo:again-set", "again")
 
 
+def test_the_old_cluster_stops_deleting_before_its_successor_confirms_an_upload(start_cluster, tmp_path):
+    settings = SETTINGS | {"erasure.window": "1s", "upload.guard_stores": "A|B"}
+    old, new = (start_cluster(settings, grid=GRID) for _ in range(2))
+    upload(old.client, tmp_path, "demo:early-set", "early")
+    old.cli("backup", tmp_path / "backup")
+    old.stop()
+    before = folders(old)
+    over_the_stores_of(old, new).cli("restore", tmp_path / "backup", "--yes")
+    upload(new.client, tmp_path, "demo:new-set", "new")
+    assert any(path.name.endswith("-replaced") for path in folders(old)) and before < folders(old)
+    old.start()
+    erase(old, "demo:early-set")
+    old.wait_until(lambda: old.json("deletion", "status")["paused"])
+    assert "A" in on_disk(old, "early")
+
+
 def test_a_backup_is_restored_again_after_its_stores_were_claimed(start_cluster, tmp_path):
     settings = SETTINGS | {"erasure.window": "1s", "upload.guard_stores": "A|B"}
     old = start_cluster(settings, grid=GRID)

@@ -1332,7 +1332,7 @@ MUTATIONS = {
     ),
     "notice-before-deletion": Mutation(
         "storage/webdav/driver.py",
-        "await self._may_delete(expires)",
+        "await self._may_delete(store, expires)",
         "pass",
         "audit/test_renewed_markers.py::test_nor_at_a_store_that_the_backup_lacks",
     ),
@@ -1416,8 +1416,8 @@ MUTATIONS = {
     ),
     "trial-claims-nothing": Mutation(
         "verification/markers.py",
-        "if grid[DELETION_PAUSED] and",
-        "if False and",
+        "if not grid[DELETION_PAUSED] or",
+        "if True or",
         "audit/test_renewed_markers.py::test_a_restore_claims_nothing_until_it_may_delete",
     ),
     "no-deletion-beside-former-marker": Mutation(

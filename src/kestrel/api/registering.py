@@ -4,6 +4,7 @@ from dataclasses import replace
 from typing import NamedTuple
 
 from kestrel.api.call import Call
+from kestrel.api.new_files import require_no_rival
 from kestrel.catalogue.lifecycle.adoption import Existing
 from kestrel.catalogue.lifecycle.uploads import Upload
 from kestrel.catalogue.people import registrars
@@ -22,8 +23,10 @@ class Registrar(NamedTuple):
 
 async def registrar_at(call: Call, store: Store) -> Registrar:
     """Refuses a caller who may register nothing there."""
-    if call.caller.admin:
-        return Registrar(store, None)
-    if not (scopes := await call.read(lambda tx: registrars.scopes_at(tx, call.caller.id, store))):
+    scopes = None
+    if not (
+        call.caller.admin or (scopes := await call.read(lambda tx: registrars.scopes_at(tx, call.caller.id, store)))
+    ):
         raise registrars.refusal(store)
+    await require_no_rival(call, [store.name])
     return Registrar(store, scopes)

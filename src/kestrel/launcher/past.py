@@ -197,6 +197,7 @@ class Past:
             known |= changed
             planned |= {name: its for name, its in one.downtimes.items() if newer or ("downtimes", name) in changed}
             marked |= {store: its for store, its in one.markers.items() if newer or ("marker", store[0]) in changed}
+        await markers.note_predecessor(tx, self._migrated)
         await markers.take_over(tx, marked, renew=renew)
         return await downtimes.take_over(tx, planned)
 

@@ -23,13 +23,13 @@ def is_marker(name: str) -> bool:
 
 
 def notice_for(marker: str) -> str:
-    """The folder that tells the cluster with this marker that a restored one has taken its place."""
+    """The folder that tells the cluster with this marker that another has taken its place."""
     return f"{marker}-replaced"
 
 
 def who_replaced(store: Store) -> str:
     return (
-        f"A cluster that was restored from a backup of this one has claimed the stores, so this one deletes nothing. "
+        f"Another cluster, such as a restored one, has claimed the stores, so this one deletes nothing. "
         f"It left the folder {store.url}{notice_for(store.marker or '')}"
     )
 

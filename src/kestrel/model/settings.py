@@ -159,6 +159,12 @@ RESUME_AFTER = _define(
 TAKEN_OVER_AT = _define(
     "deletion.taken_over_at", "never", parse_moment, "The last `kestrel take-over`, which claims the stores at once."
 )
+FORMER_API = _define(
+    "deletion.former_api",
+    "",
+    str,
+    "After a restore from version 0.3 or earlier, that cluster's URL. While it answers, this one claims no store.",
+)
 CHECK_FOLLOWING = _define(
     "check.following", "false", parse_flag, "Set by Kestrel while a long `kestrel check` needs to know what changes."
 )

@@ -118,6 +118,8 @@ class Store:
     marker_since: datetime | None = None  # When it got this marker, URL and kind.
     keys: AccessKeys | None = None  # Of an S3 store.
     adopts: bool = False  # Some cell may list a path of the site's there.
+    last_opened: int = 0  # For writing. These two are places in the order of all stores' openings and closings.
+    first_closed: int | None = None
     timeline: Timeline = field(default=LEVEL, compare=False, repr=False)  # Downtimes are by the time of day.
 
     def __post_init__(self) -> None:

@@ -13,6 +13,7 @@ from kestrel.decisions.store_habits import is_redirector
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.markers import Roll, what_to_make
 from kestrel.model.stores import Store
+from kestrel.runner.notices import serve_notices
 from kestrel.storage.driver import Driver
 from kestrel.storage.errors import Failure, OffMarker, StorageError
 
@@ -58,13 +59,21 @@ class NewMarkers:
         awaited = replace(store, marker=store.next_marker)
         if is_redirector(store):
             roll = await driver.call_roll(awaited)
+            if roll.shown:
+                await self._claim(driver, awaited)
             if roll.shown or tuple(roll.lacking) != store.unmarked:
                 await grid_changes.note(self._db, partial(_note_roll, store=store, roll=roll))
             return
         if not store.marked_by_site:
             await driver.make_folder(store, store.next_marker or "")
         if await driver.has_marker(awaited):
+            await self._claim(driver, awaited)
             await grid_changes.note(self._db, partial(markers.note_shown, store=store))
+
+    async def _claim(self, driver: Driver, store: Store) -> None:
+        """Another cluster may be deleting there, whether the store is new to this one or has been accepted."""
+        if store.can_write:
+            await serve_notices(self._db, driver, store)
 
     def _latest(self, store: Store) -> Store:
         return self._db.grid.stores.get(store.id, store)

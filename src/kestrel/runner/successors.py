@@ -1,12 +1,12 @@
 """Keeps a cluster from deleting anywhere once a restored one has claimed its stores. See journal/markers.md.
 
 The successor leaves a notice for each marker that it replaces. It cannot reach a store that its backup lacks, so a
-notice at any store counts for all.
+notice at any store counts for all. Silence counts for nothing: a deletion needs the word of a store that a successor
+would have claimed.
 """
 
 import asyncio
 import time
-from contextlib import suppress
 from contextvars import Context
 from functools import partial
 from math import inf
@@ -35,23 +35,70 @@ class Successors:
         self._db, self._driver = db, driver
         self._noticed: set[_Place] = set()
         self._found_anything: set[_Place] = set()
+        self._clear: set[tuple[int, str | None]] = set()  # Stores and markers whose last look found no notice.
+        self._failures: dict[int, StorageError] = {}
+        self._looks: dict[tuple[int, str | None], asyncio.Task[None]] = {}
         self._round: asyncio.Task[None] | None = None
         self._heard_at = -inf  # When the last round ended, or should have if this process was paused.
 
     def close(self) -> None:
-        if self._round:
-            self._round.cancel()
+        for task in filter(None, (self._round, *self._looks.values())):
+            task.cancel()
 
-    async def require_none(self, expires: float) -> None:
+    async def require_none(self, store: Store, expires: float) -> None:
         """Before a deletion. While deletions go on, the stores are asked again before any has to wait for that."""
         if time.monotonic() - self._heard_at > SEEN_FOR / 2:
             self._asking()
         while time.monotonic() - self._heard_at > SEEN_FOR:
             await asyncio.shield(self._asking())
             self._heed_notices()
-            if clock.seconds() > expires:  # The store would refuse the token, and be blamed for that.
-                raise StorageError("Its token expired while the stores were asked.", store=None, kind=Failure.BUSY)
+            _require_alive(expires)
         self._heed_notices()
+        if (known := self._db.grid.stores.get(store.id)) and known.marker and not self._is_vouched_for(known):
+            await self._ask_again(known)
+            _require_alive(expires)
+
+    async def _ask_again(self, store: Store) -> None:
+        """It may be new, or have come back since the last round."""
+        if not self._is_clear(store):
+            await asyncio.shield(self._asking_one(store))
+        self._heed_notices()
+        if not self._is_clear(store):
+            error = self._failures.get(store.id)
+            message = str(error or f"{store.name} does not say whether another cluster has claimed it.")
+            raise StorageError(message, store=store.id, kind=error.kind if error else Failure.TIMEOUT)
+        if not self._is_vouched_for(store):
+            silent = ", ".join(one.name for one in self._others(store) if not self._is_clear(one))
+            message = (
+                f"A restored cluster could not have claimed {store.name}, which may once have been closed for writing. "
+                f"Deletion there waits for an answer from {silent}."
+            )
+            raise StorageError(message, store=None, kind=Failure.BUSY)
+
+    def _is_vouched_for(self, store: Store) -> bool:
+        """If a backup has it closed for writing, the successor leaves its notices only at the others."""
+        if not self._is_clear(store) or (closed := store.first_closed) is None:
+            return self._is_clear(store)
+        others = self._others(store)
+        heralds = (one for one in others if one.can_write and one.last_opened < closed)
+        return any(map(self._is_clear, heralds)) or all(map(self._is_clear, others))
+
+    def _others(self, store: Store) -> list[Store]:
+        return [one for one in self._db.grid.stores.values() if one.id != store.id and one.marker and one.in_use]
+
+    def _is_clear(self, store: Store) -> bool:
+        return (store.id, store.marker) in self._clear
+
+    def _asking_one(self, store: Store) -> asyncio.Task[None]:
+        if not (task := self._looks.get(key := (store.id, store.marker))) or task.done():
+            task = self._looks[key] = asyncio.create_task(self._ask(store), context=Context())
+        return task
+
+    async def _ask(self, store: Store) -> None:
+        self._failures.pop(store.id, None)
+        looks = (self._look(store, (store.id, store.marker or "", server)) for server in _servers(store))
+        answered = any(await asyncio.gather(*looks))
+        (self._clear.add if answered else self._clear.discard)((store.id, store.marker))
 
     def _heed_notices(self) -> None:
         for id_, marker, _ in self._noticed:
@@ -65,24 +112,30 @@ class Successors:
 
     async def _ask_all(self) -> None:
         began = time.monotonic()
-        looks = [
-            self._look(store, (store.id, store.marker, server))
+        asked = [
+            store
             for store in self._db.grid.stores.values()
             if store.marker and store.in_use and not any(one.covers(clock.wall()) for one in store.downtimes)
-            for server in _servers(store)
         ]
-        await asyncio.gather(*looks)
+        self._clear &= {(store.id, store.marker) for store in asked}
+        await asyncio.gather(*map(self._ask, asked))
         self._heard_at = min(time.monotonic(), began + PATIENCE)
         if self._heard_at - began > _PROMPT:
             self._round = asyncio.create_task(self._ask_all())
 
-    async def _look(self, store: Store, place: _Place) -> None:
-        with suppress(StorageError, KestrelError, TimeoutError):  # The next round tries again.
-            if await self._shows_notice(store, place):
-                self._noticed.add(place)
-                await grid_changes.note(self._db, partial(_stand_down, store=store))
-            else:
+    async def _look(self, store: Store, place: _Place) -> bool:
+        """Whether it says that it has no notice."""
+        try:
+            if not await self._shows_notice(store, place):
                 self._noticed.discard(place)
+                return True
+            self._noticed.add(place)
+            await grid_changes.note(self._db, partial(_stand_down, store=store))
+        except StorageError as error:
+            self._failures[store.id] = error
+        except (KestrelError, TimeoutError):
+            pass  # The next round tries again.
+        return False
 
     async def _finds(self, store: Store, server: str, name: str) -> bool:
         end = time.monotonic() + PATIENCE
@@ -110,6 +163,11 @@ class Successors:
             self._found_anything.add(place)
             return False
         return await find(notice_for(marker))  # It may have come to its senses in between.
+
+
+def _require_alive(expires: float) -> None:
+    if clock.seconds() > expires:  # The store would refuse the token, and be blamed for that.
+        raise StorageError("Its token expired while the stores were asked.", store=None, kind=Failure.BUSY)
 
 
 def _servers(store: Store) -> list[str]:

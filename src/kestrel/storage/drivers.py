@@ -54,7 +54,7 @@ def drivers(
     *,
     busy: float = PATIENCE,
     new_markers: Callable[[Driver, Store], Awaitable[Store]] | None = None,
-    may_delete: Callable[[float], Awaitable[None]] | None = None,
+    may_delete: Callable[[Store, float], Awaitable[None]] | None = None,
     gathering: Callable[[], float] = float,
 ) -> Driver:
     """One driver for all stores, with connections of its own."""

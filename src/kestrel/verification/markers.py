@@ -3,7 +3,8 @@
 import asyncio
 import logging
 import time
-from collections.abc import Iterable
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Iterable
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
@@ -12,13 +13,15 @@ from kestrel.catalogue.cells import grid_changes
 from kestrel.catalogue.grid import markers, settings
 from kestrel.decisions.store_habits import is_redirector
 from kestrel.decisions.store_kinds import trust_in
+from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.files import DISCARDED, File, Replica
-from kestrel.model.markers import SEEN_FOR, notice_for
+from kestrel.model.markers import SEEN_FOR, notice_for, who_replaced
 from kestrel.model.settings import DELETION_PAUSED, RESTORED_AT, TAKEN_OVER_AT
 from kestrel.model.stores import Store
 from kestrel.model.tasks import Later
 from kestrel.runner.context import Context
-from kestrel.storage.errors import StorageError
+from kestrel.runner.notices import require_no_deaf_predecessor, serve_notices
+from kestrel.storage.errors import Failure, StorageError
 from kestrel.verification.overlaps import ends_with, one_copy
 
 log = logging.getLogger(__name__)
@@ -72,26 +75,76 @@ class RollCall:
 class Renewal:
     """After a restore, replaces the markers on which the backup's cluster relies. Each step can be repeated.
 
-    It waits until the operator lets this cluster delete, so a restore that is only tried out claims no store.
-    A take-over is never a trial, and does not wait.
+    A restore that is only tried out claims no store. Once it takes new files it is no trial: it makes its own markers
+    and leaves its notices, which stop the other's deletions. The former markers go when the operator lets it delete,
+    or at once after a take-over.
     """
 
     def __init__(self, context: Context) -> None:
         self._context = context
         self._removed_at: dict[tuple[int, str, tuple[str, ...]], float] = {}
+        self._served: set[tuple[str, str | None]] = set()  # URLs and markers.
+        self._turns: defaultdict[int, asyncio.Lock] = defaultdict(asyncio.Lock)
 
     async def step(self) -> None:
         grid = self._context.db.grid
-        if grid[DELETION_PAUSED] and not (grid[TAKEN_OVER_AT] and grid[TAKEN_OVER_AT] == grid[RESTORED_AT]):
-            return
-        known = self._context.db.grid.stores.values()
-        await asyncio.gather(*(self._renew(one) for one in known if one.former_markers and one.marker and one.in_use))
+        unclaimed = [one for one in grid.stores.values() if one.former_markers and one.marker and one.in_use]
+        if not grid[DELETION_PAUSED] or (grid[TAKEN_OVER_AT] and grid[TAKEN_OVER_AT] == grid[RESTORED_AT]):
+            await self._each(self._renew, unclaimed)
+        elif any(one.can_write and one.marker not in one.former_markers for one in unclaimed):
+            await self._each(self._give_notice, [one for one in unclaimed if one.can_write])
+
+    def owes_notice(self, store: Store) -> bool:
+        if not store.can_write:  # The notice at any other store stops the deletions there too.
+            return not self._served and any(map(self.owes_notice, self._writable()))
+        unserved = store.marker in store.former_markers or (store.url, store.marker) not in self._served
+        return bool(store.former_markers) and unserved
+
+    async def require_notice(self, store: Store) -> None:
+        """Before it takes a new file, which is dark to the backup's cluster."""
+        await require_no_deaf_predecessor(self._context.db.grid)
+        failures = await self._each(self._give_notice, [store] if store.can_write else self._writable())
+        if failures and all(failures):
+            raise ServiceUnavailable(
+                f"{store.name} takes no new file until the cluster that the backup came from is told to stop deleting. "
+                f"{failures[0]}"
+            )
+
+    def _writable(self) -> list[Store]:
+        return [one for one in self._context.db.grid.stores.values() if one.can_write and one.former_markers]
+
+    async def _each(self, step: Callable[[Store], Awaitable[None]], stores: list[Store]) -> list[StorageError | None]:
+        async def failure(store: Store) -> StorageError | None:
+            try:
+                await step(store)
+            except StorageError as error:
+                log.info("the marker of %s is not yet renewed: %s", store.name, error)
+                return error
+            return None
+
+        return await asyncio.gather(*map(failure, stores))
+
+    async def _give_notice(self, store: Store) -> None:
+        """Its own marker comes first, or it would take the notice for a successor's."""
+        context = self._context
+        async with self._turns[store.id]:
+            if store.awaits_marker:
+                await context.new_markers(context.driver, store)
+            if (store := context.db.grid.stores.get(store.id, store)).marker in store.former_markers:
+                await self._make_next(store)
+                await context.db.refresh_grid()
+            if not self.owes_notice(store := context.db.grid.stores.get(store.id, store)):
+                return
+            await context.driver.require_mount(store)
+            if store.marker in store.former_markers:
+                raise StorageError(f"{store.name} does not show its new marker.", store=store.id, kind=Failure.OTHER)
+            if not await serve_notices(context.db, context.driver, store):
+                raise StorageError(who_replaced(store), store=None, kind=Failure.BUSY)
+            await context.driver.require_mount(store)
+            self._served.add((store.url, store.marker))
 
     async def _renew(self, store: Store) -> None:
-        try:
-            await (self._make_next(store) if store.marker in store.former_markers else self._remove_former(store))
-        except StorageError as error:
-            log.info("the marker of %s is not yet renewed: %s", store.name, error)
+        await (self._make_next(store) if store.marker in store.former_markers else self._remove_former(store))
 
     async def _make_next(self, store: Store) -> None:
         context, renewed = self._context, replace(store, marker=store.next_marker)
@@ -112,6 +165,8 @@ class Renewal:
             await self._pass_on(store)
             await context.driver.require_mount(store)
             try:
+                if store.can_write:
+                    await self._give_notice(store)
                 for former in store.former_markers if store.can_write else ():
                     await context.driver.pass_marker_on(store, store.marker or "", notice_for(former))
             finally:

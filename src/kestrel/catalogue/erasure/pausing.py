@@ -10,7 +10,7 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import settings
 from kestrel.decisions.store_kinds import longest_overrun
 from kestrel.model.events import Event
-from kestrel.model.settings import DELETION_PAUSED, RESUME_AFTER
+from kestrel.model.settings import DELETION_PAUSED, FORMER_API, RESUME_AFTER
 from kestrel.model.timeline import WallTime
 
 SQL = statements_beside(__file__)
@@ -49,6 +49,6 @@ async def quiet_at(tx: Tx) -> datetime:
 
 
 async def resume(tx: Tx) -> None:
-    await settings.change(tx, {DELETION_PAUSED.key: "false"})
+    await settings.change(tx, {DELETION_PAUSED.key: "false", FORMER_API.key: ""})
     if tx.grid[DELETION_PAUSED]:
         tx.events.append(Event("deletion.resumed"))

@@ -19,6 +19,7 @@ from kestrel.model.settings import (
     DELETE_TOKEN_LIFE,
     DELETION_PAUSED,
     ERASURE_WINDOW,
+    FORMER_API,
     LINKS,
     OIDC_AUDIENCE,
     OIDC_ISSUER,
@@ -62,6 +63,8 @@ async def change(tx: Tx, values: Mapping[str, str]) -> None:
             "The last restore has not finished sparing what was saved since its backup. "
             "If it is no longer running, finish it on a catalogue machine: kestrel recover"
         )
+    if resuming and values.get(FORMER_API.key, tx.grid[FORMER_API]):
+        raise UnsupportedOperation("The backup's cluster may still be running. To check that: kestrel deletion resume")
     if resuming:
         await tx.execute(RESUME_WEBHOOKS)  # The restore was no trial.
     await note_lowered(tx, values)

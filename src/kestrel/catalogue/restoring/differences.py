@@ -19,6 +19,7 @@ from kestrel.model.settings import (
     AUDIT_GRACE,
     DELETION_PAUSED,
     ERASURE_WINDOW,
+    FORMER_API,
     HISTORY_KEEP,
     RESTORED_AT,
     RESUME_AFTER,
@@ -156,7 +157,9 @@ async def _restored_at(tx: Tx) -> datetime | None:
 
 
 async def _settings(tx: Tx) -> dict[str, str]:
-    given = await tx.rows(SQL.settings, [DELETION_PAUSED.key, RESTORED_AT.key, RESUME_AFTER.key, TAKEN_OVER_AT.key])
+    given = await tx.rows(
+        SQL.settings, [DELETION_PAUSED.key, RESTORED_AT.key, RESUME_AFTER.key, TAKEN_OVER_AT.key, FORMER_API.key]
+    )
     return {key: setting.default for key, setting in SETTINGS.items()} | {row[0]: row[1] for row in given}
 
 

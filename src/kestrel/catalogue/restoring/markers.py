@@ -4,13 +4,16 @@ If the backup's cluster may still be running elsewhere, the markers are renewed 
 It then deletes nothing more.
 """
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import Any
 
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.grid import settings
+from kestrel.model.settings import FORMER_API, TOKEN_ISSUER
 
 Known = Mapping[tuple[str, str], tuple[Any, ...]]  # By the store's name and URL.
 
+_FIRST_TO_HEED_CLAIMS = "0452_no_marker_no_trust"
 _READ = "SELECT name, url, marker, next_marker, former_markers, marked_at, unmarked FROM stores"
 _TAKE_OVER = """UPDATE stores SET marker = $3, next_marker = $4, former_markers = $5, marked_at = $6, unmarked = $7
     WHERE name = $1 AND url = $2 AND ($3::text IS NOT NULL OR marker IS NULL)"""
@@ -23,6 +26,12 @@ _RENEW = """UPDATE stores
 
 async def read(tx: Tx) -> Known:
     return {(name, url): tuple(rest) for name, url, *rest in await tx.rows(_READ)}
+
+
+async def note_predecessor(tx: Tx, lacked: Collection[str]) -> None:
+    """A cluster so old that its backup `lacked` that migration heeds no claim. So it must be seen to have stopped."""
+    if _FIRST_TO_HEED_CLAIMS in lacked:
+        await settings.change(tx, {FORMER_API.key: tx.grid[TOKEN_ISSUER]})
 
 
 async def take_over(tx: Tx, newest: Known, *, renew: bool) -> None:

@@ -33,7 +33,7 @@ class S3:
         self,
         webdav: WebDav,
         new_markers: Callable[[Driver, Store], Awaitable[Store]] | None = None,
-        may_delete: Callable[[float], Awaitable[None]] | None = None,
+        may_delete: Callable[[Store, float], Awaitable[None]] | None = None,
     ) -> None:
         self._webdav, self._new_markers, self._may_delete = webdav, new_markers, may_delete
         self.calls = Calls(webdav.session)
@@ -302,7 +302,7 @@ class S3:
         """A store answers alike whether it had the object or not. So only its marker shows that it is the right one."""
         require_file_path(store, path)
         if self._may_delete:
-            await self._may_delete(expires)
+            await self._may_delete(store, expires)
         async with self._mounts.shown(store := await self._marked(store)):
             for one in await self._unfinished(store, path):
                 await self.writes.abort(store, Write(path, one.id), expires)

@@ -46,7 +46,7 @@ class WebDav:
     A short request fails after `timeout` seconds, and a copy or download after `stall` seconds without progress.
     One that a store refuses as too many is repeated for `busy` seconds.
     `new_markers` is asked about a store that awaits its marker. It gives the store with one, or raises.
-    `may_delete` raises if this cluster must delete nowhere.
+    `may_delete` raises unless that store is known to be this cluster's still.
     """
 
     def __init__(
@@ -58,7 +58,7 @@ class WebDav:
         stall: float = 30,
         busy: float = PATIENCE,
         new_markers: Callable[[Driver, Store], Awaitable[Store]] | None = None,
-        may_delete: Callable[[float], Awaitable[None]] | None = None,
+        may_delete: Callable[[Store, float], Awaitable[None]] | None = None,
         gathering: Callable[[], float] = float,
     ) -> None:
         self.session = Session(signer, ca_file, timeout, Busy(busy), gathering)
@@ -211,7 +211,7 @@ class WebDav:
     async def delete(self, store: Store, path: str, expires: float) -> bool:
         require_file_path(store, path)
         if self._may_delete:
-            await self._may_delete(expires)
+            await self._may_delete(store, expires)
         await self.mounts.require_lately(store := await self._marked(store))
         if await self._delete(store, path, expires):
             return True

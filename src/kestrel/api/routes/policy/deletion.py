@@ -11,6 +11,7 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import pausing
 from kestrel.model.sums import folded
 from kestrel.net.clock import clock
+from kestrel.runner.notices import require_no_deaf_predecessor
 
 
 class Pausing(Input):
@@ -41,4 +42,7 @@ async def pause_deletion(call: Call, body: Pausing) -> Paused:
 
 @route("POST", "/v1/deletion/resume", Who.ADMIN)
 async def resume_deletion(call: Call) -> None:
+    call.stand_aside()
+    await call.context.db.refresh_grid()
+    await require_no_deaf_predecessor(call.grid)
     await call.change_grid(pausing.resume)
