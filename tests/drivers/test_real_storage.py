@@ -12,7 +12,7 @@ from kestrel.launcher.certificates import Authority
 from kestrel.model.stores import StoreKind
 from tests.support.cluster import wait_until
 from tests.support.standins import Issuer
-from tests.support.xrootd import running_xrootd
+from tests.support.xrootd import make_marker, running_xrootd
 
 pytestmark = pytest.mark.slow
 
@@ -69,6 +69,17 @@ def test_files_flow_through_real_stores_and_are_reaped(cluster, servers, tmp_pat
     copy("TWO", "BACK", cluster.store_root("BACK"))
     wait_until(lambda: held(two.root) == [])
     cluster.check()
+
+
+def test_a_store_gets_no_marker_until_its_site_has_shown_that_its_disk_is_mounted(cluster, tmp_path):
+    identity = Authority(cluster.directory.authority(cluster.directory.identity)).issue(tmp_path / "tls")
+    with running_xrootd(tmp_path / "bare", cluster.url, identity, "BARE", mounted=False) as site:
+        cluster.cli("store", "add", "BARE", "--url", site.store.url, "--kind", "xrootd")
+        tried = cluster.cli("store", "test", "BARE", check=False)
+        assert tried.returncode and ".kestrel-mounted" in tried.stdout
+        assert not list(site.root.glob(".kestrel-????????????????"))
+        make_marker(site, ".kestrel-mounted")
+        wait_until(lambda: cluster.sql("SELECT FROM stores WHERE name = 'BARE' AND marker IS NOT NULL"))
 
 
 def test_a_link_to_a_partition_that_is_away_is_told_from_a_lost_file(cluster, tmp_path):

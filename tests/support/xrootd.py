@@ -74,9 +74,11 @@ def _in_memory(folder):
     return f"/dev/shm/kestrel-xrootd-{hashlib.sha256(bytes(folder)).hexdigest()[:16]}"
 
 
-def _configure(folder, port, url, issuer_url, identity, more="", *, persist=True, syncing=False):
+def _configure(folder, port, url, issuer_url, identity, more="", *, persist=True, syncing=False, mounted=True):
     for made in ("root/data", "run"):
         (folder / made).mkdir(parents=True)
+    if mounted:
+        (folder / "root/data/.kestrel-mounted").mkdir()
     (folder / "authdb").touch()
     (folder / "tokens.cfg").write_text(_TOKENS.format(url=url, port=port, issuer=issuer_url))
     text = _SERVER.format(port=port, folder=folder, identity=identity, memory=_in_memory(folder)) + more
@@ -114,6 +116,7 @@ def running_xrootd(folder, issuer_url, identity, name="XROOTD", export="", **how
     """Yields a Site. `identity` is from `Authority.issue`, by the authority that the issuer and the peers use.
 
     `syncing` gives it Kestrel's checksum program, and `persist=False` leaves out a line that the docs ask for.
+    With `mounted=False` its site has not said that the disk is there.
     """
     [port] = free_ports(1)
     url = f"https://127.0.0.1:{port}/data/"
@@ -174,7 +177,7 @@ def running_xrootd_cluster(folder, issuer_url, identity, servers=2, lookup=5, fu
             more = _MEMBER.format(role=role, manager_port=manager_port, lookup=lookup)
             more = more.replace(" full 1", "") + full if full else more
             more += f"if exec cmsd\nxrd.port {manager_port if role == 'manager' else 'any'}\nfi\n"
-            _configure(member.site.state, port, store.url, issuer_url, identity, more)
+            _configure(member.site.state, port, store.url, issuer_url, identity, more, mounted=False)
             stack.callback(member.stop)
             member.start()
         if not full:

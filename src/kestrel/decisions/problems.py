@@ -268,7 +268,8 @@ def store_failed_test(now: Measures) -> Iterator[Case]:
 @_kind("warning", "{n} store{s} to be marked", "kestrel status", "a-store-awaits-its-marker")
 def store_unmarked(now: Measures) -> Iterator[Case]:
     for store in (store for store in now.grid.stores.values() if store.in_use):
-        if store.awaits_marker and store.marked_by_site:
+        unsigned = store.may_be_bare and store.rooted_at and now.time - store.rooted_at > timedelta(seconds=30)
+        if store.awaits_marker and (store.marked_by_site or unsigned):
             yield Case(store.name, what_to_make(store), store=store.name)
         elif store.marker and store.former_markers and not now.grid[DELETION_PAUSED]:
             yield Case(store.name, what_to_replace(store), store=store.name)

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from kestrel.model.stores import Store, StoreKind
 
+MOUNT_SIGN = ".kestrel-mounted"  # A folder that the site makes under the root, on the store's own disk.
 MOST_NAMED = 20
 SEEN_FOR = 10.0  # Seconds for which one look at the marker allows deletions.
 _MARKER = re.compile(r"\.kestrel-[0-9a-f]{16}(-2)?")  # An upgrade gave some the ending.
@@ -38,7 +39,8 @@ def what_to_make(store: Store) -> str:
     """For the site of a store that has no marker yet."""
     said = f"{store.name} has no marker yet, so it takes no copy or registration, and bears no witness."
     if store.kind is not StoreKind.XROOTD_CLUSTER:
-        return f"{said} Once its disk is mounted, the site must make the empty folder {store.url}{store.next_marker}"
+        name = store.next_marker if store.marked_by_site else f"{store.next_marker} or {store.url}{MOUNT_SIGN}"
+        return f"{said} Once its disk is mounted, the site must make the empty folder {store.url}{name}"
     some = f": {', '.join(store.unmarked[:MOST_NAMED])}" if store.unmarked else "."
     return (
         f"{said} On each data server whose disk is mounted, the site must make the empty folder {store.next_marker} "

@@ -172,6 +172,11 @@ class Store:
         """Kestrel cannot make its marker. A cluster's server without its mount looks like one that is new."""
         return self.kind is StoreKind.XROOTD_CLUSTER or not self.can_write
 
+    @property
+    def may_be_bare(self) -> bool:
+        """Its root may be a mount point, which looks the same without its disk as with an empty one."""
+        return self.kind in (None, StoreKind.OTHER, StoreKind.XROOTD, StoreKind.XROOTD_CLUSTER, StoreKind.STORM)
+
     def overlaps(self, other: "Store") -> bool:
         """One may be a folder of the other, or another name for it. So they are one place for a rule's copies."""
         return other.id in self.shows.values() or self.id in other.shows.values()

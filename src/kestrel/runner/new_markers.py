@@ -11,7 +11,7 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import markers
 from kestrel.decisions.store_habits import is_redirector
 from kestrel.model.errors import ServiceUnavailable
-from kestrel.model.markers import Roll, what_to_make
+from kestrel.model.markers import MOUNT_SIGN, Roll, what_to_make
 from kestrel.model.stores import Store
 from kestrel.runner.notices import serve_notices
 from kestrel.storage.driver import Driver
@@ -64,7 +64,9 @@ class NewMarkers:
             if roll.shown or tuple(roll.lacking) != store.unmarked:
                 await grid_changes.note(self._db, partial(_note_roll, store=store, roll=roll))
             return
-        if not store.marked_by_site:
+        if not store.marked_by_site and store.may_be_bare:
+            await driver.pass_marker_on(store, MOUNT_SIGN, store.next_marker or "")
+        elif not store.marked_by_site:
             await driver.make_folder(store, store.next_marker or "")
         if await driver.has_marker(awaited):
             await self._claim(driver, awaited)

@@ -59,7 +59,7 @@ class Front:
         """The folder beneath the mount. It has a log of its own."""
         folder = f"{self._spec.state}/bare"
         beneath = replace(self._spec, root=f"{folder}/root", state=folder, tape=None, synthetic=False)
-        return WebDav(Disk(beneath), None, self._http)
+        return WebDav(Disk(beneath), None, self._http, mounted=False)
 
     async def handle(self, request: Request) -> Response:
         try:

@@ -8,6 +8,7 @@ from itertools import islice
 from typing import BinaryIO
 from urllib.parse import unquote, urlsplit
 
+from kestrel.model.markers import MOUNT_SIGN
 from kestrel.net.client import Http
 from kestrel.net.server import Request, Response, text
 from kestrel.standin import listings
@@ -26,7 +27,8 @@ _RANGE = re.compile(r"bytes=(\d{1,18})-(\d{1,18})")
 
 
 class WebDav:
-    def __init__(self, disk: Disk, library: Library | None, http: Http) -> None:
+    def __init__(self, disk: Disk, library: Library | None, http: Http, *, mounted: bool = True) -> None:
+        self._mounted = mounted
         self._library = library
         self._disk = disk
         self._http = http
@@ -167,7 +169,10 @@ class WebDav:
 
     async def propfind(self, request: Request, path: str, grant: Grant) -> Response:
         grant.require(path, *_ANY_RIGHT)
-        listing = listings.multistatus(self._disk, path, self._find(path), request.header("depth") or "1")
+        if path == MOUNT_SIGN and self._mounted:  # It is its own site.
+            listing = listings.multistatus(self._disk, path, self._find(""), "0")
+        else:
+            listing = listings.multistatus(self._disk, path, self._find(path), request.header("depth") or "1")
         return Response(207, listing.encode(), {"Content-Type": "text/xml; charset=utf-8"})
 
     def _withholds(self, path: str, found: Found) -> bool:
