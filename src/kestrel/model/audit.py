@@ -6,7 +6,7 @@ from enum import StrEnum
 
 from msgspec import Struct
 
-from kestrel.model.names import INCARNATION_SUFFIX, Did, incarnation_of, sealed
+from kestrel.model.names import Did, incarnation_of, name_in, sealed
 from kestrel.model.timeline import WallTime
 
 DUMPS_FOLDER = "dumps"
@@ -29,12 +29,10 @@ def tails(path: str) -> list[str]:
 
 
 def did_in_path(path: str, size: int, adler32: int) -> Did | None:
-    """The file for which Kestrel wrote this path, if these are its bytes and its name was not too long to spell out."""
+    """The file for which Kestrel wrote this path, if these are its bytes and it spells out the name."""
     if not (ids := incarnation_of(path)) or sealed(ids[1], size, adler32) != ids[1]:
         return None
-    scope, _, rest = path.partition("/")
-    name = INCARNATION_SUFFIX.sub("", rest.partition("/")[2])
-    return Did(scope, name.replace("~", "/")) if 0 < len(name) < 200 else None
+    return Did(path.partition("/")[0], name) if (name := name_in(path)) else None
 
 
 class DumpState(StrEnum):

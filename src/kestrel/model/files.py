@@ -46,7 +46,7 @@ class Replica(Struct, frozen=True, array_like=True, gc=False):
     read_at: datetime | None = None  # When its bytes were last written or really read.
     keep_until: datetime | None = None  # Not deleted before this. For an open upload, when its time runs out.
     cached_at: datetime | None = None  # Set while it is in a cache without a lock: its last use, or `EVICTED`.
-    path: str | None = None  # Unless it is `replica_path`: one that was adopted, or in a dataset's folder on tape.
+    path: str | None = None  # Unless it is `replica_path`: adopted, in a dataset's folder, or of a long name.
 
     @property
     def cached(self) -> bool:

@@ -83,6 +83,28 @@ def dataset_folder(name: str, dataset_id: int) -> str:
     return f"{name[:200].replace('/', '~')}.{dataset_id:x}"
 
 
+def folder_for(name: str, file_id: int, folder: str | None) -> str | None:
+    """A path's last part has room for only 200 characters of a name. The rest goes before a + in its folder's."""
+    if len(name) < 200 or "+" in (folder or ""):
+        return folder
+    return f"_{name[200:].replace('/', '~')}+{(folder or f'{file_id >> 12:x}')[-200:]}"
+
+
+def name_in(path: str) -> str | None:
+    """Of the file for which Kestrel made the path. Version 0.4 and earlier wrote only the start of a long one."""
+    folder, _, last = path.partition("/")[2].partition("/")
+    start, (rest, spelt, _) = INCARNATION_SUFFIX.sub("", last), folder[1:].partition("+")
+    if len(start) == 200 and spelt:
+        return (start + rest).replace("~", "/")
+    return start.replace("~", "/") if 0 < len(start) < 200 else None
+
+
+def new_path(scope: str, name: str, file_id: int, incarnation: int) -> str:
+    """Where a new attempt lies, outside a dataset's folder."""
+    plain = replica_path(scope, name, file_id, incarnation)
+    return moved_to(folder, plain) if (folder := folder_for(name, file_id, None)) else plain
+
+
 def moved_to(folder: str, path: str) -> str:
     """A path that `replica_path` made, in another folder of its scope."""
     scope, _, name = path.split("/")

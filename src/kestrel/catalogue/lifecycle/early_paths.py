@@ -20,7 +20,7 @@ from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy import quotas
 from kestrel.decisions.transitions import client_incarnation
 from kestrel.model.errors import KestrelError, ReplicaNotFound
-from kestrel.model.names import Did, incarnation_of, replica_path
+from kestrel.model.names import Did, incarnation_of, new_path
 from kestrel.model.stores import Store
 
 SQL = statements_beside(__file__)
@@ -40,7 +40,7 @@ class Unregistered(NamedTuple):
 
     @property
     def path(self) -> str:
-        return replica_path(self.scope, self.name, self.file, self.incarnation)
+        return new_path(self.scope, self.name, self.file, self.incarnation)
 
 
 async def _written(tx: Tx, accounts: Collection[int]) -> Counter[tuple[int, int]]:
@@ -75,7 +75,7 @@ async def reserve(tx: Tx, did: Did, store: Store, author: Author) -> str:
     await tx.execute(SQL.forget_expired)
     incarnation = client_incarnation()
     await claims.require(tx, [did])
-    return replica_path(*did, await tx.value(SQL.reserve, *did, store.id, incarnation, KEPT), incarnation)
+    return new_path(*did, await tx.value(SQL.reserve, *did, store.id, incarnation, KEPT), incarnation)
 
 
 async def vouch(
@@ -84,7 +84,7 @@ async def vouch(
     """Raises unless this path was reserved and the author may use it. Returns until when, and its one data server."""
     ids = incarnation_of(path)
     row = await tx.row(SQL.find, *ids, store.id, writing, server, author.account) if ids else None
-    if not (ids and row and path == replica_path(row["scope"], row["name"], *ids)):
+    if not (ids and row and path == new_path(row["scope"], row["name"], *ids)):
         raise ReplicaNotFound(f"Kestrel signs only URLs that it gave out, and this is not one at {store.name}.")
     dids.check_scope(await dids.scope_owners(tx, [row["scope"]]), row["scope"], author)
     until: datetime = row["expires_at"]

@@ -1,0 +1,39 @@
+"""Each path that Kestrel writes spells out its file's name, which is all that a lost catalogue leaves of it."""
+
+import zlib
+
+import pytest
+
+from kestrel.catalogue.lifecycle import early_paths
+from kestrel.daemons import evaluator, mover
+from kestrel.decisions import transitions
+from kestrel.model.audit import did_in_path, is_data_path
+from kestrel.model.files import ReplicaState
+from kestrel.model.names import dataset_folder
+from tests.support.rig import did, only
+
+DATA = b"physics"
+
+
+@pytest.mark.parametrize("name", ["x" * 199, "x" * 200, "x" * 200 + ".kestrel-1", "run7/" * 49 + "1.dat"], ids=len)
+async def test_a_name_of_any_length_can_be_read_from_each_of_its_paths(rig, audit, name):
+    await rig.upload(name, "A", DATA)
+    async with rig.running(evaluator, mover):
+        await rig.until_state(await rig.add_rule(name, "A|B", 2))
+    file, folder = await rig.file(name), dataset_folder("d" * 250, 2**59)
+    on_tape = file.path(transitions.begin(file, 1, ReplicaState.COPYING, folder=folder))
+    for path in (only(audit.paths("A")), only(audit.paths("B")), on_tape):
+        assert did_in_path(path, len(DATA), zlib.adler32(DATA)) == did(name)
+        assert is_data_path(path) and max(map(len, path.split("/"))) <= 255
+    await audit.age_replicas()
+    dump = await audit.judge("A")
+    assert (dump.missing, dump.unlisted) == (0, 0)
+
+
+async def test_a_long_name_that_is_written_before_it_is_registered_is_found_where_it_was_written(rig, audit):
+    store, upload = rig.store("A"), audit.existing("x" * 210, "A", "", DATA).upload
+    path = await rig.db.run(lambda tx: early_paths.reserve(tx, upload.did, store, rig.author))
+    await rig.db.run(lambda tx: early_paths.vouch(tx, store, path, rig.author, writing=True))
+    file, replica = only(await rig.db.run(lambda tx: early_paths.start(tx, upload)))
+    assert file.path(replica) == path
+    assert did_in_path(file.path(file.sealed(replica)), len(DATA), zlib.adler32(DATA)) == upload.did
