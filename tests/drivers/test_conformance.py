@@ -200,8 +200,14 @@ async def test_put_streams_and_never_overwrites(driver, site, path, request):
 
 
 @pytest.mark.parametrize("name", ["with space", "plus+and=sign", "caf\u00e9", "100%25"])
-async def test_an_imported_name_reaches_that_very_file(driver, site, other, path, name):
-    path = f"{path}/{name}"
+async def test_an_imported_name_reaches_that_very_file(driver, site, other, path, name, monkeypatch):
+    path, share = f"{path}/{name}", driver.webdav.session.share
+
+    def sharing(store, operation, opened, expires, bearer):
+        assert opened == path or bearer.id == store.id, "another store was lent more than its file"
+        return share(store, operation, opened, expires, bearer)
+
+    monkeypatch.setattr(driver.webdav.session, "share", sharing)
     file = site.plant(path, DATA)
     assert await driver.stat(site.store, path) == facts(DATA)
     await driver.copy(site.store, path, other.store, path)

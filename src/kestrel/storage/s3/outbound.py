@@ -1,8 +1,7 @@
 """Copies from S3 to a WebDAV store. That pulls by way of the API. While the API is away, the bytes pass through us."""
 
 import time
-from collections.abc import AsyncIterator, Callable
-from contextlib import aclosing
+from collections.abc import Callable
 from math import inf
 
 from kestrel.model.stores import Store
@@ -37,7 +36,9 @@ class Outbound:
             self._missed_at = time.monotonic()  # So that only this copy waits for the answer.
             await self._api_answers(source, source_path)
         if self._missed_at is not None:
-            return await self._carry(source, source_path, destination, path, progress, not_after or inf)
+            return await self._webdav.carry(
+                self._s3, source, source_path, destination, path, progress, not_after or inf
+            )
         try:
             await self._webdav.copy(source, source_path, destination, path, progress, token, not_after, sums)
         except StorageError as error:
@@ -57,26 +58,3 @@ class Outbound:
             answers = False
         self._missed_at = None if answers else time.monotonic()
         return answers
-
-    async def _carry(
-        self,
-        source: Store,
-        source_path: str,
-        destination: Store,
-        path: str,
-        progress: Callable[[int], None] | None,
-        not_after: float,
-    ) -> None:
-        async def chunks() -> AsyncIterator[bytes]:
-            done = 0
-            async with aclosing(self._s3.get(source, source_path)) as coming:
-                async for chunk in coming:
-                    if progress:
-                        progress(done := done + len(chunk))
-                    yield chunk
-
-        node = await self._s3.describe(source, source_path)
-        if not node or node.bytes is None:
-            raise StorageError(f"{source.name} lacks {source_path}.", store=source.id, kind=Failure.MISSING)
-        async with self._webdav.mounted(destination):
-            await self._webdav.put(destination, path, node.bytes, chunks, not_after)

@@ -4,7 +4,7 @@ import re
 import secrets
 import zlib
 from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Awaitable, Callable
-from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
+from contextlib import AbstractAsyncContextManager, aclosing, asynccontextmanager, suppress
 from datetime import UTC, datetime
 from email.utils import mktime_tz, parsedate_tz
 from functools import lru_cache
@@ -12,7 +12,7 @@ from math import inf
 from urllib.parse import unquote, urlsplit
 from xml.etree import ElementTree
 
-from kestrel.decisions.store_habits import habits_of, is_redirector, may_move_at
+from kestrel.decisions.store_habits import habits_of, is_redirector, is_s3, may_move_at
 from kestrel.decisions.store_kinds import trust_in
 from kestrel.model.markers import Roll, what_to_make
 from kestrel.model.stores import Abilities, FreeSpace, Seal, Store
@@ -146,6 +146,8 @@ class WebDav:
     ) -> None:
         """Never overwrites. Success is only a hint, and a failed or cancelled copy may leave a partial file."""
         destination = await self._marked(destination)
+        if not (is_s3(source) or source.id == destination.id or await self.session.can_name(source, source_path)):
+            return await self.carry(self, source, source_path, destination, path, progress, not_after or inf)
         pull = Pull(self.session, source, source_path, destination, path, progress, self.stall, token, not_after)
         if not is_redirector(destination):
             return await self._pull(pull)
@@ -158,6 +160,32 @@ class WebDav:
             if error.store == destination.id or error.kind is Failure.TIMEOUT or root == destination.url:
                 self._redirectors.forget(destination, root)
             raise
+
+    async def carry(
+        self,
+        reader: Driver,
+        source: Store,
+        source_path: str,
+        destination: Store,
+        path: str,
+        progress: Callable[[int], None] | None,
+        not_after: float,
+    ) -> None:
+        """A copy whose bytes pass through us, where the destination cannot be given a way to that file alone."""
+
+        async def chunks() -> AsyncIterator[bytes]:
+            done = 0
+            async with aclosing(reader.get(source, source_path)) as coming:
+                async for chunk in coming:
+                    if progress:
+                        progress(done := done + len(chunk))
+                    yield chunk
+
+        node = await reader.describe(source, source_path)
+        if not node or node.bytes is None:
+            raise StorageError(f"{source.name} lacks {source_path}.", store=source.id, kind=Failure.MISSING)
+        async with self.mounted(destination):
+            await self.put(destination, path, node.bytes, chunks, not_after)
 
     async def push(
         self, source: Store, path: str, destination: Store, url: str, progress: Callable[[int], None] | None

@@ -190,7 +190,7 @@ class Session:
 
     async def for_path(self, store: Store, operation: Operation, path: str, expires: float, bearer: Store) -> str:
         """An Authorization value for one path, which `bearer` will see. Those of one turn of the loop are shared."""
-        if needs_decoding(path) and not await self._decodes(store, path):
+        if bearer.id == store.id and not await self.can_name(store, path):  # No other is lent a whole folder.
             path = nameable_folder(path)
         shared = self.share(store, operation, path, expires, bearer)
         await asyncio.sleep(0)
@@ -213,8 +213,10 @@ class Session:
             shared.add(path)
         return shared
 
-    async def _decodes(self, store: Store, path: str) -> bool:
-        """Whether the store accepts a token for just this path. Only one that refuses it is given a wider one."""
+    async def can_name(self, store: Store, path: str) -> bool:
+        """Whether the store accepts a token for just this path."""
+        if not needs_decoding(path):
+            return True
         token = self.signer().token(store, "read", [path], clock.seconds() + TOKEN_LIFE)
         answer = await self.call(store, "HEAD", url_of(store, path), {"Authorization": f"Bearer {token}"})
         return answer.status not in (401, 403)
