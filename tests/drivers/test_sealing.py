@@ -3,10 +3,12 @@
 import asyncio
 import os
 import secrets
+import subprocess
 import time
 import zlib
 from contextlib import asynccontextmanager
 from dataclasses import replace
+from urllib.parse import urlsplit
 
 import pytest
 
@@ -19,7 +21,7 @@ from kestrel.standin.spec import TapeSpec
 from kestrel.storage.driver import Checked, Facts
 from kestrel.storage.errors import Failure, StillOpen, StorageError, TooSmall
 from tests.support.standins import Standins, speaking
-from tests.support.xrootd import make_marker, running_xrootd, running_xrootd_cluster
+from tests.support.xrootd import make_marker, programs, running_xrootd, running_xrootd_cluster
 
 MARKER = ".kestrel-0123456789abcdef"
 DATA = os.urandom(3 << 20)
@@ -68,6 +70,15 @@ def path():
 
 async def whole():
     yield DATA
+
+
+@pytest.mark.parametrize("name", [real("real-synced")])
+async def test_the_checksum_program_sums_nothing_for_a_caller_without_a_token(driver, site, path):
+    site.plant(path, DATA)
+    query = [programs() / "xrdfs", urlsplit(site.store.url).netloc, "query", "checksum", f"/data/{path}"]
+    asked = await asyncio.to_thread(subprocess.run, query, capture_output=True, text=True, timeout=120)
+    assert asked.returncode and f"{zlib.adler32(DATA):08x}" not in asked.stdout
+    assert await driver.stat(site.store, path) == (len(DATA), zlib.adler32(DATA))
 
 
 @asynccontextmanager

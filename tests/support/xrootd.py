@@ -80,7 +80,9 @@ def _configure(folder, port, url, issuer_url, identity, more="", *, persist=True
     if mounted:
         (folder / "root/data/.kestrel-mounted").mkdir()
     (folder / "authdb").touch()
-    (folder / "tokens.cfg").write_text(_TOKENS.format(url=url, port=port, issuer=issuer_url))
+    (folder / "tokens.cfg").write_text(
+        _TOKENS.format(url=url, port=port, issuer=issuer_url) + "default_user = kestrel\n" * syncing
+    )
     text = _SERVER.format(port=port, folder=folder, identity=identity, memory=_in_memory(folder)) + more
     if syncing:
         program = shutil.copy(Path(__file__).parents[2] / "deploy/kestrel-checksum", folder)
