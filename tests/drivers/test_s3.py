@@ -8,6 +8,7 @@ import time
 import zlib
 from contextlib import closing
 from dataclasses import replace
+from urllib.parse import urlsplit
 
 import pytest
 
@@ -19,9 +20,10 @@ from kestrel.model.stores import Seal, Store, StoreKind
 from kestrel.storage import signposts
 from kestrel.storage.driver import Sums
 from kestrel.storage.drivers import drivers
-from kestrel.storage.errors import Failure, StorageError
-from kestrel.storage.s3 import listings, outbound
+from kestrel.storage.errors import CanOverwrite, Failure, StorageError
+from kestrel.storage.s3 import lending, listings, outbound
 from kestrel.storage.s3.labels import label
+from kestrel.storage.s3.signing import Ban
 from kestrel.storage.s3.writes import Writes
 from tests.support.seaweed import KEYS, Seaweed
 from tests.support.standins import Standins
@@ -249,3 +251,28 @@ def test_a_file_of_keys_is_read_as_people_save_it(line):
 def test_a_file_of_keys_in_another_encoding_is_refused_for_that():
     with pytest.raises(InvalidObject, match="UTF-8"):
         read_credentials("[default]\naws_access_key_id = a\naws_secret_access_key = b".encode("utf-16"))
+
+
+@pytest.mark.parametrize("bearer", ["a client", "a pushing store"])
+async def test_a_lent_url_takes_its_bytes_and_copies_no_other_object(driver, server, bucket, path, bearer, monkeypatch):
+    bucket.plant(private := f"{path}-private", b"private")
+    header = {"x-amz-copy-source": urlsplit(bucket.store.url).path + private}
+
+    async def use(*arguments):
+        [url] = (one for one in arguments if "uploadId" in str(one))
+        assert server.http.put(url, DATA, headers=header).status_code == 403
+        assert server.http.put(url, DATA).ok
+
+    if bearer == "a client":
+        write = await driver.server_for_upload(bucket.store, path, sums_of(DATA))
+        await use(driver.sign_parts(bucket.store, path, len(DATA), soon(), write)[0].url)
+        await use(driver.sign(bucket.store, "create", path, soon(), write))
+    else:
+        monkeypatch.setattr(driver.webdav, "push", use)
+        await driver.s3.push(bucket.store, "source", bucket.store, path, sums_of(DATA), None)
+
+
+async def test_a_server_at_which_no_signature_forbids_that_takes_no_upload(driver, bucket, path, monkeypatch):
+    monkeypatch.setattr(lending, "BANS", [Ban.IMPLIED])
+    with pytest.raises(CanOverwrite, match="newer version"):
+        await driver.server_for_upload(bucket.store, path, sums_of(DATA))

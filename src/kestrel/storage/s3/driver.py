@@ -5,7 +5,6 @@ import zlib
 from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Awaitable, Callable
 from contextlib import aclosing, asynccontextmanager, nullcontext, suppress
 from math import inf
-from urllib.parse import quote, urlsplit
 
 from kestrel.decisions.store_habits import is_s3, part_sizes
 from kestrel.model.markers import Roll, what_to_make
@@ -16,8 +15,9 @@ from kestrel.storage.driver import Check, Checked, Driver, Entry, Facts, Node, P
 from kestrel.storage.errors import Failure, OffMarker, StillOpen, StorageError
 from kestrel.storage.s3 import labels, listings
 from kestrel.storage.s3.calls import Calls, document, refusal, size_in
+from kestrel.storage.s3.lending import Lending
 from kestrel.storage.s3.selftest import check_store
-from kestrel.storage.s3.signing import signed_url
+from kestrel.storage.s3.signing import COPY_SOURCE, as_source, signed_url
 from kestrel.storage.s3.writes import JOINING_RATE, Write, Writes
 from kestrel.storage.webdav.driver import WebDav, moment_in, require_file_path
 from kestrel.storage.webdav.mounts import Mounts
@@ -38,6 +38,7 @@ class S3:
         self._webdav, self._new_markers, self._may_delete = webdav, new_markers, may_delete
         self.calls = Calls(webdav.session)
         self.writes = Writes(self.calls)
+        self._lending = Lending(self.calls, self.writes)
         self._mounts = Mounts(webdav.session, self.require_mount)
 
     async def close(self) -> None:
@@ -206,8 +207,9 @@ class S3:
         progress: Callable[[int], None] | None,
     ) -> None:
         assert sums.md5
+        ban = await self._lending.ban_at(store)
         async with self.writes.begun(store, path, sums) as write:
-            url = write.url(store, 1, sums.size, clock.seconds() + TOKEN_LIFE)
+            url = write._replace(ban=ban).url(store, 1, sums.size, clock.seconds() + TOKEN_LIFE)
             await self._webdav.push(source, source_path, store, url, progress)
             if not await self.writes.complete(store, write, [sums.md5.hex()], sums.size):
                 message = f"What {source.name} pushed to {store.name} has another MD5 than the file."
@@ -229,7 +231,8 @@ class S3:
         return [Part(write.url(store, number, each, expires), each) for number, each in enumerate(sizes, 1)]
 
     async def server_for_upload(self, store: Store, path: str = "", sums: Sums | None = None) -> str:
-        return (await self.writes.begin(await self._marked(store), path, sums)).name
+        ban = await self._lending.ban_at(store := await self._marked(store))
+        return (await self.writes.begin(store, path, sums))._replace(ban=ban).name
 
     async def prepare_upload(self, store: Store, path: str) -> None:
         return None
@@ -269,7 +272,7 @@ class S3:
         if not await self._head(store, path):
             return
         if not await self._head(store, final):
-            origin = {"x-amz-copy-source": quote(urlsplit(store.url).path + path)}
+            origin = {COPY_SOURCE: as_source(store, path)}
             async with self.writes.begun(store, final, sums) as write:
                 answer = await self.calls.send(
                     store, "PUT", final, write.part(1), origin, b"", patience=sums.size / JOINING_RATE

@@ -4,6 +4,7 @@ import hashlib
 import hmac
 import time
 from collections.abc import Mapping
+from enum import StrEnum
 from urllib.parse import quote, urlsplit
 
 from kestrel.model.stores import Store
@@ -12,12 +13,27 @@ from kestrel.net.clock import clock
 _CLOCK_SKEW = 300  # A store whose clock is this many seconds behind still accepts a new URL.
 _LONGEST_LIFE = 7 * 86400
 
+COPY_SOURCE = "x-amz-copy-source"
+
 Fields = Mapping[str, str]
+
+
+class Ban(StrEnum):
+    """How a lent URL for writing forbids `COPY_SOURCE`, which would read any object that our keys can."""
+
+    IMPLIED = ""  # The store refuses unsigned headers, as AWS does.
+    EMPTY = "empty"  # It is signed as empty, and stands in the query for a server that must find it somewhere.
+    ABSENT = "absent"  # It is named as signed, at a server that leaves out of the sum whatever the request lacks.
 
 
 def prefix_of(store: Store) -> str:
     """What stands before each path in its key."""
     return store.url.split("/", 4)[4]
+
+
+def as_source(store: Store, path: str) -> str:
+    """The value of `COPY_SOURCE`."""
+    return quote(urlsplit(store.url).path + path)
 
 
 def signed_url(
@@ -27,6 +43,7 @@ def signed_url(
     expires: float,
     query: Fields | None = None,
     headers: Fields | None = None,
+    ban: Ban = Ban.IMPLIED,
 ) -> str:
     """With no path, it is the bucket's. The request must have exactly these headers."""
     assert store.keys
@@ -37,14 +54,16 @@ def signed_url(
     scope = f"{stamp[:8]}/{store.keys.region}/s3/aws4_request"
     host = host.lower().removesuffix(":443" if scheme == "https" else ":80")  # As clients send it.
     bound = {"host": host} | {name.lower(): value for name, value in (headers or {}).items()}
-    names = ";".join(sorted(bound))
+    empty = {COPY_SOURCE: ""} if ban is Ban.EMPTY else {}
+    names = ";".join(sorted(bound := bound | empty))
     terms = {
+        **empty,
         **(query or {}),
         "X-Amz-Algorithm": "AWS4-HMAC-SHA256",
         "X-Amz-Credential": f"{store.keys.id}/{scope}",
         "X-Amz-Date": stamp,
         "X-Amz-Expires": str(min(int(expires) - since, _LONGEST_LIFE)),
-        "X-Amz-SignedHeaders": names,
+        "X-Amz-SignedHeaders": ";".join(sorted([*bound, COPY_SOURCE])) if ban is Ban.ABSENT else names,
     }
     asked = "&".join(f"{name}={quote(value, '')}" for name, value in sorted(terms.items()))
     lines = (f"{name}:{value}" for name, value in sorted(bound.items()))

@@ -14,7 +14,7 @@ from kestrel.storage.driver import Sums
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.s3.calls import Calls, code_of, document, refusal, size_in, time_in, unreadable
 from kestrel.storage.s3.labels import label
-from kestrel.storage.s3.signing import signed_url
+from kestrel.storage.s3.signing import Ban, signed_url
 
 JOINING_RATE = 50e6  # Bytes a second, at which a store is still waited for while it joins or copies parts.
 
@@ -22,16 +22,18 @@ JOINING_RATE = 50e6  # Bytes a second, at which a store is still waited for whil
 class Write(NamedTuple):
     path: str
     id: str
+    ban: Ban = Ban.IMPLIED
 
     @classmethod
     def named(cls, name: str) -> "Write":
         path, _, id_ = name.rpartition(" ")
-        return cls(path, id_)
+        id_, _, ban = id_.partition("\t")
+        return cls(path, id_, Ban(ban))
 
     @property
     def name(self) -> str:
         """An attempt records this as its `server`."""
-        return f"{self.path} {self.id}"
+        return f"{self.path} {self.id}\t{self.ban}".removesuffix("\t")
 
     def part(self, number: int) -> dict[str, str]:
         return {"uploadId": self.id, "partNumber": str(number)}
@@ -39,7 +41,7 @@ class Write(NamedTuple):
     def url(self, store: Store, number: int, size: int | None, expires: float) -> str:
         """It takes no other number of bytes, and is dead once the write has ended."""
         length = {} if size is None else {"Content-Length": str(size)}
-        return signed_url(store, "PUT", self.path, expires, self.part(number), length)
+        return signed_url(store, "PUT", self.path, expires, self.part(number), length, self.ban)
 
 
 class Arrived(NamedTuple):
