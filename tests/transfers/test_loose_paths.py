@@ -147,6 +147,33 @@ async def test_a_deletion_that_finds_nothing_is_not_done_while_a_server_has_lost
         assert await rig.value("SELECT count(*) FROM replicas WHERE state = 'deleting'") == kept
 
 
+@pytest.mark.parametrize("whose", ["a replica", "a client's path"])
+async def test_bytes_that_a_deletion_never_found_are_not_called_deleted_and_go_when_they_show(start, whose):
+    rig = await start()
+    await rig.set("verify.patience", "1s")
+    await rig.upload("f", "B")
+    if whose == "a replica":
+        file = await rig.upload("f", "A")
+    else:
+        file, upload = await rig.start_upload("f", "A", b"physics")
+        rig.sites["A"].plant(file.path(upload), b"physics")
+    path, store = rig.on_disk("f")["A"], rig.store("A").id
+
+    async def not_found(tx):
+        async with files.hold(tx, [file.id]) as held:
+            there = [one for one in held[file.id].replicas if one.store == store]
+            doomed = [held[file.id].change(one, state=ReplicaState.DELETING, keep_until=None) for one in there]
+        await replicas.record(tx, [replicas.Observation(file.id, one, replicas.Verdict.NOT_FOUND) for one in doomed])
+
+    for _ in range(2):
+        await rig.db.run(not_found)
+    assert await rig.value("SELECT count(*) FROM events WHERE kind = 'replica.deleted'") == 0
+    assert await rig.value("SELECT count(*) FROM loose_paths WHERE until > catalogue_now() + '300d'") == 1
+    await sweep_now(rig)
+    async with rig.running(reaper):
+        await rig.until_true(lambda: not path.exists())
+
+
 async def test_a_mover_sends_no_copy_whose_token_would_outlast_the_record_of_its_path(start, monkeypatch):
     """It is paused once it has its path, which is then given up and watched to the end. It dies after the request."""
     rig = await start()

@@ -1,4 +1,4 @@
-"""Paths that Kestrel does not want, and that a token or a request in flight may still write.
+"""Paths that Kestrel does not want, and that a token or a request in flight may still write, or that may be hidden.
 
 Invariant: such a path stays on record until it has been seen empty after its last token ended. It takes no room, and
 holds up neither its file's end nor a drain.
@@ -16,6 +16,8 @@ from kestrel.model.files import File, Replica
 from kestrel.model.settings import UPLOAD_WINDOW
 
 SQL = statements_beside(__file__)
+
+UNFOUND_FOR = timedelta(days=365)
 
 
 class Loose(NamedTuple):
@@ -40,6 +42,12 @@ def watch_forgotten(tx: Tx, file: File, replica: Replica, at_least: timedelta) -
     if not replica.verified_at and not file.was_adopted(replica):
         life = tx.grid[UPLOAD_WINDOW] if replica.signed else SENT_WITHIN + COPY_TOKEN_LIFE
         watch(tx, replica.store, file.path(replica), file.seen_at + max(life, at_least))
+
+
+def watch_unfound(tx: Tx, file: File, replica: Replica, patience: timedelta) -> None:
+    """Its bytes were never seen to go, and may lie on a data server that is away. A site's path is the audit's."""
+    if not file.was_adopted(replica):
+        watch(tx, replica.store, file.path(replica), file.seen_at + patience + UNFOUND_FOR, file.seen_at + patience)
 
 
 async def take(tx: Tx, most: int) -> list[Loose]:

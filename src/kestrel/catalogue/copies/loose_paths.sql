@@ -6,9 +6,10 @@ GROUP BY store, path ORDER BY store, path
 ON CONFLICT (store, path) DO UPDATE SET due = least(old.due, excluded.due), until = greatest(old.until, excluded.until);
 
 -- name: take
--- Each is put off at once, by as long as it has been watched, so a look that fails or is cut short comes again.
+-- Each is put off at once, by more the longer it has been watched, so a look that fails or is cut short comes again.
 UPDATE loose_paths SET due = least(
-    catalogue_now() + least(greatest(catalogue_now() - since, '5s'), '1h'), CASE WHEN until > catalogue_now() THEN until END)
+    catalogue_now() + greatest(least(catalogue_now() - since, '1h'), '5s', (catalogue_now() - since) / 4),
+    CASE WHEN until > catalogue_now() THEN until END)
 WHERE (store, path) IN (
     SELECT store, path FROM loose_paths WHERE due <= catalogue_now() ORDER BY due LIMIT $1 FOR UPDATE SKIP LOCKED)
 RETURNING store, path, catalogue_now();

@@ -89,14 +89,17 @@ def _apply(tx: Tx, file: File, replica: Replica, observation: Observation) -> st
         if verdict is Verdict.NOT_FOUND and not transitions.miss(file, replica, store, tx.grid[PATIENCE]):
             return None
         file.forget(replica)
-        loose_paths.watch_forgotten(
-            tx, file, replica, tx.grid[PATIENCE] if verdict is Verdict.NOT_FOUND else timedelta()
-        )
+        loose_paths.watch_forgotten(tx, file, replica, timedelta())
+        if verdict is Verdict.NOT_FOUND:
+            loose_paths.watch_unfound(tx, file, replica, tx.grid[PATIENCE])
         if replica.path:
             tape_folders.note_deleted(tx, file, replica)
         # A client's path or a scratch copy must not read as the end of the replica beside it.
-        beside = (observation.unlisted or replica.signed) and file.verified(replica.store)
-        return None if beside or (replica.signed and replica.read_at and file.available) else "replica.deleted"
+        others = [one for one in file.replicas if one.store == replica.store and one.verified_at]
+        beside = (observation.unlisted or replica.signed) and (others or file.verified(replica.store))
+        if beside or (replica.signed and replica.read_at and file.available):
+            return None
+        return "replica.deleted" if verdict is Verdict.GONE else "replica.forgotten"
     if verdict is Verdict.SETTLED:
         file.change(replica, verified_at=file.seen_at)
         return None
