@@ -1,9 +1,12 @@
 """Jobs read from a real XRootD server over root://, with XRootD's own client and with Rucio's."""
 
 import os
+import zlib
+from functools import partial
 from urllib.parse import urlsplit
 
 import pytest
+import requests
 
 from kestrel.launcher.certificates import Authority
 from tests.support.cluster import wait_until
@@ -33,6 +36,7 @@ def door(cluster, tmp_path_factory):
         cluster.cli("store", "add", "XROOTD", "--url", site.store.url, "--kind", "xrootd", "--read-url", door)
         cluster.cli("upload", folder / "up", "--to", "HOME", "--dataset", "demo:run")
         cluster.cli("rule", "add", "demo:run", "--where", "XROOTD", "--wait")
+        site.plant("old runs/1%20.root", FILES["one"])
         yield door
 
 
@@ -50,6 +54,25 @@ def test_a_signed_url_streams_its_own_file_and_no_other(cluster, door):
     plain, _, _ = one.partition("?")
     for url in (plain, f"{plain}?{two.partition('?')[2]}"):
         assert b"permission denied" in xrdcp(url).stderr
+
+
+def test_a_path_that_no_token_can_name_is_read_through_the_api(cluster, door, tmp_path):
+    data = FILES["one"]
+    file = {"did": "demo:odd", "path": "old runs/1%20.root", "bytes": len(data), "adler32": f"{zlib.adler32(data):08x}"}
+    cluster.client.post("/v1/registrations", {"store": "XROOTD", "files": [file]})
+    cluster.cli("download", "demo:odd", "--to", tmp_path)
+    assert [path.read_bytes() for path in tmp_path.rglob("odd")] == [data]
+    url = cluster.cli("replica", "urls", "demo:odd", "--scheme", "root").stdout.strip()
+    ask = partial(requests.request, verify=cluster.ca_file, timeout=60)
+    assert ask("GET", url, headers={"Range": "bytes=5-9"}).content == data[5:10]
+    assert ask("HEAD", url).headers["Content-Length"] == str(len(data))
+    assert ask("GET", url[:-9] + "A" * 9).status_code in (401, 403)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="token-and-bytes-without-tls")
+def test_no_token_is_signed_into_a_url_without_tls(cluster, door):
+    url = cluster.cli("replica", "urls", "demo:one", "--scheme", "root").stdout
+    assert not (url.startswith("root:") and "authz=" in url)
 
 
 def test_files_that_cannot_be_streamed_are_named(cluster, door):

@@ -9,6 +9,7 @@ from kestrel.model import read_urls
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.grid import Grid
 from kestrel.model.stores import Store
+from kestrel.storage.tokens import can_be_lent
 
 
 class SchemeChooser(Chooser):
@@ -38,7 +39,11 @@ def signed_like(url: str, call: Call, store: Store, path: str, seconds: float) -
     """A URL for reading, in the scheme of `url`. It is made from the store's address, so no token goes astray."""
     scheme = read_urls.scheme_of(url)
     roots = read_urls.roots_in(store, [scheme], path)
-    if scheme in read_urls.OWN_SCHEMES or not roots:
+    if (
+        scheme in read_urls.OWN_SCHEMES
+        or not roots
+        or (scheme in read_urls.XROOTD_SCHEMES and not can_be_lent(store, path))
+    ):
         return signed_for_reading(call, store, path, seconds)
     plain = read_urls.url_under(roots[0], path)
     if scheme not in read_urls.XROOTD_SCHEMES:

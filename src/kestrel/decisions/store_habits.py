@@ -43,6 +43,8 @@ class Habits(NamedTuple):
     runs_programs: bool = False
     # It takes any token for a MOVE, and then goes by the rights of the token's account.
     moves_by_account: bool = False
+    # It is known to decode the escapes in a token's scope. XRootD does not.
+    decodes_scopes: bool = False
 
 
 _XROOTD = Habits(holds_readers=True, runs_programs=True)
@@ -51,10 +53,12 @@ _HABITS: dict[StoreKind | None, Habits] = defaultdict(
     {
         None: Habits(move_shuts_out=False),
         StoreKind.OTHER: Habits(move_shuts_out=False),
-        StoreKind.STANDIN: Habits(slow_tape_api=False),
+        StoreKind.STANDIN: Habits(slow_tape_api=False, decodes_scopes=True),
         StoreKind.XROOTD: _XROOTD,
         StoreKind.XROOTD_CLUSTER: _XROOTD._replace(redirects_uploads=True, needs_short_tokens=True),
-        StoreKind.DCACHE: Habits(keeps_keys=timedelta(hours=6), plain_data_servers=True, queues_copies=True),
+        StoreKind.DCACHE: Habits(
+            keeps_keys=timedelta(hours=6), plain_data_servers=True, queues_copies=True, decodes_scopes=True
+        ),
         StoreKind.EOS: Habits(
             token_parameter="authz=Bearer%20",
             writes_by_modifying=True,
@@ -68,6 +72,7 @@ _HABITS: dict[StoreKind | None, Habits] = defaultdict(
         ),
         StoreKind.STORM: Habits(
             needs_rsa=True,
+            decodes_scopes=True,
             token_parameter="access_token=",
             keeps_keys=timedelta(hours=1),
             sums_when_written=True,

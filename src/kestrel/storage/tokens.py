@@ -16,7 +16,7 @@ from cryptography.hazmat.primitives.asymmetric import ec, padding, rsa
 from cryptography.hazmat.primitives.asymmetric.utils import decode_dss_signature
 from jwt.algorithms import ECAlgorithm, RSAAlgorithm
 
-from kestrel.decisions.store_habits import habits_of
+from kestrel.decisions.store_habits import habits_of, is_s3
 from kestrel.model.stores import Store
 from kestrel.net.clock import clock
 
@@ -160,6 +160,11 @@ def _spellings(path: str) -> list[str]:
 def needs_decoding(path: str) -> bool:
     """Whether a scope can name it only with escapes, which XRootD does not decode."""
     return bool(_UNSPELLABLE.search(path))
+
+
+def can_be_lent(store: Store, path: str) -> bool:
+    """Whether the store is known to take a URL that opens this path alone."""
+    return not needs_decoding(path) or is_s3(store) or habits_of(store).decodes_scopes
 
 
 def nameable_folder(path: str) -> str:

@@ -2,7 +2,7 @@
 
 import hashlib
 import zlib
-from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Awaitable, Callable, Mapping
 from contextlib import aclosing, asynccontextmanager, nullcontext, suppress
 from math import inf
 
@@ -11,7 +11,7 @@ from kestrel.model.markers import Roll, what_to_make
 from kestrel.model.names import is_clients_path
 from kestrel.model.stores import Abilities, Seal, Store
 from kestrel.net.clock import clock
-from kestrel.storage.driver import Check, Checked, Driver, Entry, Facts, Node, Part, Permit, Purpose, Sums
+from kestrel.storage.driver import Check, Checked, Driver, Entry, Facts, Node, Part, Permit, Purpose, Served, Sums
 from kestrel.storage.errors import Failure, OffMarker, StillOpen, StorageError
 from kestrel.storage.s3 import labels, listings
 from kestrel.storage.s3.calls import Calls, document, refusal, size_in
@@ -99,6 +99,9 @@ class S3:
                 raise refusal(store, "GET", path, await answer_of(reply))
             while chunk := await reply.chunk():
                 yield chunk
+
+    async def relay(self, store: Store, method: str, path: str, asked: Mapping[str, str]) -> Served:
+        raise StorageError(f"Every path at {store.name} has a URL of its own.", store=None, kind=Failure.OTHER)
 
     async def describe(self, store: Store, path: str, server: str = "") -> Node | None:
         """A write that has not ended shows as a file of the parts that it has, so that it is cleaned up like one.

@@ -3,7 +3,7 @@
 import re
 import secrets
 import zlib
-from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Awaitable, Callable, Mapping
 from contextlib import AbstractAsyncContextManager, aclosing, asynccontextmanager, suppress
 from datetime import UTC, datetime
 from email.utils import mktime_tz, parsedate_tz
@@ -18,10 +18,23 @@ from kestrel.model.markers import Roll, what_to_make
 from kestrel.model.stores import Abilities, FreeSpace, Seal, Store
 from kestrel.net.clock import clock
 from kestrel.storage.busy import PATIENCE, Busy
-from kestrel.storage.driver import UNSUMMED, Check, Checked, Driver, Entry, Facts, Node, Part, Permit, Purpose, Sums
+from kestrel.storage.driver import (
+    UNSUMMED,
+    Check,
+    Checked,
+    Driver,
+    Entry,
+    Facts,
+    Node,
+    Part,
+    Permit,
+    Purpose,
+    Served,
+    Sums,
+)
 from kestrel.storage.errors import Failure, NoServerWithRoom, OffMarker, StorageError, failure_of
 from kestrel.storage.tokens import Operation, Signer, url_of
-from kestrel.storage.webdav import sealing, space
+from kestrel.storage.webdav import relaying, sealing, space
 from kestrel.storage.webdav.abilities import abilities_of
 from kestrel.storage.webdav.digests import SUMMING_RATE, adler32_in
 from kestrel.storage.webdav.mounts import Mounts
@@ -298,6 +311,9 @@ class WebDav:
 
     def get(self, store: Store, path: str) -> AsyncGenerator[bytes]:
         return self.session.download(store, url_of(store, path), self.stall)
+
+    async def relay(self, store: Store, method: str, path: str, asked: Mapping[str, str]) -> Served:
+        return await relaying.relay(self.session, store, method, path, asked, self.stall)
 
     async def put(
         self, store: Store, path: str, size: int, chunks: Callable[[], AsyncIterable[bytes]], not_after: float = inf
