@@ -114,7 +114,10 @@ def test_a_link_to_a_partition_that_is_away_is_told_from_a_lost_file(cluster, tm
 
 @pytest.mark.parametrize("export", ["", " r/o"], ids=["writable", "read-only"])
 async def test_a_link_is_seen_under_any_name_and_a_refusal_to_say_leaves_it_open(tmp_path, export):
-    with Issuer(tmp_path) as issuer, running_xrootd(tmp_path / "x", issuer.url, issuer.identity, export=export) as site:
+    with (
+        Issuer(tmp_path) as issuer,
+        running_xrootd(tmp_path / "x", issuer.url, issuer.identity, export=export, mounted=False) as site,
+    ):
         store, driver = replace(site.store, kind=StoreKind.XROOTD), issuer.driver()
         (site.root / "a b").mkdir()
         for name in (names := ["a b/run 7", "a b/café", "a b/y=1+2", "a b/50%"]):
