@@ -159,6 +159,19 @@ def test_an_object_is_not_registered_on_the_word_of_its_label(cluster, bucket):
         cluster.client.post("/replicas", {"rse": "S3", "files": [file]})
 
 
+def test_wrong_bytes_that_were_pending_go_and_free_their_name(cluster, server, bucket):
+    ticket = ticket_for(cluster, "changed", b"physics", md5=None)
+    cluster.cli("store", "set", "S3", "--no-write")
+    try:
+        assert server.http.put(ticket["url"], b"PHYSICS").ok
+        assert state_of(cluster, ticket) != "available"
+    finally:
+        cluster.cli("store", "set", "S3", "--write")
+    assert outcome_of(cluster, ticket) == "failed"
+    assert not cluster.sql("SELECT FROM dids WHERE name = 'changed' AND state = 'registered'")
+    wait_until(lambda: not bucket.glob("demo/*/changed.*"), LONG, every=0.2)
+
+
 def test_an_upload_that_is_never_claimed_is_listed(cluster, server, bucket):
     assert server.http.put(ticket_for(cluster, "unclaimed", b"physics")["url"], b"physics").ok
     urls = partial(cluster.cli, "replica", "urls", "demo:unclaimed", check=False)

@@ -121,8 +121,8 @@ class Sealer:
         return Verified(final.incarnation, checked.synced)
 
     async def _is_said_to_be_right(self, file: File, final: Replica) -> bool:
-        """Then its bytes may have been spoilt only on their way here."""
-        return not await fault_of(self._context, file, final)
+        """Then its bytes may have been spoilt only on their way here. S3 has only the client's word, so it is read."""
+        return not await fault_of(self._context, file, final, read=is_s3(self._store(final)))
 
     def _check(
         self, file: File, final: Replica, *, whole: bool = False, md5: bool = False
