@@ -59,7 +59,7 @@ OWNER_CALLS = {
     "POST /v1/uploads/finish": lambda w: {"attempts": [w.attempt]},
     "POST /replicas": lambda w: {"rse": "A", "files": [named(w.unused) | {"bytes": 0, "adler32": "1", "state": "C"}]},
     "PUT /replicas": lambda w: {"rse": "A", "files": [named(w.loose) | {"state": "A"}]},
-    "GET /rses/{rse}/lfns2pfns": lambda w: (None, {"lfn": f"mei:{w.unused}"}),
+    "GET /rses/{rse}/lfns2pfns": lambda w: (None, {"lfn": f"mei:{w.unused}", "operation": "write"}),
     "GET /credentials/signurl": lambda w: (None, {"rse": "A", "op": "write", "url": w.open_url}),
     "POST /replicas/bad": lambda w: {"replicas": [at_store(w)]},
     "POST /replicas/bad/dids": lambda w: {"rse": "B", "dids": [named(w.file)]},

@@ -13,7 +13,15 @@ from kestrel.model.names import Did
 from kestrel.standin import synthetic
 
 CLUSTER = {"settings": {"standin.synthetic": "true"}}
-PASSING = {"event_batches", "link_totals", "traffic_days", "stored_elsewhere", "tasks", "tries"}  # Work and its traces.
+PASSING = {
+    "loose_paths",
+    "event_batches",
+    "link_totals",
+    "traffic_days",
+    "stored_elsewhere",
+    "tasks",
+    "tries",
+}  # Work and its traces.
 SUMMED = {"counters", "store_files"}  # Their rows are shared between files, and ROWS compares what they say.
 LASTING = {*background.COLUMNS, "directory", "store_rules"} - {"links"}
 UNSETTLED = """SELECT FROM rules WHERE announced <> 'OK' UNION ALL SELECT FROM replicas WHERE state <> 'available'
