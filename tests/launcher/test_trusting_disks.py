@@ -173,7 +173,8 @@ def serving(data, password, *, standby):
     if standby:
         (data / "standby.signal").touch()
     server = postgres.Server(data, free_ports(1)[0], password)
-    with subprocess.Popen([*server.prepare(postgres.Sizing(crossings=True)), "-c", "fsync=off"]) as process:
+    argv = [*server.prepare(postgres.Sizing(crossings=True)), "--fsync=off", "--wal_keep_size=1GB"]
+    with subprocess.Popen(argv) as process:
         try:
             wait_until(answers)
             yield server.url()
