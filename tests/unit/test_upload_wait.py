@@ -19,4 +19,5 @@ def test_a_large_file_is_waited_for_longer_while_it_is_being_copied(monkeypatch,
     monkeypatch.setattr(upload, "Stores", Mock())
     crew = Mock(run=lambda *_: sending._finish({"a": name}))
     sending = upload.Upload(Mock(post=finish), crew, {name: Mock(stat=lambda: Mock(st_size=10**9))}, "A", Did("t", "d"))
+    sending._sums[name] = Mock()
     assert sending.run(None).sent == [name] * working
