@@ -17,7 +17,7 @@ when another job's bytes had [taken the name](bugs/rucio-claim-confirms-other-by
 to the other bytes' writer only if no writer of the right ones is waiting too. Otherwise it may have gone to either, and all are refused until the URL's time is over.
 
 That rests on three more changes.
-- A path has one writer. A second request to sign it is answered with a new path, and a repeat at a tight store [replaces the earlier try](bugs/repeated-upload-gets-its-path-again.md).
+- A path of this client's has one writer. A second request to sign it is answered with a new path, and a repeat at a tight store [replaces the earlier try](bugs/repeated-upload-gets-its-path-again.md).
 - The call that states an MD5 is not the one that gets the path, so each of this client's uploads is read for it.
 - With `--register-after-upload` the client makes no claim if its look-up shows the file at the store. So that look-up leaves out a store at which its account has a write to claim.
 

@@ -1,6 +1,6 @@
 # A client's path can be written twice
 
-**Fixed.**
+**Fixed at a store that is down, and for Rucio's client. Open at a nearly full store.**
 
 **Found by:** the [fault test on 18 machines](../cells-on-separate-machines.md#the-two-reports)
 
@@ -10,8 +10,8 @@
 
 **Fix:** The repeat gets a new path, and takes the earlier try's place and room. The earlier path becomes loose, and is looked at at once.
 
-**Cost:** A job whose try was replaced before it began to write must send its file again. Its bytes take room that is not booked until the sweeper's next look.
+**Tried and undone:** The same for `POST /v1/uploads` at a nearly full store. An independent tester, a model, wrote the case against it: jobs that send one folder at once each hold the URLs of a batch, and so can write past the capacity. A start does not show whether the earlier caller is dead. So a second path either takes room twice, which locks a repeat out for an hour, or is not booked. Sharing does least harm.
 
-**Not taken:** A new path beside the old one, which brings back [a retry that takes its room three times](retried-upload-takes-room-thrice.md).
+**Cost:** A job whose try was replaced before it began to write must send its file again.
 
-**Test:** `tests/transfers/test_upload_copies.py`, `test_each_repeat_at_a_store_that_is_down_gets_a_new_path_in_place_of_the_last`. It failed without the fix.
+**Test:** `tests/transfers/test_upload_copies.py`, `test_each_repeat_at_a_store_that_is_down_gets_a_new_path_in_place_of_the_last`. It failed without the fix. The expected failure is in the same file.

@@ -3,6 +3,7 @@
 import hashlib
 import os
 import zlib
+from functools import partial
 
 import pytest
 import requests
@@ -90,6 +91,21 @@ def test_two_jobs_with_the_same_bytes_get_a_path_each_and_both_succeed(cluster, 
     for url in urls:
         assert requests.put(url, ORIGINAL, verify=cluster.ca_file)
         mei.update_replicas_states(STORE, claim(path))
+
+
+def test_an_upload_that_registers_afterwards_is_made_to_claim_a_name_that_was_taken_meanwhile(cluster, mei, new_file):
+    write(cluster, mei, path := new_file(ORIGINAL), EDITED)
+    mei.upload([item(path)])
+    login = {"X-Rucio-Account": "mei", "X-Rucio-Username": "mei", "X-Rucio-Password": "mei-secret"}
+    with requests.Session() as kept:  # As the client goes on. It claims only if it does not find its store.
+        ask = partial(kept.request, verify=str(cluster.ca_file))
+        token = ask("GET", f"{cluster.url}/auth/userpass", headers=login).headers["X-Rucio-Auth-Token"]
+        kept.headers["X-Rucio-Auth-Token"] = token
+        assert ask("GET", f"{cluster.url}/dids/mei/{path.name}/meta")
+        found = ask("POST", f"{cluster.url}/replicas/list", json={"dids": [did(path)], "all_states": True}).json()
+    assert STORE not in found["rses"]
+    with pytest.raises(RucioError, match="another MD5"):
+        mei.add_replicas(STORE, [did(path) | sums(EDITED)])
 
 
 def test_a_plain_look_up_opens_no_upload(cluster, mei, new_file):

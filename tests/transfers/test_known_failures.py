@@ -125,11 +125,11 @@ async def test_failure_12_a_rule_moves_on_though_a_result_is_not_saved(start, mo
     await rig.upload("f", "A")
     real, calls = getattr(module, step), []
 
-    def fail_once(*arguments):
+    def fail_once(*arguments, **options):
         calls.append(arguments)
         if len(calls) == 1:
             raise ServiceUnavailable("The catalogue went away while saving.")
-        return real(*arguments)
+        return real(*arguments, **options)
 
     monkeypatch.setattr(module, step, fail_once)
     async with rig.running(evaluator, mover):

@@ -54,7 +54,15 @@ async def test_what_is_written_early_does_not_stay_if_it_is_beyond_the_quota(sta
 
 
 async def test_a_pending_upload_ends_although_its_store_has_no_room_for_its_copy(start, monkeypatch):
-    rig = await start()
+    rig, put, troubles = await start(), WebDav.put, [StorageError("It is away", store=2, kind=Failure.OTHER)]
+
+    async def failing_once(*arguments):
+        if troubles:
+            raise troubles.pop()
+        await put(*arguments)
+
+    await rig.set("upload.guard_stores", "B")
+    monkeypatch.setattr(WebDav, "put", failing_once)
     monkeypatch.setattr(WebDav, "copy", AsyncMock(side_effect=StorageError("No space", store=1, kind=Failure.FULL)))
     file, replica, own = await written(rig)
     await answered_pending(rig, file, replica)

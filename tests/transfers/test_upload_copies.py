@@ -335,6 +335,23 @@ async def test_a_look_at_a_try_that_has_been_replaced_does_not_end_its_repeat(st
     assert not (await rig.fail_upload(file, repeat)).still(repeat)
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="repeated-upload-gets-its-path-again")
+async def test_a_repeated_upload_gets_a_new_path_at_a_store_that_is_nearly_full(start):
+    rig = await start()
+    await rig.change("A", capacity=10)
+    assert len({one.url.partition("?")[0] for one in await tickets_for(rig, b"a", times=2)}) == 2
+
+
+async def test_a_look_from_before_a_path_was_given_out_again_does_not_end_its_upload(start):
+    rig = await start()
+    await rig.change("A", capacity=10)
+    file, seen = await rig.start_upload("f", "A", b"a")
+    await repeated_while_down(rig, 1)
+    await rig.fail_upload(file, seen)
+    assert (reopened := (await rig.file("f")).still(seen))
+    assert not (await rig.fail_upload(file, reopened)).still(seen)
+
+
 async def test_a_program_may_ask_for_no_further_url_at_a_store_that_is_down(start):
     first, second = await repeated_while_down(await start(), 2, unless_down=True)
     assert first.url and second.error.details["store_silent"]

@@ -131,10 +131,10 @@ def choose_guard(file: File, replica: Replica, grid: Grid, free: Mapping[int, in
     return min(roomy, key=rank, default=None)
 
 
-def refuges(file: File, grid: Grid) -> list[Store]:
-    """For an upload that cannot be sealed at its own store. One that has had a try gets no other."""
-    tried = {one.store for one in file.replicas}
-    return [one for one in _fit(grid) if one.id not in tried and _is_sound(one, file.seen_at)]
+def refuges(file: File, upload: Replica, grid: Grid) -> list[Store]:
+    """For an upload that cannot be sealed at its own store. The least tried come first."""
+    sound = (one for one in _fit(grid) if one.id != upload.store and _is_sound(one, file.seen_at))
+    return sorted(sound, key=lambda one: len(file.at(one.id, ReplicaState.LEFTOVER)))
 
 
 def _is_sound(store: Store, now: datetime) -> bool:

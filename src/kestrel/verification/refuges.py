@@ -13,7 +13,7 @@ from kestrel.verification.checks import fault_of
 from kestrel.verification.md5s import Md5s
 from kestrel.verification.scratch import Scratches
 
-MOST_STORES = 4  # With its own. What failed tries have left stays until the file is listed.
+MOST_TRIES = 10  # They come ever further apart. What failed ones have left stays until the file is listed.
 
 
 class Refuges:
@@ -23,10 +23,10 @@ class Refuges:
 
     async def seek(self, file: File, upload: Replica) -> None:
         """Once the file is listed there, nothing rests on the upload. It can then fail, and give its room back."""
-        if file.settling or len({one.store for one in file.replicas}) >= MOST_STORES:
+        if file.settling or sum(one.store != upload.store for one in file.replicas) >= MOST_TRIES:
             return
         with suppress(StorageError):
-            for store in saving.refuges(file, self._context.db.grid):
+            for store in saving.refuges(file, upload, self._context.db.grid):
                 if copy := await self._scratches.carry(file, upload, store.id):
                     if not (await fault_of(self._context, file, copy, read=True) or await self._md5s.fault(file, copy)):
                         why = "the store of its upload had no room to seal it"

@@ -12,7 +12,9 @@ UPDATE signed_uploads s SET answered = true FROM unnest($1::bigint[], $2::bigint
 WHERE (s.file, s.incarnation) = (new.file, new.incarnation) AND s.file = ANY($1);
 
 -- name: unclaimed
-SELECT store FROM signed_uploads WHERE file = $1 AND account = $2 AND NOT answered AND deadline > catalogue_now();
+SELECT store FROM signed_uploads WHERE file = $1 AND account = $2 AND NOT answered AND deadline > catalogue_now()
+UNION SELECT e.store FROM dids d JOIN early_paths e USING (scope, name)
+WHERE d.id = $1 AND e.account = $2 AND catalogue_now() - e.expires_at < '0';
 
 -- name: forget_expired
 DELETE FROM signed_uploads WHERE (file, incarnation) IN (
