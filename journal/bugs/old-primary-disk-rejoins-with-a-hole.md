@@ -7,10 +7,11 @@
 **Cause.** With a backup, etcd's mark was waived for any disk. But a primary's snapshot first runs crash recovery, which wrote a checkpoint just where
 the real recovery had. So the next timeline linked up.
 
-**Fix.** The waiver is only for a standby's disk. A former primary's must reach its mark, and also the fork in etcd's history, since a mark is gone
-after a week away.
+**Fix.** A former primary's disk must always reach the point at which the next timeline left its own, by etcd's history. That also holds once its mark
+is gone, as after a week away. The mark is waived only if that point is known.
 
-**Cost.** A former primary whose slot has overflowed is cloned, and does not catch up from the backup. A hole that 0.4 let in cannot be seen
-afterwards, so the upgrade steps say to clone such a node.
+**Tried and failed.** Waiving nothing for a former primary. One that was merely long away was then cloned, which `test_catching_up.py` forbids.
+
+**Cost.** A hole that 0.4 let in cannot be seen afterwards, so the upgrade steps say to clone such a node.
 
 **Test.** `test_a_former_primarys_disk_rejoins_only_if_it_has_all_that_it_wrote` in `tests/launcher/test_trusting_disks.py`.

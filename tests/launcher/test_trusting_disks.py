@@ -142,11 +142,12 @@ def view_with(disks, values=(), **roles):
     return View(values={"initialize": disks.system.encode(), f"starts/{ONE}": b"unsealed"} | dict(values), **roles)
 
 
-@pytest.mark.parametrize(("marked", "backed_up"), [*product([True, False], repeat=2)])
-async def test_a_former_primarys_disk_rejoins_only_if_it_has_all_that_it_wrote(nodes, disks, marked, backed_up):
+@pytest.mark.parametrize("backed_up", [True, False])
+@pytest.mark.parametrize(("marked", "forked"), [(True, True), (True, False), (False, True)])
+async def test_a_former_primarys_disk_rejoins_only_if_it_has_all_that_it_wrote(nodes, disks, marked, forked, backed_up):
     history = {"history": json.dumps([[1, disks.end.position, "no recovery target specified"]]).encode()}
     marks = {ONE: disks.end.position} if marked else {}
-    view = view_with(disks, () if marked else history, leader=TWO, last_primary=TWO, synchronous=THREE, marks=marks)
+    view = view_with(disks, history if forked else (), leader=TWO, last_primary=TWO, synchronous=THREE, marks=marks)
     for disk in disks.sound, disks.old:
         give(node := nodes[0], disk)
         await disk_check._DiskCheck(node, AsyncMock(), backed_up)._join(view)

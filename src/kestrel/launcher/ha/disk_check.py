@@ -28,18 +28,19 @@ def mark_of(node: Node, view: View, backed_up: bool) -> int:
     """How much WAL this node's disk must hold.
 
     Etcd's mark is the position of the node's slot. That jumps ahead when the slot overflows and is made again, so a
-    node that was long away fails too. With a backup to catch up from, a standby is let in if the other two hold every
+    node that was long away fails too. With a backup to catch up from, it is let in if the other two hold every
     commit. It then lags, and cannot be promoted before it has caught up.
 
-    A primary's disk can never catch up: its crash recovery writes WAL of its own, which may link up with the next
-    timeline. So it must also reach the point at which that began.
+    A primary's disk cannot catch up on its own timeline: its crash recovery writes WAL of its own, which may link up
+    with the next. So it must be known to reach the point at which that began.
     """
-    mark = view.marks.get(node.name, 0)
+    others_hold_all = {view.leader, view.synchronous} == {address.name for address in node.others}
+    may_lag, forks = backed_up and others_hold_all and view.last_primary == view.leader, list[int]()
     if not (node.data / "standby.signal").exists():
         end = data_folder.end_of_wal(node.data) or WalEnd(0, 0)
-        return max([mark, *(fork for timeline, fork, *_ in view.history if timeline == end.timeline)])
-    others_hold_all = {view.leader, view.synchronous} == {address.name for address in node.others}
-    return 0 if backed_up and others_hold_all and view.last_primary == view.leader else mark
+        forks = [fork for timeline, fork, *_ in view.history if timeline == end.timeline]
+        may_lag = may_lag and bool(forks)
+    return max([0 if may_lag else view.marks.get(node.name, 0), *forks])
 
 
 class _DiskCheck:
