@@ -101,6 +101,21 @@ async def test_the_reaper_leaves_the_target_of_a_registered_link(rig, audit, tar
     assert other.read_bytes() == DATA and path.exists() == linked
 
 
+@pytest.mark.parametrize("how", ["its date was dropped by a look that found nothing", "it was listed after the link"])
+async def test_nor_does_a_copys_date_of_listing_excuse_it(rig, audit, how):
+    await rig.upload("f", "A", DATA)
+    (link := rig.sites["B"].root / "link").symlink_to(rig.on_disk("f")["A"])
+    await audit.register("f", "B", "link", DATA)
+    if "dropped" in how:
+        change = "verified_at = NULL"
+    else:
+        change = "verified_at = catalogue_now()"
+        await audit.sql("UPDATE stores SET settling = '10 minutes' WHERE name = 'A'")
+    await audit.sql(f"UPDATE replicas SET {change} WHERE store = $1", rig.store("A").id)
+    await reap_from_a(rig)
+    assert link.read_bytes() == DATA
+
+
 async def test_a_mirror_with_the_same_date_at_another_site_is_no_link(rig, audit):
     await audit.sql("UPDATE stores SET attributes = jsonb_build_object('site', name)")
     await rig.db.refresh_grid()

@@ -51,7 +51,7 @@ class LastLook:
 
     async def judge(self, file: File, replica: Replica) -> tuple[Judged, str | None]:
         """With the reason why the bytes there are not the file's. A checksum may be slow, so this comes early."""
-        doomed = twins.doomed(file, replica)
+        doomed = twins.doomed(file, replica, self._context.db.grid.stores[replica.store])
         if not file.was_adopted(replica):
             return Judged(doomed, ours=True, open_to_client=replica.verified_at is None), None
         seen, unseen = await self._describe(doomed), Judged(doomed, ours=False)

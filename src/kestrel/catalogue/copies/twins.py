@@ -15,6 +15,7 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.decisions.store_kinds import may_link_into
 from kestrel.model.files import DISCARDED, DidState, File, Replica
 from kestrel.model.names import INCARNATION_SUFFIX, incarnation_of, replica_path
+from kestrel.model.stores import Store
 
 SQL = statements_beside(__file__)
 
@@ -28,13 +29,14 @@ class Doomed(NamedTuple):
     adler32: int | None  # An unknown one matches any.
     unapproved: bool = False  # A dark file that no operator has let go. Its checksum alone does not acquit it.
     writer: int | None = None  # The file for which Kestrel made the path, if it is that file's replica.
-    listed_at: datetime | None = None  # When that became available, if ever.
+    listed_at: datetime | None = None  # When that became available, if that was as soon as it was written.
     just_made: bool = False  # A scratch copy, in the hands of its maker.
 
 
-def doomed(file: File, replica: Replica) -> Doomed:
+def doomed(file: File, replica: Replica, store: Store) -> Doomed:
+    listed_at = None if store.settling or store.tape else replica.verified_at
     writer = None if file.was_adopted(replica) else file.id
-    return Doomed(replica.store, file.path(replica), file.bytes, file.adler32, False, writer, replica.verified_at)
+    return Doomed(replica.store, file.path(replica), file.bytes, file.adler32, False, writer, listed_at)
 
 
 class Twins(NamedTuple):
@@ -101,10 +103,10 @@ def _places_like(file: File, doomed: Doomed, near: set[int]) -> set[tuple[int, s
 
 
 def _came_first(file: File, replica: Replica, doomed: Doomed) -> bool:
-    """The file was listed there before Kestrel's copy of it at another store was."""
+    """The file was listed there before Kestrel's copy of it at another store was written."""
     if file.id != doomed.writer or replica.store == doomed.store or not replica.verified_at:
         return False
-    return not doomed.listed_at or replica.verified_at < doomed.listed_at
+    return doomed.listed_at is not None and replica.verified_at < doomed.listed_at
 
 
 def _may_be_a_link(file: File, replica: Replica, doomed: Doomed) -> bool:
