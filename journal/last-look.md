@@ -20,7 +20,7 @@ A deleter says what it judged, commits, and hands that to `LastLook.delete`.
 | When is the checksum asked for? | Before the witness, between two looks at size and date | After the commit, summing a large file would outlast the delete token each time |
 | Which stores are searched for links? | All but those that name another site, S3, and for a path on disk, tape | WebDAV gives a link and a mirror that kept its dates the same answers. Searching all would leave every mirrored tree undeletable. Searching only equal `site`s would miss stores that name none |
 | Could registration refuse a link to Kestrel's file? | No | It would need an index of all files by content, paid for by every upload |
-| Must each deletion ask every cell? | Only near a store with `adopts`, which cell 0 records before the first registration | Otherwise one absent cell would stop all deletion. An upgraded catalogue sets it everywhere, since no cell's migration sees the others |
+| Must each deletion ask every cell? | Only near a store with `adopts`, which cell 0 records before the first registration | Otherwise one absent cell would stop all deletion. After an upgrade cell 0's steward finds it out, since no cell's migration sees the others |
 | Is a path of Kestrel's described first? | Only if it has a twin | It would add a request to every deletion, and a bad replica must go whatever it holds |
 
 A rename of the doomed path, to see whether the twin goes with it, would tell a link from a mirror. It was not tried: a crash in between breaks the link, and a cache of attributes hides the answer.

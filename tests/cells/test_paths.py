@@ -7,6 +7,7 @@ from dataclasses import replace
 
 import pytest
 
+from kestrel.catalogue.cells import grid_changes
 from kestrel.catalogue.copies import path_cells, paths
 from kestrel.catalogue.copies.paths import Claim, Standing
 from kestrel.catalogue.lifecycle import adoption, late_bytes
@@ -15,6 +16,7 @@ from kestrel.model.errors import AccessDenied, Duplicate, ServiceUnavailable, Un
 from kestrel.model.names import replica_path
 from kestrel.model.tasks import Later
 from kestrel.verification.adoption import adopt
+from kestrel.verification.last_look import find_adoptions
 from tests.cells.audits import DATA, CellsAudit, silent
 from tests.cells.spread import uncommitted
 from tests.support import crossings
@@ -190,6 +192,14 @@ async def test_a_silent_cell_stops_deleting_adopted_copies_and_counts_as_a_refus
             await audit.adopt("g", "new", 2)
     assert audit.paths("A") == ["old"]
     assert await audit.sql("SELECT store FROM refused_registrations") == [(audit.rig.store("A").id,)]
+
+
+async def test_an_upgraded_catalogue_finds_out_at_which_stores_any_cell_has_adopted(world, audit):
+    await audit.adopt("f", "old", 2)
+    await grid_changes.make(world.db, lambda tx: tx.execute("UPDATE stores SET adopts = NULL"))
+    await world.db.refresh_grid()
+    await find_adoptions(world.db)
+    assert await audit.sql("SELECT name, adopts FROM stores WHERE adopts IS NOT FALSE") == [("A", True)]
 
 
 async def test_the_right_to_register_is_checked_again_as_the_file_is_listed(audit):

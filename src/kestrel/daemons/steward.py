@@ -15,6 +15,7 @@ from kestrel.catalogue.names import loads
 from kestrel.runner.context import Context
 from kestrel.runner.pace import PROMPT
 from kestrel.runner.process import together
+from kestrel.verification.last_look import find_adoptions
 
 log = logging.getLogger(__name__)
 
@@ -30,6 +31,7 @@ async def main(context: Context) -> None:
         context.repeat(lending.Lender(context.db).renew_lapsed, every=EVERY),
         context.repeat(loads.Meter(context.db).report, every=loads.EVERY),
         context.repeat(partial(post_bulletin, context), every=EVERY, woken_by=context.pulsed, patience=PROMPT),
+        context.repeat(partial(find_adoptions, context.db), every=EVERY),
         context.repeat(partial(following.trim, context.db), every=3600),
     )
 

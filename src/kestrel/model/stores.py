@@ -117,7 +117,7 @@ class Store:
     syncs: bool = False
     marker_since: datetime | None = None  # When it got this marker, URL and kind.
     keys: AccessKeys | None = None  # Of an S3 store.
-    adopts: bool = False  # Some cell may list a path of the site's there.
+    adopts: bool | None = False  # Some cell may list a path of the site's there. None until they have been asked.
     last_opened: int = 0  # For writing. These two are places in the order of all stores' openings and closings.
     first_closed: int | None = None
     timeline: Timeline = field(default=LEVEL, compare=False, repr=False)  # Downtimes are by the time of day.

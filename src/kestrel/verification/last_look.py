@@ -6,10 +6,14 @@ another name for them. A path that Kestrel made is its own proof of the first, s
 
 import asyncio
 from enum import Enum, auto
+from functools import partial
+from itertools import chain
 from typing import NamedTuple
 
+from kestrel.catalogue.cells import grid_changes
 from kestrel.catalogue.copies import twins
 from kestrel.catalogue.copies.twins import Doomed
+from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.decisions.store_kinds import may_link_into, trust_in
 from kestrel.model.files import File, Replica
@@ -127,9 +131,16 @@ class LastLook:
 
 async def _near_adoptions(tx: Tx, ids: list[int]) -> list[bool]:
     stores = tx.grid.stores
-    adopting = [store for store in stores.values() if store.adopts]
+    adopting = [store for store in stores.values() if store.adopts is not False]
     near = {id_: id_ not in stores or any(may_link_into(stores[id_], one) for one in adopting) for id_ in set(ids)}
     return [near[id_] for id_ in ids]
+
+
+async def find_adoptions(db: Database) -> None:
+    """For the stores that are older than their record of that."""
+    if not db.grid.cell and (unknown := [store.id for store in db.grid.stores.values() if store.adopts is None]):
+        found = await db.everywhere(lambda cell: cell.read(partial(twins.adopted_at, stores=unknown)))
+        await grid_changes.note(db, partial(twins.note_adoptions, asked=unknown, found=[*chain(*found.values())]))
 
 
 async def known_apart(driver: Driver, doomed: Place, kept: Place) -> bool:

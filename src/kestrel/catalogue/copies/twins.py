@@ -50,7 +50,16 @@ def joined(of_cells: Sequence[Twins]) -> Twins:
 
 async def expect_at(tx: Tx, store: int) -> None:
     """Before the first registration there. From then on, each deletion near it asks every cell."""
-    await tx.execute("UPDATE stores SET adopts = true WHERE id = $1 AND NOT adopts", store)
+    await tx.execute("UPDATE stores SET adopts = true WHERE id = $1 AND adopts IS NOT TRUE", store)
+
+
+async def adopted_at(tx: Tx, stores: list[int]) -> list[int]:
+    return await tx.column(SQL.adopted_at, stores)
+
+
+async def note_adoptions(tx: Tx, asked: list[int], found: list[int]) -> None:
+    """Unless a registration has begun meanwhile."""
+    await tx.execute(SQL.note_adoptions, asked, found)
 
 
 async def of(tx: Tx, doomed: Sequence[Doomed]) -> list[Twins]:

@@ -13,3 +13,10 @@ SELECT ARRAY(
 FROM unnest($1::text[], $2::int[], $3::text[], $4::bigint[], $5::bigint[], $6::text[], $7::int[])
     WITH ORDINALITY d (near, store, path, bytes, adler32, suffix, most, place)
 ORDER BY place;
+
+-- name: adopted_at
+SELECT id FROM unnest($1::int[]) s (id),
+LATERAL (SELECT FROM claimed_paths WHERE store = s.id AND store > 0 AND file IS NOT NULL LIMIT 1) one;
+
+-- name: note_adoptions
+UPDATE stores SET adopts = id = ANY($2::int[]) WHERE id = ANY($1::int[]) AND adopts IS NULL;

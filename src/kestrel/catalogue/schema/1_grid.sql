@@ -78,7 +78,7 @@ CREATE TABLE stores (
     -- now.
     marker_since       timestamptz,
     keys               text,  -- Of an S3 store: the key's id, its secret and the region, with spaces between.
-    adopts             boolean NOT NULL DEFAULT false,  -- Set before any cell registers a path of the site's there.
+    adopts             boolean DEFAULT false,  -- Set before any cell registers a site's path there. NULL if unknown.
     -- Places in the order in which all stores were opened and closed for writing. They say which were open in every
     -- backup that has this one closed.
     last_opened        integer NOT NULL DEFAULT 0,
