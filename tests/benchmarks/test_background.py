@@ -36,7 +36,7 @@ ROWS = """
             WHERE file = d.id ORDER BY store) AS replicas,
         ARRAY(SELECT (store, account, leaving)::text FROM locks WHERE file = d.id ORDER BY store) AS locks,
         ARRAY(SELECT s.id FROM stores s, files_at(s.id, d.id, d.id) ORDER BY 1) AS stores,
-        ARRAY(SELECT to_jsonb(r) - '{id, uuid, did, created_at, updated_at, stores}'::text[]
+        ARRAY(SELECT to_jsonb(r) - '{id, uuid, did, created_at, updated_at, timed_at, stores}'::text[]
             FROM rules r JOIN stated_rules USING (uuid, did) WHERE did = d.id) AS rules,
         ARRAY(SELECT store FROM store_rules JOIN rules r ON r.id = rule WHERE did = d.id ORDER BY 1) AS placed,
         ARRAY(SELECT (t.kind, part, files, t.bytes)::text FROM totals t WHERE files <> 0 AND subject = CASE
