@@ -10,4 +10,4 @@
 
 **Fix:** They share the path again, as in 0.4, and it is now watched from that moment. What is left is a job that writes it after another's bytes have been moved away. No URL can be taken back, so those bytes lie unbooked until the sweeper's next look.
 
-**Test:** The tester's script, which still shows an excess.
+**Test:** The tester's script, which still shows an excess: 25.4 MB at most, gone within 30 s, against 23.8 MB that stayed with 0.4. A run before the watching had 32.9 MB.

@@ -63,13 +63,13 @@ async def test_a_pending_upload_ends_although_its_store_has_no_room_for_its_copy
 
     await rig.set("upload.guard_stores", "B")
     monkeypatch.setattr(WebDav, "put", failing_once)
-    monkeypatch.setattr(WebDav, "copy", AsyncMock(side_effect=StorageError("No space", store=1, kind=Failure.FULL)))
+    monkeypatch.setattr(WebDav, "seal", AsyncMock(side_effect=StorageError("No space", store=1, kind=Failure.FULL)))
     file, replica, own = await written(rig)
     await answered_pending(rig, file, replica)
     async with rig.running(verifier, reaper):
         await rig.until_true(lambda: not own.exists())
     [copy] = (await rig.file("f")).available
-    assert (rig.sites[rig.db.grid.stores[copy.store].name].root / file.path(copy)).read_bytes() == DATA
+    assert (rig.sites["B"].root / file.path(copy)).read_bytes() == DATA
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="batch-upload-jams-nearly-full-store")
