@@ -11,9 +11,10 @@ from kestrel.catalogue.people import accounts
 from kestrel.catalogue.policy import rules
 from kestrel.model.files import DidKind
 from kestrel.model.names import Did
+from tests.support.old_data import migrate_again
 from tests.support.orders import DAY, attach_as, erase, give_lifetime, second_account, under_way, wait_months
 from tests.support.rig import did
-from tests.support.rule_steps import add_as, expire, pass_time
+from tests.support.rule_steps import add_as, expire, pass_time, sql
 from tests.support.tapes import undo
 
 
@@ -138,3 +139,30 @@ async def test_undoing_held_erasures_cancels_one_that_stands_behind_another(rig,
     await suspend_boss(rig)
     await wait_months(rig)
     assert rig.on_disk("f")
+
+
+AS_IN_04 = """ALTER TABLE erasures ADD displaced jsonb;
+    UPDATE erasures e SET displaced = to_jsonb(q) - 'begun' || '{"stage": "scheduled"}'
+    FROM queued_orders q WHERE q.did = e.did;
+    DROP TABLE queued_orders CASCADE; ALTER TABLE rules DROP awaits_upload"""
+
+
+async def upgrade(rig):
+    await rig.db.run(lambda tx: tx.connection.execute(AS_IN_04))
+    await migrate_again(rig, "awaited_uploads", "queued_orders")
+
+
+async def test_an_upgrade_brings_back_a_lifetime_that_was_put_aside(rig, boss):
+    await add_as(rig, 1, "set", "A")
+    await give_lifetime(rig, "set", rig.author)
+    await delete_after(rig)
+    queued = await sql(rig, "TABLE queued_orders")
+    await upgrade(rig)
+    assert await sql(rig, "SELECT * FROM queued_orders") == queued != []
+
+
+async def test_an_upgrade_unmarks_the_uploads_rules_that_were_extended(rig, boss):
+    extended, plain = [await add_as(rig, 1, "set", store, by_upload=True) for store in "AB"]
+    await rig.db.run(lambda tx: rules.set_lifetime(tx, extended, None, rig.author))
+    await upgrade(rig)
+    assert await sql(rig, "SELECT uuid FROM rules WHERE by_upload") == [(plain,)]
