@@ -152,7 +152,8 @@ async def add(
     widths = await planning.widths(tx, containers, most := planning.MANY_UNITS if briefly else planning.MOST_UNITS)
     too_wide = {id_ for id_, width in widths.items() if width > most} | spread
     too_many = set() if anyhow else _beyond(widths, too_wide, BRIEFLY_IN_ALL if briefly else MOST_IN_ALL)
-    earlier = Question(tx, list, SQL.earlier, *zip(*keys, strict=True))
+    datasets = tuple(array_text(held[key[1]].datasets if key[1] in held else ()) for key in keys)
+    earlier = Question(tx, list, SQL.earlier, *zip(*keys, strict=True), datasets)
     beneath = planning.units_beneath(tx, {entry.id for entry in targets.values()} - too_wide - too_many)
     allowed = quotas.budgets(tx, (request.account for request in requests))
     # Beside others, the units of containers would cost the catalogue kilobytes each until the last had been read.
