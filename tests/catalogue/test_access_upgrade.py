@@ -11,18 +11,21 @@ from kestrel.catalogue.people import accounts
 from tests.catalogue.test_enrolment import MEI, signs_in_as
 from tests.support.database import fresh_database
 
-ANA, RAJ = (MEI._replace(identity=f"SUB={name}, ISS=https://127.0.0.1", name=name) for name in ("ana", "raj"))
+ANA, RAJ, WEI = (
+    MEI._replace(identity=f"SUB={name}, ISS=https://127.0.0.1", name=name) for name in ("ana", "raj", "wei")
+)
 SECOND = enrolment._names(MEI)[1]
 STORED = f"""
 INSERT INTO settings VALUES ('oidc.issuer', 'https://127.0.0.1');
 INSERT INTO accounts (name, kind, status, admin) VALUES ('ops', 'user', 'active', true),
     ('higgs', 'group', 'active', false), ('ana', 'user', 'suspended', false), ('mei', 'user', 'active', false),
-    ('{SECOND}', 'user', 'active', false);
+    ('{SECOND}', 'user', 'active', false), ('wei', 'user', 'suspended', false),
+    ('{enrolment._names(WEI)[1]}', 'user', 'active', false);
 INSERT INTO identities (name) VALUES ('{ANA.identity}'), ('{MEI.identity}'), ('SUB=1, ISS=https://127.0.0.1'),
-    ('SUB=1, ISS=https://127.0.0.1/dropped');
+    ('SUB=1, ISS=https://127.0.0.1/dropped'), ('{WEI.identity}');
 INSERT INTO memberships (identity, account, by_group)
-VALUES (1, 3, true), (1, 1, false), (2, 5, true), (3, 1, false), (4, 1, false);
-INSERT INTO departures VALUES ('{RAJ.identity}', 2, now());
+VALUES (1, 3, true), (1, 1, false), (2, 5, true), (3, 1, false), (4, 1, false), (5, 7, true);
+INSERT INTO departures VALUES ('{RAJ.identity}', 2, now()), ('SUB=another wei, ISS=https://127.0.0.1', 6, now());
 INSERT INTO tokens (digest, account, identity, minter, minter_account, admins, expires_at)
 SELECT name::bytea, account, identity, minter, minter_account, admins::int[], now() + '1h' FROM (VALUES
     ('signed in', 1, 3, NULL, NULL, NULL), ('minted', 2, NULL, 3, 1, '{{1}}'), ('retired', 1, 1, NULL, NULL, NULL),
@@ -41,7 +44,12 @@ async def test_an_upgrade_ends_only_the_access_that_had_outlived_its_right(postg
         assert {digest for (digest,) in catalogue.execute("SELECT digest FROM tokens")} == {b"signed in", b"minted"}
 
         async def work(tx):
-            assert [await signs_in_as(tx, one, "higgs") for one in (ANA, RAJ, MEI)] == [None, None, "higgs"]
+            assert [await signs_in_as(tx, one, "higgs") for one in (ANA, RAJ, MEI, WEI)] == [
+                None,
+                None,
+                "higgs",
+                "higgs",
+            ]
             await accounts.change(tx, "mei", status="suspended")
             assert await signs_in_as(tx, MEI) is None
 

@@ -5,6 +5,7 @@ from contextlib import asynccontextmanager
 import pytest
 
 from kestrel.catalogue.admin import enrolment
+from kestrel.catalogue.grid import settings
 from kestrel.catalogue.people import access, accounts, revocations
 from kestrel.model.accounts import Membership, oidc_identity
 from kestrel.model.groups import GroupTerms
@@ -90,3 +91,72 @@ async def test_nobody_else_gets_the_name_and_so_the_files_of_an_account_that_a_r
         assert await signs_in_as(tx, MEI._replace(name="renamed")) == "mei"
 
     await rig.db.run(work)
+
+
+@pytest.mark.parametrize("status", ["active", "suspended"])
+async def test_a_deputy_in_someones_account_does_not_earn_them_a_second(rig, status):
+    async def work(tx):
+        await signs_in_as(tx, MEI)
+        await accounts.save(tx, {"omar": {"status": status}})
+        await access.add_members(tx, [Membership(MEI.identity, "omar")])
+        return await signs_in_as(tx, MEI._replace(identity=oidc_identity("18", "https://127.0.0.1"), name="omar"))
+
+    assert await rig.db.run(work) is None
+
+
+async def test_only_the_account_that_was_revoked_lifts_its_revocation(rig):
+    async def work(tx):
+        await signs_in_as(tx, MEI)
+        await accounts.save(tx, {"omar": {}})
+        await access.add_members(tx, [Membership(MEI.identity, "omar")])
+        await access.revoke_account(tx, "mei")
+        for lifted, stands in ("omar", True), ("mei", False):
+            await access.lift_revocation(tx, lifted)
+            assert (await access.find_login(tx, MEI.identity, "higgs")).revocation_stands == stands
+
+    await rig.db.run(work)
+
+
+async def test_a_restore_keeps_the_email_that_shuts_someone_out(rig):
+    async def work(tx):
+        async with restored_after(tx):
+            await accounts.save(tx, {"chen": {"status": "suspended", "email": "mei@example.org"}})
+        return await signs_in_as(tx, MEI._replace(email="mei@example.org"))
+
+    assert await rig.db.run(work) is None
+
+
+async def test_someone_whose_entry_by_hand_a_restore_dropped_waits_to_be_entered_again(rig):
+    async def enter(tx):
+        await accounts.save(tx, {"chen": {}})
+        await access.add_members(tx, [Membership(MEI.identity, "chen")])
+
+    async def work(tx):
+        async with restored_after(tx):
+            await enter(tx)
+        assert await signs_in_as(tx, MEI) is None
+        await enter(tx)
+        assert [await signs_in_as(tx, MEI, one) for one in (None, "higgs")] == ["chen", "higgs"]
+
+    await rig.db.run(work)
+
+
+async def test_what_a_restore_only_withheld_is_not_revoked_at_a_later_moment(rig):
+    async def go_on(tx):
+        await settings.change(tx, {"oidc.issuer": "https://127.0.0.1 https://127.0.0.1/other"})
+        await accounts.change(tx, await signs_in_as(tx, MEI, "mei"), status="suspended")
+
+    async def work(tx):
+        await signs_in_as(tx, MEI._replace(groups=GROUPS[1:]))
+        await tx.execute("SAVEPOINT early")
+        async with restored_after(tx):
+            await go_on(tx)
+        too_early = await revocations.read(tx)
+        await tx.execute("ROLLBACK TO early")
+        await go_on(tx)
+        await revocations.repeat(tx, too_early.only((), await revocations.read(tx), revocations.RIGHTS))
+        await accounts.change(tx, "mei", status="active")
+        return await signs_in_as(tx, MEI, "higgs"), await tx.rows("SELECT FROM revocations WHERE identity ^@ 'ISS='")
+
+    await rig.set("oidc.issuer", "https://127.0.0.1")
+    assert await rig.db.run(work) == ("higgs", [])

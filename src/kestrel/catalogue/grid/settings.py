@@ -48,7 +48,8 @@ RESUME_WEBHOOKS = "UPDATE webhooks SET paused = false WHERE paused"
 FORMER_TOKEN_LIFE = "SELECT max(life) FROM former_token_lives WHERE until > catalogue_now()"
 
 
-async def change(tx: Tx, values: Mapping[str, str]) -> None:
+async def change(tx: Tx, values: Mapping[str, str], *, revoking: bool = True) -> None:
+    """Without `revoking`, an issuer that is left out is only switched off, and its sign-ins outlast that."""
     for key, text in values.items():
         check_setting(key, text, typed=False)
         if tx.grid.settings[key] != text:
@@ -68,7 +69,8 @@ async def change(tx: Tx, values: Mapping[str, str]) -> None:
     if resuming:
         await tx.execute(RESUME_WEBHOOKS)  # The restore was no trial.
     await note_lowered(tx, values)
-    await _revoke_distrusted(tx, values)
+    if revoking:
+        await _revoke_distrusted(tx, values)
     await tx.for_all(
         "INSERT INTO settings SELECT * FROM unnest($1::text[], $2::text[]) "
         "ON CONFLICT (key) DO UPDATE SET value = excluded.value",

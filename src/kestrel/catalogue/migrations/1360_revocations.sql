@@ -101,6 +101,7 @@ JOIN accounts first ON left(first.name, 13) = left(second.name, -7) AND first.id
 WHERE m.by_group AND right(second.name, 7) = '-' || left(encode(sha256(convert_to(i.name, 'UTF8')), 'hex'), 6)
     AND NOT EXISTS (SELECT FROM memberships o JOIN identities other ON other.id = o.identity
                     WHERE o.account = first.id AND issuer_of(other.name) = issuer_of(i.name))
+    AND NOT EXISTS (SELECT FROM revocations r WHERE r.account = first.name AND issuer_of(r.identity) = issuer_of(i.name))
 ON CONFLICT DO NOTHING;
 
 -- Tokens whose minter is unknown or came from an issuer that is no longer trusted, and those that could outlast a group.

@@ -75,8 +75,12 @@ SELECT revoke_people($1::int[], $2);
 DELETE FROM tokens WHERE account = $1 OR (admins IS NOT NULL AND $1 = ANY(admins));
 
 -- name: lift
+-- A person stays out while that of any other account of theirs stands.
 UPDATE revocations SET stands = false WHERE stands AND (identity, account) IN (
-    SELECT '', $2::text UNION ALL SELECT i.name, '' FROM own_accounts o JOIN identities i ON i.id = o.identity WHERE o.account = $1);
+    SELECT '', $2::text UNION ALL
+    SELECT i.name, '' FROM own_accounts o JOIN identities i ON i.id = o.identity WHERE o.account = $1 AND NOT EXISTS (
+        SELECT FROM own_accounts other JOIN accounts a ON a.id = other.account JOIN revocations r ON (r.identity, r.account) = ('', a.name)
+        WHERE other.identity = i.id AND other.account <> $1 AND r.stands));
 
 -- name: revoke_lapsed
 SELECT revoke_lapsed_tokens();

@@ -100,16 +100,18 @@ async def _shut_out(tx: Tx, rows: dict[str, Rows]) -> list[str]:
     await tx.for_all(SQL.add_revocations, rows["revocations"] + rows["departures"] + rows["revoked_people"])
     newcomers = await tx.for_all(SQL.add_shut_out, accounts)
     await tx.for_all(SQL.note_leavers, rows["leavers"])
-    users = {name: status for name, status, kind in accounts if kind == "user"}
+    users = {name: status for name, status, kind, _ in accounts if kind == "user"}
     made_for = {name: who for who, name, by_group in members if by_group and name in users}
     await tx.for_all(SQL.reserve, [(name, made_for.get(name)) for name, *_ in accounts] + rows["reserved_names"])
     closed = {name for name, status in users.items() if status != "active"}
-    await tx.for_all(SQL.note_put_out, (row[:2] for row in members if row[1] in closed))
+    entered = [(who, name) for who, name, by_group in members if name in (closed if by_group else users)]
+    await tx.for_all(SQL.note_put_out, entered)
     await tx.for_all(SQL.tie_to_groups, (row[:2] for row in members if row[2]))
-    suspended = await tx.for_all(SQL.shut_out, accounts)
+    suspended = await tx.for_all(SQL.shut_out, (row[:2] for row in accounts))
     demoted = await tx.column(SQL.demote, *_columns(rows["admins"], 1), ROOT)
     left = await tx.rows(SQL.drop_members, *_columns(members, 2), ROOT)
     left += await tx.for_all(SQL.drop_shut_out, (row[:1] for row in rows["shut_out_people"] if row[1] in closed))
+    await tx.execute(SQL.clear_members)
     return [
         *(f"{name} stays shut out." for (name,) in (*newcomers, *suspended)),
         *(f"{name} is still no administrator." for name in demoted),
@@ -149,5 +151,5 @@ async def _distrust(tx: Tx, newer: dict[str, str]) -> list[str]:
         if older.get(group[0].key)
         and any(older.get(one.key, one.default) != newer.get(one.key, one.default) for one in group)
     ]
-    await settings.change(tx, dict.fromkeys(off, ""))
+    await settings.change(tx, dict.fromkeys(off, ""), revoking=False)
     return [f"{key} is switched off, since what it trusts was changed after the backup." for key in off]

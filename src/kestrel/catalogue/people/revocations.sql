@@ -9,7 +9,7 @@ SELECT id, private_pem, signs_from FROM signing_keys;
 SELECT url, to_jsonb(s) ->> 'keys' FROM stores s WHERE to_jsonb(s) ->> 'keys' IS NOT NULL;
 
 -- name: accounts
-SELECT name, status, kind FROM accounts;
+SELECT name, status, kind, email FROM accounts;
 
 -- name: admins
 SELECT name FROM accounts WHERE admin;
@@ -66,8 +66,8 @@ WHERE (identity, account) <> ('', '')
 ON CONFLICT (identity, account) DO UPDATE SET at = excluded.at, stands = r.stands OR excluded.stands WHERE excluded.at > r.at;
 
 -- name: add_shut_out
-INSERT INTO accounts (name, kind, status)
-SELECT name, kind, 'suspended' FROM unnest($1::text[], $2::text[], $3::text[]) n (name, status, kind)
+INSERT INTO accounts (name, kind, email, status)
+SELECT name, kind, email, 'suspended' FROM unnest($1::text[], $2::text[], $3::text[], $4::text[]) n (name, status, kind, email)
 WHERE status <> 'active' AND name NOT IN (SELECT name FROM accounts) RETURNING name;
 
 -- name: reserve
@@ -87,19 +87,22 @@ INSERT INTO leavers SELECT n.name, a.id FROM unnest($1::text[], $2::text[]) n (n
 JOIN accounts a ON a.name = n.account ON CONFLICT DO NOTHING;
 
 -- name: note_put_out
--- The backup may lack the membership that shuts them out, and a group would then give them a new account.
-SELECT revoke_sign_ins(identity, account, true) FROM unnest($1::text[], $2::text[]) n (identity, account)
-WHERE identity LIKE 'SUB=%' AND NOT EXISTS (
-    SELECT FROM memberships m JOIN identities i ON i.id = m.identity JOIN accounts a ON a.id = m.account
-    WHERE (i.name, a.name) = (n.identity, n.account));
+-- The backup may lack their membership, and a group would then give them another account. It revokes no sign-in.
+INSERT INTO revocations SELECT identity, 'epoch', account, true FROM unnest($1::text[], $2::text[]) n (identity, account)
+WHERE identity LIKE 'SUB=%' ON CONFLICT (identity, account) DO UPDATE SET stands = true;
+
+-- name: clear_members
+-- No removal stands against someone who is left a member.
+UPDATE revocations r SET stands = false FROM memberships m JOIN identities i ON i.id = m.identity JOIN accounts a ON a.id = m.account
+WHERE r.stands AND (r.identity, r.account) = (i.name, a.name);
 
 -- name: drop_shut_out
--- Nor may they then have their other accounts.
+-- The backup may lack the membership that shuts them out of their other accounts.
 DELETE FROM memberships m USING identities i, accounts a
 WHERE i.id = m.identity AND a.id = m.account AND i.name = ANY($1::text[]) AND NOT is_shut_out(i.id) RETURNING i.name, a.name;
 
 -- name: shut_out
-UPDATE accounts a SET status = 'suspended' FROM unnest($1::text[], $2::text[], $3::text[]) n (name, status, kind)
+UPDATE accounts a SET status = 'suspended' FROM unnest($1::text[], $2::text[]) n (name, status)
 WHERE a.name = n.name AND a.status = 'active' AND n.status <> 'active' RETURNING a.name;
 
 -- name: demote
