@@ -6,7 +6,7 @@
 
 **Cause.** What was compared was a list made by hand, which had not grown with the schema.
 
-**Fix.** `schema/fates.toml` declares [the fate of every table](../what-a-restore-keeps.md), and the comparison takes its columns from there. Members, retirements, drains, orders to erase, finished erasures, write-offs and reopenings are listed too. So are the metadata, closing and children of newer names, which `kestrel recover` does not bring back.
+**Fix.** `schema/fates.toml` declares [the fate of every table](../what-a-restore-keeps.md), and the comparison takes its columns from there. Members, also the one for whom a group made an account, retirements, drains, orders to erase, finished erasures, write-offs and reopenings are listed too. So are the metadata, closing and children of newer names, which `kestrel recover` does not bring back.
 
 **Cost.** The comparison makes one more pass over the names, while the cluster works.
 

@@ -87,6 +87,8 @@ def test_all_else_that_people_did_is_kept_or_listed(cluster, tmp_path):  # noqa:
     cluster.cli("rule", "update", clauses, "one copy at A forever, one copy at B for 300 days")
     apply(cluster, '[accounts.higgs]\nmembers = ["ada"]\nscopes = ["ada"]')
     cluster.cli("scope", "grant", "demo", "ada", "--at", "A", "--under", "old/reco")
+    by_group = {"identity": "SUB=1, ISS=https://127.0.0.1:1", "authtype": "OIDC", "by_group": True}
+    cluster.client.post("/accounts/ada/identities", by_group)
     cluster.cli("dataset", "create", "demo:new", "--container")
     cluster.cli("dataset", "attach", "demo:new", "demo:given")
     cluster.cli("metadata", "set", "demo:new", "run=7")
@@ -96,6 +98,7 @@ def test_all_else_that_people_did_is_kept_or_listed(cluster, tmp_path):  # noqa:
     assert [row[:2] for row in listed(restored)] == [
         *((kind, "demo:new") for kind in ("attachment", "closing", "container")),
         *(("erasure", f"demo:{name}") for name in ("dated", "erased", "redated")),
+        ("member", by_group["identity"]),
         *(("member", "ada"), ("metadata", "demo:new"), ("reopening", "demo:reopened")),
         *(("rule change", "demo:clauses"), ("rule change", "demo:given"), ("scope change", "ada")),
     ]

@@ -31,7 +31,8 @@ SELECT *, (SELECT name FROM accounts WHERE id = account) AS owner FROM rules WHE
 -- name: people
 SELECT 'account', name, name FROM accounts WHERE status <> 'deleted'
 UNION ALL SELECT 'member', i.name, a.name
-    FROM memberships m JOIN identities i ON i.id = m.identity JOIN accounts a ON a.id = m.account WHERE NOT m.by_group
+    FROM memberships m JOIN identities i ON i.id = m.identity JOIN accounts a ON a.id = m.account
+    WHERE NOT m.by_group OR a.kind = 'user'  -- No group joins someone to a user account that another cell has kept.
 UNION ALL SELECT 'retirement', l.name, a.name FROM handovers JOIN accounts l ON l.id = leaver JOIN accounts a ON a.id = heir
 UNION ALL SELECT 'scope', s.name, a.name FROM scopes s JOIN accounts a ON a.id = s.account
 UNION ALL SELECT 'subscription', s.name, a.name FROM subscriptions s JOIN accounts a ON a.id = s.account WHERE s.active
