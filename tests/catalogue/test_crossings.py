@@ -168,4 +168,4 @@ async def test_a_late_repeat_of_an_ended_rule_is_no_twin_of_a_new_one_in_its_bat
     await rig.db.run(lambda tx: rules.add(tx, [old]))
     await rig.remove_rule(old.uuid)
     repeat, fresh = (await rig.db.run(lambda tx: rules.add(tx, [old, new][::order])))[::order]
-    assert repeat == (old.uuid, None) and isinstance(fresh, rules.Accepted) and fresh.plan
+    assert repeat == rules.Accepted(old.uuid, None) and isinstance(fresh, rules.Accepted) and fresh.plan

@@ -199,7 +199,7 @@ async def test_a_rule_id_is_acknowledged_again_only_for_the_same_request(rig, en
     if ended:
         await rig.remove_rule(first.uuid)
         await rig.evaluate()
-    assert await state(first) == (first.uuid, None)
+    assert await state(first) == rules.Accepted(first.uuid, None)
     with pytest.raises(InvalidObject, match="other data"):
         await state(rig.request("two", "A"))
     others = [rig.request("one", "A|B", 2), rig.request("one", "A", locked=True)]
