@@ -7,13 +7,14 @@ import pytest
 
 from kestrel.catalogue.admin import draining
 from kestrel.catalogue.admin.rebalancing import choosing, starting
+from kestrel.catalogue.grid import store_removal
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy import revision, rules
 from kestrel.model.errors import InsufficientAccountLimit
 from kestrel.model.rules import Grouping, RuleRequest, Terms
 from kestrel.model.sentences import parse_sentence
 from kestrel.standin.spec import TapeSpec
-from tests.catalogue.test_later_data_stays_apart import drain
+from tests.catalogue.test_later_data_stays_apart import drain, join
 from tests.catalogue.test_undo_model import World
 from tests.support.old_data import migrate_again
 from tests.support.rig import did, only, running_rig
@@ -190,6 +191,62 @@ async def test_the_copy_that_goes_is_that_of_the_clause_that_ended(world, groupi
     await expire(rig)
     assert await rest(world) == {lasting}
     assert await sql(rig, "SELECT moves FROM rules") == [(None,)]
+
+
+async def test_so_it_is_for_a_second_clause_that_ends_before_the_rule_is_met_again(world):
+    rig = world.rig
+    for name in await join(rig, "more"):
+        world.ids.append((await rig.upload(f"{name}.f", "A", DATA, name)).id)
+    sentence = parse_sentence(
+        "one at C for 1 day plus one at B for 2 days plus one at B or T forever", rig.db.grid.index
+    )
+    request = RuleRequest(did("box.set"), 1, Terms(sentence.clauses), clause_lifetimes=sentence.clause_lifetimes)
+    only(await rig.db.run(lambda tx: rules.add(tx, [request])))
+    await rig.start_upload("open", "A", DATA, "set")
+    for left in "BCT", "BT":
+        assert await rest(world) == {left}
+        await sql(rig, "UPDATE rules SET clause_ends[1] = catalogue_now()")
+        await expire(rig)
+    assert await rest(world) == {"T"}
+
+
+async def test_a_rebalance_of_one_dataset_lets_no_drain_merge_anothers_copies(world):
+    rig = world.rig
+    await keep(world, "set", "B", at="B")
+    await keep(world, "box.set", "B|C|D", at="C")
+    await rig.create("second")
+    await rig.attach("box.set", "second")
+    await rig.upload("second.f", "B", DATA, "second")
+    await settle(rig)
+    store = rig.store("B")
+    assert await starting.start(
+        lambda work, _: rig.db.run(work), store.id, await choosing.choose(rig.db, store, 1, "D")
+    )
+    await drain(world, "C", move_rules=False)
+    assert await rest(world) == {"BD"}
+
+
+async def test_a_last_copy_changes_its_medium_once_nothing_else_is_left(world):
+    await begin_to_drain(rig := world.rig, "A", to="B|T")
+    await begin_to_drain(rig, "B", to="T")
+    await rig.db.run(partial(draining.end_moves, after=0))
+    await drain(world, "A", to="B|T", move_rules=False)
+    assert await rest(world) == {"T"}
+
+
+async def test_a_removed_disk_whose_only_heirs_are_tapes_keeps_them(world):
+    """As version 0.4 could leave it. Nobody can name other heirs for it now."""
+    rig = world.rig
+    await change_store(rig, "B", tape=True)
+    rule = await keep(world, "box.set", "B", at="B")
+    await drain(world, "B", to="T")
+    await rest(world)
+    await store_removal.remove(rig.db, "B", rig.db.run)
+    await sql(rig, "UPDATE former_stores SET tape = false")
+    await change_store(rig, "E", can_write=False)  # So that the grid is read again.
+    [name, *_] = await join(rig, "later")
+    world.ids.append((await rig.upload("later.f", "A", DATA, name)).id)
+    assert await rest(world) == {"T"} and (await rig.progress(rule)).state == "OK"
 
 
 def giving(uuid, account):

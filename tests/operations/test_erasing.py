@@ -63,6 +63,7 @@ def test_a_new_lifetime_brings_an_erasure_forward_only_with_yes(site, upload):
     assert site.client.rule(rule).expires_at > end - timedelta(days=1)
     site.cli("rule", "update", rule, "--lifetime", "30d", "--yes")
     assert site.client.rule(rule).expires_at < end - timedelta(days=169)
+    assert "ERASED" not in site.cli("rule", "update", rule, "--lifetime", "0d", stdin=DEVNULL).stdout
 
 
 def test_a_lifetime_of_0_is_refused_at_the_command_line(site, upload):

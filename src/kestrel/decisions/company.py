@@ -188,10 +188,9 @@ class Company:
         """For a rule that has the `current` stores, and is made to leave those in `left`."""
         inherited = of.words.inherited
         separate = self._separate_from(left).difference(current) if left else set[int]()
-        separate -= sources(of.moves, Reason.REBALANCE)  # It can always go back.
         barred = separate if left & self._grid.closed else separate & inherited
         barred |= self._older_than_rebalance(rule, of, current)
-        taken = separate - barred
+        taken = separate - barred - sources(of.moves, Reason.REBALANCE)  # A rebalance can go back.
         shunned = set()
         for store, groups in self._at.items():
             for words, rules in groups.items():

@@ -31,7 +31,7 @@ def for_last_copies(source: Store, destination: str, grid: Grid) -> str:
     ]
     drawbacks = {store.name: (store.tape != source.tape, store.cache) for store in open_to}
     worse = sorted(name for name, own in drawbacks.items() if own > min(drawbacks.values()))
-    return f"({destination})\\({'|'.join(worse)})" if worse else destination  # `review_moves` knows both forms.
+    return f"({destination})\\({'|'.join(worse)})" if worse else destination
 
 
 def is_at(file: File, store: int) -> bool:

@@ -137,7 +137,9 @@ class Grid:
         return found if as_of else found & self.index.everything
 
     def _heirs_of(self, store: Store) -> frozenset[int]:
-        return self.of_media(self.named_by(str(store.heirs)), like=[store.id])
+        """A disk that is gone can get no others, and a copy on tape is better than none."""
+        alike = self.of_media(named := self.named_by(str(store.heirs)), like=[store.id])
+        return named if alike <= {store.id} and store.id in self.former and not store.tape else alike
 
     def of_media(self, stores: Iterable[int], like: Iterable[int]) -> frozenset[int]:
         """The tapes among the stores if one of the others is a tape, and likewise the disks. Removed ones count."""

@@ -8,7 +8,7 @@ gives each last copy a rule of its own for a while, and lifts the marks that kee
 from collections import defaultdict
 from collections.abc import Collection
 from dataclasses import replace
-from functools import partial
+from functools import cache, partial
 from typing import NamedTuple
 
 import asyncpg
@@ -247,6 +247,7 @@ async def end_moves(tx: Tx, after: int, share: Share = WHOLE) -> int:
     """Looks at a page of the drains' rules. Returns the file to go on after, or 0 at the end.
 
     A rule lasts until the old replica has gone. Without it the reaper could as well take the new one.
+    It also ends once a new one would get other words.
     """
     if share.alone:
         page = rows = await tx.rows(SQL.review_moves, share.alone[0] - 1, 1)
@@ -255,7 +256,12 @@ async def end_moves(tx: Tx, after: int, share: Share = WHOLE) -> int:
         free = set(await share.take_from(tx, [row[:1] for row in page]))
         rows = [row for row in page if row[:1] in free]
     doomed = await orders.doomed(tx, [row["file"] for row in rows])
-    over = [(file, rule) for file, rule, is_over in rows if is_over or file in doomed]
+    wanted = cache(lambda store, destination: draining.for_last_copies(tx.grid.stores[store], destination, tx.grid))
+    over = [
+        (file, rule)
+        for file, rule, is_over, words, *drain in rows
+        if is_over or file in doomed or words != wanted(*drain)
+    ]
     await tx.for_all(SQL.forget_moves, over)
     await rules.end(tx, [rule for _, rule in over], "rule.removed")
     return page[-1]["file"] if len(page) == MOVES_A_STEP and not share.alone else 0

@@ -68,11 +68,11 @@ INSERT INTO drain_moves SELECT did, id, $2 FROM rules WHERE uuid = ANY($1::uuid[
 SELECT EXISTS (SELECT FROM drifts WHERE store = $1) OR EXISTS (SELECT FROM set_aside WHERE step = $2 AND item[2] = $1);
 
 -- name: review_moves
--- A move is over when its file has left, its rule has ended, or its drain has been cancelled or sent elsewhere.
+-- A move is over when its file has left, its rule has ended, or its drain has been cancelled.
 -- With EXISTS in place of the arrays, the planner may read all replicas for each page.
-SELECT m.file, m.rule, coalesce(r.ended, true) OR (r.clauses -> 0 ->> 'expression' = d.destination
-        OR starts_with(r.clauses -> 0 ->> 'expression', '(' || d.destination || ')\(')) IS NOT TRUE
-    OR m.store <> ALL(ARRAY(SELECT store FROM replicas WHERE file = m.file AND state = 'available'))
+SELECT m.file, m.rule, coalesce(r.ended, true) OR d.store IS NULL
+    OR m.store <> ALL(ARRAY(SELECT store FROM replicas WHERE file = m.file AND state = 'available')),
+    r.clauses -> 0 ->> 'expression', m.store, d.destination
 FROM (SELECT * FROM drain_moves WHERE file > $1 ORDER BY file LIMIT $2) m
 LEFT JOIN rules r ON r.id = m.rule LEFT JOIN drains d ON d.store = m.store ORDER BY m.file;
 

@@ -96,5 +96,7 @@ def _change(rule_id: str, change: dict[str, Any], wait: bool, timeout: timedelta
 
 
 def _confirm_if_erased_sooner(old: Rule, lifetime: str) -> None:
-    if old.erases and not (old.expires_at and old.expires_at <= datetime.now(UTC) + parse_duration(lifetime)):
+    """A lifetime of 0 ends the rule, and cancels its erasure."""
+    length = parse_duration(lifetime)
+    if old.erases and length and not (old.expires_at and old.expires_at <= datetime.now(UTC) + length):
         confirm(f'The rule says "delete after", so {old.did} would be ERASED in {lifetime}. Go on?', False, final=True)
