@@ -54,7 +54,8 @@ async def reap_from_a(rig):
             file = await rig.file("f")
             await reaper.Reaper(rig.context).reap(Doubts(rig).task("reap", "A", file), file.id)
         except reaper.Later as later:
-            assert "It changed" in later.reason
+            if "It changed" not in later.reason:
+                raise
     assert [one.store for one in (await rig.file("f")).replicas] == [rig.store("B").id]
 
 
@@ -114,6 +115,21 @@ async def test_nor_does_a_copys_date_of_listing_excuse_it(rig, audit, how):
     await audit.sql(f"UPDATE replicas SET {change} WHERE store = $1", rig.store("A").id)
     await reap_from_a(rig)
     assert link.read_bytes() == DATA
+
+
+async def test_a_copy_stays_listed_while_a_store_that_may_have_a_link_to_it_is_down(rig, audit):
+    path = await adopted_at_a(rig, audit)
+    await rig.upload("f", "B", DATA)
+    os.utime(rig.sites["C"].plant("mirror", DATA), (1e9, 1e9))
+    await audit.register("f", "C", "mirror", DATA)
+    set_fault(rig.sites["C"].state, "down")
+    with pytest.raises(reaper.Later, match="may be a link"):
+        await reap_from_a(rig)
+    file = await rig.file("f")
+    assert len(file.available) == 3
+    set_fault(rig.sites["C"].state, "ok")
+    await reaper.Reaper(rig.context).reap(Doubts(rig).task("reap", "A", file), file.id)
+    assert not path.exists()
 
 
 async def test_a_mirror_with_the_same_date_at_another_site_is_no_link(rig, audit):

@@ -5,6 +5,7 @@ another name for them. A path that Kestrel made is its own proof of the first, s
 """
 
 import asyncio
+from contextlib import suppress
 from enum import Enum, auto
 from functools import partial
 from itertools import chain
@@ -19,6 +20,7 @@ from kestrel.decisions.store_kinds import may_link_into, trust_in
 from kestrel.model.files import File, Replica
 from kestrel.model.markers import is_marker
 from kestrel.model.stores import Store
+from kestrel.model.tasks import Later
 from kestrel.runner.batcher import batched_reads, batched_reads_everywhere
 from kestrel.runner.context import Context
 from kestrel.storage.driver import Driver, Node
@@ -56,6 +58,8 @@ class LastLook:
     async def judge(self, file: File, replica: Replica) -> tuple[Judged, str | None]:
         """With the reason why the bytes there are not the file's. A checksum may be slow, so this comes early."""
         doomed = twins.doomed(file, replica, self._context.db.grid.stores[replica.store])
+        if any(map(file.was_adopted, file.replicas)):
+            await self._require_twins_in_reach(doomed)
         if not file.was_adopted(replica):
             return Judged(doomed, ours=True, open_to_client=replica.verified_at is None), None
         seen, unseen = await self._describe(doomed), Judged(doomed, ours=False)
@@ -93,6 +97,23 @@ class LastLook:
     async def shared(self, doomed: Doomed) -> str | None:
         """What `delete` would say of its twins, for a caller that must know before it commits."""
         return await self._shared(doomed, await self._twins(doomed))
+
+    async def _require_twins_in_reach(self, doomed: Doomed) -> None:
+        """Or the copy would be unlisted, and its witness read again and again, while `delete` cannot go on."""
+        for id_, path in (await self._twins(doomed)).places:
+            if id_ != doomed.store and not await self._answers(store := self._context.db.grid.stores[id_], path):
+                raise Later(
+                    f"An adopted replica at {store.name}, which does not answer, may be a link to it. "
+                    "That is ruled out if the two stores name different sites.",
+                    blamed=id_,
+                )
+
+    async def _answers(self, store: Store, path: str) -> bool:
+        with suppress(StorageError):
+            if not store.down:
+                await self._context.driver.describe(store, path)
+                return True
+        return False
 
     async def _describe(self, doomed: Doomed) -> Node | None:
         async with self._context.driver.mounted(store := self._context.db.grid.stores[doomed.store]):

@@ -1,0 +1,15 @@
+# A store that was down held up a deletion at another, with no reason given
+
+**Found by** an independent test of the [last look](../last-look.md), by a model.
+
+**How it showed.** A file was adopted at three stores that named no site. While one was down, a spare copy at another was unlisted, and its bytes stayed.
+
+**Cause.** The silent store's replica may be a link to that copy, and it was asked only after the commit.
+
+**Fix.** For a file with an adopted replica it is asked first. The copy stays listed, and its task says why and how to end the wait.
+
+**Cost.** The wait stays, until that store answers or the two name different sites. One more PROPFIND for each such twin.
+
+**Not taken.** Deleting on silence, which would take a link's target.
+
+**Test.** `tests/audit/test_last_look.py`, `test_a_copy_stays_listed_while_a_store_that_may_have_a_link_to_it_is_down`.
