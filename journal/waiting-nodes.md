@@ -8,7 +8,7 @@ in a take-over and in its interim, the only question was whether the other node'
 | Mark a deployed folder as a founder's or a replacement's | Not built. Both are the same copy from `site/machines/`, and folders of 0.4 have no mark |
 | Ask through etcd, as the disk check does | Not built. Each of these bugs has no majority, or one that is itself stale |
 | A port of the watchdog's own | Not built. Every firewall and every stored plan would need it |
-| Answer at Patroni's port while no Patroni runs | Chosen (`launcher/ha/words.py`). It is free just then, already open between the nodes, and has the right certificates |
+| Answer at Patroni's port while no Patroni runs, and at etcd's while its member has no log | Chosen (`launcher/ha/words.py`). It is free just then, already open between the nodes, and has the right certificates |
 
 A node's word has its era, whether it has a copy of the catalogue, where that ends, and whether its etcd member is blank. It is read from the disk for each question. It serves four judgements:
 

@@ -112,7 +112,7 @@ async def test_a_new_machine_votes_as_a_founder_only_on_the_word_of_both_others(
                 if state != "blank":
                     (folder / "member" / "wal").mkdir(parents=True)
                 if state != "down":
-                    await stack.enter_async_context(words.answering(other))
+                    await stack.enter_async_context(words.answering(other, for_etcd=True))
                 if state.startswith("has"):
                     seen[other.name] = state == "has seen it"
             way = await etcd._way_in(node, Members(node, seen), gave_up=False)

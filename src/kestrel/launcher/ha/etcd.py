@@ -6,7 +6,7 @@ import math
 import shutil
 import time
 from collections import deque
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from typing import Any
 
 from kestrel.client.private_files import write_private
@@ -45,7 +45,7 @@ async def command(node: Node, gave_up: bool) -> list[str]:
     while eras.of(node).stage in (Stage.BEGUN, Stage.INTERIM):
         await asyncio.sleep(0.1)
     await wait_until_in(node)
-    async with node.session() as session:
+    async with node.session() as session, nullcontext() if node.has_etcd_log else words.answering(node, for_etcd=True):
         others = Consensus(session, node.others)
         speak_at = time.monotonic() + _SILENCE
         while not (state := await _way_in(node, others, gave_up)):

@@ -66,7 +66,7 @@ def _own(node: Node, with_end: bool) -> Word:
 
 
 @asynccontextmanager
-async def answering(node: Node) -> AsyncIterator[None]:
+async def answering(node: Node, *, for_etcd: bool = False) -> AsyncIterator[None]:
     """Each answer is read from the disk as it is then. Whoever asks for Patroni is told that there is none."""
 
     async def answer(request: web.BaseRequest) -> web.Response:
@@ -79,7 +79,8 @@ async def answering(node: Node) -> AsyncIterator[None]:
 
     await (runner := web.ServerRunner(web.Server(answer, access_log=None), shutdown_timeout=0.1)).setup()
     try:
-        await web.TCPSite(runner, node.bind, node.address.patroni, ssl_context=node.tls(server=True)).start()
+        port = node.address.etcd_peer if for_etcd else node.address.patroni
+        await web.TCPSite(runner, node.bind, port, ssl_context=node.tls(server=True)).start()
         yield
     finally:
         await runner.cleanup()
@@ -104,9 +105,10 @@ async def of_others(node: Node, *, with_end: bool = False) -> dict[str, Word]:
 
 
 async def are_blank(node: Node, others: list[Address]) -> bool:
-    """Whether each waits to found the same etcd as this node."""
+    """Whether each waits to found the same etcd as this node. A member with no log answers at its own port."""
+    members = [msgspec.structs.replace(other, patroni=other.etcd_peer) for other in others]
     async with node.session() as session:
-        words = await asyncio.gather(*(_of_machine(session, other) for other in others))
+        words = await asyncio.gather(*(_of_machine(session, member) for member in members))
     return all(word and word.blank and word.era == eras.of(node).number for word in words)
 
 
