@@ -9,6 +9,7 @@ import msgspec
 import pytest
 
 from kestrel.decisions.backups import SEGMENT, Base, Cut, segment_name
+from kestrel.launcher import restore_source
 from kestrel.launcher.archive import replay
 from kestrel.launcher.archive.claiming import claim
 from kestrel.launcher.archive.folder import next_series
@@ -95,12 +96,25 @@ def test_a_trials_series_does_not_pass_for_the_one_that_went_on_beside_it(series
     trial = filled(next_series(tmp_path, series, 8), 100, every)
     with pytest.raises(LaunchError, match=r"several clusters(.|\n)*0001-7(.|\n)*0002-8"):
         chosen(tmp_path)
-    assert chosen(series.root) == at(180)
+    assert [chosen(series.root), chosen(tmp_path, at(50))] == [at(180), at(50)]
 
     filled(next_series(tmp_path, trial, 9), 1000)  # The cluster that was then restored.
     assert [chosen(tmp_path), chosen(tmp_path, at(50))] == [at(1180), at(50)]
     with pytest.raises(LaunchError, match="several clusters"):
         chosen(tmp_path, at(105))
+
+
+@pytest.mark.parametrize(("start", "continues"), [(100, False), (175, True), (200, True)])
+async def test_a_series_that_was_outlasted_is_no_later_state_to_compare_with(series, tmp_path, start, continues):
+    other = filled(next_series(tmp_path, series, 8), start, 1)
+    unseen = await restore_source._unseen(None, series, {one: [*one.cuts()] for one in (series, other)})
+    assert (other in unseen) == continues
+
+
+def test_each_cell_takes_the_series_of_the_cluster_that_was_named(series, tmp_path):
+    trial = filled(next_series(tmp_path, series, 8), 100)
+    later = filled(next_series(tmp_path, trial, 7), 500)
+    assert [restore_source._series_of(tmp_path, "7", to) for to in (at(150), None)] == [series.root, later.root]
 
 
 @pytest.mark.parametrize(("start", "goes_on"), [(100, True), (200, False)], ids=["a trial", "a successor"])

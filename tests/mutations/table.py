@@ -1183,7 +1183,7 @@ MUTATIONS = {
     ),
     "restore-how-far-seen": Mutation(
         "launcher/restore_source.py",
-        "await source.has_seen(series, cuts)",
+        "await source.has_seen(series, ends[series])",
         "await source.has_seen(series, [])",
         "launcher/test_restoring_further.py::test_an_older_copy_that_was_restored_first_hides_nothing",
     ),

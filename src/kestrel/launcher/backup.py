@@ -100,11 +100,12 @@ async def load(folder: Path, url: str) -> None:
     await _run("pg_restore", url, "--exit-on-error", "--no-owner", "--no-acl", *options, _JOBS, str(folder))
 
 
-async def cells_in(folder: Path) -> set[int]:
-    """Those that a dump lists."""
+async def cells_in(folder: Path) -> dict[int, str]:
+    """Those that a dump lists, with their system identifiers."""
     with tempfile.NamedTemporaryFile("r") as rows:
         await tools.run(binaries.program("pg_restore"), "--data-only", "--table=cells", f"--file={rows.name}", folder)
-        return set(map(int, re.findall(r"^(\d+)\t", rows.read(), re.MULTILINE)))
+        found = re.findall(r"^(\d+)\t[^\t]*\t[^\t]*\t(\d*)", rows.read(), re.MULTILINE)
+        return {int(cell): system for cell, system in found}
 
 
 async def _has_tablespaces_for(folder: Path, url: str) -> bool:

@@ -16,7 +16,7 @@ from kestrel.decisions.backups import Cut
 from kestrel.launcher import backup
 from kestrel.launcher.archive import replay
 from kestrel.launcher.archive.folder import Series, series_in
-from kestrel.launcher.archive.source import follow_on, primary
+from kestrel.launcher.archive.source import Kinship, follow_on, primary
 from kestrel.launcher.comparison import Comparison, compare_after_swap
 from kestrel.launcher.directory import Directory, cell_folder
 from kestrel.launcher.errors import LaunchError
@@ -60,7 +60,8 @@ async def restore(
         raise LaunchError("Restore on a machine that has a catalogue node.")
     await (fellows := Fellowship(plan.groups(directory), cells)).look()
     moments, notes, swaps, replaced = [], list[str](), [], None
-    older: set[int] | None = None  # The cells that cell 0's backup lists. If all go back, any other is emptied.
+    older: dict[int, str] | None = None  # The cells that cell 0's backup lists. If all go back, any other is emptied.
+    named = fellows.whole and fellows.several and _series_in(folder) == [Series(folder)]
     async with AsyncExitStack() as stack:
         for cell in fellows.here:
             here, own = directory.at(cell), cell_folder(folder, cell)
@@ -68,6 +69,8 @@ async def restore(
                 say(f"Cell {cell} ...")
             if cell and fellows.whole and older is None and not _reaches_back(own, to):
                 older = await _cells_at(plan, here, folder, to, say)
+            if named and cell and older and cell in older:
+                own = _series_of(cell_folder(folder.parents[1], cell), older[cell], to)
             if older is not None and cell not in older:
                 dump = _Dump(
                     None, Circumstances(trusted), notes=[f"Cell {cell} is newer than the backup, and is empty."]
@@ -100,6 +103,12 @@ def _series_in(folder: Path) -> list[Series]:
         raise LaunchError(f"{folder} cannot be read: {error}") from None
 
 
+def _series_of(folder: Path, system: str, to: datetime | None) -> Path:
+    """In a cell's folder, the one that goes with the series that was named for cell 0."""
+    own = [series.root for series in _series_in(folder) if series.system == system and _reaches_back(series.root, to)]
+    return own[-1] if own else folder
+
+
 def _reaches_back(folder: Path, to: datetime | None) -> bool:
     if not (found := _series_in(folder)):
         return folder.exists()
@@ -108,9 +117,9 @@ def _reaches_back(folder: Path, to: datetime | None) -> bool:
 
 async def _cells_at(
     plan: Plan, directory: Directory, folder: Path, to: datetime | None, say: Callable[[str], None]
-) -> set[int]:
+) -> dict[int, str]:
     """On a machine that does not restore cell 0. A backup that is merely missing must not empty a cell."""
-    say(f"{folder} has no backup of cell {directory.cell} from then. Cell 0's is read, to see whether it is newer.")
+    say(f"{folder} has no backup of cell {directory.cell} from then. Cell 0's is read, to see what it knows of it.")
     if not _series_in(folder):
         async with _dumped(plan, directory, folder, to, say, trusted=False):
             backup.verify(folder)
@@ -134,7 +143,7 @@ async def _dumped(
     beside = series_in(chosen.root.parents[1]) or found  # A series that is named need not be the folder's last.
     ends = {one: [*one.cuts()] for one in beside if one == chosen or one.number > chosen.number}
     ends = dict(sorted(ends.items(), key=lambda one: max((cut.at.timestamp() for cut in one[1]), default=math.inf)))
-    unseen = await _unseen(admin_url := plan.groups(directory)[directory.cell].admin_url, ends)
+    unseen = await _unseen(admin_url := plan.groups(directory)[directory.cell].admin_url, chosen, ends)
     if unseen and not trusted:
         say(_UNSEEN.format("" if directory.cell else ", and only root will be able to sign in"))
     with _workplace(directory) as work:
@@ -161,12 +170,20 @@ async def _note_read(read: dict[Series, list[Cut]], loaded: bool, admin: asyncpg
     await follow_on({series: cuts if loaded else () for series, cuts in read.items()}, admin)
 
 
-async def _unseen(admin_url: str | None, ends: dict[Series, list[Cut]]) -> list[Series]:
-    """Those that go further than any catalogue on this server has been."""
+async def _unseen(admin_url: str | None, chosen: Series, ends: dict[Series, list[Cut]]) -> list[Series]:
+    """Those that go further than any catalogue on this server has been.
+
+    One that branched off, as a trial's does, is no later state of a series that outlasted it, or still goes on here.
+    """
+    branches = set(filter(chosen.went_on_beside, ends.keys() - {chosen}))
+    end = max((cut.at for cut in ends[chosen]), default=None)
+    left = [series for series in ends if not (series in branches and end and series.ended_before(end))]
     if not admin_url:
-        return list(ends)
+        return left
     async with primary(admin_url) as source:
-        return [series for series, cuts in ends.items() if not await source.has_seen(series, cuts)]
+        if branches and await source.kinship(chosen) is Kinship.OWN:
+            left = [series for series in left if series not in branches]
+        return [series for series in left if not await source.has_seen(series, ends[series])]
 
 
 @contextmanager

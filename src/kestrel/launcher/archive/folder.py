@@ -66,6 +66,10 @@ class Series:
         return int(self.name.partition("-")[0])
 
     @property
+    def system(self) -> str:
+        return self.name.partition("-")[2]
+
+    @property
     def bases(self) -> Path:
         return self.root / "base"
 
@@ -210,7 +214,7 @@ class Series:
         """One cluster's machines each change series in their own time, so there it must have outlasted the other."""
         held = later.contents()
         moments = [one.at for one in held.bases] + [one.at for one in held.cuts]
-        same_system = self.name.partition("-")[2] == later.name.partition("-")[2]
+        same_system = self.system == later.system
         return bool(moments) and not self.ended_before(max(moments) if same_system else min(moments))
 
     def remove_if_older(self, horizon: datetime) -> None:

@@ -62,12 +62,13 @@ async def catch_up(folder: Path, to: datetime | None) -> None:
 
 def choices(folder: Path, to: datetime | None) -> list[Choice]:
     """The ways to reach the moment, the quickest first. Without one, the ways to the last cut."""
-    every, last = _survey(folder)
+    every, last, rivals = _survey(folder)
     if to and (exact := [one._replace(to=to) for one in every if one.span.base.at <= to < one.span.cut.at]):
         _require_one(folder, exact)
         return exact
     if at_end := [one for one in every if one.span.cut.at == to]:
         return at_end
+    _require_one(folder, [one for one in every if one.series in rivals])
     goal = to or last.at
     ends = {one.series: one.span.cut for one in reversed(every)}  # A moment in a gap is not after the end.
     last_spans = [one for one in every if one.span.cut == ends[one.series]]
@@ -84,17 +85,17 @@ def last_moment(folder: Path) -> datetime:
     return _survey(folder)[0][0].moment
 
 
-def _survey(folder: Path) -> tuple[list[Choice], Cut]:
-    """Every span, the latest first, and the last cut that was made."""
+def _survey(folder: Path) -> tuple[list[Choice], Cut, list[Series]]:
+    """Every span, the latest first, the last cut that was made, and the series that may be the present."""
     found = {series: series.contents(thorough=True) for series in series_in(folder)}
     every = [Choice(series, span, None) for series, held in found.items() for span in held.spans]
     if not every:
         raise LaunchError(f"{folder} has no whole base backup with its WAL, so nothing was changed.")
     rivals = contenders(list(found))
-    _require_one(folder, [one for one in every if one.series in rivals])
     every.sort(key=lambda one: (one.series.number, one.span.cut.number, one.span.base.start), reverse=True)
     lasts = {series: max(held.cuts) for series, held in found.items() if held.cuts}
-    return every, max([*lasts.values()][-1:] + [lasts[one] for one in rivals if one in lasts], key=lambda cut: cut.at)
+    last = max([*lasts.values()][-1:] + [lasts[one] for one in rivals if one in lasts], key=lambda cut: cut.at)
+    return every, last, rivals
 
 
 def _require_one(folder: Path, ways: list[Choice]) -> None:
