@@ -5,7 +5,7 @@ import random
 from dataclasses import replace
 from functools import partial
 from importlib.resources import files
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, patch
 
 import pytest
 
@@ -66,6 +66,27 @@ async def test_it_recovers_so_even_if_counting_it_takes_too_long_for_a_transacti
     monkeypatch.setattr(planning, "rows_in_time", AsyncMock(return_value=None))
     async with rig.running(evaluator):
         await rig.until_state(rule)
+
+
+async def test_a_stuck_rule_whose_walk_begins_during_a_look_is_found_by_the_next(rig):
+    async def overtaken(tx):
+        async def budgets_after_a_try(*arguments):
+            await rig.db.run(partial(revision.replace, id_=id_))
+            return await budgets(*arguments)
+
+        with patch.object(quotas, "budgets_at_best", budgets_after_a_try):
+            return await shortfalls.hopeful(tx, shortfalls.Outlooks({}, {}))
+
+    await two_files(rig)
+    await rig.add_rule("top", "A")
+    await rig.evaluate()
+    await change_store(rig, "A", draining=True)
+    await settle(rig)
+    [(id_,)], budgets = await sql(rig, "SELECT id FROM rules"), quotas.budgets_at_best
+    first, outlooks = await rig.db.read(overtaken)
+    await rig.evaluate()
+    second, _ = await rig.db.read(partial(shortfalls.hopeful, earlier=outlooks))
+    assert first + second == [id_]
 
 
 @EVERY_GROUPING

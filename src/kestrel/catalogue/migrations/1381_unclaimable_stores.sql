@@ -5,11 +5,13 @@ UPDATE grid_changes SET becomes = becomes || '{"last_opened": 0, "first_closed":
 
 CREATE FUNCTION number_switch() RETURNS trigger LANGUAGE plpgsql AS $$
 DECLARE
-    turn integer := (SELECT coalesce(max(greatest(last_opened, first_closed)), 0) + 1 FROM stores);
+    turn integer;
 BEGIN
     IF current_setting('kestrel.following', true) = 'on' OR NEW.can_write IS NOT DISTINCT FROM OLD.can_write THEN
         RETURN NEW;
-    ELSIF NEW.can_write THEN
+    END IF;
+    turn := (SELECT coalesce(max(greatest(last_opened, first_closed)), 0) + 1 FROM stores);
+    IF NEW.can_write THEN
         NEW.last_opened := turn;
     ELSE
         NEW.first_closed := coalesce(NEW.first_closed, turn);

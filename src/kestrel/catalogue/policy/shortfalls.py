@@ -74,12 +74,14 @@ async def hopeful(tx: Tx, earlier: Outlooks) -> tuple[list[int], Outlooks]:
     changed = [id_ for id_, state in latest.accounts.items() if state != earlier.accounts.get(id_) or id_ in woken]
     latest.rules.update({account: {} for account in changed})
     rooms: dict[Hashable, Room] = {}
+    judged = dict.fromkeys(changed, 0)  # The sum of those rules' ids, by account.
     async for row in tx.paced(await tx.rows(SQL.short_rules, LockStatus.UNPLACED, changed) if changed else ()):
         rule = rules.from_row(row)
         before = earlier.rules.get(rule.account, {}).get(rule.id)
         if row["walking"]:
             latest.rules[rule.account].update({rule.id: before} if before else {})
             continue
+        judged[rule.account] += rule.id
         if (
             wish := (rule.account, rule.terms.clauses, rule.terms.weight, rule.terms.locked, rule.moves and rule.id)
         ) not in rooms:
@@ -95,6 +97,9 @@ async def hopeful(tx: Tx, earlier: Outlooks) -> tuple[list[int], Outlooks]:
             found[rule.account].add(rule.id)
             outlook = outlook._replace(tries=before.tries + 1 if now < before.rests_until + LONGEST_REST else 1)
         latest.rules[rule.account][rule.id] = outlook
+    for account, _, at_rest, _ in summaries:
+        if account in judged and judged[account] != (at_rest or 0):  # A walk began between the two readings.
+            latest.accounts[account] = None
     lines = {id_: list(dict.fromkeys([*earlier.queued.get(id_, ()), *sorted(own)])) for id_, own in found.items()}
     turns = zip_longest(*(line[:A_TURN] for line in lines.values()))
     queued = {account: line[A_TURN:] for account, line in lines.items() if line[A_TURN:]}
