@@ -134,6 +134,16 @@ async def test_an_heir_has_the_medium_of_the_store_for_which_it_stands(world, wh
     assert (await world.rig.progress(rule)).state == ("STUCK" if after == where else "OK")
 
 
+async def test_a_rule_that_leaves_a_disk_and_a_tape_at_once_gets_one_of_each(world):
+    rig = world.rig
+    await rig.add_rule("set", "B|T", 2, grouping=Grouping.NONE)
+    await rest(world)
+    for name in "BT":
+        await rig.db.run(partial(draining.start, name=name, destination="C|D|E|U", move_rules=True, dead=False))
+    await rig.db.refresh_grid()
+    assert await rest(world) <= {"CU", "DU", "EU"}
+
+
 async def test_the_upgrade_brings_a_rule_back_to_tape(world):
     rig = world.rig
     rule = await keep(world, "set", "T", at="T")

@@ -155,6 +155,7 @@ REFUSED = [
     "copy it to Lyon and delete after 30 days",
     "replicate to LYON_DISK, delete after 7 days",
     "make a copy at Lyon, delete after 7 days",
+    "store a copy at Lyon, delete after 7 days",
     "put two copies on disk, then delete after 7 days",
     "archive to tape and delete after 30 days",
     "delete after 30 days, copy it to Lyon",

@@ -21,8 +21,8 @@ LONGEST = 2000
 
 _JOINTS = (*(f"{mark} {word}" for mark in ",;." for word in ("and", "plus")), "and", "plus", ",", ";", ".", ":")
 _ENDS_IN_A_NUMBER = re.compile(r"(\D.*[=<>-])?\d+")
-_MAKING = ("make", "create", "put")
-_OPENINGS = ("i want", "we want", "i need", "we need", "store", *_MAKING)
+_MAKING = ("make", "create", "store", "put")
+_OPENINGS = ("i want", "we want", "i need", "we need", *_MAKING)
 _COPIES_OR_DATA = 'To end copies, say "for 30 days". To erase the data, say "delete the data after 30 days".'
 
 
