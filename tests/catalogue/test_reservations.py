@@ -136,7 +136,7 @@ async def test_the_dry_run_of_a_rule_whose_files_go_alone_shows_every_store_that
     accepted = only(await rig.db.run(partial(rules.add, requests=[request], dry_run=True)))
     await rig.db.run(partial(rules.add, requests=[request]))
     await rig.evaluate()
-    assert placed(rig.db.grid, *accepted).stores == sorted(await usage(rig, 1)) == ["B", "C"]
+    assert placed(rig.db.grid, accepted.uuid, accepted.plan).stores == sorted(await usage(rig, 1)) == ["B", "C"]
 
 
 @pytest.mark.parametrize("store", "ABC")

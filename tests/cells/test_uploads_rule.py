@@ -39,3 +39,13 @@ async def test_a_rule_that_comes_with_its_dataset_is_an_uploads_only_if_one_foll
     if joins != "nothing" and not into:
         await world.attach("d", "older" if joins == "an older file" else "newer")
     assert await is_ended_by_a_delete_after(api) == (joins == "an upload there")
+
+
+@pytest.mark.parametrize("by", ["sentence", "where", "rucio"])
+async def test_only_rucios_call_states_an_uploads_rule_on_a_file_that_is_on_its_way(world, api, by):
+    await world.start_upload("d", "A", cell=1)
+    if by == "rucio":
+        await api("POST", "/rules", {"dids": [did("d")._asdict()], "copies": 1, "rse_expression": "A"} | ADAS)
+    else:
+        await (api.state("d", "A") if by == "where" else api.state("d", None, sentence="one permanent copy at A"))
+    assert await is_ended_by_a_delete_after(api) == (by == "rucio")

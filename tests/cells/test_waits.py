@@ -155,3 +155,17 @@ async def test_lowering_the_setting_shortens_no_window_that_started_anew(spread,
     for rig in spread.rigs:
         await rig.db.run(erasing.forget_restarts)
     await lasts(spread, waiting, WAIT - HOUR / 2)
+
+
+@pytest.mark.parametrize(("wait", "then"), [(rule, "undo"), (clause, "undo"), (clause, "extension")])
+async def test_time_that_was_lost_is_still_owed_after_a_change(spread, postgres_server, wait, then):
+    waiting = await wait(spread)
+    await outage(spread, postgres_server, [2], 10 * HOUR)
+    if then == "undo":
+        await spread.erase("d")
+        await spread.undo("d")
+        await spread.evaluate()
+    else:
+        [(uuid,)] = await sql(spread.rig(1), "SELECT uuid FROM rules")
+        await spread.set_lifetime(uuid, 10 * WAIT.total_seconds())
+    await lasts(spread, f"{waiting} AND NOT ended", WAIT)

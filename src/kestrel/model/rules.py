@@ -224,6 +224,7 @@ class RuleRequest:
     completed: bool = False  # It comes back, and was announced as complete before.
     paused: bool = False
     awaits_upload: bool = False  # It counts as `by_upload` only once an upload to its store has joined the dataset.
+    own_word: bool = False  # It did not come from Rucio's client, so `by_upload` need not be guessed.
 
 
 @dataclass(frozen=True, slots=True)

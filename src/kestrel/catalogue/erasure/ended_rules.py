@@ -41,11 +41,12 @@ async def remember(tx: Tx, taken: Collection[asyncpg.Record]) -> dict[int, list[
     """For rules that this transaction ends. Their locks are put on record as they are released."""
     ended: dict[int, list[EndedRule]] = defaultdict(list)
     if taken:
-        await former_locks.keep(tx, [row["id"] for row in taken])
-        now = await tx.now()
+        await former_locks.keep(tx, ids := [row["id"] for row in taken])
+        now, lost = await tx.now(), await rules.time_lost(tx, ids)
         for row in taken:
             rule, by_upload = rules.from_row(row), row["by_upload"] and not row["awaits_upload"]
-            one = EndedRule.of(rule, now, by_upload=by_upload, wall_ahead=row["wall_ahead"], gained=row["gained"] or 0)
+            then = now - lost.get(rule.id, timedelta())  # So it has that much more left.
+            one = EndedRule.of(rule, then, by_upload=by_upload, wall_ahead=row["wall_ahead"], gained=row["gained"] or 0)
             if row["erases"] and row["order_giver"]:
                 one.order = DeleteAfter(row["order_giver"], row["order_person"], row["order_serial"] or 0)
             ended[rule.did].append(one)

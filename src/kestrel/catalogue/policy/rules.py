@@ -218,7 +218,11 @@ async def add(
                 raise (Lengthy if briefly else RequestTooLarge)(
                     f"With {request.did}, these rules are on over {MOST_IN_ALL:,} collections. State fewer at a time."
                 )
-            if target.id in held and _is_for_upload(request.terms, held[target.id], tx.grid):
+            if (
+                target.id in held
+                and not (request.own_word or anyhow or request.subscription)
+                and _is_for_upload(request.terms, held[target.id], tx.grid)
+            ):
                 request = replace(request, by_upload=True)
             grouping, own = plans.unit_of(target.kind, request.terms.grouping), holdings[request.account]
             pieces = units[target.id]
@@ -438,6 +442,7 @@ async def set_lifetime(
     if lifetime == timedelta(0):  # Rucio's scripts remove rules this way, and a removal cancels the erasure.
         erases = bool(erases)
         tx.wakes.add(EXPIRY_QUEUE)
+    await put_off(tx, await time_lost(tx, [rule.id]))  # Its clauses keep their ends.
     expires_at = await tx.value(SQL.set_lifetime, rule.id, lifetime, erases, author.account, author.person)
     detail = f"expires {tx.grid.timeline.to_wall(expires_at):%F %T} UTC" if expires_at else "never expires"
     tx.events.append(Event("rule.changed", rule.did, uuid, detail=detail, actor=author.person))
@@ -476,6 +481,11 @@ async def really_due(tx: Tx, taken: Sequence[asyncpg.Record]) -> Due:
     early = dict(map(tuple, await tx.rows(SQL.early, ids))) if ids and tx.grid.cells else {}
     await put_off(tx, early)
     return Due([id_ for id_ in ids if id_ not in early], len(early))
+
+
+async def time_lost(tx: Tx, ids: list[int]) -> dict[int, timedelta]:
+    """For those whose ends have yet to allow for another cell's outage."""
+    return dict(map(tuple, await tx.rows(SQL.time_lost, ids))) if tx.grid.cells else {}
 
 
 async def put_off(tx: Tx, lost: Mapping[int, timedelta]) -> None:

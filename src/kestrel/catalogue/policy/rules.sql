@@ -110,6 +110,9 @@ ORDER BY expires_at LIMIT $1 FOR NO KEY UPDATE SKIP LOCKED;
 SELECT id, lost FROM rules, time_lost(did, timed_at) lost WHERE id = ANY($1::bigint[]) AND EXISTS (
     SELECT FROM unnest(expires_at || clause_ends) due WHERE due <= catalogue_now() AND due + lost > catalogue_now());
 
+-- name: time_lost
+SELECT id, lost FROM rules, time_lost(did, timed_at) lost WHERE id = ANY($1::bigint[]) AND lost > '0';
+
 -- name: put_off
 UPDATE rules r SET expires_at = expires_at + lost, wall_ahead = wall_ahead - lost, timed_at = catalogue_now(),
     clause_ends = (SELECT array_agg(due + lost ORDER BY n) FROM unnest(clause_ends) WITH ORDINALITY ends (due, n))
