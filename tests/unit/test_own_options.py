@@ -33,6 +33,11 @@ def test_it_holds_until_the_files_value_changes(start, tmp_path):
     assert [start(filed), start(), start("")] == [filed, filed, ""]
 
 
+def test_it_ends_once_the_file_has_taken_it_over(start, tmp_path):
+    first, second = (str(tmp_path / name) for name in "ab")
+    assert [start(first, **{"backup.to": second}), start(second), start(first)] == [second, second, first]
+
+
 def test_a_backup_that_was_begun_under_the_last_release_goes_on(start):
     start("")
     start.machine.own_options.write_text('{"backup.to": "/var/backups/kestrel"}')

@@ -31,6 +31,8 @@ class Plan(msgspec.Struct, kw_only=True):
     daemon_cells: list[int] | None = None  # The cells whose daemons run here, if not all.
     standins: dict[str, Standin] = {}
     given_options: dict[str, str] = {}
+    # The keys whose values are from `--set`, and not from the cluster file. A deployment leaves it out.
+    overridden: list[str] | msgspec.UnsetType = msgspec.UNSET
     deployed: bool = False  # Written from a cluster file, for one machine of several.
     processes_elsewhere: int = 0  # Those of other machines that use the catalogue.
     daemons_per_cell: int = 0  # On all machines together, if there are several.

@@ -30,11 +30,13 @@ def up(
     if detach and running.ready and running.find_supervisor() and changes_nothing:
         return announce(local.revise(Plan.load(directory), request)[0])
     previous = Plan.load(directory) if directory.plan.exists() else None
-    own_options = OwnOptions(directory, previous.given_options if previous else {})
+    own_options = OwnOptions(directory, previous)
     if previous and previous.deployed:
         # In the order in which they are stored: a full disk can take the plan only if no byte changes.
-        previous.given_options |= own_options.values
+        own_options.apply(previous)
     plan, changes = local.revise(previous, request)
+    if plan.deployed:
+        own_options.apply(plan, request.settings)
     let_go = _detach(directory) if detach else lambda: None
     if let_go is None:
         return
