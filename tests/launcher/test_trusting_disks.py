@@ -209,9 +209,28 @@ async def test_a_node_takes_over_only_if_none_that_waits_is_ahead_of_it(nodes, d
         assert f"{TWO} is up, and holds writes" in why if (own, theirs) == (disks.old, disks.sound) else not why
 
 
+async def test_a_node_takes_over_from_two_that_cannot_vote(nodes, disks):
+    for each in nodes:
+        give(each, disks.sound)
+    assert not take_over.objection(nodes[0], await heard_by(*nodes))
+
+
+async def test_an_heir_that_cannot_commit_takes_over_anew_although_its_follower_answers(nodes, disks):
+    heir, follower, _ = nodes
+    for each in heir, follower:
+        give(each, disks.sound)
+        eras.enter(each, era := Era(5, ONE, paired=True), Stage.INTERIM)
+        era.settings_in(each.data).touch()
+    last_contact.record(heir, last_contact.Contact(0, "the primary", 0))
+    heard = await heard_by(heir, follower)
+    assert not (await asyncio.to_thread(take_over.examine, None, heir, None, heard, stopped_first=True)).done
+
+
 async def test_a_take_over_looks_again_after_its_question(nodes, disks, monkeypatch):
     for each in nodes:
         give(each, disks.sound)
+        (each.directory.etcd_data(each.name) / "member" / "wal").mkdir(parents=True)
+        each.odometer.advance()
     node, *others = nodes
     last_contact.record(node, last_contact.Contact(0, "the primary", 0))
     loop = asyncio.get_running_loop()

@@ -15,6 +15,7 @@ import msgspec
 
 from kestrel.catalogue.cells import grid_changes
 from kestrel.catalogue.db import verdicts
+from kestrel.catalogue.db.fences import FENCE
 from kestrel.catalogue.db.migrate import migrate, reach_from
 from kestrel.catalogue.db.primary import Server, at_server
 from kestrel.catalogue.db.transaction import Tx
@@ -58,7 +59,8 @@ def objection(node: Node, heard: dict[str, Word]) -> str | None:
     # Of an interim whose heir is lost, one follower may take over although the other lives.
     managed = [word for word in peers.values() if word.managed]
     in_company = any(word.runs for word in managed) and find_postmaster(node.data)
-    if any(word.leads for word in peers.values()) or (not ahead and (in_company or len(managed) == len(node.others))):
+    will_serve = sum(word.can_vote for word in managed) == len(node.others)
+    if any(word.leads for word in peers.values()) or (not ahead and (in_company or will_serve)):
         return (
             f"another node still answers: {', '.join(map(called, peers))}. "
             "Two nodes need no take-over. If they do not serve, see docs/failover.md."
@@ -87,8 +89,7 @@ def examine(group: Group, node: Node, backups: Path | None, heard: dict[str, Wor
     if not found or not end or found.system != belonging.recorded(node.directory) or half_rewound.is_spoilt(node.data):
         raise LaunchError(f"{name} has no whole copy of the catalogue in {node.data}. Restore a backup instead.")
     era = eras.of(node)
-    followed = not era.paired or any(word.era == era.number for word in heard.values())
-    if era.is_led_by(node) and (era.stage is Stage.BEGUN or (followed and not heirs.hindrance(node, heard))):
+    if era.is_led_by(node) and (era.stage is Stage.BEGUN or _serves_as_heir(node, heard)):
         return Survivor(group, node, era.complete, f"{name} has already taken over.", done=True)
     end_of_wait = time.monotonic() + _TO_NOTICE
     while not (contact := last_contact.recorded(node)) and time.monotonic() < end_of_wait:
@@ -114,6 +115,19 @@ def examine(group: Group, node: Node, backups: Path | None, heard: dict[str, Wor
         reached = min(reached, datetime.fromtimestamp(contact.at, UTC))
     lacks = f"what was acknowledged after {reached:%F %T} UTC" if reached else "the last acknowledged writes"
     return Survivor(group, node, False, f"{name} may lack {lacks}: {doubt}.")
+
+
+def _serves_as_heir(node: Node, heard: dict[str, Word]) -> bool:
+    """A follower that answers may still confirm nothing, as when its disk is full."""
+
+    async def commits() -> bool:
+        with suppress(*words.SERVER_ERRORS):
+            async with asyncio.timeout(_TO_DECIDE), connected(node.admin_url(node.address)) as connection:
+                await connection.execute(FENCE)
+                return True
+        return False
+
+    return not heirs.hindrance(node, heard) and (not eras.of(node).paired or asyncio.run(commits()))
 
 
 def _promptly(read: Callable[[], T]) -> T | None:

@@ -65,7 +65,7 @@ async def _say_why(node: Node, others: Consensus) -> None:
             return log.warning(_REPLACED, node.name)
     if not node.has_etcd_log:
         log.warning(_WAITING, node.name)
-    elif _has_run_here(node):
+    elif node.has_run_here:
         log.warning(_PUT_BACK, node.name, node.odometer.record)
     else:
         log.warning(_UNKNOWN, node.name, node.file("joined"))
@@ -85,7 +85,7 @@ async def wait_for_majority(node: Node) -> None:
 
 async def _way_in(node: Node, others: Consensus, gave_up: bool) -> str | None:
     data = node.directory.etcd_data(node.name)
-    has_disk = node.has_etcd_log and _has_run_here(node) and not await asyncio.to_thread(node.odometer.was_put_back)
+    has_disk = await asyncio.to_thread(node.can_vote)
     # All three disks may fill at once, and the members must not then all start afresh.
     if has_disk and (not gave_up or node.disk_is_full or _ran_out_of_room(node)):
         return "existing"
@@ -150,11 +150,6 @@ async def _remove_if_replaced(node: Node, others: Consensus, namesake: dict[str,
     with suppress(Unanswered):
         await others.call("cluster/member/remove", {"ID": str(namesake["id"])})
         log.warning("%s takes the place in etcd that it had at %s.", node.name, namesake["peerURLs"][0])
-
-
-def _has_run_here(node: Node) -> bool:
-    """A new folder cannot tell how old a disk is. Versions before 0.3 kept no count."""
-    return node.odometer.record.exists() or node.file("joined").exists()
 
 
 def _ran_out_of_room(node: Node) -> bool:

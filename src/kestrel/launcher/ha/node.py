@@ -82,6 +82,15 @@ class Node:
     def has_etcd_log(self) -> bool:
         return (self.directory.etcd_data(self.name) / "member" / "wal").exists()
 
+    @property
+    def has_run_here(self) -> bool:
+        """A new folder cannot tell how old a disk is. Versions before 0.3 kept no count."""
+        return self.odometer.record.exists() or self.file("joined").exists()
+
+    def can_vote(self) -> bool:
+        """With the disk that its etcd member has."""
+        return self.has_etcd_log and self.has_run_here and not self.odometer.was_put_back()
+
     def admin_url(self, address: Address) -> str:
         return tls_url(ADMIN, self.admin_password, [address], self.directory)
 

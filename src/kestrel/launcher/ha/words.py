@@ -44,6 +44,7 @@ class Word(msgspec.Struct, frozen=True):
     end: WalEnd | None = None  # Of that copy, if it was asked for and can be told.
     runs: bool = False  # Its server does,
     leads: bool = False  # as a primary.
+    can_vote: bool = True
     blank: bool = False  # Its etcd member may start, and has no log. Its server cannot tell.
 
 
@@ -62,7 +63,9 @@ def _own(node: Node, with_end: bool) -> Word:
     end = data_folder.end_of_wal(node.data) if copy and with_end else None
     blank = era.stage in (Stage.GATHERED, Stage.WHOLE) and not node.has_etcd_log
     copy = bool(end) if with_end else copy
-    return Word(era.number, era.heir, node.hosts, era.stage is Stage.WHOLE, copy, end, blank=blank)
+    return Word(
+        era.number, era.heir, node.hosts, era.stage is Stage.WHOLE, copy, end, can_vote=node.can_vote(), blank=blank
+    )
 
 
 @asynccontextmanager
