@@ -71,7 +71,8 @@ def settings_page() -> str:
 
 def bugs_page() -> str:
     """A bug is open or assumed if that page of the manual lists it."""
-    open_bugs = re.findall(r"^\| `(.*?)` \|", (DOCS / "known-issues.md").read_text(), re.MULTILINE)
+    known = (DOCS.parent / "README.md").read_text() + (DOCS / "known-issues.md").read_text()
+    open_bugs = re.findall(r"^\| `(.*?)` \|", known, re.MULTILINE)
     assumed = re.findall(r"^\| \[`(.*?)`\]", (DOCS / "promises.md").read_text(), re.MULTILINE)
     groups: dict[str, list[str]] = {"Open": [], "Assumed not to happen": [], "Closed": []}
     for page in sorted(set(BUGS.parent.glob("*.md")) - {BUGS}, key=lambda page: page.stem.lower()):

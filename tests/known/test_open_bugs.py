@@ -1,4 +1,4 @@
-"""Holds docs/known-issues.md to its expected failures, and runs those that are scripts (`make known`).
+"""Holds the known issues to their expected failures, and runs those that are scripts (`make known`).
 
 A script exits with 1 while its bug shows, 0 when it does not, and 2 if its set-up failed. `--control` leaves the
 trigger out. Most take minutes. A fix removes its script and its row.
@@ -7,15 +7,31 @@ trigger out. Most take minutes. A fix removes its script and its row.
 import ast
 import os
 import re
+import shlex
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
 
+from tests.support.released import RELEASES, released_source
+
 HERE = Path(__file__).parent
 ROOT = HERE.parents[1]
 SCRIPTS = sorted(HERE.glob("*/*-*.py"))  # The others are their harnesses.
+
+
+@pytest.fixture(scope="module")
+def releases(tmp_path_factory):
+    """KESTREL_01 and so on name each release's command, for the scripts about upgrades."""
+    commands = {}
+    for number, commit in enumerate(RELEASES, 1):
+        source = released_source(folder := tmp_path_factory.mktemp("release"), commit)
+        argv = shlex.join(["env", f"PYTHONPATH={source}", sys.executable, "-m", "kestrel"])
+        (command := folder / "kestrel").write_text(f'#!/bin/sh\nexec {argv} "$@"\n')
+        command.chmod(0o755)
+        commands[f"KESTREL_0{number}"] = str(command)
+    return commands
 
 
 @pytest.mark.known
@@ -27,9 +43,9 @@ SCRIPTS = sorted(HERE.glob("*/*-*.py"))  # The others are their harnesses.
         for one in SCRIPTS
     ],
 )
-def test_the_bug_does_not_show(script):
+def test_the_bug_does_not_show(script, releases):
     environment = os.environ | {"PATH": f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"}
-    done = subprocess.run([sys.executable, script], cwd=ROOT, env=environment)
+    done = subprocess.run([sys.executable, script], cwd=ROOT, env=environment | releases)
     if done.returncode != 1:
         done.check_returncode()
     assert done.returncode == 0
@@ -37,7 +53,8 @@ def test_the_bug_does_not_show(script):
 
 def known_issues():
     """The slugs in the first column of its tables, and the limits that have a proof."""
-    bugs = re.findall(r"^\| `(.*?)` \|", (ROOT / "docs/known-issues.md").read_text(), re.MULTILINE)
+    pages = (ROOT / "README.md").read_text() + (ROOT / "docs/known-issues.md").read_text()
+    bugs = re.findall(r"^\| `(.*?)` \|", pages, re.MULTILINE)
     limits = re.findall(r"^\| \[`(.*?)`\]\(\.\./journal/bugs/", (ROOT / "docs/promises.md").read_text(), re.MULTILINE)
     return {*bugs, *limits}
 

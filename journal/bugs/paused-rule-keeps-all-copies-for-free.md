@@ -1,0 +1,26 @@
+# One paused rule keeps all of a file's old copies, tape too, and nobody pays for them
+
+**Open.** No fix has been tried.
+
+**Found by** an independent test of rules, by a model.
+
+**Harm:** broken promise. A limit at a store or on tape can be passed for good, up to the account's quota elsewhere.
+
+**Promise:** D1 (when rules end, spare copies go), Q1, Q6 and Q7 (an unwanted last copy is held, and counts).
+
+**Takes:** plain use, one cell, any account. State a rule for another store, pause it before it copies, and remove the
+other rules. A stranger's paused rule does the same to an owner's copies.
+
+**Expected:** the spare copies go, or someone pays for them. A store's limit stops the next upload.
+
+**Got:** with limits of 100 kB at A and on tape, the account kept 400 kB at each. It was charged 0 bytes at both.
+In another trial, one paused rule for one copy kept four copies.
+
+**Cause:** `spare` in `decisions/sparing.py` spares no copy while the file has locks and none is met. `unlocked` in
+`decisions/payers.py` bills no copy once the file has any lock. Both expect the copy to be made soon. A pause has no end.
+By the code, a `--source` that has no copy has the same effect.
+- It is not K64, which is about locks at stops. These copies have no lock, and no link is cut.
+
+**Repeated:** 2 of 2. The control (no paused rule) passed.
+
+**Test.** `tests/known/rules/paused-rule-keeps-all-copies-for-free.py`, which is expected to fail.

@@ -1,0 +1,25 @@
+# Any account can hold up another's erasure for ever with a monotonic container, and the owner pays
+
+**Open.** No fix has been tried.
+
+**Found by** an independent test of the manual, by a model.
+
+**Harm:** broken promise.
+
+**Promise:** "Whoever keeps a file pays for it" (`docs/erasure.md`; Q9), and X2: a stranger changes nothing.
+
+**Takes:** plain use. Omar, who has no quota at all, attaches mei's dataset to a monotonic container of his, as a
+record of his inputs. Mei erases her dataset.
+
+**Expected:** the erasure goes on, or the attachment is refused, or omar is billed as for a dataset of his.
+
+**Got:** her rules end, and the erasure waits for his container. All 50 kB stay held against her quota, which stays
+full. Not even root can detach the dataset. By hand, `held erase --yes` did free her files one by one, but nothing
+tells her so, and the empty dataset then still waits.
+
+**Cause:** `_parent_keeps` in `decisions/ending.py` waits for any monotonic parent, whoever owns it.
+`catalogue/policy/keepers.py` bills only for a dataset that has the file, and not for a container.
+
+**Repeated:** 2 of 2, and once by hand on three cells. The control (a plain container) passed.
+
+**Test.** `tests/known/users/strangers-container-keeps-data-at-owners-cost.py`, which is expected to fail.
