@@ -3,7 +3,7 @@
 import pytest
 
 from tests.support.api import Http
-from tests.support.released import RELEASES, ReleasedCluster
+from tests.support.released import RELEASE_0_1, RELEASES, ReleasedCluster
 
 GRID = """
 [accounts.ada]
@@ -34,7 +34,10 @@ def test_they_go_on_working_unless_their_person_was_suspended_and_can_be_revoked
         cluster.cli("account", "suspend", "left")
         cluster.upgrade()
         cluster.cli("account", "suspend", "left", "--undo")
-        assert [works(one) for one in (ada, robot, left, left_as_team)] == [True, True, False, False]
+        assert [works(one) for one in (ada, robot, left, left_as_team)] == [True, commit != RELEASE_0_1, False, False]
+        if commit == RELEASE_0_1:  # It kept no record of a token's minter, so the upgrade revokes those.
+            robot = anyone.with_token(cluster.client.post("/v1/tokens", {"accounts": ["robot"]})["tokens"]["robot"])
+            assert works(robot)
         cluster.cli("account", "revoke", "robot")
         cluster.wait_until(lambda: not works(robot))
         assert works(ada)
