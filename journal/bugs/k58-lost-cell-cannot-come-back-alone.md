@@ -1,0 +1,11 @@
+# Some losses cannot be mended with several cells
+
+**Open.**
+
+**Found by** a model that read the manual's limits and the journal against the promises.
+
+**How it shows.** A lost cell cannot be restored alone to before the removal of a store that it used. With several cells, two lost machines cannot both get new host names, and no cell can be removed.
+
+**Cause.** The restored cell has replicas at a store that the grid no longer has.
+
+**Test.** `tests/known/test_restores_and_imports.py`: `test_a_lost_cell_is_restored_alone_to_before_the_removal_of_a_store` is expected to fail. It covers only the restore.

@@ -1,0 +1,11 @@
+# A rule far within its quota is refused on a very wide container
+
+**Open.**
+
+**Found by** a model that read the manual's limits and the journal against the promises.
+
+**How it shows.** A rule on a container of over 300,000 collections is refused, whatever its quota. One on over 100,000 that must leave a store is placed again with no quota reserved.
+
+**Cause.** A rule is planned in one transaction, whose size `policy/planning.py` bounds.
+
+**Test.** `tests/known/test_one_catalogue.py`: `test_a_rule_within_its_quota_is_accepted_however_wide_its_container` is expected to fail. It lowers the bound to 2, and covers only the refusal.

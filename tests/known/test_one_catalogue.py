@@ -1,0 +1,85 @@
+"""Open bugs of rules, accounts and history, which the catalogue's own steps show."""
+
+from datetime import UTC, datetime, timedelta
+from functools import partial
+
+import pytest
+
+from kestrel.catalogue.accounting import counting, reports
+from kestrel.catalogue.admin import draining
+from kestrel.catalogue.policy import planning, rules
+from kestrel.catalogue.views import feed
+from kestrel.daemons import evaluator
+from kestrel.model.accounting import last_days
+from kestrel.model.files import DidKind
+from kestrel.model.rules import Grouping
+from tests.catalogue import conftest, test_webhooks
+from tests.catalogue.test_nothing_missed import describe, update, waiting_for_quota, with_quota
+from tests.catalogue.test_subscriptions import ruled
+from tests.catalogue.test_undo_model import World
+from tests.support.rig import running_rig
+from tests.support.rule_steps import settle, sql
+
+rig = conftest.rig
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="k37-accounts-miscount")
+async def test_a_scope_counts_a_file_in_two_datasets_once(rig):
+    await rig.upload("f", "A", bytes(100))
+    for dataset in ("first", "second"):
+        await rig.create(dataset)
+        await rig.attach(dataset, "f")
+    await rig.evaluate()
+    await counting.count(rig.db, "scope")
+    report = await reports.usage(rig.db, "scope", last_days(datetime.now(UTC).date(), 3, 1), 10)
+    assert report.total.bytes[-1] == 100
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="k39-narrowed-filter-still-gives-rule")
+async def test_a_waiting_match_gets_no_rule_from_a_filter_that_never_took_it(rig):
+    await waiting_for_quota(rig, filter={"stage": ["valid", "golden"]})
+    await describe(rig, stage="valid")
+    await ruled(rig)
+    await update(rig, filter={"stage": "golden"})
+    assert await with_quota(rig) == []
+
+
+@pytest.mark.known
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="k53-order-of-heirs-sticks-rule")
+async def test_drains_meet_all_rules_if_their_heirs_allow_it(database_url, tmp_path):
+    """They do if the rules take E, F and G."""
+    heirs = {"B": "E|F", "C": "F|G", "D": "G"}
+    async with running_rig(database_url, tmp_path, {name: {} for name in "ABCDEFG"}) as rig:
+        world = await World(rig).fill(30)
+        stated = [await rig.add_rule("set", store, grouping=Grouping.NONE) for store in heirs]
+        await world.copy()
+        for store, to in heirs.items():
+            await rig.db.run(partial(draining.start, name=store, destination=to, move_rules=True, dead=False))
+            await rig.db.refresh_grid()
+            await settle(rig)
+        for _ in range(3):
+            await draining.advance(rig.db)
+            await evaluator.replace_all(rig.db, [id_ for (id_,) in await sql(rig, "SELECT id FROM rules")])
+            await world.copy()
+        assert [(one := await rig.progress(rule)).error or one.state for rule in stated] == ["OK"] * 3
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="k55-dead-webhook-keeps-all-history")
+async def test_a_dead_webhook_that_names_no_kinds_does_not_keep_history_for_ever(rig):
+    await test_webhooks.add(rig, "https://127.0.0.1:1/", kinds=())  # No sender runs, so nothing is delivered.
+    await test_webhooks.happen(rig, "old")
+    await rig.advance(timedelta(days=3650))
+    for _ in range(5):
+        await rig.db.run(lambda tx: feed.trim(tx, timedelta(days=1)))
+    assert await sql(rig, "SELECT detail FROM events WHERE detail = 'old'") == []
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="k67-rule-on-wide-container-refused")
+async def test_a_rule_within_its_quota_is_accepted_however_wide_its_container(rig, monkeypatch):
+    monkeypatch.setattr(planning, "MOST_UNITS", 2)
+    await rig.create("all", DidKind.CONTAINER)
+    for name in "abcd":
+        await rig.create(name)
+    await rig.attach("all", *"abcd")
+    [outcome] = await rig.db.run(lambda tx: rules.add(tx, [rig.request("all", "A")]))
+    assert isinstance(outcome, rules.Accepted)

@@ -1,0 +1,79 @@
+"""Open bugs of the operator's commands."""
+
+from datetime import timedelta
+
+import pytest
+
+from kestrel.launcher import unprivileged
+from tests.audit.test_import_whole import CLUSTER as FOR_IMPORTS
+from tests.audit.test_import_whole import set_meta
+from tests.launcher import test_continuous_backup
+from tests.launcher.test_restoring_cells import (
+    GRID,
+    SETTINGS,
+    dataset_in,
+    erase,
+    finish_erasures,
+    lose,
+    registered,
+    upload,
+)
+from tests.support.backups import as_admin, now, wait_until_backed_up
+from tests.support.small_rucio import DAY, date, small_rucio
+
+pytestmark = pytest.mark.known
+backed_up = test_continuous_backup.backed_up
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="k42-import-overlooks-change-like-outage")
+def test_an_import_reports_a_lifetime_that_was_changed_by_as_much_as_an_earlier_outage(start_cluster, tmp_path):
+    with small_rucio(cluster := start_cluster(**FOR_IMPORTS), tmp_path) as rucio:
+        cluster.advance(timedelta(minutes=30))
+        rucio.fields["run"] = {"expired_at": date(10 * DAY)}
+        rucio.run()
+        set_meta(rucio, lifetime=10 * 86400 - 1800)
+        assert rucio.run() != {}
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="k58-lost-cell-cannot-come-back-alone")
+def test_a_lost_cell_is_restored_alone_to_before_the_removal_of_a_store(start_cluster, tmp_path):
+    cluster = start_cluster(SETTINGS, grid=GRID, cells=2)
+    upload(cluster, tmp_path, dataset_in(cluster, 1, "set"), "file", [0, 1])
+    cluster.cli("backup", tmp_path / "backup")
+    cluster.cli("store", "drain", "A", "--to", "B", "--move-rules")
+
+    def is_removed():
+        cluster.advance(timedelta(days=1))  # Past the uploads' tokens.
+        return cluster.cli("store", "remove", "A", check=False).returncode == 0
+
+    cluster.wait_until(is_removed, 60, every=1)
+    lose(cluster, 1)
+    done = cluster.cli("restore", tmp_path / "backup", "--cell", 1, "--yes", check=False)
+    assert done.returncode == 0, done.stderr
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="k71-no-restore-after-new-tablespace")
+def test_a_moment_between_a_new_tablespace_and_the_next_base_can_be_restored(backed_up, tmp_path):
+    cluster = backed_up({"backup.to": (folder := tmp_path / "backup")})
+    (disk := tmp_path / "disk").mkdir()
+    unprivileged.hand_over(disk)
+    with cluster.held("backup"):
+        as_admin(cluster, f"CREATE TABLESPACE second LOCATION '{disk}'")
+        cluster.sql("CREATE TABLE moved TABLESPACE second AS SELECT 1 AS number")
+        moment = now(cluster)
+    wait_until_backed_up(cluster)
+    done = cluster.cli("restore", folder, "--to", moment.isoformat(), "--yes", check=False)
+    assert "A tablespace was made" not in done.stderr
+    done.check_returncode()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="k72-restored-cell-escapes-erasure")
+def test_an_erasure_takes_its_files_in_a_cell_that_was_lost_meanwhile(start_cluster, tmp_path):
+    cluster = start_cluster(SETTINGS, grid=GRID, cells=2)
+    upload(cluster, tmp_path, dataset := dataset_in(cluster, 0, "set"), "file", [0, 1])
+    erase(cluster, dataset)
+    cluster.cli("backup", tmp_path / "backup")
+    lose(cluster, 1)
+    cluster.cli("restore", tmp_path / "backup", "--cell", 1, "--yes")
+    finish_erasures(cluster)
+    assert registered(cluster) == set()

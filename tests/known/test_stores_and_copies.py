@@ -1,0 +1,137 @@
+"""Open bugs that need stores, and the daemons that work on them."""
+
+import asyncio
+import time
+from contextlib import suppress
+from datetime import timedelta
+from functools import partial
+from unittest.mock import Mock
+
+import pytest
+import requests
+
+from kestrel.daemons import evaluator, mover, verifier
+from kestrel.daemons.mover.room import Room
+from kestrel.standin.spec import TapeSpec
+from kestrel.verification import nesting
+from tests.audit.test_overlap import alias, one_place
+from tests.support.rig import eventually
+from tests.support.rule_steps import locked_at, sql
+from tests.support.standins import Issuer, speaking
+from tests.support.xrootd import running_xrootd
+from tests.transfers import conftest, test_saving
+from tests.transfers.test_cache_room import EVICTED, refusal_at_b
+from tests.transfers.test_saving import SMALL, claimed, cut, holders
+from tests.transfers.test_space import cache
+
+start, grid = conftest.start, test_saving.grid
+PATIENCE = 10  # Seconds.
+
+
+async def comes_true(condition):
+    with suppress(AssertionError):
+        return await eventually(condition, PATIENCE)
+    return False
+
+
+async def outcome_of(rig, rule):
+    with suppress(TimeoutError):
+        await asyncio.wait_for(rig.until_state(rule), PATIENCE)
+    return await rig.progress(rule)
+
+
+@pytest.mark.known
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="k30-deeply-nested-store-counts-twice")
+async def test_a_store_within_another_is_found_beyond_the_budget_of_one_search(start, monkeypatch):
+    monkeypatch.setattr(nesting, "BUDGET", 3)
+    rig = await start()
+    await sql(rig, "UPDATE stores SET attributes = jsonb_build_object('site', name)")
+    alias(rig, "B", rig.sites["A"].root / "groups/2024/disk")
+    async with rig.running(verifier):
+        assert await comes_true(partial(one_place, rig))
+
+
+@pytest.mark.known
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="k51-small-file-waits-at-storm")
+async def test_a_rule_soon_leaves_a_store_that_takes_no_file_so_small(start):
+    rig = await start(B=speaking("storm", least_bytes=100_000))
+    await rig.fill("set", "A", 1)
+    await rig.change("C", can_write=False)
+    rule = await rig.add_rule("set", "B|C")
+    await rig.evaluate()
+    await rig.change("C", can_write=True)
+    async with rig.running():
+        await rig.until("SELECT count(*) FROM tasks WHERE job = 'copy' AND error LIKE '%too small%'")
+        assert (await outcome_of(rig, rule)).state == "OK"
+
+
+@pytest.mark.known
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="k61-cache-emptied-daily-in-vain")
+async def test_a_cache_is_not_emptied_the_next_day_for_a_file_that_its_disk_cannot_hold(start, monkeypatch):
+    rig = await start()
+    await rig.change("B", cache=True)
+    room, ticket = Room(rig.context), refusal_at_b(rig)
+    await rig.fill("locked", "A", 1)
+    async with rig.running(evaluator, mover):
+        await rig.place("locked", "A", "B")
+        await room.refused(ticket, 1, 1000)
+        await cache(rig, "later", "A", 2)
+    monkeypatch.setattr("kestrel.daemons.mover.room.time", Mock(monotonic=lambda: time.monotonic() + 25 * 3600))
+    await room.forget()
+    await room.refused(ticket, 1, 1000)
+    assert await rig.value(EVICTED) == 0
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="k65-guard-copies-have-no-payer")
+async def test_a_guard_copy_has_a_payer(grid):
+    rig = await grid()
+    await claimed(rig)
+    async with rig.running(evaluator, verifier, mover):
+        copies = len(await eventually(partial(holders, rig)))
+    assert await rig.value("SELECT sum(bytes) FROM counters WHERE kind = 'charged'") == copies * len(SMALL)
+
+
+@pytest.mark.known
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="k70-upload-url-does-more-than-write")
+@pytest.mark.parametrize("second", ["?", "/more?"], ids=["again", "beneath"])
+def test_an_upload_url_deletes_nothing_and_opens_one_path_at_xrootd(tmp_path, second):
+    with Issuer(tmp_path) as issuer, running_xrootd(tmp_path / "xrootd", issuer.url, issuer.identity) as site:
+        url = issuer.signer.signed_url(site.store, "create", "a/upload", time.time() + 600)
+        put = partial(requests.put, data=b"physics", verify=issuer.identity.ca_file, timeout=60)
+        if again := second == "?":
+            put(url).raise_for_status()
+        put(url.replace("?", second))
+        assert [path.name for path in site.root.rglob("*") if path.is_file()] == ["upload"] * again
+
+
+@pytest.mark.known
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="saved-upload-listed-where-it-was-lost")
+async def test_an_upload_is_not_listed_at_the_store_that_lost_it_in_a_power_cut(grid):
+    rig = await grid()
+    await rig.set("upload.guard_stores", "B")
+    await claimed(rig)
+
+    async def is_true_to_storage():
+        return await holders(rig) == set(rig.on_disk("f"))
+
+    async with rig.running():
+        await eventually(partial(holders, rig))
+        cut(rig, "A", "missing")
+        await comes_true(is_true_to_storage)
+    assert await holders(rig) == set(rig.on_disk("f"))
+
+
+@pytest.mark.known
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="rule-stays-at-closed-tape")
+async def test_later_files_go_to_another_tape_once_the_chosen_one_has_long_been_closed(start):
+    tape = {"tape": TapeSpec(archive_delay=0, mount_delay=0.01)}
+    rig = await start(T=tape, U=tape)
+    await rig.set("transfer.relocate_after", "1s")
+    await rig.fill("set", "A", 1)
+    async with rig.running():
+        await rig.until_state(rule := await rig.add_rule("set", "type=tape"))
+        await rig.change(await locked_at(rig, "set-0"), can_write=False)
+        await rig.upload("later", "A", dataset="set")
+        await rig.evaluate()
+        await rig.advance(timedelta(days=1))
+        assert (await outcome_of(rig, rule)).state == "OK"
