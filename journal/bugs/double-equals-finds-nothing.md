@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/cli/test_slips.py`, `test_a_search_with_two_equals_signs_is_refused`. Seen to fail without the fix.
+**Test.** `tests/cli/test_first_tries.py`, `test_a_search_with_two_equals_signs_is_refused`. Seen to fail without the fix.

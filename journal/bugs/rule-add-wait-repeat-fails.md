@@ -11,5 +11,5 @@ it.
 
 **Cost.** The error's details have a new field, `same_request`.
 
-**Test.** `tests/cli/test_slips.py`, `test_a_rule_that_is_waited_for_may_be_stated_again_but_not_with_other_terms`. It failed without the
+**Test.** `tests/cli/test_first_tries.py`, `test_a_rule_that_is_waited_for_may_be_stated_again_but_not_with_other_terms`. It failed without the
 fix. The reproducing script no longer shows the bug.

@@ -142,8 +142,10 @@ def follow(cluster, attempt):
 
 
 @pytest.mark.slow
-def test_power_cuts_amid_uploads_lose_nothing_that_was_confirmed(start_cluster, tmp_path):
-    cluster = start_cluster(grid=STANDINS.replace("10min", "6s") + ACCOUNT)
+@pytest.mark.parametrize(("others_settle", "settings"), [("0s", {}), ("6s", {"upload.trust_two_sites": "true"})])
+def test_power_cuts_amid_uploads_lose_nothing_that_was_confirmed(start_cluster, tmp_path, others_settle, settings):
+    others = "".join(f'[stores.{name}]\nsettling = "{others_settle}"\n' for name in ("NEAR", "FAR"))
+    cluster = start_cluster(settings, grid='[stores.HOME]\nsettling = "6s"\n' + others + ACCOUNT)
     root, state = cluster.directory.store_root("HOME"), cluster.directory.store_state("HOME")
 
     def send(number):

@@ -3,7 +3,6 @@
 import ssl
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
-from copy import copy
 from http.client import HTTPSConnection
 from urllib.parse import urlsplit
 
@@ -95,9 +94,10 @@ def sent_again(cluster, rucio, path, client="kestrel"):
 
 
 def two_jobs(cluster, tmp_path):
-    """They share one ticket."""
-    first = Job(cluster, path := new_file(tmp_path))
-    return path, first, copy(first)
+    path = new_file(tmp_path)
+    first, second = Job(cluster, path), Job(cluster, path)
+    assert first.url.path == second.url.path
+    return path, first, second
 
 
 def test_the_first_guard_copy_into_a_cluster_takes_seconds(cluster, rucio, servers, tmp_path):
