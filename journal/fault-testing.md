@@ -6,7 +6,7 @@
 The other tests were written with the code, and force the interleavings that their writers thought of. We needed a judge
 that knows only the promises. The checker was written from the design's promises, the manual and `/openapi.json`, and
 landed before its writer read the catalogue or the daemons. Figures are in `docs/performance/faults.md`, and earlier ones in
-[fault-testing/runs.md](fault-testing/runs.md). The changes since 0.3 were [read for strictness](fault-testing/changes-since-0.3.md).
+[fault-testing/runs.md](fault-testing/runs.md). The changes since 0.3 were [read for strictness](fault-testing/changes-since-0.3.md), and so were [those since 0.4](fault-testing/changes-since-0.4.md).
 
 ## Choices
 - **Intervals, not a linearizability search.** Each rule and link has one writer, so it surely holds from the answer that

@@ -300,8 +300,8 @@ MUTATIONS = {
     ),
     "witness-read-since-queued": Mutation(
         "decisions/sparing.py",
-        "if good:",
-        "if False:",
+        "grid.stores[witness.store], was_good(file, doomed)",
+        "grid.stores[witness.store], False,",
         "audit/test_lone_witness.py::test_one_copy_within_the_store_proves_it_and_goes_with_the_spare_one",
     ),
     "reading-after-dispute": Mutation(

@@ -1,0 +1,30 @@
+# Are the tests that changed since 0.4 as strict?
+
+A model that wrote none of them read the changes to 0.4's tests and benchmarks, from 198365fd to b5296109, and the adapted copies of the finds' scripts.
+It saw each mended test pass. The other verdicts come from reading alone.
+
+| Change | As strict? |
+|---|---|
+| `cli/test_slips.py` was overwritten by new tests | **No: mended.** Eight tests had gone, with 18 cases. They are back as `cli/test_first_tries.py` |
+| `test_xrootd_upload_faults.py`: two jobs share one ticket | **No: mended.** Each asks for its own again, and they must get the same path |
+| `test_quick_uploads.py`: the two other stores sync | **No: partly mended.** The power cuts also run on the old stores again, with `upload.trust_two_sites`. The kills and timings keep their limits, but run only beside stores that sync |
+| The mutation `witness-read-since-queued` follows the code | **No: mended.** It took out half the check, and its test passed all the same. It now takes out all of it, and is caught |
+| Other mutations follow the code | Yes for `witness-is-read-after-settling`, `listing-on-tape-is-no-reading`, `dark-twin`, `leftover-twin`, `rescued-copy-settles`, which were run and caught. **The rest were not run** |
+| `faults/bucket.py`, `test_s3_main_job.py`: S3 has no settling time | Yes, that was its default. **They do not cover the new default** of ten minutes |
+| `upload.trust_two_sites` is on in `test_saving.py`, `test_second_sites.py`, `test_xrootd_upload_faults.py`, the mix's `--settling` and five scripts of finds | Yes, it is 0.4's behaviour. **They no longer speak for the default** |
+| `test_overlap.py`: separate sites, and two dark files are `held`, not `adopted` | Yes, the bytes must still stay. Those two no longer reach the reaper's check, which the next two tests do |
+| The script of `k13-restored-cell-loses-metadata` passes if the loss is reported | **No.** The metadata is still lost, so only the original counts |
+| The script of `minted-token-outlives-revocation`: its issuer gives `auth_time` | **Narrower.** An issuer that gives none is left to `api/test_ways_back_in.py` |
+| The scripts of `k03-store-added-unmounted-loses-files` and `drain-silences-rule-complete` | Yes. The mount point is bare as before, and the feed is read past its first page |
+| `test_sick_node.py` may cut the WAL inside a record | Stricter. It used to avoid that |
+| Expected failures became assertions: a primary that fed no standby, an hour's silence after a claim, an upload with no room for its copy | Stricter. The last needs a guard store |
+| `test_upload_copies.py`, `test_drained_neighbours.py`, `test_enrolment.py`, `test_dooming.py` expect other results | Rightly replaced. They demanded a reused path, merged copies, a second account, and a reading dated by its record |
+| `test_parts_races.py`: nothing is set aside while a cell is away | Yes. The rule must still last, and now end without the minute's wait |
+| `test_later_data_stays_apart.py` holds back the other rule; `test_copies_stay_apart.py` makes a store tape | Yes. Exactly one rule still waits, and the copies must end at the same two stores |
+| The model of endings and `test_standing_orders.py` keep several orders on one thing | Yes. The model follows the fix, with the same seeds and comparisons |
+| `test_last_release.py`, `test_old_uploads.py`, `test_unfinished_work.py` | Stricter: they add 0.4. Earlier releases must meet what they did |
+| `test_failed_copies.py`, `test_loose_paths.py`, `test_background.py` leave out an upload's own loose path, the last also `timed_at` | Yes. Both are new |
+| `test_clock.py`, `test_wall_clock.py`, `test_set_aside.py`, `test_last_release.py` list more exceptions | Yes, each is named. `db/timekeeping.py` may now read the time of day |
+| `test_dark.py` gives its sighting and dumps fitting dates | Yes. With the old ones the file counts as freshly written, and the race would not be reached |
+| `test_conformance.py`, `test_restoring_cells.py`, `test_browser_login.py`, `cli/test_files.py`, `test_typed_sentences.py` | Stricter, by an assertion or by more cases |
+| `--yes`, `scope=none$`, a grant's folders, `lfns2pfns` with an operation or scheme, `.kestrel-mounted`, signatures and mocks | Yes. The set-up follows the interface. `outside/faults.py` changed only a docstring |
