@@ -260,6 +260,16 @@ async def test_an_heir_serves_only_from_the_latest_disk(nodes, disks):
         assert bool(why) == ((paired and not answers) or (not sound and (answers or marked))), why
 
 
+async def test_an_heir_hands_over_only_to_an_etcd_that_has_met_all_three(nodes, disks):
+    give(heir := nodes[0], disks.sound)
+    eras.enter(heir, Era(5, ONE, paired=True), Stage.INTERIM)
+    interim, new_etcd = Interim(heir, heir.hosts, postgres.Sizing(), AsyncMock()), AsyncMock()
+    interim._in_step, new_etcd.view.return_value = AsyncMock(return_value=2), View()
+    new_etcd.has_met_all.side_effect = [False, True]
+    assert await interim._gather(new_etcd, [])
+    assert new_etcd.view.await_count == 2 and new_etcd.adopt.await_count == 1
+
+
 async def test_an_old_node_hears_of_a_take_over_from_a_node_that_waits_with_a_copy(nodes, disks):
     heir, old, _ = nodes
     eras.enter(heir, Era(5, ONE), Stage.BEGUN)

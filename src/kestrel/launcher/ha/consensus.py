@@ -151,6 +151,11 @@ class Consensus:
         )
         return members
 
+    async def has_met_all(self) -> bool:
+        """A new etcd keeps to version 3.0, which Patroni cannot use, until it has met each of its members."""
+        said = await self._first("GET", lambda member: f"{member.https(member.etcd)}/version")
+        return said["etcdcluster"] not in ("not_decided", "3.0.0")
+
     async def _first(self, verb: str, url: Callable[[Address], str], body: dict[str, Any] | None = None) -> Any:
         """Asks the member that answered last, and the others soon after, so that a frozen one costs little time."""
 

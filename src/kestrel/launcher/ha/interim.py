@@ -166,9 +166,10 @@ class Interim:
                 with suppress(Unanswered):
                     if (await etcd.view()).system:
                         return False
-                    await holders.note_start(node, etcd)
-                    await etcd.adopt(found.system, node.name)
-                    return True
+                    if await etcd.has_met_all():
+                        await holders.note_start(node, etcd)
+                        await etcd.adopt(found.system, node.name)
+                        return True
             await asyncio.sleep(_EVERY)
         return False
 
