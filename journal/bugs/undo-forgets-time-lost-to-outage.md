@@ -6,7 +6,7 @@
 
 **Cause:** Lost time was added only when an end was reached. Both changes began the reckoning anew without it.
 
-**Fix:** An erasure remembers that much more time left. A new lifetime first puts the clauses off.
+**Fix:** An erasure remembers that much more time left. A new lifetime first puts the clauses off. Both also count an absence whose end has yet to be heard, which the first form of this fix missed.
 
 **Cost:** One more statement for each, with several cells.
 

@@ -46,7 +46,7 @@ async def clause(world):
     return "SELECT FROM rules WHERE jsonb_array_length(clauses) = 2"
 
 
-async def outage(world, server, cells, length):
+async def outage(world, server, cells, length, return_heard=True):
     """Cell 1 runs on, and its expirer with it."""
     home = world.rig(1)
     await hearing.listen(home.db)
@@ -58,7 +58,7 @@ async def outage(world, server, cells, length):
             await world.rig(cell).advance(length)
         await expire(home)
     await world.sql("SELECT 1")
-    while await sql(home, "SELECT FROM hearings WHERE away"):
+    while return_heard and await sql(home, "SELECT FROM hearings WHERE away"):
         await hearing.listen(home.db)
 
 
@@ -161,6 +161,7 @@ async def test_lowering_the_setting_shortens_no_window_that_started_anew(spread,
 async def test_time_that_was_lost_is_still_owed_after_a_change(spread, postgres_server, wait, then):
     waiting = await wait(spread)
     await outage(spread, postgres_server, [2], 10 * HOUR)
+    await outage(spread, postgres_server, [2], HOUR, return_heard=False)
     if then == "undo":
         await spread.erase("d")
         await spread.undo("d")
@@ -168,4 +169,5 @@ async def test_time_that_was_lost_is_still_owed_after_a_change(spread, postgres_
     else:
         [(uuid,)] = await sql(spread.rig(1), "SELECT uuid FROM rules")
         await spread.set_lifetime(uuid, 10 * WAIT.total_seconds())
+    await hearing.listen(spread.rig(1).db)
     await lasts(spread, f"{waiting} AND NOT ended", WAIT)

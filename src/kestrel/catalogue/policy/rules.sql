@@ -111,7 +111,11 @@ SELECT id, lost FROM rules, time_lost(did, timed_at) lost WHERE id = ANY($1::big
     SELECT FROM unnest(expires_at || clause_ends) due WHERE due <= catalogue_now() AND due + lost > catalogue_now());
 
 -- name: time_lost
-SELECT id, lost FROM rules, time_lost(did, timed_at) lost WHERE id = ANY($1::bigint[]) AND lost > '0';
+-- An owner may act as soon as a cell is back, before its absence is in `silences`.
+SELECT id, lost FROM rules, LATERAL (
+    SELECT time_lost(did, timed_at) + greatest('0', max(catalogue_now() - greatest(at, timed_at))) AS lost
+    FROM hearings WHERE away AND needs_cell(did, cell)) owed
+WHERE id = ANY($1::bigint[]) AND lost > '0';
 
 -- name: put_off
 UPDATE rules r SET expires_at = expires_at + lost, wall_ahead = wall_ahead - lost, timed_at = catalogue_now(),
