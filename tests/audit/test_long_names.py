@@ -1,6 +1,7 @@
 """Each path that Kestrel writes spells out its file's name, which is all that a lost catalogue leaves of it."""
 
 import zlib
+from urllib.parse import quote
 
 import pytest
 
@@ -25,6 +26,7 @@ async def test_a_name_of_any_length_can_be_read_from_each_of_its_paths(rig, audi
     for path in (only(audit.paths("A")), only(audit.paths("B")), on_tape):
         assert did_in_path(path, len(DATA), zlib.adler32(DATA)) == did(name)
         assert is_data_path(path) and max(map(len, path.split("/"))) <= 255
+        assert quote(path) == path  # XRootD does not decode a move's destination.
     await audit.age_replicas()
     dump = await audit.judge("A")
     assert (dump.missing, dump.unlisted) == (0, 0)

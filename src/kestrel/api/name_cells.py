@@ -85,8 +85,11 @@ async def claim_on_credit(call: Call, births: Sequence[Birth]) -> tuple[Cells, C
     """
     credit = call.shared(_credit)
     if call.grid.cells and credit[call.caller.id] < len(births):
+        barred = await own_scopes.barred(call, (one.did.scope for one in births))
+        call.refused_early |= bool(barred)
+        allowed = [one for one in births if one.did.scope not in barred]
         located = await locate(call, (one.did for one in births))
-        return located, await homes.wishes(call.context.db, births, partial(_ask, call)) | located
+        return located, await homes.wishes(call.context.db, allowed, partial(_ask, call)) | located
     credit[call.caller.id] -= len(births) if call.grid.cells else 0
     return (claimed := await claim(call, births)), claimed
 

@@ -84,18 +84,18 @@ def dataset_folder(name: str, dataset_id: int) -> str:
 
 
 def folder_for(name: str, file_id: int, folder: str | None) -> str | None:
-    """A path's last part has room for only 200 characters of a name. The rest goes before a + in its folder's."""
-    if len(name) < 200 or "+" in (folder or ""):
+    """A path's last part has room for only 200 characters of a name. Its folder has the rest, after their number."""
+    if len(name) < 200 or (folder or "").startswith("_"):
         return folder
-    return f"_{name[200:].replace('/', '~')}+{(folder or f'{file_id >> 12:x}')[-200:]}"
+    return f"_{len(name) - 200:02}{name[200:].replace('/', '~')}_{(folder or f'{file_id >> 12:x}')[-200:]}"
 
 
 def name_in(path: str) -> str | None:
     """Of the file for which Kestrel made the path. Version 0.4 and earlier wrote only the start of a long one."""
     folder, _, last = path.partition("/")[2].partition("/")
-    start, (rest, spelt, _) = INCARNATION_SUFFIX.sub("", last), folder[1:].partition("+")
+    start, spelt = INCARNATION_SUFFIX.sub("", last), re.fullmatch("_([0-9]{2})(.*)", folder)
     if len(start) == 200 and spelt:
-        return (start + rest).replace("~", "/")
+        return (start + spelt[2][: int(spelt[1])]).replace("~", "/")
     return start.replace("~", "/") if 0 < len(start) < 200 else None
 
 
