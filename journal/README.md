@@ -136,6 +136,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Did any eased test hide a fault?](eased-tests.md)
 - [Tests that a busy machine starved](starved-tests.md)
 - [What became of the bugs that version 0.2 admitted or suspected?](admitted-bugs.md)
+- [What did independent tests find after version 0.4, and what is still suspected?](testing-after-0.4.md)
 - [What a reading of the safety core found](review.md)
 - [An import that drops nothing in silence](import.md)
 

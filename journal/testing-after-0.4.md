@@ -1,0 +1,43 @@
+# Independent tests after version 0.4
+
+Each tester was a model that wrote none of the code. Each find has its page in [bugs/](bugs/README.md).
+
+| Part | Code | Finds | Caused or worsened by a fix |
+|---|---|---|---|
+| A record of calls under load and faults | 0.4 | 1 | |
+| Names, crossings and caches | 0.4 | 6 | |
+| Clients and connectors | 0.4 | 9 | |
+| Uploads, witnesses and deletion | The fixes | 7 | 4 |
+| Revocation and restores | The fixes | 9 | 5 |
+| Erasure, clocks and moves | The fixes | 8 | 4 |
+| Catalogue nodes and take-overs | The fixes | 4 | 3 |
+| Markers, paths and tokens | The fixes | 3 | 2 |
+
+No tester has run the fixes of those last 31 finds, nor those to imports, subscriptions, webhooks, dumps, the dashboard and the client.
+
+## Leads
+Each comes from reading, unless it says otherwise. None has a test.
+
+### Could lose data or let someone in
+- Nodes compare positions in the WAL, not contents. A snapshot that was once started by hand can pass, or seem ahead. A disk that is swapped in the second before Patroni starts is not checked.
+- A node has 2 s to give its WAL's end. On a slow disk, one that is ahead may pass for down during a take-over. With cells, one cell's objection is dropped if another is taken over.
+- After a take-over, commits rest on one disk until the first replacement has joined.
+- A write that never passed its check can still go on a tape's checksum. In one run, a disk copy went on a reading of its witness that another deletion had made.
+- A write between the last look and the DELETE is not seen. Links between stores that name different sites are not sought, nor any for rows of `late_bytes`.
+- `rucio upload` awaits only one unanswered path, so a large edit at tape may pass on another job's. So may a displaced try at a tight store. See also [claims by name](claims-by-name.md).
+- Undo windows run while the daemons are up and no API process is. A rule's answer can miss orders on single files.
+- A restore `--to` a moment reads only the last unseen series, so it may miss revocations if a trial outlived the real cluster.
+- At an issuer that gives no `auth_time`, lifting a suspension revives a stolen refresh token. One person with two names at two issuers gets two accounts.
+- At XRootD, a connection that has used any good token can have other paths summed.
+- Rucio's early paths, and uploads whose dataset needs a new part, still claim names without credit.
+
+### Wrong or stuck
+- Seen once: after `restore --cell 0`, a person whom a group had enrolled since the backup was refused, and nothing listed that.
+- Seen once: an undo got 422 after 3.9 s, while a cell's node was starting. `commits_promptly` may count its wait against the call.
+- Seen once: an upload of which every file is refused leaves a new dataset with its rule. A download replaces a dangling link without `--overwrite`.
+- A second restore of a backup of 0.4 still revokes what nobody revoked. A lowered quota is listed, and not carried over.
+- `rucio upload` of existing files into a new dataset may leave a rule that no "delete after" ends. An undo that brings back only some rules takes all their kept placements.
+- A drain to a disk and a tape does not use the tape while the disk is merely full.
+- A download gives a store up after 12 silences, so one dead pool may hide its healthy ones at every repeat.
+- A subscription that is added while a cell is away may miss datasets made just after its return.
+- Three disks that move to new folders after a take-over are of era 0, and API machines shun them.
