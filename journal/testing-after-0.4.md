@@ -15,6 +15,13 @@ Each tester was a model that wrote none of the code. Each find has its page in [
 
 No tester has run the fixes of those last 31 finds, nor those to imports, subscriptions, webhooks, dumps, the dashboard and the client.
 
+## Runs at c6bd358f, on a busy machine
+| Run | Outcome |
+|---|---|
+| The fault test, one cell, seed 43101, 240 s | Passed, with 146 faults. 6,195 of 64,963 calls were never answered |
+| The fault test, three cells, seed 43103, 240 s | Passed, with 254 faults. 10,714 of 49,293 calls were never answered |
+| The independent record check, one cell, seed 431, with power cuts and old disks | **Failed,** with nothing lost. Four paths were [given out twice](bugs/repeated-upload-gets-its-path-again.md). And one of three jobs that sent the same file at once was told that its sound upload had failed, which is not traced |
+
 ## Leads
 Each comes from reading, unless it says otherwise. None has a test.
 
