@@ -206,6 +206,7 @@ def test_an_account_with_very_many_tokens_loses_them_all(root, person, catalogue
             "SELECT digest || int4send(n), digest, account, identity, expires_at "
             f"FROM tokens, generate_series(1, 80000) n {theirs}"
         )
+        catalogue.execute("ANALYZE tokens")  # As autovacuum may. Every token then seems to have the same parent.
         if how == "sign out":
             user.ok("POST", "/v1/logout")
         else:

@@ -151,6 +151,7 @@ def test_files_go_round_links_that_are_off_by_as_many_stops_as_it_takes(site):
 @pytest.mark.parametrize("end", ["met", "removed"])
 def test_a_stops_copy_is_locked_until_its_rule_needs_it_no_more(site, end):
     site.put(end, "LOCK1", 3)
+    wait_until(lambda: not site.sql("SELECT FROM pending"))  # The upload's own rule has yet to be charged.
     stops, used = "SELECT FROM locks WHERE account = 0", "SELECT bytes FROM counters WHERE kind = 'usage'"
     before = sum(row["bytes"] for row in site.sql(used))
     with site.held("mover"):

@@ -59,7 +59,10 @@ DELETE FROM tokens WHERE digest = ANY(ARRAY(
     SELECT digest FROM tokens WHERE expires_at < wall_now() - interval '1 day' ORDER BY expires_at LIMIT 100 FOR UPDATE SKIP LOCKED));
 
 -- name: revoke
-WITH RECURSIVE family AS (SELECT $1::bytea AS digest UNION ALL SELECT t.digest FROM family f JOIN tokens t ON t.parent = f.digest)
+-- As a join, it may be planned to compare each member with every token.
+WITH RECURSIVE family AS (
+    SELECT $1::bytea AS digest
+    UNION ALL SELECT t.digest FROM family f, LATERAL (SELECT digest FROM tokens WHERE parent = f.digest OFFSET 0) t)
 DELETE FROM tokens WHERE digest = ANY(ARRAY(TABLE family));
 
 -- name: revoke_all
