@@ -121,7 +121,14 @@ def test_a_primary_whose_port_is_closed_to_and_from_both_others_hands_over(clust
     """It reaches etcd, so its Patroni takes back each lease that the standby ends."""
     primary, standby, spare = names = (nodes := Nodes(cluster)).settle()
     end = "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE client_port = ANY(%s) OR backend_type = %s"
+    watching = "SELECT FROM pg_stat_activity WHERE application_name LIKE 'watchdog%'"
     before = len(cluster.log(f"{primary}-watchdog"))
+
+    def reopen(rules, allowing):
+        rules.write_text(allowing)
+        if server := find_postmaster(rules.parent):
+            with suppress(psutil.NoSuchProcess):
+                server.send_signal(signal.SIGHUP)
 
     def ports_of(*callers):
         watchdogs = [psutil.Process(cluster.processes(f"{each}-watchdog")[0]["pid"]) for each in callers]
@@ -133,17 +140,17 @@ def test_a_primary_whose_port_is_closed_to_and_from_both_others_hands_over(clust
             admins = {
                 name: stack.enter_context(psycopg.connect(nodes.admin_url(name), autocommit=True)) for name in names
             }
+            # The rules refuse every new caller, so the links that are to stay must stand first.
+            cluster.wait_until(lambda: all(admin.execute(watching).rowcount == 3 for admin in admins.values()))
             for name, admin in admins.items():
                 rules = cluster.directory.postgres_data(name) / "pg_hba.conf"
-                stack.callback(rules.write_text, allowing := rules.read_text())
+                stack.callback(reopen, rules, allowing := rules.read_text())
                 rules.write_text(f"hostssl postgres,replication all all reject\n{allowing}")
                 admin.execute("SELECT pg_reload_conf(), pg_sleep(0.5)")
             for name in (standby, spare):
                 admins[name].execute(end, [ports_of(primary), ""])
             admins[primary].execute(end, [ports_of(standby, spare), "walsender"])
             cluster.wait_until(lambda: "steps out" in cluster.log(f"{primary}-watchdog")[before:], 30)
-        for name in (standby, spare):
-            find_postmaster(cluster.directory.postgres_data(name)).send_signal(signal.SIGHUP)
         cluster.wait_until(lambda: cluster.primary() == standby)
         probe.wait_for_writes()
     assert not probe.lost() and not probe.stale_reads
