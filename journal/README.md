@@ -151,6 +151,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [What the new uploads, the one clock and the cells' core cost](timing-0.4.md)
 - [A tenth less CPU, and why not half](cheaper-mix.md)
 - [Files go through their stages in waves](waves.md)
+- [A mark for links that stand still](stalled-links.md)
 - [Switches in expressions](switches.md)
 - [Accounting beside the main job](accounting.md)
 - [Defaults that fit the machine](fitting.md)

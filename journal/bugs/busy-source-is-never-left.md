@@ -1,23 +1,15 @@
 # A rule waits for a nearest source that answers 429, and never turns to a healthy one
 
-**Open.** No fix has been tried.
+**Fixed.**
 
-**Found by** an independent test of stalls, by a model.
+**Found by:** an independent test of stalls, by a model
 
-**Harm:** hang. It lasts as long as the fault, and nothing shows it.
+**How it showed:** The nearer of two sources answered 429 to everything, and no file was copied in 7 minutes.
 
-**Promises:** B6 (one stuck site must not starve the others), B2, S2, LK2 (a dearer source is used once the cheapest has failed or proved much slower).
+**Cause:** A refusal blames nobody, and routes ranked sources only by blame, sickness and cost.
 
-**Takes:** One ordinary fault, with default settings. A file has a source on the destination's continent, and one on another. The nearer answers 429 to everything.
+**Fix:** A source that has refused all copies on a link for 10 s is [marked](../stalled-links.md), and comes after the other disks. After `transfer.recall_after` it comes after tape too.
 
-**Expected:** The copy comes from the other source. With the nearer one down, the rule was OK after 1 s.
+**Cost:** Copies come by a dearer link for a minute, or for as long again as the refusals had lasted, up to an hour.
 
-**Got:** None of 3 files of 100 bytes was copied in 7 minutes. `rule explain` said "queued or being copied" and that nobody needs to act. The status said "All is well".
-
-**Cause:** `daemons/mover/copier.py`. `_pull` turns any 429 into `Side.BUSY`, and `_give_up` then gives a `Later` with a delay, and with no store blamed. `flows.py` shuns only sources that were blamed with no delay. A busy store is never sick, so `routing.route` keeps it as the only choice. `sources.judge` leaves a slow source only after some bytes have moved.
-
-**Runs:** 3 of 3, and twice in a trial. The control passed.
-
-**A fix to try:** After a few refusals by a source, try the next one. That need not make the store sick.
-
-**Test.** `tests/known/stalls/busy-source-is-never-left.py`, which is expected to fail.
+**Test:** `tests/transfers/test_stalled_links.py`, `test_a_busy_source_is_left_for_a_worse_one`. It failed without the fix.

@@ -1,21 +1,15 @@
 # Guard copies are sent over links that are off, so an upload stays pending with a second site in reach
 
-**Open.** No fix has been tried.
+**Fixed.**
 
-**Found by** an independent test of placement, by a model.
+**Found by:** an independent test of placement, by a model
 
-**Kind:** broken promise. **Promises:** UP2, UP5, LK4 ("Files go round it").
+**How it showed:** A store could send only to one hub. An upload there was still pending after a minute, since its guards were asked of seven other disks.
 
-**Trigger:** Plain use. A has a real store's settling of 10 minutes, and may send only to HUB: `link set A '*\HUB' --off`. Seven other disks are on A's continent. A file is uploaded to A.
+**Cause:** The choice of a guard never looked at links.
 
-**Expected:** It is confirmed in about a second, by a guard copy at HUB.
+**Fix:** A copy behind a link that is off is worth nothing, be it a guard's or a rule's. A failing link is the last choice, and then the cheapest is taken.
 
-**Got:** It is still pending after a minute.
+**Cost:** None.
 
-**Runs:** 3 of 3. **Control:** with no link off, it is confirmed within a second.
-
-**Cause:** `decisions/saving.py:128` (`_can_save`) and `choose_guard` never look at `grid.network`, and guard copies take no way round. Each wrong choice triples the wait for the next, from 2 s, so after six the store's settling is quicker. **Same mistake elsewhere:** by the code, failing links, and a rule's own store that is cut off.
-
-**A fix to try:** Leave out stores to which the link is cut, and prefer the cheapest.
-
-**Test.** `tests/known/placement/guard-copy-ignores-closed-links.py`, which is expected to fail.
+**Test:** `tests/transfers/test_stalled_links.py`, `test_no_guard_is_chosen_behind_a_link_that_is_off`. It failed without the fix.

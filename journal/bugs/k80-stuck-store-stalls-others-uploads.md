@@ -1,25 +1,15 @@
 # While one store is stuck, uploads to healthy stores stay pending for minutes, although another second site is idle
 
-**Open.** No fix has been tried.
+**Fixed.**
 
-**Found by** an independent test of stalls, by a model.
+**Found by:** an independent test of stalls, by a model
 
-**Harm:** hang. The job waits, and its only copy is not safe meanwhile.
+**How it showed:** A store answered, but began no copy. An upload of 333 MB to a healthy store was still pending after 90 s, while another second site was idle.
 
-**Promises:** B6 (one stuck site must not starve the others), UP2, UP5, S2.
+**Cause:** A guard copy counted as hopeful for a time that grew with its size, whether or not a byte had moved. The stuck store was never sick, so later uploads chose it again.
 
-**Takes:** One ordinary fault, with default settings. A store answers, but takes no copy: a dCache with a full queue, or any store that says 429.
+**Fix:** The mover marks the link as [stalled](../stalled-links.md). A copy on it gets only the time to begin, and its store is the last choice for a guard.
 
-**Expected:** The upload is confirmed within seconds, by a guard copy at the healthy site.
+**Cost:** The first uploads on such a link wait some 10 s, and get a second guard copy.
 
-**Got:** A file of 333 MB, the brief's mean, was still pending 90 s after its PUT. The healthy store got nothing, and the status said "All is well". One of 30 MB was pending after 60 s. One of 30 MB whose dataset had a rule for the stuck store took 42 s, against 1.3 s.
-
-**Cause:** `decisions/saving.py`. `lacks_guard` takes any replica that is `copying` as hopeful for 2 s plus 1 s for each MB, and three times that for a guard copy. It never asks whether a byte has moved. So a file of over 200 MB waits out the whole settling, 10 minutes. A busy store is never sick (S3), so `_can_save` passes it, and `choose_guard` goes on choosing it for later uploads.
-
-**Runs:** 2 of 2, one of them with `--busy` (429), and a trial at 30 MB. The control passed.
-
-**K80 itself:** This is the failure that K80 names, but not the cause of that run, whose stores did not settle. A store that hangs wholly is found down, and cost an upload 5 s.
-
-**A fix to try:** Judge the copy by its progress, and pass over a store whose copies lately did not begin.
-
-**Test.** `tests/known/stalls/k80-stuck-store-stalls-others-uploads.py`, which is expected to fail.
+**Test:** `tests/transfers/test_stalled_links.py`, `test_an_upload_gets_another_guard_when_the_nearest_begins_no_copy`. It failed without the fix.

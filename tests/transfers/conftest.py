@@ -1,4 +1,5 @@
 import asyncio
+import json
 from contextlib import AsyncExitStack
 
 import pytest
@@ -24,6 +25,11 @@ class Grid(Rig):
     async def change(self, name, **fields):
         await self.db.run(lambda tx: stores.change(tx, name, **fields))
         await self.db.refresh_grid()
+
+    async def link(self, *lines):
+        """Each is a source, a destination and their terms. They replace all earlier ones."""
+        terms = [{"source": source, "destination": destination, **rest} for source, destination, rest in lines]
+        await self.set("transfer.links", json.dumps(terms))
 
     async def value(self, statement, *arguments):
         return await self.db.read(lambda tx: tx.value(statement, *arguments))

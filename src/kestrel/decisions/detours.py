@@ -4,6 +4,7 @@ import math
 from collections.abc import Collection, Container, Mapping
 from datetime import datetime
 
+from kestrel.decisions.hindrances import is_sound
 from kestrel.model.grid import Grid
 from kestrel.model.links import NEAR
 from kestrel.model.stores import Store
@@ -13,7 +14,7 @@ MOST_STOPS = 3
 
 def is_cut_off(grid: Grid, now: datetime, store: int, holders: Collection[int], expression: str | None) -> bool:
     """Whether there are sources that the rule's source expression allows, and none has a link to the store."""
-    sources = _sources(grid, now, holders, expression)
+    sources = usable_sources(grid, now, holders, expression)
     return bool(sources) and all(grid.network.is_cut(source, store) for source in sources)
 
 
@@ -33,7 +34,7 @@ def next_stop(
     """
     if not (goal := grid.stores.get(store)) or goal.down or not goal.writable(now):
         return None
-    network, sources = grid.network, _sources(grid, now, holders, expression)
+    network, sources = grid.network, usable_sources(grid, now, holders, expression)
     left = {id_ for id_ in grid.sources_for(expression) if id_ not in full and _passes_on(grid.stores[id_], now)}
     left -= {store, *holders}
     reached = {store: 0}  # With the cost from there.
@@ -65,7 +66,7 @@ def shared_stops(
     network, disks = grid.network, set(holders) - grid.tapes
 
     def cost(starts: Collection[int], store: int, expression: str | None) -> float:
-        sources = (id_ for id_ in _sources(grid, now, starts, expression) if not network.is_cut(id_, store))
+        sources = (id_ for id_ in usable_sources(grid, now, starts, expression) if not network.is_cut(id_, store))
         return min((network[id_, store].cost for id_ in sources), default=math.inf)
 
     taking = {id_ for id_ in wanting if grid.stores[id_].writable(now) and not grid.stores[id_].sick}
@@ -100,11 +101,10 @@ def _is_hopeless(grid: Grid, store: int, sources: Collection[int], cost: int) ->
     return len(failing) > MOST_STOPS and min(failing) <= cost
 
 
-def _sources(grid: Grid, now: datetime, holders: Collection[int], expression: str | None) -> list[int]:
+def usable_sources(grid: Grid, now: datetime, holders: Collection[int], expression: str | None) -> list[int]:
     allowed = (grid.stores[id_] for id_ in grid.sources_for(expression).intersection(holders))
     return [source.id for source in allowed if source.readable(now) and not source.down]
 
 
 def _passes_on(store: Store, now: datetime) -> bool:
-    sound = not (store.tape or store.sick or store.awaits_marker or store.is_full(now))
-    return sound and store.takes_rules and store.writable(now) and store.readable(now) and store.can_delete
+    return not store.tape and is_sound(store, now) and store.takes_rules and store.readable(now) and store.can_delete

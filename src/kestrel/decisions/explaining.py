@@ -139,6 +139,10 @@ def _group(grid: Grid, now: datetime, queued: Queued) -> Group:
             group.who_can_act = f"the operators of {culprit.name}" if culprit else OWNER
     elif queued.sources and all(grid.stores[id_].tape for id_ in queued.sources if id_ in grid.stores):
         group.cause = "being recalled from tape" if queued.recalled else "queued for recall from tape"
+    elif grid.network.is_idle(queued.sources, queued.store):
+        group.error = f"Copies to {name} have been sent, and move no bytes. It may be busy, or have them in its queue."
+    elif queued.sources and all(grid.network.stall(id_, queued.store) for id_ in queued.sources):
+        group.error = "Every source answers that it is too busy."
     return group
 
 

@@ -7,7 +7,9 @@ from typing import NamedTuple
 
 from kestrel.decisions import detours
 from kestrel.model.grid import Grid
+from kestrel.model.links import Stall
 from kestrel.model.settings import RECALL_AFTER
+from kestrel.model.stores import Store
 from kestrel.model.transfers import Standing
 
 MOST_SOURCES = 8  # Each costs the mover a lane, and the stores a connection. Destinations draw different ones.
@@ -58,7 +60,7 @@ def route(
         return Route(obstacle=Obstacle.UNKNOWN)
     destination = grid.stores[store]
     usable = (source for source in known if source.readable(now) and not source.down)
-    ranks = {s.id: (s.id in shunned, s.sick_reading_since is not None, s.tape) for s in usable}
+    ranks = {s.id: (s.id in shunned, *_drawbacks(grid, s, store)) for s in usable}
     if not ranks or destination.down or not destination.writable(now):
         return Route(obstacle=Obstacle.CLOSED)
     if standing.source_expression:
@@ -70,7 +72,7 @@ def route(
         passable, obstacle = _passable(grid, now, store, ranks, standing.source_expression or None)
         if not (ranks := {id_: ranks[id_] for id_ in passable}):
             return Route(obstacle=obstacle)
-    _, sick, tape = best = min(ranks.values())
+    _, sick, _, tape, _ = best = min(ranks.values())
     chosen, dearer = tuple(id_ for id_, rank in ranks.items() if rank == best), tuple[int, ...]()
     if len(chosen) > 1:
         prices = {id_: network[id_, store].price for id_ in chosen}
@@ -83,6 +85,12 @@ def route(
     if not awaited.difference(shunned).isdisjoint(sources):
         return Route(obstacle=Obstacle.CLOSED)
     return Route((library if library in chosen else chosen[0],), True, obstacle, libraries=chosen)
+
+
+def _drawbacks(grid: Grid, source: Store, store: int) -> tuple[bool, bool, bool, bool]:
+    """The worst first. A busy source is left for any other disk soon, and for tape when one that is down would be."""
+    stall = grid.network.stall(source.id, store)
+    return source.sick_reading_since is not None, stall is Stall.LONG_REFUSED, source.tape, stall is Stall.REFUSED
 
 
 def _passable(
@@ -115,6 +123,8 @@ def _drawn(
     for id_ in ordered:
         source = grid.stores.get(id_)
         if not source or source.tape or source.down or source.sick_reading_since or id_ in shunned:
+            continue
+        if grid.network.stall(id_, store) >= Stall.REFUSED:
             continue
         if id_ in allowed and source.readable(now) and not grid.network.is_cut(id_, store):
             sound.append(id_)

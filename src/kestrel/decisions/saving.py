@@ -1,7 +1,7 @@
 """When a verified upload is out of a power cut's reach, and which copy is to bring that about."""
 
 from collections.abc import Iterator, Mapping
-from datetime import datetime, timedelta
+from datetime import timedelta
 from enum import IntEnum
 from functools import lru_cache
 from ipaddress import ip_address
@@ -9,6 +9,7 @@ from itertools import chain, combinations
 from urllib.parse import urlsplit
 
 from kestrel.decisions import attempts, transitions, uploading
+from kestrel.decisions.hindrances import is_sound
 from kestrel.model.attempts import Stage
 from kestrel.model.events import Event
 from kestrel.model.files import File, Replica, ReplicaState
@@ -121,9 +122,11 @@ def choose_guard(file: File, replica: Replica, grid: Grid, free: Mapping[int, in
         if store.id not in free or free[store.id] - file.bytes >= LEFT_FREE * (store.limit or 0)
     )
 
-    def rank(one: Store) -> tuple[int, bool, int]:
+    def rank(one: Store) -> tuple[int, bool, int, bool, int]:
         return (
             -_worth(file, replica, one, grid),
+            _is_held_up(file, one.id, grid),
+            grid.network[replica.store, one.id].cost,
             one.attributes.get("continent") != home,
             hash((file.id >> RUN, one.id)),
         )
@@ -133,12 +136,13 @@ def choose_guard(file: File, replica: Replica, grid: Grid, free: Mapping[int, in
 
 def refuges(file: File, upload: Replica, grid: Grid) -> list[Store]:
     """For an upload that cannot be sealed at its own store. The least tried come first."""
-    sound = (one for one in _fit(grid) if one.id != upload.store and _is_sound(one, file.seen_at))
+    sound = (one for one in _fit(grid) if one.id != upload.store and is_sound(one, file.seen_at))
     return sorted(sound, key=lambda one: len(file.at(one.id, ReplicaState.LEFTOVER)))
 
 
-def _is_sound(store: Store, now: datetime) -> bool:
-    return store.writable(now) and not (store.sick or store.awaits_marker or store.is_full(now))
+def _is_held_up(file: File, store: int, grid: Grid) -> bool:
+    """Whether its links there fail or stand still. They may yet work, so such a store is the last choice."""
+    return grid.network.is_idle(file.sources, store) or all(grid.network.is_cut(id_, store) for id_ in file.sources)
 
 
 def _wanted_at(file: File, grid: Grid) -> set[int]:
@@ -149,7 +153,9 @@ def _wanted_at(file: File, grid: Grid) -> set[int]:
 def _worth(file: File, replica: Replica, store: Store, grid: Grid) -> Worth:
     """Of a copy that is made there now."""
     home, now = grid.stores[replica.store], file.seen_at
-    if not (_is_sound(store, now) and home.readable(now)) or file.verified(store.id) or store.overlaps(home):
+    if not (is_sound(store, now) and home.readable(now)) or file.verified(store.id) or store.overlaps(home):
+        return Worth.NONE
+    if grid.network.has_cuts and all(grid.network[id_, store.id].off for id_ in file.sources):
         return Worth.NONE
     if not store.tape and (store.syncs or not store.settling):
         return Worth.SAVES
@@ -166,7 +172,7 @@ def _expected(file: File, replica: Replica, grid: Grid) -> Iterator[Worth]:
     """Of the copies that are about to begin, or under way in good time."""
     waited = (file.seen_at - (replica.read_at or file.seen_at)) / 3 ** len(uploading.record_of(replica).guards)
     for id_ in _wanted_at(file, grid):
-        if file.at(id_, ReplicaState.COPYING):
+        if file.at(id_, ReplicaState.COPYING) and not _is_held_up(file, id_, grid):
             hopeful = waited < TO_BEGIN + transitions.time_to_write(file)
         else:
             hopeful = waited < TO_BEGIN and not file.at(id_, ReplicaState.LEFTOVER)

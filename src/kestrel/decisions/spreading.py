@@ -7,6 +7,7 @@ from itertools import islice
 
 from kestrel.model.files import File, ReplicaState
 from kestrel.model.grid import Grid
+from kestrel.model.links import Stall
 
 PATIENCE, LEAST_RATE = 30.0, 1e6  # Another's copy is given so many seconds, and the time for its bytes at this rate.
 HEAD_START = 5.0  # Seconds for a store that is nearer the source to begin.
@@ -28,6 +29,8 @@ def wanting(grid: Grid, file: File, store: int, expression: str | None) -> list[
 
 def _could_serve(grid: Grid, file: File, id_: int, store: int, expression: str | None) -> bool:
     if id_ == store or not (peer := grid.stores.get(id_)) or peer.tape or peer.sick:
+        return False
+    if grid.network.is_idle(file.sources, id_) or grid.network.stall(id_, store) >= Stall.REFUSED:
         return False
     is_open = peer.readable(file.seen_at) and peer.writable(file.seen_at)
     return is_open and id_ in grid.sources_for(expression or None) and not grid.network.is_cut(id_, store)

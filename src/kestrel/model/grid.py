@@ -42,6 +42,7 @@ class Grid:
         drained_since: Mapping[int, datetime] = {},
         dead: Iterable[int] = (),
         broken: Iterable[Break] = (),
+        stalled: Iterable[tuple[int, int, int]] = (),
     ) -> None:
         self.cell = cell  # The one that this was read from.
         self.cells = {each.id: each for each in cells}  # Empty while there is only one.
@@ -66,7 +67,7 @@ class Grid:
         self._with_heirs = lru_cache(10_000)(self._add_heirs)
         self.settings = {key: setting.default for key, setting in SETTINGS.items()} | dict(settings or {})
         self._values: dict[str, Any] = {key: setting.parse(self.settings[key]) for key, setting in SETTINGS.items()}
-        self.network = Network(self.stores, self.index, self[LINKS], broken)
+        self.network = Network(self.stores, self.index, self[LINKS], broken, stalled)
         self._named = {store.name: store for store in self.stores.values()}
         self._hint = lru_cache(16)(partial(suggestion, known=self._named))
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Mapping
 from datetime import datetime
+from enum import IntEnum
 from typing import Annotated, NamedTuple
 
 import msgspec
@@ -54,6 +55,15 @@ class Break(NamedTuple):
     on_trial: bool
 
 
+class Stall(IntEnum):
+    """Why a link's copies move no bytes, though none fails. It is held against no store, and makes no rule stuck."""
+
+    NONE = 0
+    IDLE = 1  # They have been sent, and wait: mostly at a destination that is busy or queues them.
+    REFUSED = 2  # The source says that it is busy.
+    LONG_REFUSED = 3  # It has done so for `transfer.recall_after`.
+
+
 def distance_key(source: Store) -> str:
     """The attribute in which a store keeps its stated distance from `source`."""
     return f"distance.{source.name}"
@@ -89,12 +99,18 @@ class Network(dict[Ends, Link]):
     """Each link is worked out when it is first asked for. Later terms override earlier ones."""
 
     def __init__(
-        self, stores: Mapping[int, Store], index: StoreIndex, terms: Iterable[LinkTerms], broken: Iterable[Break]
+        self,
+        stores: Mapping[int, Store],
+        index: StoreIndex,
+        terms: Iterable[LinkTerms],
+        broken: Iterable[Break],
+        stalled: Iterable[tuple[int, int, int]] = (),
     ) -> None:
         self._stores = stores
         self._terms = [(index.at_present(one.source), index.at_present(one.destination), one) for one in terms]
         self._farthest: dict[int, int] = {}
         self.broken = {(one.source, one.destination): one for one in broken}
+        self.stalled = {(source, store): Stall(stall) for source, store, stall in stalled}
         self.has_caps = any(one.rate for *_, one in self._terms)
         self.has_cuts = bool(self.broken) or any(one.off for *_, one in self._terms)
 
@@ -119,6 +135,13 @@ class Network(dict[Ends, Link]):
             self._farthest[store_id] = max(map(_distance, texts), default=-1)
         continents = {one.attributes.get("continent") for one in (source, store)} - {None}
         return max(FAR if len(continents) == 2 else NEAR, self._farthest[store_id] + 1)
+
+    def stall(self, source: int, store: int) -> Stall:
+        return self.stalled.get((source, store), Stall.NONE)
+
+    def is_idle(self, sources: Iterable[int], store: int) -> bool:
+        """Whether a copy that has been sent there from one of these may well be standing still."""
+        return bool(self.stalled) and any(self.stall(source, store) is Stall.IDLE for source in sources)
 
     def is_cut(self, source: int, store: int) -> bool:
         broken = self.broken.get((source, store))

@@ -496,6 +496,7 @@ async def _read_grid(connection: asyncpg.Connection, version: int, last: Grid, i
     stores = await connection.fetch("SELECT * FROM stores ORDER BY id")
     former = await connection.fetch("SELECT *, '' AS url, true AS draining FROM former_stores ORDER BY id")
     broken = await connection.fetch("SELECT * FROM broken_links")
+    stalled = await connection.fetch("SELECT source, destination, stall FROM stalled_links")
     drains = await connection.fetch("SELECT store, started_at, dead FROM drains")
     settings = await connection.fetch("SELECT key, value FROM settings")
     keys = await connection.fetch(
@@ -516,4 +517,5 @@ async def _read_grid(connection: asyncpg.Connection, version: int, last: Grid, i
         drained_since={store: since for store, since, _ in drains},
         dead=[store for store, _, dead in drains if dead],
         broken=[Break(*row) for row in broken],
+        stalled=map(tuple, stalled),
     )

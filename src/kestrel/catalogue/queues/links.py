@@ -1,12 +1,12 @@
 """Links' breakers, and what their caps have let through."""
 
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Mapping
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.decisions.link_caps import Credit
 from kestrel.model.events import Event
-from kestrel.model.links import Ends, LinkTerms
+from kestrel.model.links import Ends, LinkTerms, Stall
 
 SQL = statements_beside(__file__)
 
@@ -28,6 +28,11 @@ async def reset(tx: Tx, links: Collection[Ends]) -> None:
     for source, store in await tx.for_all(SQL.reset, sorted(links)):
         if tx.grid.stores.keys() >= {source, store}:
             tx.events.append(Event("link.reset", store=store, detail=f"from {tx.grid.stores[source].name}"))
+
+
+async def note_stalls(tx: Tx, stalls: Mapping[Ends, Stall]) -> None:
+    await tx.for_all(SQL.stall, [(*ends, stall) for ends, stall in stalls.items() if stall])
+    await tx.for_all(SQL.end_stall, [ends for ends, stall in stalls.items() if not stall])
 
 
 async def hold_credit(tx: Tx, mover: int, links: Iterable[Ends], share_of: Shares | None) -> Credit:

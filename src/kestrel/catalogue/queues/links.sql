@@ -9,6 +9,13 @@ UPDATE broken_links SET on_trial = true WHERE (source, destination) IN (SELECT *
 DELETE FROM broken_links WHERE (source, destination) IN (SELECT * FROM unnest($1::int[], $2::int[]))
 RETURNING source, destination;
 
+-- name: stall
+INSERT INTO stalled_links SELECT * FROM unnest($1::int[], $2::int[], $3::smallint[])
+ON CONFLICT (source, destination) DO UPDATE SET stall = excluded.stall;
+
+-- name: end_stall
+DELETE FROM stalled_links WHERE (source, destination) IN (SELECT * FROM unnest($1::int[], $2::int[]));
+
 -- name: hold_caps
 WITH held AS (
     INSERT INTO link_caps AS c SELECT md5(name || $2::text)::uuid, catalogue_clock() FROM unnest($1::text[]) name

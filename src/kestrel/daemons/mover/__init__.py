@@ -85,6 +85,11 @@ class Mover:
         for store in chores.doubt:
             breakers.doubt(store)
 
+    async def _mark_stalls(self) -> None:
+        await self._outcomes.mark_stalls(
+            self._scheduler.copies.values(), self._leases.held, self._scheduler.links.movers
+        )
+
     async def _count_arrears(self) -> None:
         self._context.arrears = self._scheduler.arrears(time.monotonic())
 
@@ -110,6 +115,7 @@ class Mover:
                 repeat(self._recalls.stagings.sweep, every=SWEEP_EVERY),
                 repeat(lambda: outcomes.judge(self._leases.held), every=1, woken_by=outcomes.news),
                 repeat(lambda: outcomes.links.judge(self._leases.held), every=1, woken_by=outcomes.links.news),
+                repeat(self._mark_stalls, every=1),
                 repeat(self._recalls.claims.save, every=0.5),
                 repeat(self._recalls.share_buffers, every=0.5),
                 repeat(outcomes.publish, every=2),

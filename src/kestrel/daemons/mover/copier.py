@@ -215,7 +215,9 @@ class Copier:
             await driver.copy(origin, file.path(source), destination, path, progress, token, copy.not_after, sums)
         except StorageError as error:
             if error.kind is Failure.BUSY:
-                return Mishap(str(error), Side.BUSY, unsent=error.store == destination.id)
+                return Mishap(
+                    str(error), Side.BUSY, unsent=error.store == destination.id, refused=error.store == origin.id
+                )
             if isinstance(error, TooSmall):
                 return Mishap(str(error), Side.DESTINATION, unfit=True)
             if error.store == origin.id:
@@ -250,7 +252,7 @@ class Copier:
         try:
             fault = await fault_of(self._context, file, source, read=read)
         except StorageError as error:
-            return Mishap(text, Side.BUSY if error.kind is Failure.BUSY else Side.SOURCE)
+            return Mishap(text, Side.BUSY, refused=True) if error.kind is Failure.BUSY else Mishap(text, Side.SOURCE)
         if fault:
             text = f"The source at {grid.stores[source.store].name} is wrong: {fault}."
             return Mishap(text, Side.FILE if fault == MISSING else Side.SOURCE, suspect=True)

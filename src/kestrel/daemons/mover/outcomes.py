@@ -2,20 +2,22 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections import Counter, defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from contextlib import suppress
 from enum import Enum, auto
 from functools import partial
 from typing import NamedTuple
 
 from kestrel.catalogue.db.outbox import Outbox
-from kestrel.catalogue.queues import health, traffic
+from kestrel.catalogue.queues import health, links, traffic
 from kestrel.catalogue.queues.health import Direction
 from kestrel.catalogue.queues.traffic import Totals
 from kestrel.daemons.mover.link_breakers import LinkBreakers
 from kestrel.decisions.breakers import CONVINCING, REMEMBERED, Evidence
+from kestrel.decisions.scheduling.headway import Headway
 from kestrel.decisions.scheduling.lanes import Copy, Lane
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.rules import DEFAULT_ACTIVITY
@@ -23,6 +25,7 @@ from kestrel.runner.context import Context
 
 log = logging.getLogger(__name__)
 
+MARK_EVERY = 4.0  # Seconds, for all movers together. Each change of a mark has every process load the grid again.
 UNTRIED_FOR = 60.0  # A breaker that no copy has tested for so long is reset, or an idle store would stay sick for ever.
 
 
@@ -40,6 +43,7 @@ class Mishap(NamedTuple):
     suspect: bool = False  # The source's replica should be read.
     unsent: bool = False  # The destination never began it.
     unfit: bool = False  # The destination takes no such file, which says nothing of its health or of the link.
+    refused: bool = False  # It is the source that is busy.
 
     @property
     def may_be_links(self) -> bool:
@@ -53,6 +57,7 @@ class Outcomes:
         self.copied: Counter[int] = Counter()  # By destination, until the load is next published.
         self.news = asyncio.Event()
         self.links = LinkBreakers(context)
+        self._headway, self._marked_at = Headway(), -math.inf
         self._carried: Outbox[dict[traffic.Key, Totals]] = Outbox(lambda: defaultdict(Totals), traffic.add)
         self._evidence: dict[tuple[int, Direction], Evidence] = {}
         self._complaints: dict[tuple[int, Direction], str] = {}
@@ -60,6 +65,7 @@ class Outcomes:
     def advanced(self, lane: Lane, now: float) -> None:
         self._breakers.heard_of(lane.source, now)
         self._breakers.heard(lane.store, now)
+        self._headway.advanced((lane.source, lane.store), now)
 
     def _totals(self, copy: Copy) -> Totals:
         rule = copy.task.flow.standing
@@ -79,6 +85,8 @@ class Outcomes:
                     evidence.succeeded()
 
     def failed(self, copy: Copy, mishap: Mishap) -> None:
+        if mishap.refused:
+            self._headway.refused((copy.lane.source, copy.lane.store), time.monotonic())
         if mishap.side in (None, Side.BUSY):
             return
         now, lane, file, totals = time.monotonic(), copy.lane, copy.file, self._totals(copy)
@@ -130,6 +138,14 @@ class Outcomes:
             elif evidence.streak < REMEMBERED and not untried:
                 continue
             del self._evidence[id_, direction]
+
+    async def mark_stalls(self, copies: Iterable[Copy], leased: Collection[int], movers: int) -> None:
+        if (now := time.monotonic()) - self._marked_at < MARK_EVERY * movers:
+            return
+        if stalls := self._headway.changes(self._db.grid, copies, leased, now):
+            self._marked_at = now
+            await self._db.run(partial(links.note_stalls, stalls=stalls))
+            await self._db.refresh_grid()
 
     async def publish(self) -> None:
         await self._carried.send(self._db)
