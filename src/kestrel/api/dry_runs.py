@@ -3,6 +3,7 @@
 from typing import Any, cast
 
 from kestrel.api.call import Call
+from kestrel.catalogue.db import allowances
 from kestrel.catalogue.db.database import T, Work
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.model.errors import KestrelError
@@ -16,7 +17,10 @@ class _RolledBack(KestrelError):
 
 async def write_or_try(call: Call, work: Work[T], *, dry_run: bool, at: int = 0) -> T:
     async def tried(tx: Tx) -> T:
-        raise _RolledBack(await work(tx))
+        answer = await work(tx)
+        if tx.crossing:  # It was planned on one cell's use, and only this judges it by that of all.
+            await allowances.cover(tx)
+        raise _RolledBack(answer)
 
     try:
         return await call.write(tried if dry_run else work, at=at)

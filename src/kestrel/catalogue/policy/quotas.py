@@ -117,10 +117,18 @@ async def confirm_tried(tx: Tx, plans: Iterable[tuple[int, Plan]]) -> None:
     costs: dict[int, Counter[int]] = defaultdict(Counter)
     for account, plan in plans:
         if plan.budget.uncounted is not None:
-            costs[account] += plan.cost
+            costs[account].update(dict.fromkeys(plan.room, 0) | +plan.cost)
     if sizes := {(account, store): cost.total() for account, cost in costs.items() for store in cost}:
         for budget in await _beyond_allowance(tx, await budgets(tx, costs), sizes):
             budget.require_whole()
+
+
+def confirm_choice(tx: Tx, account: int, plan: Plan, had: Collection[int] = ()) -> None:
+    """A store that costs nothing yet is still refused beyond a limit. So the commit must judge that choice too."""
+    for store in plan.room.keys() - had if plan.budget.uncounted is not None else ():
+        for limit in plan.budget.covering(store):
+            if limit.bytes < math.inf:
+                _claim(tx, account, plan.budget, limit, Claim(math.inf))
 
 
 async def _beyond_allowance(tx: Tx, found: Mapping[int, Budget], sizes: Mapping[tuple[int, int], int]) -> list[Budget]:

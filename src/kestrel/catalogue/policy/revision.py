@@ -299,6 +299,8 @@ async def _place_again(
         tx.stirred.add(old.id)
     charged = [(new.account, store) for store, size in plan.cost.items() if size > snapshot.reserved.get(store, 0)]
     await quotas.confirm(tx, {new.account: plan.budget}, charged, beside_held=not forced)
+    if not forced:
+        quotas.confirm_choice(tx, new.account, plan, old.stores or () if new.account == old.account else ())
     return plan if walks else None
 
 

@@ -265,6 +265,8 @@ async def add(
             await _store(tx, accepted[start : start + A_STATEMENT])
         charged = {(request.account, store) for request, _, plan in accepted for store in +plan.cost}
         await quotas.confirm(tx, budgets, charged, beside_held=not anyhow)
+        for request, _, plan in () if anyhow else accepted:
+            quotas.confirm_choice(tx, request.account, plan)
     return outcomes
 
 
