@@ -43,6 +43,17 @@ And the replacing began with the restore, so a rehearsal that reached the real s
 
 It costs a process that is deleting one PROPFIND for each store every 5 s, off the path of its deletions. The first after a rest waits for the slowest store.
 
+## The invariant
+**A restored cluster relies on a store only once its notice lies there. A cluster deletes at a store only once that store has said that it has no notice.**
+Both halves are about one store, so no store waits for another. That a notice also counts at all other stores is slack.
+
+The claim used to obey `--no-write`. But a switch is a row in one catalogue, which the other cluster does not see. Each patch for that bred a bug:
+[unheard-claim](bugs/unheard-claim.md), [a reopened store](bugs/reopened-store-takes-upload-without-notice.md), [a wait on unrelated stores](bugs/one-down-store-stops-all-deletion.md).
+Either the old cluster waits for other stores, or the new one makes folders at closed ones. It now does the latter. It still removes no marker where deletion is switched off.
+
+Only the store's own refusal excuses a claim, since it holds for both clusters, which have the same keys. Such a store takes registrations and, if it is closed for deletion too, bears witness.
+It is asked again every minute, in case its site opens it.
+
 ## What cannot be caught
 - **A marker that is made on a bare mount point,** by a site or when a single server is added. Every answer of such a server is one that a mounted, empty server gives, so no client can tell them apart.
   When the mount returns the marker is gone, and the store is no longer trusted.

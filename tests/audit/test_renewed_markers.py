@@ -20,6 +20,7 @@ from kestrel.runner.notices import require_no_deaf_predecessor
 from kestrel.runner.successors import PATIENCE
 from kestrel.standin.faults import set_fault
 from kestrel.storage.errors import Failure, StorageError
+from kestrel.storage.webdav.driver import WebDav
 from kestrel.verification import markers
 from tests.audit.test_overlap import reap
 from tests.support.rule_steps import change_store, sql
@@ -38,6 +39,17 @@ async def steps(rig, renewal):
 
 def markers_at(rig, store):
     return {path.name for path in rig.sites[store].root.glob(".kestrel-*") if not path.name.endswith("-replaced")}
+
+
+def refuse_folders(monkeypatch, names, kind=Failure.DENIED):
+    make_folder = WebDav.make_folder
+
+    async def refusing(self, store, *args, **more):
+        if store.name in names:
+            raise StorageError("Refused.", store=store.id, kind=kind)
+        await make_folder(self, store, *args, **more)
+
+    monkeypatch.setattr(WebDav, "make_folder", refusing)
 
 
 async def test_the_backups_cluster_can_no_longer_delete(rig):
@@ -94,7 +106,7 @@ async def test_nor_at_a_store_that_was_opened_for_deletion_after_the_backup(rig)
 
 async def test_nor_at_a_store_that_the_backup_lacks(rig):
     async with replaced(rig):
-        await change_store(rig, "A", can_read=False, can_write=False, can_delete=False)
+        await sql(rig, "UPDATE stores SET marker = NULL WHERE name = 'A'")
     assert markers_at(rig, "A") == {rig.store("A").marker}
     await refuses_to_delete(rig, "A")
     await rig.set("deletion.paused", "false")
@@ -157,7 +169,7 @@ async def test_a_replaced_cluster_deletes_nothing_while_the_claimed_stores_are_s
 @pytest.mark.parametrize("fault", ["hang", "busy"])
 async def test_nor_while_the_claimed_store_is_slow_and_counts_as_down(rig, fault):
     async with replaced(rig):
-        await sql(rig, "UPDATE stores SET can_write = false, can_delete = false WHERE name <> 'B'")
+        await sql(rig, "UPDATE stores SET marker = NULL WHERE name <> 'B'")
     await sql(rig, "UPDATE stores SET sick_reading_since = now(), sick_writing_since = now() WHERE name = 'B'")
     await rig.db.refresh_grid()
     set_fault(rig.sites["B"].state, fault)
@@ -178,14 +190,6 @@ async def test_a_silent_store_costs_one_short_lived_token_however_seldom_they_co
         while rig.context.successors._heard_at < long_after:
             await asyncio.sleep(0.05)
     await rig.context.successors.require_none(rig.store("A"), expires=0)
-
-
-async def test_a_store_that_was_once_closed_needs_only_one_that_was_open_then(rig):
-    await change_store(rig, "A", can_write=False)
-    gone = rig.sites["A"].plant("new/f", b"physics")
-    set_fault(rig.sites["B"].state, "down")
-    await rig.context.driver.delete(rig.store("A"), "new/f", time.time() + 60)
-    assert not gone.exists()
 
 
 @pytest.mark.parametrize("way", ["accepting", "resuming", "taking a file"])
@@ -280,16 +284,17 @@ async def test_a_store_that_was_down_is_renewed_when_it_is_back(rig):
     assert markers_at(rig, "B") == {rig.store("B").marker} and len(rig.store("B").former_markers) == 2
 
 
-async def test_the_site_renames_the_marker_of_a_store_that_takes_no_writes(rig):
+async def test_the_site_renames_the_marker_of_a_store_that_takes_no_writes(rig, monkeypatch):
     await change_store(rig, "A", can_write=False)
     await change_store(rig, "B", can_write=False, can_delete=False)
+    refuse_folders(monkeypatch, "AB")
     await renew(rig)
     await steps(rig, renewal := markers.Renewal(rig.context))
     store = rig.store("A")
     assert f"{store.url}{store.marker} by {store.next_marker}" in what_to_replace(store)
     (rig.sites["A"].root / store.marker).rename(rig.sites["A"].root / store.next_marker)
     await steps(rig, renewal)
-    assert rig.store("A").marker == store.next_marker and not rig.store("B").former_markers
+    assert rig.store("A").marker == store.next_marker and rig.store("B").bears_witness
 
 
 async def test_the_upgrade_trusts_no_marker_that_kestrel_made_at_a_cluster(rig):

@@ -1433,7 +1433,7 @@ MUTATIONS = {
     ),
     "no-witness-beside-former-marker": Mutation(
         "model/stores.py",
-        " and not self.former_markers",
+        " and not self.contested",
         "",
         "audit/test_renewed_markers.py::test_a_store_bears_no_witness_until_its_former_marker_has_been_gone_for_long",
     ),

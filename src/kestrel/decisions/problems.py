@@ -271,7 +271,7 @@ def store_unmarked(now: Measures) -> Iterator[Case]:
         unsigned = store.may_be_bare and store.rooted_at and now.time - store.rooted_at > timedelta(seconds=30)
         if store.awaits_marker and (store.marked_by_site or unsigned):
             yield Case(store.name, what_to_make(store), store=store.name)
-        elif store.marker and store.former_markers and not now.grid[DELETION_PAUSED]:
+        elif store.marker and store.contested and not now.grid[DELETION_PAUSED]:
             yield Case(store.name, what_to_replace(store), store=store.name)
 
 
@@ -359,7 +359,7 @@ def work_failing(now: Measures) -> Iterator[Case]:
 @_kind("warning", "All deletion is paused", "kestrel deletion status", "data-is-being-deleted-by-mistake")
 def deletion_paused(now: Measures) -> Iterator[Case]:
     if now.deletion_paused:
-        unclaimed = any(store.marker in store.former_markers for store in now.grid.stores.values())
+        unclaimed = any(one.contested and one.marker in one.former_markers for one in now.grid.stores.values())
         claim = " That also takes the stores from the cluster that the backup came from." if unclaimed else ""
         yield Case("Deletion", f"Stores fill up until it is resumed.{claim}")
 

@@ -118,8 +118,6 @@ class Store:
     marker_since: datetime | None = None  # When it got this marker, URL and kind.
     keys: AccessKeys | None = None  # Of an S3 store.
     adopts: bool | None = False  # Some cell may list a path of the site's there. None until they have been asked.
-    last_opened: int = 0  # For writing. These two are places in the order of all stores' openings and closings.
-    first_closed: int | None = None
     timeline: Timeline = field(default=LEVEL, compare=False, repr=False)  # Downtimes are by the time of day.
 
     def __post_init__(self) -> None:
@@ -163,9 +161,13 @@ class Store:
         return self.marker is None and self.next_marker is not None
 
     @property
+    def contested(self) -> bool:
+        """Another cluster may delete its copies. One that is only read may never let itself be claimed."""
+        return bool(self.former_markers) and (self.can_write or self.can_delete)
+
+    @property
     def bears_witness(self) -> bool:
-        """While it has a former marker, another cluster may delete its copies."""
-        return not self.awaits_marker and not self.former_markers
+        return not self.awaits_marker and not self.contested
 
     @property
     def marked_by_site(self) -> bool:

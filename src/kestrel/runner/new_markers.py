@@ -12,8 +12,9 @@ from kestrel.catalogue.grid import markers
 from kestrel.decisions.store_habits import is_redirector
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.markers import MOUNT_SIGN, Roll, what_to_make
+from kestrel.model.settings import RESTORED_AT
 from kestrel.model.stores import Store
-from kestrel.runner.notices import serve_notices
+from kestrel.runner.notices import is_read_only, serve_notices
 from kestrel.storage.driver import Driver
 from kestrel.storage.errors import Failure, OffMarker, StorageError
 
@@ -73,9 +74,13 @@ class NewMarkers:
             await grid_changes.note(self._db, partial(markers.note_shown, store=store))
 
     async def _claim(self, driver: Driver, store: Store) -> None:
-        """Another cluster may be deleting there, whether the store is new to this one or has been accepted."""
-        if store.can_write:
-            await serve_notices(self._db, driver, store)
+        """Another cluster may be deleting there. One that was never restored may read beside it."""
+        try:
+            if store.can_write or self._db.grid[RESTORED_AT]:
+                await serve_notices(self._db, driver, store)
+        except StorageError as error:
+            if not is_read_only(store, error):
+                raise
 
     def _latest(self, store: Store) -> Store:
         return self._db.grid.stores.get(store.id, store)

@@ -16,7 +16,7 @@ from kestrel.model.stores import Store
 from kestrel.net.client import Http
 from kestrel.net.wire import HttpError
 from kestrel.storage.driver import Driver
-from kestrel.storage.errors import StorageError
+from kestrel.storage.errors import Failure, OffMarker, StorageError
 
 _DEAF_VERSIONS = ("0.1.", "0.2.", "0.3.")  # They look for no notice.
 _PATIENCE = 5.0  # Seconds.
@@ -44,6 +44,12 @@ async def serve_notices(db: Database, driver: Driver, store: Store) -> bool:
             if not await driver.has_folder(store, notice):
                 raise
     return True
+
+
+def is_read_only(store: Store, error: StorageError) -> bool:
+    """By its refusal of a folder. The backup's cluster has the same keys, so it can delete nothing there either."""
+    refusals = (Failure.DENIED, Failure.OTHER) if store.can_delete else (Failure.DENIED, Failure.OTHER, Failure.FULL)
+    return not store.can_write and error.kind in refusals and not isinstance(error, OffMarker)
 
 
 async def _own_markers(tx: Tx) -> set[str]:

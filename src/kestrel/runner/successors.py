@@ -1,8 +1,7 @@
 """Keeps a cluster from deleting anywhere once a restored one has claimed its stores. See journal/markers.md.
 
-The successor leaves a notice for each marker that it replaces. It cannot reach a store that its backup lacks, so a
-notice at any store counts for all. Silence counts for nothing: a deletion needs the word of a store that a successor
-would have claimed.
+A successor relies on a store only once its notice lies there, so a deletion needs its own store's word that none does.
+It cannot reach a store that its backup lacks, so the others are asked too, and a notice at any counts for all.
 """
 
 import asyncio
@@ -54,37 +53,18 @@ class Successors:
             self._heed_notices()
             _require_alive(expires)
         self._heed_notices()
-        if (known := self._db.grid.stores.get(store.id)) and known.marker and not self._is_vouched_for(known):
+        if (known := self._db.grid.stores.get(store.id)) and known.marker and not self._is_clear(known):
             await self._ask_again(known)
             _require_alive(expires)
 
     async def _ask_again(self, store: Store) -> None:
         """It may be new, or have come back since the last round."""
-        if not self._is_clear(store):
-            await asyncio.shield(self._asking_one(store))
+        await asyncio.shield(self._asking_one(store))
         self._heed_notices()
         if not self._is_clear(store):
             error = self._failures.get(store.id)
             message = str(error or f"{store.name} does not say whether another cluster has claimed it.")
             raise StorageError(message, store=store.id, kind=error.kind if error else Failure.TIMEOUT)
-        if not self._is_vouched_for(store):
-            silent = ", ".join(one.name for one in self._others(store) if not self._is_clear(one))
-            message = (
-                f"A restored cluster could not have claimed {store.name}, which may once have been closed for writing. "
-                f"Deletion there waits for an answer from {silent}."
-            )
-            raise StorageError(message, store=None, kind=Failure.BUSY)
-
-    def _is_vouched_for(self, store: Store) -> bool:
-        """If a backup has it closed for writing, the successor leaves its notices only at the others."""
-        if not self._is_clear(store) or (closed := store.first_closed) is None:
-            return self._is_clear(store)
-        others = self._others(store)
-        heralds = (one for one in others if one.can_write and one.last_opened < closed)
-        return any(map(self._is_clear, heralds)) or all(map(self._is_clear, others))
-
-    def _others(self, store: Store) -> list[Store]:
-        return [one for one in self._db.grid.stores.values() if one.id != store.id and one.marker and one.in_use]
 
     def _is_clear(self, store: Store) -> bool:
         return (store.id, store.marker) in self._clear

@@ -5,9 +5,9 @@ import logging
 import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable
-from contextlib import suppress
 from dataclasses import replace
 from functools import partial
+from math import inf
 
 from kestrel.catalogue.cells import grid_changes
 from kestrel.catalogue.grid import markers, settings
@@ -20,7 +20,7 @@ from kestrel.model.settings import DELETION_PAUSED, RESTORED_AT, TAKEN_OVER_AT
 from kestrel.model.stores import Store
 from kestrel.model.tasks import Later
 from kestrel.runner.context import Context
-from kestrel.runner.notices import require_no_deaf_predecessor, serve_notices
+from kestrel.runner.notices import is_read_only, require_no_deaf_predecessor, serve_notices
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.verification.overlaps import ends_with, one_copy
 
@@ -77,41 +77,57 @@ class Renewal:
 
     A restore that is only tried out claims no store. Once it takes new files it is no trial: it makes its own markers
     and leaves its notices, which stop the other's deletions. The former markers go when the operator lets it delete,
-    or at once after a take-over.
+    or at once after a take-over. A store's switches make no difference, since either cluster can change its own.
     """
 
     def __init__(self, context: Context) -> None:
         self._context = context
         self._removed_at: dict[tuple[int, str, tuple[str, ...]], float] = {}
         self._served: set[tuple[str, str | None]] = set()  # URLs and markers.
+        self._failed: dict[int, tuple[float, StorageError]] = {}
         self._turns: defaultdict[int, asyncio.Lock] = defaultdict(asyncio.Lock)
 
     async def step(self) -> None:
         grid = self._context.db.grid
-        unclaimed = [one for one in grid.stores.values() if one.former_markers and one.marker and one.in_use]
+        due = [one for one in self._unclaimed() if one.contested or not self._late_failure(one)]
         if not grid[DELETION_PAUSED] or (grid[TAKEN_OVER_AT] and grid[TAKEN_OVER_AT] == grid[RESTORED_AT]):
-            await self._each(self._renew, unclaimed)
-        elif any(one.can_write and one.marker not in one.former_markers for one in unclaimed):
-            await self._each(self._give_notice, [one for one in unclaimed if one.can_write])
+            await self._each(self._renew, due)
+        elif self._has_begun():
+            await self._each(self._give_notice, due)
 
     def owes_notice(self, store: Store) -> bool:
-        if not store.can_write:  # The notice at any other store stops the deletions there too.
-            return not self._served and any(map(self.owes_notice, self._writable()))
-        unserved = store.marker in store.former_markers or (store.url, store.marker) not in self._served
-        return bool(store.former_markers) and unserved
+        if (failure := self._late_failure(store)) and is_read_only(store, failure):
+            return False
+        return not self._is_served(store) and bool(store.former_markers or self._first_to_claim())
 
     async def require_notice(self, store: Store) -> None:
         """Before it takes a new file, which is dark to the backup's cluster."""
         await require_no_deaf_predecessor(self._context.db.grid)
-        failures = await self._each(self._give_notice, [store] if store.can_write else self._writable())
-        if failures and all(failures):
+        [failure] = await self._each(self._give_notice, [store])
+        if failure and not is_read_only(store, failure):
             raise ServiceUnavailable(
                 f"{store.name} takes no new file until the cluster that the backup came from is told to stop deleting. "
-                f"{failures[0]}"
+                f"{failure}"
             )
+        await self._each(self._give_notice, self._first_to_claim())
 
-    def _writable(self) -> list[Store]:
-        return [one for one in self._context.db.grid.stores.values() if one.can_write and one.former_markers]
+    def _unclaimed(self) -> list[Store]:
+        return [one for one in self._context.db.grid.stores.values() if one.former_markers and one.marker and one.url]
+
+    def _has_begun(self) -> bool:
+        return any(one.marker not in one.former_markers for one in self._unclaimed())
+
+    def _first_to_claim(self) -> list[Store]:
+        """A first file at a store that is new or read-only ends the trial too."""
+        is_trial = self._context.db.grid[DELETION_PAUSED] and not self._has_begun()
+        return [one for one in self._unclaimed() if one.contested] if is_trial else []
+
+    def _is_served(self, store: Store) -> bool:
+        return store.marker not in store.former_markers and (store.url, store.marker) in self._served
+
+    def _late_failure(self, store: Store) -> StorageError | None:
+        when, error = self._failed.get(store.id, (-inf, None))
+        return error if time.monotonic() - when < ROLL_EVERY else None
 
     async def _each(self, step: Callable[[Store], Awaitable[None]], stores: list[Store]) -> list[StorageError | None]:
         async def failure(store: Store) -> StorageError | None:
@@ -119,6 +135,7 @@ class Renewal:
                 await step(store)
             except StorageError as error:
                 log.info("the marker of %s is not yet renewed: %s", store.name, error)
+                self._failed[store.id] = time.monotonic(), error
                 return error
             return None
 
@@ -126,14 +143,16 @@ class Renewal:
 
     async def _give_notice(self, store: Store) -> None:
         """Its own marker comes first, or it would take the notice for a successor's."""
-        context = self._context
+        context, earlier = self._context, self._late_failure(store)
         async with self._turns[store.id]:
+            if (failure := self._late_failure(store)) and failure is not earlier:  # Of the try that it waited for.
+                raise failure
             if store.awaits_marker:
                 await context.new_markers(context.driver, store)
             if (store := context.db.grid.stores.get(store.id, store)).marker in store.former_markers:
                 await self._make_next(store)
                 await context.db.refresh_grid()
-            if not self.owes_notice(store := context.db.grid.stores.get(store.id, store)):
+            if self._is_served(store := context.db.grid.stores.get(store.id, store)):
                 return
             await context.driver.require_mount(store)
             if store.marker in store.former_markers:
@@ -148,15 +167,21 @@ class Renewal:
 
     async def _make_next(self, store: Store) -> None:
         context, renewed = self._context, replace(store, marker=store.next_marker)
-        await self._pass_on(renewed)
+        failure = await self._pass_on(renewed)
         if await context.driver.has_marker(renewed):
             await grid_changes.note(context.db, partial(markers.note_shown, store=store))
+        elif failure:
+            raise failure
 
-    async def _pass_on(self, store: Store) -> None:
+    async def _pass_on(self, store: Store) -> StorageError | None:
         """The former marker shows that the mount is there, so even at a cluster this needs no word from the site."""
-        for former in store.former_markers if store.can_write else ():
-            with suppress(StorageError):  # A data server that is away gets it later.
+        failure = None
+        for former in store.former_markers:
+            try:
                 await self._context.driver.pass_marker_on(store, former, store.marker or "")
+            except StorageError as error:  # A data server that is away gets it later.
+                failure = error
+        return failure
 
     async def _remove_former(self, store: Store) -> None:
         """They count as gone only once no deletion that rested on them can land."""
@@ -165,10 +190,12 @@ class Renewal:
             await self._pass_on(store)
             await context.driver.require_mount(store)
             try:
-                if store.can_write:
-                    await self._give_notice(store)
-                for former in store.former_markers if store.can_write else ():
+                await self._give_notice(store)
+                for former in store.former_markers:
                     await context.driver.pass_marker_on(store, store.marker or "", notice_for(former))
+            except StorageError as error:
+                if not is_read_only(store, error):  # Else its site has renamed the marker.
+                    raise
             finally:
                 for former in store.former_markers if store.can_delete else ():
                     await context.driver.remove_marker(store, former)

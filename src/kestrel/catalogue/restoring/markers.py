@@ -20,8 +20,7 @@ _TAKE_OVER = """UPDATE stores SET marker = $3, next_marker = $4, former_markers 
 # The old cluster may since have been shown the marker that a store awaits. So that is renewed too, once it shows here.
 _RENEW = """UPDATE stores
     SET former_markers = array_remove(former_markers, coalesce(marker, next_marker)) || coalesce(marker, next_marker),
-        next_marker = CASE WHEN marker IS NULL THEN next_marker ELSE new_marker() END
-    WHERE can_delete OR can_write"""
+        next_marker = CASE WHEN marker IS NULL THEN next_marker ELSE new_marker() END"""
 
 
 async def read(tx: Tx) -> Known:

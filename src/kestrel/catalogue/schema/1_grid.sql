@@ -78,11 +78,7 @@ CREATE TABLE stores (
     -- now.
     marker_since       timestamptz,
     keys               text,  -- Of an S3 store: the key's id, its secret and the region, with spaces between.
-    adopts             boolean DEFAULT false,  -- Set before any cell registers a site's path there. NULL if unknown.
-    -- Places in the order in which all stores were opened and closed for writing. They say which were open in every
-    -- backup that has this one closed.
-    last_opened        integer NOT NULL DEFAULT 0,
-    first_closed       integer
+    adopts             boolean DEFAULT false  -- Set before any cell registers a site's path there. NULL if unknown.
 );
 
 CREATE TABLE restores (
@@ -249,24 +245,6 @@ END $$;
 
 CREATE TRIGGER marked BEFORE UPDATE ON stores FOR EACH ROW
 WHEN ((NEW.marker, NEW.url, NEW.kind) IS DISTINCT FROM (OLD.marker, OLD.url, OLD.kind)) EXECUTE FUNCTION date_marker();
-
-CREATE FUNCTION number_switch() RETURNS trigger LANGUAGE plpgsql AS $$
-DECLARE
-    turn integer;
-BEGIN
-    IF current_setting('kestrel.following', true) = 'on' OR NEW.can_write IS NOT DISTINCT FROM OLD.can_write THEN
-        RETURN NEW;
-    END IF;
-    turn := (SELECT coalesce(max(greatest(last_opened, first_closed)), 0) + 1 FROM stores);
-    IF NEW.can_write THEN
-        NEW.last_opened := turn;
-    ELSE
-        NEW.first_closed := coalesce(NEW.first_closed, turn);
-    END IF;
-    RETURN NEW;
-END $$;
-
-CREATE TRIGGER switched BEFORE INSERT OR UPDATE OF can_write ON stores FOR EACH ROW EXECUTE FUNCTION number_switch();
 
 -- The links that fail, though both their ends answer.
 CREATE TABLE broken_links (
