@@ -1,21 +1,15 @@
 # Copies from S3 fail for ever at a store that cannot reach the API (K50)
 
-**Open.** No fix has been tried.
+**Fixed.**
 
-**Found by** an independent test of stalls, by a model.
+**Found by:** an independent test of stalls, by a model
 
-**Harm:** stuck. **Promises:** B2 (a rule is met once its sites are reachable), U1, OS5 (copies out of S3 go on while the API is down).
+**How it showed:** A store could not reach the API's port, and its rule was stuck after 9 attempts, although the movers reached both stores.
 
-**Takes:** One ordinary fault. A WebDAV store's pulls do not reach the API's port, as behind a site's firewall. The movers do reach it. There is no third store to go round by.
+**Cause:** Kestrel carried the bytes only if the mover itself could not reach the API.
 
-**Expected:** Kestrel carries the bytes itself, as it does when the API is down.
+**Fix:** After two failed pulls in a row on a link, with no store to blame and the file at its source, the mover carries the bytes. It tries one pull every five minutes.
 
-**Got:** The rule was stuck after 2 minutes and 9 attempts. `rule explain` blames "the link from CLOUD", and sends the user to the operators of both stores. It does not name the API, and that link is well.
+**Cost:** Those bytes pass through the mover, also where the link itself is what fails.
 
-**Cause:** `storage/s3/outbound.py`, `Outbound.copy`. After a failed pull it asks whether the mover reaches the API. If so, it never turns to `_carry`.
-
-**Runs:** 2 of 2. The control, with no cut, passed.
-
-**A fix to try:** Carry the bytes after some failed pulls to one destination.
-
-**Test.** `tests/known/stalls/k50-copy-from-s3-needs-the-api.py`, which is expected to fail.
+**Test:** `tests/drivers/test_s3_hindered.py`, `test_bytes_are_carried_to_a_store_that_cannot_reach_the_api`. It failed without the fix.

@@ -1,21 +1,17 @@
 # An S3 store that throttles is marked as sick, and its rule gets stuck
 
-**Open.** No fix has been tried.
+**Fixed.**
 
-**Found by** an independent test of outside systems, by a model.
+**Found by:** an independent test of outside systems, by a model
 
-**Kind:** broken promise. **Promises:** S3; storage.md, "A store that is busy is not marked as sick ... and no rule gets stuck over it".
+**How it showed:** A proxy before a real SeaweedFS answered every third request with 503 `SlowDown`, as AWS and Ceph throttle. The store became sick and its rule stuck. One such answer also failed an upload.
 
-**Trigger:** plain load. AWS and Ceph (`rgw_common.cc`) throttle with 503 and the code `SlowDown`, not 429. A proxy before real SeaweedFS answers so to every third request.
+**Cause:** Only 429 was waited out. A HEAD has no body, and a pulling store passes on only the status, so both counted as an outage.
 
-**Expected:** the work slows down. **Got:** `store.sick` and `rule.stuck`, with "S3 answered 503 to HEAD". In a trial by hand, one `SlowDown` also failed a file of `kestrel upload`, with no retry.
+**Fix:** `model/throttling.py` knows a busy answer, for the daemons and the client. After a 503 to a HEAD, a GET of one byte shows whether the store throttles or is down. After one to a pull, Kestrel asks the source itself.
 
-**Runs:** 3 of 3. **Control:** the same refusals with 429.
+**Cost:** One more request for each 503 that has no body.
 
-**Cause:** `storage/s3/calls.py:95` knows busyness by the body's code. A HEAD has no body, so its 503 counts as unreachable, and each copy begins and ends with one. `storage/webdav/session.py:244` and `:278` wait and pace only for 429.
+**Test:** `tests/drivers/test_s3_hindered.py`. It failed without the fix.
 
-**Same mistake elsewhere:** `client/stores.py:131`. `calls.py:17` lacks the codes of MinIO (`SlowDownRead`, `SlowDownWrite`) and SeaweedFS (`ErrTooManyRequest`, `ErrRequestBytesExceed`).
-
-**A fix to try:** at S3, treat 503 like 429 in `Session`, while the store answers other requests.
-
-**Test.** `tests/known/outside/s3-slowdown-makes-store-sick.py`, which is expected to fail.
+**Also weighed:** Taking every 503 for throttling would hide a store that is down behind its proxy.

@@ -18,6 +18,8 @@ from typing import IO, NamedTuple, TypeVar
 
 import pycurl
 
+from kestrel.model.throttling import TOO_MANY, says_busy
+
 CHUNK = 1 << 20
 SILENCES = 12  # Requests in a row with no answer, after which a store counts as away.
 PATIENT = 30  # Seconds with no byte moving. A store that is merely busy may take its time over a file.
@@ -103,8 +105,10 @@ class _Exchange:
         self._receive, self._send = receive, send
         self.error: Exception | None = None
         self.declined = False
+        self.beginning = b""  # Of the answer's body.
 
     def write(self, chunk: bytes) -> int:
+        self.beginning += chunk[: 1024 - len(self.beginning)]
         try:
             self.declined = not self._receive(chunk)
         except Exception as error:
@@ -132,7 +136,7 @@ def _outlasting_busy(attempt: Callable[[Moved], T], moved: Moved) -> T:
         try:
             return attempt(counted)
         except StoreFailure as failure:
-            if failure.status != 429 or time.monotonic() > give_up:
+            if failure.status != TOO_MANY or time.monotonic() > give_up:
                 raise
         counted(-count)
         time.sleep(wait * random.uniform(0.5, 1))
@@ -220,4 +224,5 @@ class Stores:
             if not exchange.declined:
                 raise StoreFailure(handle.errstr() or "the connection broke") from None
         if (status := handle.getinfo(pycurl.RESPONSE_CODE)) not in (200, 201, 204):
-            raise StoreFailure(f"it answered {status} {responses.get(status, '')}".rstrip(), status)
+            said = f"it answered {status} {responses.get(status, '')}".rstrip()
+            raise StoreFailure(said, TOO_MANY if says_busy(status, exchange.beginning) else status)

@@ -1,4 +1,4 @@
-"""A store that answers 429 is busy, not broken. Its requests are spaced out, and the refused one is sent again."""
+"""A store that answers 429, or S3's SlowDown, is busy, not broken. Requests are spaced out, and repeated."""
 
 import asyncio
 import math
@@ -9,7 +9,6 @@ from kestrel.model.stores import Store
 from kestrel.net.clock import clock
 from kestrel.storage.errors import Failure, StorageError
 
-TOO_MANY = 429
 PATIENCE = 120.0  # Seconds for which one request is repeated.
 _FIRST_RATE = 200.0  # Requests a second. dCache allows an address 250.
 _SLOWEST, _UNLIMITED = 2.0, 5000.0
@@ -40,7 +39,7 @@ class _Pace:
 
 
 class Busy:
-    """With no `patience` nothing waits, and each 429 raises at once."""
+    """With no `patience` nothing waits, and each refusal raises at once."""
 
     def __init__(self, patience: float) -> None:
         self._patience = patience
@@ -59,13 +58,14 @@ class Busy:
             self.paces[store.id] = _Pace()
 
     async def sit_out(self, store: Store, retry_after: str, give_up: float | None) -> float:
-        """Call it after a 429. Returns when the request may be sent again, with the `give_up` for its next refusal."""
+        """Call it after a refusal. Returns when the request may be sent again, with the `give_up` for the next."""
         self.slow_down(store)
         now = clock.seconds()
         give_up = min(give_up or math.inf, now + self._patience)
         asked = int(retry_after) if retry_after.isdecimal() and len(retry_after) < 10 else 1
         wait = min(asked, _LONGEST_WAIT) + random.uniform(0.05, 0.5)
         if now + wait >= give_up:
-            raise StorageError(f"{store.name} is too busy: it answers 429.", store=store.id, kind=Failure.BUSY)
+            said = "asks us to slow down" if store.keys else "answers 429"
+            raise StorageError(f"{store.name} is too busy: it {said}.", store=store.id, kind=Failure.BUSY)
         await asyncio.sleep(wait)
         return give_up

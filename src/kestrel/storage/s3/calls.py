@@ -7,6 +7,7 @@ from xml.etree import ElementTree
 from xml.etree.ElementTree import Element
 
 from kestrel.model.stores import Store
+from kestrel.model.throttling import UNAVAILABLE
 from kestrel.net.client import Body
 from kestrel.net.clock import clock
 from kestrel.storage.errors import Failure, StorageError, failure_of
@@ -36,9 +37,16 @@ class Calls:
     ) -> Answer:
         """Raises unless it succeeds or has a status to `allow`."""
         url = signed_url(store, method, path, not_after or clock.seconds() + LIFE, query, headers)
-        answer = await self.session.call(
-            store, method, url, headers or {}, body, patience=patience, longest=16 << 20, not_after=not_after
-        )
+        give_up = not_after
+        while True:
+            answer = await self.session.call(
+                store, method, url, headers or {}, body, patience=patience, longest=16 << 20, not_after=not_after
+            )
+            if method != "HEAD" or answer.status != UNAVAILABLE:
+                break
+            # Only a body tells a store that throttles from one that is down. This raises for the latter.
+            await self.send(store, "GET", path, query, {"Range": "bytes=0-0"}, allow=range(400, 500))
+            give_up = await self.session.busy.sit_out(store, answer.header("retry-after"), give_up)
         if answer.status >= 300 and answer.status not in allow:
             raise refusal(store, method, path, answer)
         return answer

@@ -9,10 +9,10 @@ from typing import TYPE_CHECKING
 
 from kestrel.decisions.store_kinds import trust_in
 from kestrel.model.stores import Store
+from kestrel.model.throttling import TOO_MANY
 from kestrel.model.units import format_duration
 from kestrel.net.clock import clock
 from kestrel.net.wire import HttpError
-from kestrel.storage.busy import TOO_MANY
 from kestrel.storage.driver import Check, Facts
 from kestrel.storage.errors import Failure, StorageError, TooSmall
 from kestrel.storage.tape import Locality

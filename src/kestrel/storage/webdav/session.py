@@ -12,10 +12,11 @@ from msgspec import Struct
 from kestrel.decisions.store_habits import habits_of
 from kestrel.decisions.transitions import COPY_TOKEN_LIFE
 from kestrel.model.stores import Store
+from kestrel.model.throttling import TOO_MANY, UNAVAILABLE, says_busy
 from kestrel.net.client import LINE, Body, Http, Reply
 from kestrel.net.clock import clock
 from kestrel.net.wire import HttpError, Silent
-from kestrel.storage.busy import TOO_MANY, Busy
+from kestrel.storage.busy import Busy
 from kestrel.storage.errors import Failure, StorageError, TooSmall, failure_of
 from kestrel.storage.tokens import Operation, Signer, nameable_folder, needs_decoding, scope_root, url_of
 
@@ -243,7 +244,7 @@ class Session:
                     raise StorageError(f"The time for {method} {url} ran out first.", store=None, kind=Failure.DENIED)
                 with await self.http.send(method, url, headers, self.timeout + patience, body, plain) as reply:
                     answer = Answer(reply.status, reply.header, await reply.read(longest), reply.url)
-            if answer.status != TOO_MANY:
+            if not says_busy(answer.status, answer.body):
                 return answer
             give_up = await self.busy.sit_out(store, answer.header("retry-after"), give_up)
 
@@ -277,10 +278,12 @@ class Session:
             except BaseException:
                 with turn:
                     raise
-            if opened.reply.status != TOO_MANY:
+            if opened.reply.status != TOO_MANY and not (store.keys and opened.reply.status == UNAVAILABLE):
                 return opened
             with opened as reply:
                 answer = await answer_of(reply)
+            if not says_busy(answer.status, answer.body):
+                raise refusal(store, method, url, answer._replace(body=b""))  # S3's text may repeat a key.
             give_up = await self.busy.sit_out(store, answer.header("retry-after"), give_up)
 
 

@@ -8,10 +8,10 @@ from dataclasses import dataclass
 
 from kestrel.decisions.store_habits import habits_of, is_s3
 from kestrel.model.stores import Store
+from kestrel.model.throttling import TOO_MANY
 from kestrel.net.client import Reply
 from kestrel.net.clock import clock
 from kestrel.net.wire import HttpError, NoConnection, Silent
-from kestrel.storage.busy import TOO_MANY
 from kestrel.storage.driver import Permit
 from kestrel.storage.errors import Failure, StorageError, TooSmall, failure_of
 from kestrel.storage.signposts import signpost
