@@ -1,24 +1,13 @@
-# With two reapers, deletions whose witness is on tape stop for up to 15 minutes after about 2,000 files
-
-**Open.** No fix has been tried.
+# With two reapers, deletions whose witness was on tape stopped for 15 minutes
 
 **Found by** an independent test of tape, by a model.
 
-**Harm:** hang. No data is lost. Meanwhile no disk gets room back from that tape's files, and rules for a full disk stay stuck.
+**How it showed.** About 2,200 of 4,000 copies went, and then none. The status said that no work was waiting.
 
-**Promises:** D1 (spare copies go), B2; storage.md, where room is made "as fast as the tape delivers"; monitoring.md, where a queue includes work that waits for tape.
+**Cause.** One reaper asked for a recall, and the other read the witness. The first ended a request only if the tape copy was gone, so each came to have its 500 open. The status left out tasks that were put off with no failure.
 
-**Takes:** Plain use, with no fault. Two reapers are the default from 16 cores, and with two machines of daemons. A dataset of 4,000 files is on disk and on tape, and its disk rule ends.
+**Fix.** A reaper ends a recall once the file has no spare copy left. A deletion that waits for a recall, or for a store, counts as waiting work.
 
-**Expected:** All its copies on disk go.
+**Cost.** None.
 
-**Got:** 2,200 to 2,300 went, ever more slowly, and then none until 15 minutes after the rule had ended. The tape was idle. The status said "All is well" and "No work is waiting". Each reaper had exactly 500 stage requests open.
-
-**Cause:** `verification/tape.py`, `SingleRecalls`. One reaper asks for a witness's recall and puts the task back. The other claims it, reads the witness and deletes the disk copy. Its `end` finds no request of its own, so the first reaper's stays open. `end_needless` ends a request only if the *tape* replica is gone, which a witness never is, or after `UNASKED_FOR`, 15 minutes. Once each reaper has `MOST_OPEN` such requests, `_make` asks for nothing more.
-The status's `queues` query leaves out a `reap` task that is put off with no attempt, so the wait does not show.
-
-**Runs:** 3 of 3. The control, with one reaper, passed.
-
-**A fix to try:** End a witness's request once its file has no spare copy left, or let whoever reads the witness end it. Count deletions that wait for a recall in the `reap` queue. See also `witness-recalls-leave-tape-idle`.
-
-**Test.** `tests/known/tape/two-reapers-leak-witness-recalls.py`, which is expected to fail.
+**Test.** `tests/transfers/test_tape_witnesses.py`, `test_a_recall_ends_when_another_reaper_has_used_it` and `test_a_deletion_that_awaits_a_recall_shows_as_waiting_work`.

@@ -14,6 +14,7 @@ from kestrel.verification import tape
 from kestrel.verification.sealing import Sealer
 from kestrel.verification.tape import Localities, SingleRecalls
 from tests.support.rig import eventually
+from tests.transfers.test_recalls import stagings  # noqa: F401
 
 DATA = b"x" * 100
 
@@ -54,12 +55,12 @@ async def ask(recalls, upload):
     return later.value
 
 
-async def test_more_uploads_than_the_buffer_holds_are_read_back_without_backing_off(start, holds):
+async def test_more_uploads_than_the_buffer_holds_are_read_back_without_backing_off(start, stagings):  # noqa: F811
     rig, _ = await unread_on_tape(start, 12)
     await rig.change("T", settling=timedelta(seconds=1))
     async with rig.running(verifier), asyncio.timeout(55):  # Twelve turns that back off take five minutes.
         await rig.until("SELECT count(*) = 12 FROM replicas WHERE state = 'available'")
-    assert len(holds) == 12
+    assert sum(map(len, stagings)) == 12
 
 
 async def test_a_store_has_only_so_many_open(start, holds, monkeypatch):

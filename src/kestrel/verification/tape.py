@@ -3,23 +3,28 @@
 import asyncio
 import time
 from collections import defaultdict
+from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.queues.stage_requests import Staging
 from kestrel.model.files import File, Replica, ReplicaState
+from kestrel.model.settings import RELOCATE_AFTER
 from kestrel.model.tasks import Later
 from kestrel.runner.batcher import Batcher
 from kestrel.runner.context import Context
 from kestrel.storage.errors import StorageError
-from kestrel.storage.tape import Locality
+from kestrel.storage.tape import Locality, Recall
 from kestrel.verification.stagings import FIRST_HOLD, Stagings, grown
 
 MOST_OPEN = 500  # Requests at one store. dCache allows 5,000, and the movers need theirs.
+REQUEST_FILES, MOST_FILES = 500, 2000  # In one request, and in all at one store.
+GATHERING = 0.02  # Seconds in which the files of one task ask, which tend to share a cartridge.
 LONGEST_TURN = 2.0  # Seconds for which a request waits to be made. Its task's other files are not read meanwhile.
 SHORTEST_WAIT, LONGEST_WAIT = 0.5, 30.0  # Seconds between looks at a file. The longest is well within its pin.
-LOOKS_A_SECOND = 100  # At the files that one store is recalling.
+LOOKS_A_SECOND = 100  # At the files that have waited for some time.
 SLOW_READING = 10_000_000  # Bytes a second.
 UNASKED_FOR = 900.0  # Seconds, after which a recall's task has ended, or gone to another verifier.
 
@@ -46,9 +51,11 @@ class Localities:
 class _Wanted:
     file: int
     replica: Replica
+    path: str
     since: float
     asked_at: float = 0
     polled_at: float = 0
+    hold: int = 0  # Seconds for which it is to be pinned.
     lapses: int = 0  # Pins that ran out before it was used.
     failing: bool = False
     has_failed: bool = False  # The store has given up one of its recalls.
@@ -62,87 +69,136 @@ def _is_still_there(file: File | None, replica: Replica) -> bool:
     return bool(file and file.still(replica))
 
 
+class _Request:
+    """Its files ask and leave one by one, and share their calls to the store."""
+
+    def __init__(self, context: Context, staging: Staging, size: int) -> None:
+        self._context, self.staging, self.left = context, staging, size
+        self.state: Batcher[str, Recall | None] = Batcher(self._poll)
+        self.release: Batcher[str, None] = Batcher(self._release)
+
+    async def _poll(self, paths: list[str]) -> list[Recall | StorageError | None]:
+        try:
+            states = await self._context.tape.poll(self._context.db.grid.stores[self.staging.store], self.staging.id)
+        except StorageError as error:
+            return [error] * len(paths)
+        return [(states or {}).get(path) for path in paths]
+
+    async def _release(self, paths: list[str]) -> list[None]:
+        store = self._context.db.grid.stores.get(self.staging.store)
+        if self.left and store and not store.down:
+            with suppress(StorageError):  # Their pins are short.
+                await self._context.tape.release(store, self.staging.id, paths)
+        return [None] * len(paths)
+
+
 class SingleRecalls:
-    """One request for each replica, however often its task comes back. A store allows only so many to be open.
+    """Each replica is in one request, however often its task comes back. A store allows only so many to be open.
 
     All of a process's recalls must go through one of these, since its sweep ends the requests that it does not know.
     A store's requests are made one at a time, since nobody can end those that a stopped process had not recorded.
+    A recall ends once its file `has_work` no longer, since another process may have done that.
     """
 
-    def __init__(self, context: Context) -> None:
-        self._context = context
+    def __init__(self, context: Context, has_work: Callable[[File], object] = bool) -> None:
+        self._context, self._has_work = context, has_work
         self.stagings = Stagings(context)
         self._locality = Localities(context)
-        self._requests: dict[int, dict[int, Staging]] = defaultdict(dict)  # By store and incarnation.
+        self._requests: dict[int, dict[int, _Request]] = defaultdict(dict)  # By store and incarnation.
+        self._asking: dict[int, dict[int, _Wanted]] = defaultdict(dict)  # Likewise, for the next request.
         self._wanted: dict[int, _Wanted] = {}  # By incarnation.
         self._turns: dict[int, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._advanced_at: dict[int, float] = defaultdict(float)  # When a store last had a file that was done with.
+        self._owing_since: dict[int, float] = {}  # Since when a store has had requests, and brought no file.
+        self.stalled: set[int] = set()  # The stores at which that has lasted too long, until they bring one.
 
     async def require_on_disk(self, file: File, replica: Replica, locality: Locality) -> None:
         """A file that has arrived keeps others out of the buffer, so its task comes back soon while files arrive."""
-        if locality is not Locality.TAPE:
-            return
         now, open_ = time.monotonic(), self._requests[replica.store]
-        wanted = self._wanted.setdefault(replica.incarnation, _Wanted(file.id, replica, since=now))
+        if locality is not Locality.TAPE:
+            if locality.readable and replica.incarnation in open_:
+                self._owing_since[replica.store] = now
+                self.stalled.discard(replica.store)
+            return
+        patience = self._context.db.grid[RELOCATE_AFTER]
+        if not open_:
+            self._owing_since[replica.store] = now
+        elif patience is not None and now - self._owing_since[replica.store] > patience.total_seconds():
+            self.stalled.add(replica.store)
+        wanted = self._wanted.setdefault(replica.incarnation, _Wanted(file.id, replica, file.path(replica), since=now))
         wanted.asked_at = now
         if replica.incarnation in open_ and now - wanted.polled_at >= min(LONGEST_WAIT, (now - wanted.since) / 4):
             await self._follow(file, wanted, open_[replica.incarnation])
         if replica.incarnation not in open_:
-            await self._make(file, wanted)
+            await self._join(file, wanted)
         if wanted.error:
             raise Later(f"Its bytes could not be recalled from tape: {wanted.error}.", blamed=replica.store)
         quiet = now - max(wanted.since, self._advanced_at[replica.store])
-        delay = min(LONGEST_WAIT, max(SHORTEST_WAIT, quiet / 4, len(open_) / LOOKS_A_SECOND))
+        crowded = min((now - wanted.since) / 4, len(self._wanted) / LOOKS_A_SECOND)
+        delay = min(LONGEST_WAIT, max(SHORTEST_WAIT, quiet / 4, crowded))
         raise Later("Its bytes are being recalled from tape.", delay=None if wanted.failing else delay)
 
     def has_failed(self, replica: Replica) -> bool:
         return (wanted := self._wanted.get(replica.incarnation)) is not None and wanted.has_failed
 
-    async def _follow(self, file: File, wanted: _Wanted, request: Staging) -> None:
-        """Ends a request that is forgotten, has failed, or whose file has left the buffer again."""
-        store, replica = self._context.db.grid.stores[request.store], wanted.replica
-        recall = (await self._context.tape.poll(store, request.id) or {}).get(file.path(replica))
+    async def _follow(self, file: File, wanted: _Wanted, request: _Request) -> None:
+        """It leaves a request that is forgotten or has failed it, or if it has left the buffer again."""
+        recall, replica = await request.state(wanted.path), wanted.replica
         wanted.polled_at, wanted.failing = time.monotonic(), not recall or bool(recall.error)
         wanted.error = recall.error if recall else None
         wanted.has_failed |= bool(wanted.error)
         lapsed = recall is not None and recall.on_disk and await self._locality(file, replica) is Locality.TAPE
         if wanted.failing or lapsed:
             wanted.lapses += lapsed
-            await self._end_request(replica)
+            await self._leave(replica, wanted.path)
 
-    async def _make(self, file: File, wanted: _Wanted) -> None:
+    async def _join(self, file: File, wanted: _Wanted) -> None:
         store, incarnation = wanted.replica.store, wanted.replica.incarnation
-        open_, turn = self._requests[store], self._turns[store]
+        open_, asking, turn = self._requests[store], self._asking[store], self._turns[store]
+        wanted.hold = grown(FIRST_HOLD + file.bytes // SLOW_READING, wanted.lapses)
+        if not self._has_room(store):
+            return
+        asking[incarnation] = wanted
         try:
-            async with asyncio.timeout(LONGEST_TURN):
-                await turn.acquire()
+            async with asyncio.timeout(LONGEST_TURN) as waiting, turn:
+                waiting.reschedule(None)
+                if incarnation not in open_ and self._has_room(store):
+                    await asyncio.sleep(GATHERING)
+                    company = {key: one for key, one in asking.items() if key not in open_}
+                    await self._make(store, [*({incarnation: wanted} | company).values()][:REQUEST_FILES])
         except TimeoutError:
             raise Later("Its recall from tape waits for its turn.", delay=SHORTEST_WAIT) from None
-        try:
-            if incarnation in open_:  # Another task was quicker.
-                return
-            if len(open_) >= MOST_OPEN:
-                raise Later("Its recall from tape waits for others to end.", delay=LONGEST_WAIT)
-            hold = grown(FIRST_HOLD + file.bytes // SLOW_READING, wanted.lapses)
-            open_[incarnation] = await self.stagings.make(store, [file.path(wanted.replica)], hold)
-            self._wanted[incarnation] = wanted
         finally:
-            turn.release()
+            asking.pop(incarnation, None)
+
+    def _has_room(self, store: int) -> bool:
+        open_ = self._requests[store]
+        return len(open_) < MOST_FILES and len(set(open_.values())) < MOST_OPEN
+
+    async def _make(self, store: int, group: list[_Wanted]) -> None:
+        paths = list(dict.fromkeys(one.path for one in group))
+        staging = await self.stagings.make(store, paths, max(one.hold for one in group))
+        request = _Request(self._context, staging, len(group))
+        for one in group:
+            self._requests[store][one.replica.incarnation] = request
+            self._wanted[one.replica.incarnation] = one
 
     async def end(self, replica: Replica) -> None:
-        if self._wanted.pop(replica.incarnation, None):
+        if wanted := self._wanted.pop(replica.incarnation, None):
             self._advanced_at[replica.store] = time.monotonic()
-        await self._end_request(replica)
+            await self._leave(replica, wanted.path)
 
-    async def _end_request(self, replica: Replica) -> None:
+    async def _leave(self, replica: Replica, path: str) -> None:
         if request := self._requests[replica.store].pop(replica.incarnation, None):
-            await self.stagings.end(request)
+            request.left -= 1
+            await (request.release(path) if request.left else self.stagings.end(request.staging))
 
     async def end_needless(self) -> None:
-        """Those whose replica another process has seen to, and those that nothing here has asked about for long."""
+        """Those whose work another process has seen to, and those that nothing here has asked about for long."""
         since = time.monotonic() - UNASKED_FOR
         needless = [one for one in self._wanted.values() if one.asked_at < since]
         if open_ := [one for key, one in self._wanted.items() if key in self._requests[one.replica.store]]:
             found = await self._context.db.peek(lambda tx: files.look(tx, [one.file for one in open_]))
-            needless += [one for one in open_ if not _is_still_there(found.get(one.file), one.replica)]
+            busy = {id_: file for id_, file in found.items() if self._has_work(file)}
+            needless += [one for one in open_ if not _is_still_there(busy.get(one.file), one.replica)]
         await asyncio.gather(*(self.end(one.replica) for one in needless))

@@ -17,7 +17,7 @@ class Readings:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._locality = Localities(context)
-        self.recalls = SingleRecalls(context)
+        self.recalls = SingleRecalls(context, has_work=sparing.spare)
 
     async def check(self, file: File, witness: Replica, *, whole: bool) -> Checked | None:
         """One request. Only a failure needs a look at the marker, if the witness was listed after one."""

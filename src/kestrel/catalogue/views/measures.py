@@ -15,6 +15,7 @@ from kestrel.catalogue.queues import recalls
 from kestrel.catalogue.queues.workers import SILENCE
 from kestrel.catalogue.restoring import reports
 from kestrel.catalogue.views import machines, overview, webhooks
+from kestrel.decisions.dooming import RECALLING
 from kestrel.model.counts import Occupancy
 from kestrel.model.measures import (
     Amount,
@@ -54,7 +55,8 @@ async def take(tx: Tx, survey: Survey) -> Measures:
         time=await tx.now(),
         workers=[replace(Worker(*row), cell=tx.grid.cell) for row in await tx.rows(SQL.workers, SILENCE)],
         queues=[
-            Queue(*row) for row in (*await tx.rows(SQL.queues), *await tx.rows(SQL.upload_queue, UPLOADS_EXAMINED))
+            Queue(*row)
+            for row in (*await tx.rows(SQL.queues, RECALLING), *await tx.rows(SQL.upload_queue, UPLOADS_EXAMINED))
         ],
         waits=Waits(*waits),
         failing=[Failing(*row) for row in await tx.rows(SQL.failing, STUCK_AFTER, INTERNAL_ERROR)],

@@ -3,13 +3,14 @@ SELECT role, host, pid, started_at, (SELECT coalesce(sum(value::bigint), 0)::big
 FROM workers WHERE seen_at > catalogue_now() - $1 * interval '1s' ORDER BY 1, 2, 3;
 
 -- name: queues
--- Work that is running, due, being retried, settling or waiting for tape. Work that is merely set for later is left out.
+-- Work that is running, due, being retried, settling, or waiting for a store or for tape ($1). Work that is merely set for later is left out.
 SELECT 'evaluate', coalesce(sum(size), 0)::bigint, 0::bigint, coalesce(extract(epoch FROM catalogue_now() - min(turn)), 0)::float8
 FROM pending
 UNION ALL
 SELECT CASE WHEN job = 'archive' AND store NOT IN (SELECT id FROM stores WHERE tape) THEN 'settle' ELSE job::text END,
     sum(cardinality(files)), sum(bytes)::bigint, extract(epoch FROM catalogue_now() - min(since))::float8
-FROM tasks WHERE job <> 'upload' AND (due <= catalogue_now() OR attempts > 0 OR holder IS NOT NULL OR job = 'archive') GROUP BY 1;
+FROM tasks WHERE job <> 'upload' AND (due <= catalogue_now() OR attempts > 0 OR holder IS NOT NULL OR job = 'archive'
+    OR job = 'reap' AND (blamed IS NOT NULL OR strpos(error, $1) > 0)) GROUP BY 1;
 
 -- name: upload_queue
 -- Each attempt and each first `pending` adds a task, which outlasts the upload. Beyond $1 entries, the tasks are believed.
