@@ -1,23 +1,15 @@
 # After its home's outage, a rule that a drain has moved is stuck for the files of other cells
 
-**Open.** No fix has been tried.
-
 **Found by** an independent test of several cells, by a model.
 
-**Kind:** crash or hang. **Promises:** P3 of docs/promises.md, HE1, CE1.
+**How it showed.** A rule for B with the grouping `NONE` had gone to B's heir. Its home was then down for longer than the rule's age at the drain. A later file in another cell stayed stuck: "1 of 'B', which has 0 writable stores".
 
-**Trigger:** One ordinary fault. A rule for store B has `--grouping NONE`. B is drained with `--move-rules`, and the rule is OK at the heir. Its home is then down for longer than the rule's age at the drain. Later its dataset gets a file in another cell. Default settings.
+**Cause.** `parts/rows.py` moved past moments by the clocks' present difference. So in the part the rule seemed newer than the heirs. A part's outage gave rules older heirs, and moves and placements shifted likewise. So did the date of a store's heirs when the store was removed.
 
-**Expected:** The new file is copied to the heir.
+**Fix.** Each cell dates heirs by its own clock, when it takes their revision, and never dates them again. `decisions/past_moments.py` keeps each of a rule's past moments on its side of every such revision, and of every drain's start. Between two of them it keeps its age. Migration 1481 repairs the parts of rules that had gone to heirs. Other parts are put right at the collection's next change.
 
-**Got:** The rule stays STUCK: "The rule asks for 1 of 'B', which has 0 writable stores". The file keeps one copy.
+**Cost.** None measured. A wrong time of day can still shift a move against a part's copies, though never against a drain or its heirs.
 
-**Runs:** 2 of 2. **Control:** Passed. Without the outage the rules are OK.
+**Not chosen.** Converting by the time of day alone trusts wrong clocks. A revision in each rule's row would have to be guessed by each cell at the upgrade, and homes and parts would then disagree.
 
-**Cause:** `catalogue/parts/rows.py:115`, `_shifted`. Past moments are moved by the clocks' present difference. So in the part `created_at` comes after `stores.heirs_at`, which was converted before the outage, and `Grid.stores_for` denies the heirs.
-
-**Same mistake elsewhere:** By reading: any later change to a rule shifts an existing part too. A part's outage shifts the other way, and gives rules old heirs. `moves` and `chosen_at`, which keep copies apart in a drain, shift likewise.
-
-**A fix to try:** Convert past moments by their time of day, as `cells/copying.py` does.
-
-**Test.** `tests/known/crossings/part-forgets-heirs-after-outage.py`, which is expected to fail.
+**Test.** `tests/cells/test_clocks_apart.py`: `test_a_new_part_gives_a_rule_the_heirs_that_its_home_does`, with outages and wrong clocks, and `test_removing_a_store_leaves_the_age_of_its_heirs`.

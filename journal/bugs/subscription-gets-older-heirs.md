@@ -1,23 +1,13 @@
 # After cell 0's outage, an updated subscription puts data at an heir that was named before its own stores were
 
-**Open.** No fix has been tried.
-
 **Found by** an independent test of several cells, by a model.
 
-**Kind:** wrong answer. Rules are OK at a store that they do not allow. **Promises:** HE2, CE1.
+**How it showed.** After an outage of cell 0, A was drained to B, a subscription was given `A|C`, and C was drained to D. Of 16 new datasets, 6 were kept at B.
 
-**Trigger:** One ordinary fault, at any earlier time: cell 0 was down. Later A is drained to B with `--move-rules`. A subscription is then given `A|C`, sooner after the drain than that outage was long. At last C is drained to D. Two cells, default settings.
+**Cause.** The date of a subscription's words was by cell 0's clock and was copied as it was. The date of a store's heirs was by each cell's own.
 
-**Expected:** New datasets get their copy at D.
+**Fix.** A reading lists the stores whose heirs had been named before its words, and has no date. Naming heirs anew takes the store off those lists, in the same revision. Migration 1481 makes the lists in cell 0, whose dates were right, and they reach the others as a change to the grid.
 
-**Got:** 6 of 16 datasets are kept at B, and their rules are OK.
+**Cost.** None. Rules that were made meanwhile stay where they are.
 
-**Runs:** 2 of 2. **Control:** Passed. Without the outage all 16 are at D.
-
-**Cause:** `Reading.worded_at` (`model/subscriptions.py:27`) is by cell 0's clock, and is copied as it is. `stores.heirs_at` is converted. So in cell 1 the words seem older than A's heirs.
-
-**Same mistake elsewhere:** It is `updated-subscription-misses-heirs` the other way round. One fix serves both.
-
-**A fix to try:** Order words and heirs by the grid's revision.
-
-**Test.** `tests/known/crossings/subscription-gets-older-heirs.py`, which is expected to fail.
+**Test.** `tests/cells/test_clocks_apart.py`: `test_a_subscription_has_just_the_heirs_that_were_named_after_its_stores` and `test_the_upgrade_gives_every_cell_the_order_that_cell_0_had`.

@@ -1,23 +1,15 @@
 # After a cell's outage, a subscription's rules "until" a date end later than that date
 
-**Open.** No fix has been tried.
-
 **Found by** an independent test of several cells, by a model.
 
-**Kind:** wrong answer, a mild one. Copies and quota are kept longer. **Promises:** U13 ("until" includes that day, in UTC), U21, CE1.
+**How it showed.** After 40 s of outage of cell 1, a subscription for "one copy at B until 2099-12-31" made rules there that ended on 1 January.
 
-**Trigger:** One ordinary fault, at any earlier time: cell 1 was down for 40 s. Afterwards a subscription is made for "one copy at B until 2099-12-31". Two cells, default settings.
+**Cause.** The ends in its readings were by cell 0's clock, and were copied as they were.
 
-**Expected:** Its rules end at 23:59:59 that day, like a rule that a person states with the same words.
+**Fix.** A reading records the subscription's `updated_at` by the clock of its ends. Each cell has that moment by its own, and moves the ends by the difference.
 
-**Got:** They end on 1 January, over 30 s later. The error is the sum of that cell's outages, less cell 0's.
+**Cost.** A cell that is away when the subscription is changed counts the time that was left then, so its rules end later by that absence, as after any outage.
 
-**Runs:** 2 of 2. **Control:** Passed. Without the outage the ends agree.
+**Not chosen.** With plain dates, a clock that had jumped ahead would drop a clause from new rules.
 
-**Cause:** `Reading.ends` (`model/subscriptions.py:25`) is by cell 0's clock, and `catalogue/schema/sides.toml` copies it as it is. `Template.meaning` takes the other cell's time from it.
-
-**Same mistake elsewhere:** `updated-subscription-misses-heirs` and `subscription-gets-older-heirs`.
-
-**A fix to try:** Convert the ends when they are copied, or keep them as dates.
-
-**Test.** `tests/known/crossings/subscription-until-ends-late.py`, which is expected to fail.
+**Test.** `tests/cells/test_clocks_apart.py`: `test_a_subscriptions_rules_end_at_its_date`.

@@ -137,7 +137,8 @@ async def test_a_rule_keeps_the_digest_by_which_its_matches_know_it(database_url
     found = await upgraded(database_url, monkeypatch, "0.3", stored, former_digests={digests[3]: 42})
     assert [template for template, _ in found] == templates
     assert [reading.digest for _, reading in found] == [*digests[:3], 42]
-    assert [template.read(GRID, NOW, found) for template in templates] == [reading for _, reading in found]
+    undated = [msgspec.structs.replace(reading, as_of=None) for _, reading in found]
+    assert [template.read(GRID, NOW, found) for template in templates] == undated
 
 
 async def test_a_sentence_that_names_a_removed_store_is_read_or_else_reported(database_url, monkeypatch):

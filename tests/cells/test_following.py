@@ -246,7 +246,9 @@ async def test_a_copied_moment_is_as_far_off_by_each_cells_clock(cells):
         assert timedelta(hours=23, minutes=59) < remaining <= timedelta(days=1)
     await cells[1].advance(timedelta(days=2))
     await change_grid(cells, "UPDATE subscriptions SET comment = 'no new lease of life'")
-    assert [await value(rig, "SELECT count(*) FROM live_subscriptions") for rig in cells] == [1, 0, 1]
+    to_come = "SELECT count(*) FROM subscriptions WHERE expires_at > catalogue_now()"
+    assert [await value(rig, to_come) for rig in cells] == [1, 0, 1]
+    assert [await value(rig, "SELECT count(*) FROM live_subscriptions") for rig in cells] == [1, 1, 1]  # As in cell 0.
 
 
 async def test_each_cell_remembers_that_its_delete_tokens_had_a_longer_life(cells):

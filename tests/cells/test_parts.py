@@ -31,7 +31,7 @@ async def test_every_column_of_the_shared_tables_is_copied_or_local_and_the_guar
     guard = "SELECT tgargs FROM pg_trigger WHERE tgname = 'guard' AND tgrelid = $1::text::regclass"
     for table in rows.SHARED:
         assert sorted((await world.sql(columns, table.name))[0]) == sorted(table.columns + table.local.split())
-        assert {*(await world.sql(stamps, table.name))[0]} <= {*table.moments.split(), *table.local.split()}
+        assert {*(await world.sql(stamps, table.name))[0]} <= {*f"{table.moments} {table.past} {table.local}".split()}
         for [arguments] in await world.sql(guard, table.name):
             assert arguments.decode().split("\0")[1:-1] == table.local.split()
 

@@ -19,7 +19,7 @@ from kestrel.catalogue.erasure import erasing
 from kestrel.catalogue.grid import hearing
 from kestrel.catalogue.lifecycle import write_offs
 from kestrel.catalogue.names import reads
-from kestrel.catalogue.policy import former_locks, keepers, revision, rules
+from kestrel.catalogue.policy import former_locks, keepers, revision, rules, subscriptions
 from kestrel.catalogue.queues import steps
 from kestrel.catalogue.queues.aside import WHOLE, Kind, Share
 from kestrel.catalogue.queues.steps import Step
@@ -79,6 +79,11 @@ async def fold_reads(db: Database) -> None:
     await asyncio.sleep(min(written / DATASETS_A_SECOND, LONGEST_GATHERING))
 
 
+async def end_subscriptions(db: Database) -> None:
+    if len(db.grid.cells) > 1 and await db.peek(subscriptions.any_expired):
+        await db.run(subscriptions.expire)
+
+
 async def end_moves(db: Database, share: Share = WHOLE) -> None:
     after = 0
     while after := await db.run(partial(draining.end_moves, after=after, share=share)):
@@ -101,6 +106,7 @@ async def main(context: Context) -> None:
         Sender(context).run(),
         retry_set_aside(context, *STEPS, *draining.STEPS, ENDING_MOVES),
         poll(partial(hearing.listen, context.db), every=hearing.EVERY),
+        poll(partial(end_subscriptions, context.db), every=1),
         poll(partial(draining.advance, context.db), every=1),
         poll(partial(steps.attempt, context.db, ENDING_MOVES), every=1),
         poll(partial(context.db.run, erasing.forget_restarts), every=10),

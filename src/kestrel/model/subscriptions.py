@@ -11,7 +11,7 @@ import msgspec
 
 from kestrel.model.errors import InvalidObject, InvalidRSEExpression, KestrelError
 from kestrel.model.grid import Grid
-from kestrel.model.rules import DEFAULT_ACTIVITY, DEFAULT_PRIORITY, Clause, Grouping, Notify, Terms, meta_text
+from kestrel.model.rules import DEFAULT_ACTIVITY, DEFAULT_PRIORITY, LONG_AGO, Clause, Grouping, Notify, Terms, meta_text
 from kestrel.model.sentences import Sentence, parse_sentence
 from kestrel.model.sentences.lifetimes import FOREVER
 from kestrel.model.units import lifetime_of
@@ -24,7 +24,16 @@ class Reading(msgspec.Struct, frozen=True):
     clauses: tuple[Clause, ...]  # There are none if the upgrade could not read an old sentence.
     ends: tuple[float | datetime | None, ...]  # Of each clause: seconds from the making of a rule, a moment, or never.
     wall_ahead: timedelta | None = None  # As in `RuleRequest`.
-    worded_at: datetime | None = None  # If its stores were named later than the subscription was made.
+    drained: tuple[int, ...] = ()  # The stores whose present heirs were named before its own stores were.
+    as_of: datetime | None = None  # The subscription's `updated_at`, by the clock that its ends go by.
+
+    def by_clock(self, updated_at: datetime) -> "Reading":
+        """For the cell in which the subscription has that date."""
+        if not (self.as_of and (ahead := updated_at - self.as_of)):
+            return self
+        ends = tuple(end + ahead if isinstance(end, datetime) else end for end in self.ends)
+        wall_ahead = None if self.wall_ahead is None else self.wall_ahead - ahead
+        return msgspec.structs.replace(self, ends=ends, wall_ahead=wall_ahead, as_of=updated_at)
 
 
 class Template(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
@@ -142,8 +151,10 @@ class Subscription:
             for template, reading in zip(self.rules, self.readings, strict=True)
         ]
 
-    def worded_at(self, position: int) -> datetime:
-        return self.readings[position].worded_at or self.created_at
+    def worded_at(self, position: int, grid: Grid) -> datetime:
+        """By the clock of the grid's cell, and as far as heirs tell."""
+        known = (grid.heirs[id_].heirs_at for id_ in grid.heirs.keys() & self.readings[position].drained)
+        return max((at + timedelta.resolution for at in known if at), default=LONG_AGO)
 
     def meaning(self, position: int, grid: Grid, now: datetime) -> tuple[Terms, Sentence]:
-        return self.rules[position].meaning(self.readings[position], grid, now, self.worded_at(position))
+        return self.rules[position].meaning(self.readings[position], grid, now, self.worded_at(position, grid))

@@ -6,9 +6,14 @@ ON CONFLICT (store) DO UPDATE SET destination = $2, move_rules = $3, dead = $4, 
 WHERE (d.destination, d.move_rules, d.dead) <> ($2, $3, $4) RETURNING true;
 
 -- name: set_heirs
--- By the clock, with the grid held, so that every rule which saw the store open is older.
-UPDATE stores SET heirs = $2, heirs_at = CASE WHEN $2::text IS NOT NULL THEN catalogue_clock() END
-WHERE id = $1 AND heirs IS DISTINCT FROM $2;
+-- By the clock, with the grid held, so that every rule which saw the store open is older. So are all subscriptions' words.
+WITH named AS (
+    UPDATE stores SET heirs = $2, heirs_at = CASE WHEN $2::text IS NOT NULL THEN catalogue_clock() END
+    WHERE id = $1 AND heirs IS DISTINCT FROM $2 RETURNING id)
+UPDATE subscriptions SET readings = (
+    SELECT jsonb_agg(one || jsonb_build_object('drained', jsonb_path_query_array(one, '$.drained[*] ? (@ != $id)', to_jsonb(named))) ORDER BY n)
+    FROM jsonb_array_elements(readings) WITH ORDINALITY each (one, n))
+FROM named WHERE jsonb_path_exists(readings, '$[*].drained[*] ? (@ == $id)', to_jsonb(named));
 
 -- name: cancel
 DELETE FROM drains WHERE store = $1;

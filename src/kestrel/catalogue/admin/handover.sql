@@ -16,7 +16,7 @@ SELECT expression, bytes FROM limits WHERE account = $1 AND ($2 = ANY(heirs)) IS
 UPDATE limits SET heirs = heirs || $2::int WHERE account = $1 AND ($2 = ANY(heirs)) IS NOT TRUE;
 
 -- name: subscriptions
-UPDATE subscriptions s SET account = $2, updated_at = catalogue_now(),
+UPDATE subscriptions s SET account = $2,
     name = CASE WHEN EXISTS (SELECT FROM subscriptions WHERE account = $2 AND name = s.name)
                 THEN s.name || '-' || s.id ELSE s.name END
 WHERE account = $1 RETURNING name;

@@ -45,6 +45,8 @@ def changes(ours: Export, wanted: Export) -> list[Change]:
             # An account's date also tells one cluster from another, and so never changes.
             moved = _by_our_clock(ours.clock, wanted.clock, always_same=name == "accounts")
             becomes = one.becomes | {column: moved(one.becomes[column], was.get(column)) for column in table.moments}
+            if was.get("heirs") and was["heirs"] == becomes["heirs"]:  # Our rules are older or newer than our date.
+                becomes["heirs_at"] = was["heirs_at"]
             if becomes != was:
                 come.append(_change(wanted.revision, name, was, becomes))
         gone[:0] = [_change(wanted.revision, name, was, {}) for was in had.values()]

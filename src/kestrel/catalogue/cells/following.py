@@ -4,7 +4,7 @@ None is skipped, even if a later one undoes it. So the cell's own triggers see a
 """
 
 from collections.abc import Iterable, Iterator
-from datetime import timedelta
+from datetime import datetime, timedelta
 from functools import partial
 from itertools import groupby
 from operator import attrgetter
@@ -129,8 +129,16 @@ async def _before(tx: Tx, run: list[Change]) -> None:
 
 async def _after(tx: Tx, run: list[Change]) -> None:
     match run[0].table:
-        case "stores" if moved := [one.row["id"] for one in run if one.alters(*_REPORT_SOURCE)]:
-            await tx.execute(SQL.forget_reports, moved)
+        case "stores":
+            if moved := [one.row["id"] for one in run if one.alters(*_REPORT_SOURCE)]:
+                await tx.execute(SQL.forget_reports, moved)
+            named = (one.row for one in run if one.alters("heirs") and one.row["heirs_at"])
+            for row in sorted(named, key=lambda row: datetime.fromisoformat(row["heirs_at"])):
+                await tx.execute(SQL.date_heirs, row["id"])
+        case "former_stores":
+            for one in run:
+                if (store := tx.grid.stores.get(one.row["id"])) and store.heirs == one.row["heirs"]:
+                    await tx.execute(SQL.keep_date_of_heirs, store.id, store.heirs_at)
         case "drains" if run[0].becomes:
             for one in run:
                 if one.was:

@@ -30,3 +30,10 @@ UPDATE drains SET after_file = 0, pass = pass + 2, pass_from = catalogue_now(), 
 -- name: begin_walk
 UPDATE subscriptions SET first_did = CASE WHEN retroactive THEN 0 ELSE first_did END,
     next_did = CASE WHEN retroactive THEN 0 ELSE first_did END WHERE id = $1;
+
+-- name: date_heirs
+-- As in cell 0: by the clock, with the grid held. So they come after earlier heirs, and after each rule that lacked them.
+UPDATE stores SET heirs_at = catalogue_clock() WHERE id = $1;
+
+-- name: keep_date_of_heirs
+UPDATE former_stores SET heirs_at = $2 WHERE id = $1;

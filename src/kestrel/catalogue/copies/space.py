@@ -239,7 +239,7 @@ async def _give_up(tx: Tx, store: int, ids: Collection[int], but: Mapping[int, t
 
 def _unreadable(tx: Tx) -> set[int]:
     """The stores whose copies can bear no witness now."""
-    now = clock.now()
+    now = clock.of(tx.grid.cell).now()
     return {one.id for one in tx.grid.stores.values() if one.down or not (one.readable(now) and one.bears_witness)}
 
 

@@ -33,7 +33,16 @@ async def needing(tx: Tx, store: int, most: int) -> list[Found]:
         if not any(store in tx.grid.stores_for(clause, anyway=True) for clause in clauses):
             return False
         terms = Terms(clauses)
-        placer = Placer(terms, tx.grid, random.Random(0), clock.now(), None, (), terms.expressions * locked, worded_at)
+        placer = Placer(
+            terms,
+            tx.grid,
+            random.Random(0),
+            clock.of(tx.grid.cell).now(),
+            None,
+            (),
+            terms.expressions * locked,
+            worded_at,
+        )
         return not placer.could_hold(placer.stores.keys() - {store}) and placer.would_miss(tx.grid.stores[store])
 
     wanted = []

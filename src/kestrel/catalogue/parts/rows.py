@@ -1,15 +1,17 @@
 """A collection's shared rows: which of their columns a part has from its home, and how they are read and written."""
 
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from datetime import datetime, timedelta
 from functools import cache
 from typing import Any, NamedTuple
 
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.decisions.past_moments import Passage
 from kestrel.net.clock import steady
 
 Row = dict[str, Any]  # As JSON.
 Rows = dict[tuple[int, ...], Row]  # By key.
+Shift = Callable[[datetime], datetime]
 
 JITTER = timedelta(seconds=1)  # Two cells' clocks are never read at one instant.
 
@@ -20,11 +22,12 @@ class Table(NamedTuple):
     of: str  # Selects the rows `t` of the collections $1.
     copied: str  # Besides the key.
     moments: str = ""  # Copied too, and put into the part's clock.
+    past: str = ""  # Likewise, but they keep their order with drains and the naming of heirs.
     local: str = ""  # The guard's triggers name these as well.
 
     @property
     def columns(self) -> list[str]:
-        return f"{self.key} {self.copied} {self.moments}".split()
+        return f"{self.key} {self.copied} {self.moments} {self.past}".split()
 
 
 DIDS = Table(
@@ -57,7 +60,8 @@ RULES = Table(
     copied="""uuid did account clauses grouping stores weight source_expression activity priority locked purge comment
         subscription ended erases by_upload order_giver order_person order_serial gained wall_ahead notify meta
         paused awaits_upload""",
-    moments="expires_at created_at updated_at clause_ends moves worded_at timed_at",
+    moments="expires_at updated_at clause_ends timed_at",
+    past="created_at worded_at moves",
     local="shortfall announced stuck_since was completed",
 )
 CLASHES = Table(
@@ -75,7 +79,7 @@ PLACEMENTS = Table(
         SELECT r.id, up.did FROM above($1) up,
             LATERAL (SELECT id FROM rules WHERE did = up.ancestor AND NOT ended OFFSET 0) r)""",
     copied="stores",
-    moments="chosen_at",
+    past="chosen_at",
 )
 SHARED = DIDS, COLLECTIONS, ERASURES, QUEUED, RULES, CLASHES, LINKS, PLACEMENTS
 
@@ -117,8 +121,11 @@ async def differences(
     read_at, (ours, *wanted) = known[key]
     ours += timedelta(seconds=steady() - read_at)
     [(theirs, *had)] = await part.rows(statement, list(ids))
+    passage = Passage(home.grid, ours, part.grid, theirs)
     return [
-        Difference(table, _by_key(table, one, theirs - ours), _by_key(table, other, timedelta()))
+        Difference(
+            table, _by_key(table, one, passage.from_now, cache(passage.past)), _by_key(table, other, _same, _same)
+        )
         for table, one, other in zip(tables, wanted, had, strict=True)
     ]
 
@@ -151,21 +158,26 @@ def _reading(tables: tuple[Table, ...]) -> str:
     return f"SELECT catalogue_clock(), {', '.join(each)}".replace("$1", "$1::bigint[]")
 
 
-def _by_key(table: Table, rows: list[Row] | None, ahead: timedelta) -> Rows:
-    key, moments = table.key.split(), table.moments.split()
+def _by_key(table: Table, rows: list[Row] | None, from_now: Shift, past: Shift) -> Rows:
+    key = table.key.split()
+    shifts = dict.fromkeys(table.moments.split(), from_now) | dict.fromkeys(table.past.split(), past)
     return {
-        tuple(row[name] for name in key): row | {name: _shifted(row[name], ahead) for name in moments}
+        tuple(row[name] for name in key): row | {name: _shifted(row[name], by) for name, by in shifts.items()}
         for row in rows or ()
     }
 
 
-def _shifted(value: Any, by: timedelta) -> Any:
+def _same(moment: datetime) -> datetime:
+    return moment
+
+
+def _shifted(value: Any, by: Shift) -> Any:
     """A moment, a list of them, or a rule's moves."""
     if isinstance(value, list):
         return [_shifted(one, by) for one in value]
     if isinstance(value, dict):
         return value | {name: _shifted(value.get(name), by) for name in ("since", "until")}
-    return value and datetime.fromisoformat(value) + by
+    return value and by(datetime.fromisoformat(value))
 
 
 def _alike(ours: Any, theirs: Any, within: timedelta) -> bool:

@@ -201,7 +201,7 @@ async def make_rules(tx: Tx, share: Share = WHOLE) -> bool:
                 terms,
                 wish.lifetime,
                 subscription=id_,
-                worded_at=live[id_].worded_at(position),
+                worded_at=live[id_].worded_at(position, tx.grid),
                 actor=f"subscription {live[id_].name}",
                 clause_lifetimes=wish.clause_lifetimes,
                 wall_ahead=reading.wall_ahead,

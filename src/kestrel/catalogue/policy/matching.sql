@@ -3,8 +3,8 @@ SELECT EXISTS (SELECT FROM unmatched) OR EXISTS (SELECT FROM matches WHERE due <
     OR EXISTS (SELECT FROM live_subscriptions WHERE next_did IS NOT NULL);
 
 -- name: filters
-SELECT id, filter::text, filter_version, first_did, account, priority, active, active_until, expires_at, passed_over
-FROM subscriptions WHERE (active OR active_until >= $1) AND coalesce(expires_at >= $1, true)
+SELECT id, filter::text, filter_version, first_did, account, priority, active, active_until, ends AS expires_at, passed_over
+FROM subscriptions, known_end(expires_at, expired) ends WHERE (active OR active_until >= $1) AND coalesce(ends >= $1, true)
 ORDER BY id;
 
 -- name: live

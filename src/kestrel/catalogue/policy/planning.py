@@ -129,11 +129,15 @@ def snapshot_of(
     """For a rule that exists already. Only with `others` is it kept apart from them."""
     own: dict[str, Any] = {"rule": rule.id, "moves": rule.moves, "heirless": rule.heirless, "worded_at": rule.worded_at}
     party = company.party_of(rule, grid) if "others" in more else None
-    return Snapshot(task, grid, clock.now(), rule.terms, grouping, units, budget, party=party, **own | more)
+    return Snapshot(
+        task, grid, clock.of(grid.cell).now(), rule.terms, grouping, units, budget, party=party, **own | more
+    )
 
 
 def placer_for(rule: Rule, grid: Grid, free: Mapping[int, int] | None = None) -> Placer:
-    return Placer(rule.terms, grid, planner.CHANCE, clock.now(), free, rule.moves, rule.heirless, rule.worded_at)
+    return Placer(
+        rule.terms, grid, planner.CHANCE, clock.of(grid.cell).now(), free, rule.moves, rule.heirless, rule.worded_at
+    )
 
 
 async def keep_grid(tx: Tx) -> None:

@@ -175,7 +175,7 @@ async def replace(
         if part is not tx and not rule.shortfall:
             rule = changed(rule, shortfall=await part.value(SQL.shortfall, id_))
     keeps_avoiding = not avoid and rule.due
-    record = rule.moves if keeps_avoiding else moving.avoiding(rule.moves, avoid, clock.now())
+    record = rule.moves if keeps_avoiding else moving.avoiding(rule.moves, avoid, clock.of(tx.grid.cell).now())
     if after_change_to in tx.grid.stores.keys() - tx.grid.closed and not _allows(tx, rule, after_change_to):
         record = moving.begun(record, Reason.DRIFT, after_change_to, await tx.now())
     new = changed(rule, moves=moving.resumed(record, rule.terms, tx.grid))
@@ -329,7 +329,7 @@ async def _write(tx: Tx, old: Rule, new: Rule, plan: Plan, placed: dict[int, Sto
     stores = {store for stores in (plan.stores or (), *plan.placements.values()) for store in stores}
     record = moving.dividing(record, divided(record) & stores)
     if not (moved or old.shortfall or not following or old.due or divided(new.moves)):
-        if (record := moving.avoiding(record, old.avoid, clock.now())) != old.moves:
+        if (record := moving.avoiding(record, old.avoid, clock.of(tx.grid.cell).now())) != old.moves:
             await moves.put(tx, {old.id: record})
         return False
     # A new try leaves the unplaced copies as they are until its walk, so they keep their reason.

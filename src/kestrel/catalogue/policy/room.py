@@ -51,7 +51,9 @@ async def awaited(tx: Tx) -> dict[int, int]:
 
 async def _learned_capacities(tx: Tx) -> dict[int, int]:
     stores = tx.grid.stores
-    holdings = await space.written(tx, [id_ for id_, one in stores.items() if leaving.refused_lately(one, clock.now())])
+    holdings = await space.written(
+        tx, [id_ for id_, one in stores.items() if leaving.refused_lately(one, clock.of(tx.grid.cell).now())]
+    )
     sizes = {id_: leaving.learned_capacity(stores[id_], holds) for id_, holds in holdings.items()}
     return {id_: size for id_, size in sizes.items() if size is not None}
 

@@ -232,7 +232,7 @@ async def add(
             inherits = reworded or (anyhow and not request.terms.locked)
             snapshot = Snapshot(
                 Task.RETURN if anyhow else Task.STATE,
-                *(tx.grid, clock.now(), request.terms, grouping, pieces, budgets[request.account]),
+                *(tx.grid, clock.of(tx.grid.cell).now(), request.terms, grouping, pieces, budgets[request.account]),
                 seed=target.id,
                 free=space.left_for(target.id),
                 moves=request.moves,

@@ -51,7 +51,7 @@ class Standing(NamedTuple):
 def from_row(row: asyncpg.Record) -> Subscription:
     columns = {name: row[name] for name in Subscription.__slots__}
     columns["rules"] = msgspec.convert(row["rules"], list[Template])
-    columns["readings"] = msgspec.convert(row["readings"], list[Reading])
+    columns["readings"] = [one.by_clock(row["updated_at"]) for one in msgspec.convert(row["readings"], list[Reading])]
     return Subscription(**columns)
 
 
@@ -137,8 +137,9 @@ async def change(
     start = 0 if retroactive else old.first_did if mended else None
     if not 1 <= len(new.rules) <= MOST_RULES or not 1 <= new.priority <= 5:
         raise InvalidObject(f"A subscription has 1 to {MOST_RULES} rules, and a priority from 1 to 5.")
-    if "rules" in fields:
-        new = replace(new, readings=_read(new.rules, old, tx.grid, await tx.now()))
+    now = await tx.value("SELECT catalogue_now()")  # Its `updated_at`.
+    readings = _read(new.rules, old, tx.grid, now) if "rules" in fields else new.readings
+    new = replace(new, readings=[msgspec.structs.replace(one, as_of=now) for one in readings])
     texts = [msgspec.json.encode(value).decode() for value in (new.filter, new.rules, new.readings, new.comment)]
     if any("\\u0000" in text for text in texts):
         raise InvalidObject("A subscription's text may not hold a NUL.")
@@ -166,7 +167,7 @@ def _read(templates: list[Template], old: Subscription, grid: Grid, now: datetim
         rules.check_terms(terms, grid, replace(terms, source_expression=None))
         if template not in old.rules:
             _check_enough_stores(terms, grid)
-    return [_dated(reading, old, now) for reading in readings] if old.readings else readings
+    return [_dated(reading, old, grid) for reading in readings]
 
 
 def _check_enough_stores(terms: Terms, grid: Grid) -> None:
@@ -182,11 +183,21 @@ def _check_enough_stores(terms: Terms, grid: Grid) -> None:
         raise InsufficientTargetRSEs(f"There are too few stores for {terms.copies} separate copies.")
 
 
-def _dated(reading: Reading, old: Subscription, now: datetime) -> Reading:
+def _dated(reading: Reading, old: Subscription, grid: Grid) -> Reading:
     """Words that stay keep their age, and so their heirs."""
     words = {clause.expression for clause in reading.clauses}
-    kept = (n for n, one in enumerate(old.readings) if any(clause.expression in words for clause in one.clauses))
-    return msgspec.structs.replace(reading, worded_at=min(map(old.worded_at, kept), default=now))
+    kept = (one.drained for one in old.readings if any(clause.expression in words for clause in one.clauses))
+    return msgspec.structs.replace(reading, drained=tuple(sorted(set(grid.heirs).intersection(*kept))))
+
+
+async def any_expired(tx: Tx) -> bool:
+    """Whether `expire` has work."""
+    return bool(tx.grid.cells and not tx.grid.cell and await tx.value(SQL.any_expired))
+
+
+async def expire(tx: Tx) -> None:
+    """In cell 0, by whose clock the ends are shown. The other cells go on until they have its word."""
+    await tx.execute(SQL.expire)
 
 
 async def remove(tx: Tx, subscription: Subscription) -> None:

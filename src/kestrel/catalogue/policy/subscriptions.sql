@@ -19,20 +19,28 @@ UPDATE subscriptions s SET passed_over = coalesce((
     SELECT (s.passed_over + int8multirange(int8range(coalesce(max(id) FILTER (WHERE since <= live.until), 0), max(id), '(]')))
         * int8multirange(int8range(min(id), NULL))
     FROM unmatched HAVING count(*) > 0), '{}')
-FROM (SELECT least(CASE WHEN NOT active THEN coalesce(active_until, '-infinity') END, expires_at)
+FROM (SELECT least(CASE WHEN NOT active THEN coalesce(active_until, '-infinity') END, known_end(expires_at, expired))
       FROM subscriptions WHERE id = $1) live (until)
 WHERE s.id = $1 AND live.until < catalogue_clock();
 
 -- name: change
 UPDATE subscriptions SET filter = $2::text::jsonb, rules = $3::text::jsonb, comment = $4, priority = $5, active = $6,
     expires_at = CASE WHEN NOT $10 THEN coalesce(catalogue_now() + $7::interval, expires_at) END,
-    updated_at = catalogue_now(),
+    expired = CASE WHEN NOT $10 AND $7 IS NULL THEN expired END, updated_at = catalogue_now(),
     active_until = CASE WHEN active AND NOT $6 THEN catalogue_clock() ELSE active_until END,
     filter_version = filter_version + (filter <> $2::text::jsonb)::int,
     next_did = coalesce($8, next_did), first_did = coalesce($8, first_did),
     walks = walks + ($8 IS NOT NULL)::int, retroactive = retroactive OR ($8 = 0) IS TRUE,
     readings = $9::text::jsonb
 WHERE id = $1;
+
+-- name: any_expired
+SELECT EXISTS (SELECT FROM subscriptions WHERE expires_at <= catalogue_now() AND expired IS NULL);
+
+-- name: expire
+-- A moment is put into the other cells' clocks only when it changes.
+UPDATE subscriptions SET expired = true, expires_at = expires_at - interval '1 microsecond'
+WHERE expires_at <= catalogue_now() AND expired IS NULL;
 
 -- name: remove
 DELETE FROM subscriptions WHERE id = $1;

@@ -164,7 +164,7 @@ CREATE TABLE subscriptions (
     next_did       bigint,  -- Set while it is being applied to existing data.
     expires_at     timestamptz,
     created_at     timestamptz NOT NULL DEFAULT catalogue_now(),
-    updated_at     timestamptz NOT NULL DEFAULT catalogue_now(),
+    updated_at     timestamptz NOT NULL DEFAULT catalogue_now(),  -- It changes only with the `as_of` of `readings`.
     -- A match that was made under an earlier filter is tried against today's before it makes a rule.
     filter_version integer NOT NULL DEFAULT 0,
     active_until   timestamptz,  -- When it was last made inactive. It still takes the collections that were offered before that.
@@ -174,6 +174,7 @@ CREATE TABLE subscriptions (
     -- How often `next_did` was set back, and whether ever to the very beginning. Other cells set theirs by these.
     walks          integer NOT NULL DEFAULT 0,
     retroactive    boolean NOT NULL DEFAULT false,
+    expired        boolean,  -- True or NULL. With several cells, cell 0 sets it once `expires_at` has come there.
     UNIQUE (account, name)
 );
 CREATE INDEX subscriptions_catching_up ON subscriptions (next_did) WHERE next_did IS NOT NULL;
@@ -278,7 +279,14 @@ LANGUAGE sql STABLE AS $$
     UNION ALL SELECT store, bytes FROM reservations WHERE account = payer
 $$;
 
-CREATE VIEW live_subscriptions AS SELECT * FROM subscriptions WHERE active AND coalesce(expires_at > catalogue_now(), true);
+-- A subscription's end, unless this cell has yet to hear that cell 0's clock has reached it.
+CREATE FUNCTION known_end(expires_at timestamptz, expired boolean) RETURNS timestamptz LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN CASE WHEN expired OR (SELECT id FROM this_cell) = 0 THEN expires_at END;
+END $$;
+
+CREATE VIEW live_subscriptions AS
+SELECT * FROM subscriptions WHERE active AND coalesce(known_end(expires_at, expired) > catalogue_now(), true);
 
 CREATE FUNCTION list_new_rules() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
