@@ -5,6 +5,7 @@ import os
 from dataclasses import replace
 from datetime import timedelta
 from functools import partial
+from unittest.mock import Mock
 
 import pytest
 
@@ -21,7 +22,7 @@ from kestrel.model.rules import Grouping
 from kestrel.model.tasks import STUCK_AFTER, Job, Later
 from kestrel.standin.faults import set_fault
 from tests.support.rig import did, eventually, only
-from tests.support.rule_steps import change_store, expire, pass_time, settle, sql
+from tests.support.rule_steps import change_store, expire, locked_at, pass_time, revising, settle, sql
 from tests.support.tapes import DATA, erase, on_two_tapes, reap, rig_with_tapes, undo
 from tests.support.trust import Doubts
 
@@ -100,6 +101,29 @@ async def test_a_stuck_rule_spares_the_tape_copies_that_would_meet_it(rig):
     assert (await rig.progress(rule)).state == "STUCK"
     await reap(rig)
     assert set(rig.on_disk("f")) == {"A", "T", "U"}
+
+
+@pytest.mark.parametrize("paused", [False, True])
+async def test_an_unmet_rule_spares_as_many_copies_at_its_stores_as_it_asks_for(rig, paused):
+    await rig.create("set")
+    await rig.upload("f", "A", DATA, "set")
+    await change_store(rig, "B", can_write=False)
+    rule = await rig.add_rule("set", "A|B|T", 2)
+    await sql(rig, "UPDATE rules SET paused = $1", paused)
+    await settle(rig)
+    await change_store(rig, "B", can_write=True)
+    await rig.upload("f", "B", DATA)
+    await settle(rig)
+    file = await rig.file("f")
+    task = Mock(store=rig.store("B").id, since=file.seen_at, attempts=0)
+    assert await locked_at(rig, "f") == "AT"
+    with pytest.raises(Later, match="yet to get"):
+        await reaper.Reaper(rig.context).reap(task, file.id)
+    await sql(rig, "UPDATE rules SET paused = false")
+    await rig.db.run(revising(rule, "A", 1))
+    await settle(rig)
+    await reaper.Reaper(rig.context).reap(task, file.id)
+    assert set(rig.on_disk("f")) == {"A"}
 
 
 async def test_erasing_the_held_copies_at_one_store_takes_no_file_that_another_has(rig):

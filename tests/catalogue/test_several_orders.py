@@ -14,7 +14,7 @@ from kestrel.model.names import Did
 from tests.support.old_data import migrate_again
 from tests.support.orders import DAY, attach_as, erase, give_lifetime, second_account, under_way, wait_months
 from tests.support.rig import did
-from tests.support.rule_steps import add_as, expire, pass_time, sql
+from tests.support.rule_steps import add_as, expire, pass_time, revising, sql
 from tests.support.tapes import undo
 
 
@@ -98,6 +98,46 @@ async def test_so_does_one_that_had_joined_an_earlier_erasure(rig, boss):
     await rig.db.run(erasing.make_final)  # Before the account's orders are reviewed.
     await wait_months(rig)
     assert await rig.db.read(lambda tx: rules.get(tx, [rule])) and rig.on_disk("f")
+
+
+async def test_a_rule_that_comes_back_is_still_newer_than_the_lifetime_before_its_gift(rig, boss):
+    rule = await add_as(rig, boss.account, "set", "A")
+    await give_lifetime(rig, "set", rig.author)
+    await rig.db.run(revising(rule, account=1))
+    await erase(rig, "set", boss)
+    assert not await rig.db.read(lambda tx: rules.get(tx, [rule]))
+    await suspend_boss(rig)
+    await wait_months(rig)
+    assert await rig.db.read(lambda tx: rules.get(tx, [rule])) and rig.on_disk("f")
+
+
+async def test_an_erase_that_is_repeated_in_a_pause_ends_the_rules_since_the_first(rig, boss):
+    await erase(rig, "set", rig.author)
+    await rig.set("deletion.paused", "true")
+    rule = await add_as(rig, 1, "set", "A")
+    await erase(rig, "set", rig.author)
+    assert await rig.db.read(lambda tx: rules.get(tx, [rule]))
+    await rig.set("deletion.paused", "false")
+    await wait_months(rig)
+    assert not rig.on_disk("f")
+
+
+@pytest.mark.parametrize("undone", [False, True])
+async def test_a_second_owners_erasure_leaves_the_firsts_its_files_and_them_a_window(rig, undone):
+    bob = await second_account(rig)
+    await rig.db.run(lambda tx: collections.create(tx, did("set"), DidKind.DATASET, Author(bob.account, admin=True)))
+    await rig.upload("f", "A", dataset="set")
+    for owner in rig.author, bob:
+        await erase(rig, "set", owner)
+    await pass_time(rig, 4 * DAY)
+    await rig.db.run(erasing.make_final)
+    assert (await undo(rig, "f")).threats
+    await expire(rig)
+    assert [(one.did, one.account, one.stage) for one in await under_way(rig)] == [("t:f", "ada", "window")]
+    if undone:
+        await undo(rig, "f")
+    await wait_months(rig)
+    assert bool(rig.on_disk("f")) == undone
 
 
 @pytest.mark.parametrize("by", ["a rule", "another's dataset"])

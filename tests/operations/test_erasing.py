@@ -113,4 +113,5 @@ def test_the_list_of_all_erasures_has_those_that_a_rule_will_begin(site, upload)
     for account in ([], ["--account", "root"]):
         listed = [one for one in site.json("erase", "--list", *account) if one["did"] == data.did]
         assert [(one["cause"], one["stage"]) for one in listed] == [("delete after", "scheduled")]
+    assert "SOONER" in site.cli("dataset", "lifetime", data.did, "365d", "--yes").stdout
     assert "will still be ERASED" in site.cli("dataset", "lifetime", data.did, "forever").stdout

@@ -46,6 +46,7 @@ class Wants(NamedTuple):
     unplaced: tuple[Sequence[Clause], ...] = ()  # The clauses of each of its stuck rules.
     for_undo: Mapping[int, datetime] = {}  # By store, until when an undo may want the copy there.
     leaving: frozenset[int] = frozenset()  # Where its unmet rules had it before an erasure that was undone.
+    unfinished: tuple[Sequence[Clause], ...] = ()  # The clauses of each rule that is still owed a copy.
 
 
 def doom(
@@ -107,8 +108,10 @@ def _decide(
             return Later("Pending work may lock it.", delay=0.5)
         if any(is_needed_source(file, replica, expression, grid) for expression in wants.sources):
             return Later(AS_SOURCE)
-        if any(would_meet(file, replica, clauses, grid) for clauses in wants.unplaced):
-            return Kept("A stuck rule will want it.", delay=60)
+        if store.tape and any(would_meet(file, replica, clauses, grid) for clauses in wants.unplaced):
+            return Kept("A stuck rule will want it.", delay=60)  # Of other copies, it spares only a number.
+        if any(would_meet(file, replica, unmet, grid) for unmet in wants.unfinished):
+            return Kept("A rule has yet to get the copy that is to take its place.", delay=LEAVING_RETRY)
         if replica.store in wants.leaving:
             return Kept("A rule that came back has yet to get its new copy.", delay=LEAVING_RETRY)
     if needs_witness(file):

@@ -130,12 +130,12 @@ def stuck_rules(file: File) -> set[int]:
 
 
 def would_meet(file: File, replica: Replica, clauses: Sequence[Clause], grid: Grid) -> bool:
-    """Whether it is a tape copy that a stuck rule may want. Such a rule otherwise spares only a number of copies.
+    """Whether a rule that is not met would have too few copies at the stores that it allows, without this one.
 
     A clause can do without it if the other copies are in enough places for it and for all clauses that vie with it.
     """
     store = grid.stores[replica.store]
-    if not store.tape or store.draining:
+    if store.cache or store.draining:
         return False
     others = [grid.stores[id_] for id_ in file.holders if id_ != store.id and not grid.stores[id_].draining]
     for clause in clauses:

@@ -91,6 +91,8 @@ async def restate(tx: Tx, cancelled: Mapping[int, list[EndedRule]], person: str 
             tx.events.append(Event("rule.refused", id_, request.uuid, detail=refused[-1]))
         else:
             restored.append(outcome.uuid.hex)
+    given = ((one.uuid, one.gained) for ended in cancelled.values() for one in ended if one.gained)
+    await tx.for_all(SQL.regain, given)
     return restored, refused
 
 

@@ -24,6 +24,10 @@ UPDATE rules SET uuid = gen_random_uuid() WHERE uuid = ANY($1::uuid[]) AND ended
 -- name: names
 SELECT id, scope, name FROM names WHERE id = ANY($1::bigint[]);
 
+-- name: regain
+UPDATE rules r SET gained = was.gained FROM unnest($1::uuid[], $2::bigint[]) was (uuid, gained)
+WHERE r.uuid = was.uuid AND r.uuid = ANY($1) AND r.ended IS NOT TRUE;
+
 -- name: rearm
 UPDATE rules r SET erases = true, order_giver = giver, order_person = person, order_serial = serial
 FROM unnest($1::uuid[], $2::int[], $3::text[], $4::bigint[]) was (uuid, giver, person, serial)

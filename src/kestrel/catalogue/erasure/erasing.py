@@ -155,6 +155,7 @@ async def empty_datasets(tx: Tx, share: Share = WHOLE) -> bool:
     """Takes files out of an erased dataset, and unregisters those of its owner that nothing else wants.
 
     A file that something else kept until less than a window ago gets an erasure of its own, for the rest of that time.
+    One that only another owner's order takes gets a whole window, since that order may have joined late.
     """
     if not (due := await _take_due(tx, share, "final")):
         return False
@@ -163,11 +164,12 @@ async def empty_datasets(tx: Tx, share: Share = WHOLE) -> bool:
         await tx.execute(SQL.finish, [dataset])
         return True
     order, window = ending.for_members((await orders.of(tx, [dataset]))[dataset]), tx.grid[ERASURE_WINDOW]
+    joined, now = [ending.for_members(other) for _, other in await orders.queued(tx, [dataset])], await tx.now()
     async with files.hold(tx, ids) as held:
         members = await subjects.load(tx, held)
         released = {id_: (at, until) for id_, at, until in await tx.rows(SQL.lately_released, ids, window)}
         released |= await _in_others_erased(tx, held, members, dataset)
-        late = []
+        own_windows = []
         for file in held.values():
             if dataset not in file.datasets:  # It may have ended while we waited for it.
                 continue
@@ -176,12 +178,13 @@ async def empty_datasets(tx: Tx, share: Share = WHOLE) -> bool:
                 continue
             verdict = ending.judge(member, order)
             if verdict.clear and file.id in released:
-                late.append(file.id)
+                own_windows.append(recording.Record(file.id, order, person, None, *released[file.id]))
             elif verdict.clear:
                 _end(tx, file, member, order, person)
+            elif takers := [other for other in joined if ending.judge(member, other).clear]:
+                own_windows.append(recording.Record(file.id, takers[0], None, None, now, now + window))
             elif verdict.void:
                 windows.note_release(tx, [file.id])  # This window was no warning to its owner.
-    own_windows = (recording.Record(id_, order, person, None, *released[id_]) for id_ in late)
     tx.events += [
         Event("erasure.due", id_, detail=f"can be undone until {tx.grid.timeline.to_wall(until):%F %T} UTC")
         for id_, until in (await recording.give(tx, own_windows)).items()

@@ -50,7 +50,7 @@ RETURNING e.did, CASE WHEN later.restart > later.window_from THEN 'it changed, s
 -- name: erase_collections
 WITH erased AS (UPDATE dids SET state = 'erased' WHERE id = ANY($1::bigint[])),
 final AS (UPDATE erasures SET stage = 'final', due = catalogue_now(), ended = '[]' WHERE did = ANY($1)),
-queued AS (DELETE FROM queued_orders WHERE did = ANY($1)),
+queued AS (DELETE FROM queued_orders WHERE did = ANY($1) AND begun IS NOT TRUE),
 placed AS (DELETE FROM ended_placements WHERE did = ANY($1)),
 from_parents AS (DELETE FROM links WHERE child = ANY($1) AND parent <> ALL($1))
 DELETE FROM links WHERE parent = ANY($1) RETURNING child, (SELECT monotonic FROM collections WHERE id = parent);

@@ -1,6 +1,6 @@
 -- name: schedule
 -- Asking again does not restart a window, unless it may take other files: in another owner's name, or by newer rights.
--- Nor does the window of an order that was withdrawn go on.
+-- Nor does the window of an order that was withdrawn go on, or one under rules that the new order has yet to end.
 INSERT INTO erasures AS e (did, account, giver, person, cause, stage, due)
 VALUES ($1, $2, $3, $4, $5, 'scheduled', catalogue_now() + $6)
 ON CONFLICT (did) DO UPDATE SET account = $2, giver = $3, person = $4, cause = $5, serial = excluded.serial,
@@ -9,6 +9,7 @@ ON CONFLICT (did) DO UPDATE SET account = $2, giver = $3, person = $4, cause = $
             CASE WHEN goes_on THEN e.timed_at ELSE excluded.timed_at END
         FROM (SELECT e.stage = 'window' AND e.account = $2 AND NOT EXISTS (
             SELECT FROM rights_given WHERE account IN (e.account, e.giver) AND serial > e.serial)
+            AND NOT EXISTS (SELECT FROM rules WHERE did = e.did AND NOT ended AND account + 0 = $2)
             AND NOT EXISTS (SELECT FROM withdrawn_orders WHERE did = e.did AND serial = e.serial) AS goes_on) same)
 WHERE EXISTS (SELECT FROM queued_orders q WHERE (q.did, q.serial) = (e.did, e.serial)) RETURNING catalogue_now() + $6;
 
@@ -103,7 +104,9 @@ SELECT coalesce(sum(files), 0)::bigint, coalesce(sum(bytes), 0)::bigint FROM (
 
 -- name: ordered_by
 (SELECT did FROM erasures WHERE account = $1 AND stage <> 'final' AND did >> 48 = $3::int ORDER BY account, did LIMIT $2)
-UNION (SELECT did FROM queued_orders WHERE account = $1 AND did >> 48 = $3 ORDER BY did LIMIT $2) ORDER BY did LIMIT $2;
+UNION (SELECT did FROM queued_orders q
+       WHERE account = $1 AND did >> 48 = $3 AND (SELECT stage FROM erasures WHERE did = q.did) <> 'final' ORDER BY did LIMIT $2)
+ORDER BY did LIMIT $2;
 
 -- name: take
 SELECT did FROM erasures WHERE did = ANY($1::bigint[]) AND stage <> 'final' ORDER BY did FOR UPDATE;

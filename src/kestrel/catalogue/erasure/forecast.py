@@ -1,5 +1,6 @@
 """All that will erase a DID, sooner or later. Every answer that speaks of that asks here."""
 
+from collections import defaultdict
 from collections.abc import Collection
 from typing import NamedTuple
 from uuid import UUID
@@ -45,10 +46,13 @@ async def threats(tx: Tx, ids: Collection[int]) -> dict[int, list[Threat]]:
             for key, order in standing[on].items():
                 answer[id_].append(Threat(on, known[on].name, order, key if isinstance(key, UUID) else None))
     emptying = await tx.rows(SQL.emptying, list(found))
-    final = await orders.of(tx, {dataset for _, dataset, _ in emptying})
+    erased = {dataset for _, dataset, _ in emptying}
+    final = defaultdict(list)
+    for dataset, order in *(await orders.of(tx, erased)).items(), *await orders.queued(tx, erased):
+        final[dataset].append(order)
     for id_, dataset, name in emptying:
-        if dataset in final and ending.judge(found[id_], ending.for_members(final[dataset])).clear:
-            answer[id_].append(Threat(dataset, name, final[dataset], final=True))
+        taking = (order for order in final[dataset] if ending.judge(found[id_], ending.for_members(order)).clear)
+        answer[id_] += [Threat(dataset, name, order, final=True) for order in taking]
     return answer
 
 

@@ -59,6 +59,7 @@ async def _doom(tx: Tx, held: files.Held, intents: list[Intent]) -> list[Warrant
             tuple(clauses.get(rule, ()) for rule in stuck[id_]),
             kept.get(id_, {}),
             leaving.get(id_, frozenset()),
+            tuple(clauses.get(rule, ()) for rule in waiting[id_]),
         )
         for id_ in waiting
     }

@@ -5,7 +5,8 @@ SELECT did FROM erasures UNION SELECT did FROM rules WHERE erases AND NOT ended 
 SELECT did, cause, account, CASE stage WHEN 'scheduled' THEN due END, NULL::uuid, false, stage = 'final', serial, false
 FROM erasures WHERE did = ANY($1::bigint[])
 UNION ALL
-SELECT did, cause, account, CASE WHEN NOT begun THEN due END, NULL, false, false, serial, true FROM queued_orders WHERE did = ANY($1)
+SELECT did, cause, account, CASE WHEN NOT begun THEN due END, NULL, false,
+    (SELECT stage = 'final' FROM erasures WHERE did = q.did), serial, true FROM queued_orders q WHERE did = ANY($1)
 UNION ALL
 SELECT did, 'delete after', account, coalesce(expires_at, 'infinity'), uuid, locked, false, order_serial, false
 FROM rules WHERE did = ANY($1) AND erases AND NOT ended;

@@ -24,6 +24,7 @@ def lifetime(did: Did, duration: str, yes: bool) -> None:
         confirm(f"ERASE {did} in {duration}, last copies included?", yes)
     connect().post(route("dids", *did, "meta", "lifetime"), {"value": seconds})
     text = "has no lifetime" if seconds is None else f"will be ERASED in {duration}, last copies included"
-    if seconds is None and connect().get("/v1/erasures", did=str(did)):
-        text += f", and will still be ERASED. See: kestrel erase --list {did}"
+    if len(connect().get("/v1/erasures", did=str(did))) > bool(seconds):
+        text += ". Another order may erase it SOONER" if seconds else ", and will still be ERASED"
+        text += f". See: kestrel erase --list {did}"
     output.show({"did": str(did), "lifetime": seconds}, f"{did} {text}.")
