@@ -1,23 +1,15 @@
-# One store that answers 429 stops deletions at healthy stores, although a healthy witness is there
-
-**Open.** No fix has been tried.
+# One store that answered 429 stopped deletions at healthy stores
 
 **Found by** an independent test of stalls, by a model.
 
-**Harm:** hang. Healthy stores get no room back for as long as the fault lasts.
+**How it showed.** Three of six spare copies were still there after seven minutes, although a third copy was at a healthy store.
 
-**Promises:** B6 (one stuck site must not starve every other site's queue), D1, S2.
+**Cause.** The reaper sat out the 429s for two minutes. Its look at the file was then too old for the healthy witness's word, so it began again with the busy one.
 
-**Takes:** One ordinary fault, with default settings. A file has three copies, and one becomes spare. The other copy that was read last is at a store that answers 429 to everything.
+**Fix.** While there is another witness, a busy one is waited for for 3 s, or for `transfer.recall_after` if the other is on tape. That store is then passed over for 30 s.
 
-**Expected:** The third copy bears witness. With that store down, all spare copies went within a second.
+**Cost.** A store that only throttles bears less witness. If it refuses for half a minute, files that have no other disk are recalled.
 
-**Got:** 3 of 6 spare copies were still there after 7 minutes. They were those whose later copy was at the busy store.
+**Test.** `tests/transfers/test_busy_stores.py`, `test_a_busy_witness_gives_way_to_another`.
 
-**Cause:** By reading. `decisions/sparing.py`, `witnesses`, puts the busy store first, since it is not sick. `daemons/reaper.py`, `_prove`, waits 120 s for it (`storage/busy.py`), and then gets the healthy one's word. By then `dooming._decide` finds the look at the file older than `WITNESS_VALIDITY`, 30 s. So it begins again, with the busy store.
-
-**Runs:** 3 of 3, and twice in a trial. The control passed.
-
-**A fix to try:** Put stores that have lately refused last, and do not sit out a 429 while another witness is left.
-
-**Test.** `tests/known/stalls/busy-witness-holds-up-deletions.py`, which is expected to fail.
+**Tried or weighed.** The movers' [marks on stalled links](../stalled-links.md) do not serve: they need a copy to have been tried from that store.

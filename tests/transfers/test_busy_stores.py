@@ -3,7 +3,7 @@
 import jwt
 import pytest
 
-from kestrel.daemons import verifier
+from kestrel.daemons import evaluator, mover, reaper, verifier
 from kestrel.daemons.mover import copier, recalls
 from kestrel.model.files import ReplicaState
 from kestrel.standin.spec import TapeSpec
@@ -203,3 +203,19 @@ async def test_a_key_from_an_old_release_gets_an_rsa_part_in_the_upgrade(start):
     token = rig.context.signer().token(rig.store("S"), "read", ["file"], 2**40)
     public = jwt.PyJWKSet.from_dict(jwks([SigningKey(key.id, key.private_pem)]))[f"{key.id}-rsa"]
     assert jwt.decode(token, public, ["RS256"], audience=rig.store("S").url)["scope"] == "storage.read:/file"
+
+
+@pytest.mark.parametrize("read_directly", ["1MB", "1B"])
+@pytest.mark.parametrize("busy", "BC")
+async def test_a_busy_witness_gives_way_to_another(start, busy, read_directly):
+    rig = await start()
+    await rig.set("verify.read_directly", read_directly)
+    await rig.fill("set", "A", 3)
+    async with rig.running(evaluator, mover, verifier):
+        await rig.until_state(rule := await rig.add_rule("set", "A"))
+        await rig.place("set", "B", "C")
+    rig.fault(busy, "busy")
+    await rig.remove_rule(rule)
+    async with rig.running(evaluator, reaper):
+        await rig.until_true(lambda: not rig.files_at("A"))
+    assert not await rig.value(ALARMS)

@@ -4,6 +4,9 @@ import asyncio
 import math
 import random
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
 
 from kestrel.model.stores import Store
 from kestrel.net.clock import clock
@@ -17,6 +20,17 @@ _GAIN = 0.1  # For each request, so that a rate in full use grows by a tenth eac
 _CUT_EVERY = 1.0  # The refusals of one burst count once.
 _SLACK = 0.02  # Seconds of unused turns that are made up for, since timers run late.
 _LONGEST_WAIT = 60.0
+_at_most = ContextVar[float | None]("patience", default=None)
+
+
+@contextmanager
+def waiting_at_most(seconds: float | None) -> Iterator[None]:
+    """For work that could turn to another store."""
+    earlier = _at_most.set(seconds)
+    try:
+        yield
+    finally:
+        _at_most.reset(earlier)
 
 
 class _Pace:
@@ -47,7 +61,11 @@ class Busy:
 
     async def turn(self, store: Store) -> None:
         if pace := self.paces.get(store.id):
-            await pace.turn()
+            try:
+                async with asyncio.timeout(_at_most.get()):
+                    await pace.turn()
+            except TimeoutError:
+                raise StorageError(f"{store.name} is too busy.", store=store.id, kind=Failure.BUSY) from None
             if pace.rate > _UNLIMITED:
                 self.paces.pop(store.id, None)
 
@@ -61,7 +79,7 @@ class Busy:
         """Call it after a refusal. Returns when the request may be sent again, with the `give_up` for the next."""
         self.slow_down(store)
         now = clock.seconds()
-        give_up = min(give_up or math.inf, now + self._patience)
+        give_up = min(give_up or math.inf, now + min(self._patience, _at_most.get() or math.inf))
         asked = int(retry_after) if retry_after.isdecimal() and len(retry_after) < 10 else 1
         wait = min(asked, _LONGEST_WAIT) + random.uniform(0.05, 0.5)
         if now + wait >= give_up:
