@@ -144,6 +144,49 @@ async def test_a_rule_that_leaves_a_disk_and_a_tape_at_once_gets_one_of_each(wor
     assert await rest(world) <= {"CU", "DU", "EU"}
 
 
+async def drain_both(rig, to):
+    for name in "BT":
+        await rig.db.run(partial(draining.start, name=name, destination=to, move_rules=True, dead=False))
+    await rig.db.refresh_grid()
+
+
+@pytest.mark.parametrize("where", ["B|T", "B|T|C|D|U"], ids=["heirs", "own stores"])
+async def test_the_wish_for_different_sites_costs_no_tape_copy(world, where):
+    rig = world.rig
+    for n in range(14):
+        world.ids.append((await rig.upload(f"more.{n}", "A", DATA, "set")).id)
+    for name in "CU":
+        await change_store(rig, name, attributes={"site": "one"})
+    await keep(world, "set", where, at="B|T", copies=2, grouping=Grouping.NONE)
+    await drain_both(rig, "C|D|U")
+    assert await rest(world) == {"DU"}
+
+
+async def test_data_that_comes_after_a_disk_and_a_tape_were_drained_gets_one_of_each(world):
+    rig = world.rig
+    await rig.add_rule("set", "B|T", 2, grouping=Grouping.NONE)
+    await rest(world)
+    await drain_both(rig, "C|D|E|U")
+    await rest(world)
+    for n in range(8):
+        world.ids.append((await rig.upload(f"more.{n}", "A", DATA, "set")).id)
+    assert await rest(world) <= {"CU", "DU", "EU"}
+
+
+@GROUPINGS
+async def test_a_rule_keeps_its_old_tape_until_it_can_pay_for_the_new_one(world, grouping):
+    rig = world.rig
+    await rig.set_quota("U", 0)
+    rule = await rig.add_rule("box.set", "B|T", 2, grouping=grouping)
+    await rest(world)
+    await drain_both(rig, "C|D|U")
+    for _ in range(2):
+        assert all("T" in stores for stores in await rest(world))
+    assert "quota" in (await rig.progress(rule)).error
+    await rig.set_quota("U", None)
+    assert await rest(world) <= {"CU", "DU"}
+
+
 async def test_the_upgrade_brings_a_rule_back_to_tape(world):
     rig = world.rig
     rule = await keep(world, "set", "T", at="T")
