@@ -2,13 +2,17 @@
 
 from contextlib import asynccontextmanager
 
+import msgspec
 import pytest
 
 from kestrel.catalogue.admin import enrolment
 from kestrel.catalogue.grid import settings
 from kestrel.catalogue.people import access, accounts, revocations
+from kestrel.catalogue.policy import limits
 from kestrel.model.accounts import Membership, oidc_identity
 from kestrel.model.groups import GroupTerms
+from tests.support.old_data import migrate_again
+from tests.support.rule_steps import sql
 
 GROUPS = GroupTerms("/exp"), GroupTerms("/exp/higgs", "higgs")
 MEI = enrolment.Person(oidc_identity("17", "https://127.0.0.1"), "mei", GROUPS)
@@ -160,3 +164,39 @@ async def test_what_a_restore_only_withheld_is_not_revoked_at_a_later_moment(rig
 
     await rig.set("oidc.issuer", "https://127.0.0.1")
     assert await rig.db.run(work) == ("higgs", [])
+
+
+async def offering(rig, small, big):
+    groups = GroupTerms("/exp", quotas={"*": small}), GroupTerms("/exp/big", quotas={"*": big, "A": "9B"})
+    await rig.set("oidc.groups", msgspec.json.encode(groups).decode())
+    return groups
+
+
+async def limits_after_call(rig, groups):
+    async def work(tx):
+        await enrolment.enrol(tx, person := MEI._replace(groups=groups))
+        assert all(seat.ready for seat in await enrolment.seats(tx, person))
+        return (await limits.of(tx, [id_ := (await accounts.named(tx, "mei")).id]))[id_]
+
+    return await rig.db.run(work)
+
+
+@pytest.mark.parametrize("by_hand", [1, 10, 99])
+async def test_a_quota_set_by_hand_yields_to_an_entrys_change_and_to_no_tokens(rig, by_hand):
+    both = await offering(rig, "10B", "50B")
+    assert await limits_after_call(rig, both) == {"*": 50, "A": 9}
+    await rig.db.run(lambda tx: limits.set_limits(tx, {("mei", "*"): by_hand}))
+    assert await limits_after_call(rig, both[:1]) == {"*": by_hand}
+    assert await limits_after_call(rig, both) == {"*": by_hand, "A": 9}
+    both = await offering(rig, "20B", "50B")  # Not the entry that counts for her.
+    for groups in both, both[:1]:
+        assert (await limits_after_call(rig, groups))["*"] == by_hand
+    assert (await limits_after_call(rig, await offering(rig, "20B", "60B")))["*"] == 60
+
+
+async def test_after_the_upgrade_a_call_changes_nothing(rig):
+    await limits_after_call(rig, both := await offering(rig, "10B", "50B"))
+    await sql(rig, "DELETE FROM account_labels WHERE key = 'oidc.offers'")
+    await migrate_again(rig, "offers_of_groups")
+    [seat] = await rig.db.read(lambda tx: enrolment.seats(tx, MEI._replace(groups=both)))
+    assert seat.ready

@@ -4,9 +4,9 @@ import hashlib
 import json
 import math
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import msgspec
 
@@ -24,10 +24,15 @@ from kestrel.model.units import parse_limit
 
 SQL = statements_beside(__file__)
 
-GIVEN = "oidc.quotas"  # An account's label: what its groups last gave it. A quota set by hand lasts until that changes.
+GIVEN = "oidc.quotas"  # An account's label: what its groups last gave it. A limit that differs was set by hand.
+OFFERED = (
+    "oidc.offers"  # A person's account's: the quotas of all groups then. It tells an entry's change from a token's.
+)
 LONGEST_SCOPE = 25
 
 Quotas = dict[str, int | None]
+Offers = list[GroupTerms]
+T = TypeVar("T")
 
 
 class Person(NamedTuple):
@@ -43,10 +48,11 @@ class Seat(NamedTuple):
     taken: bool
     quotas: Quotas
     given: Quotas | None  # None if the account is yet to be made.
+    offers: Offers | None = None  # If they are to be noted.
 
     @property
     def ready(self) -> bool:
-        return self.taken and self.quotas == self.given
+        return self.taken and self.quotas == self.given and self.offers is None
 
 
 async def seats(tx: Tx, person: Person) -> list[Seat]:
@@ -67,10 +73,31 @@ async def seats(tx: Tx, person: Person) -> list[Seat]:
     known, found = await accounts.find(tx, wanted), []
     for name, (kind, quotas) in wanted.items():
         if not (account := known.get(name)):
-            found.append(Seat(name, kind, False, quotas, None))
+            found.append(Seat(name, kind, False, quotas, None, (kind == "user" and _offers(tx)) or None))
         elif account.status == "active" and (account.kind == "user") == (kind == "user"):
-            found.append(Seat(name, kind, any(row[0] == name for row in joined), quotas, await _given(tx, account.id)))
+            labels = await accounts.labels(tx, account.id)
+            taken, given = any(row[0] == name for row in joined), _read(labels, GIVEN, Quotas) or {}
+            seat = Seat(name, kind, taken, quotas, given)
+            if kind == "user":
+                seat = await _of_own_account(tx, seat, account.id, personal, _read(labels, OFFERED, Offers))
+            found.append(seat)
     return found
+
+
+def _offers(tx: Tx) -> Offers:
+    return [one for one in tx.grid[OIDC_GROUPS] if not one.account]
+
+
+async def _of_own_account(tx: Tx, seat: Seat, account: int, groups: Offers, earlier: Offers | None) -> Seat:
+    """People choose which groups a token lists. So a limit that was set by hand yields only to an entry's change."""
+    given, quotas, listed = seat.given or {}, dict(seat.quotas), {(one.issuer, one.group) for one in groups}
+    if quotas != given:
+        present = (await limits.of(tx, [account]))[account]
+        before = quotas if earlier is None else _largest(one for one in earlier if (one.issuer, one.group) in listed)
+        kept = {where for where, _ in present.items() ^ given.items()} - dict(before.items() ^ quotas.items()).keys()
+        quotas = {where: size for where, size in quotas.items() if where not in kept}
+        quotas |= {where: size for where, size in given.items() if where in kept}
+    return seat._replace(quotas=quotas, offers=None if earlier == _offers(tx) else _offers(tx))
 
 
 async def enrol(tx: Tx, person: Person) -> list[Seat]:
@@ -93,14 +120,16 @@ async def enrol(tx: Tx, person: Person) -> list[Seat]:
                 with suppress(NotFound):
                     await limits.remove(tx, name, where)
             await accounts.set_label(tx, name, GIVEN, json.dumps(seat.quotas))
+        if seat.offers is not None:
+            await accounts.set_label(tx, name, OFFERED, msgspec.json.encode(seat.offers).decode())
     return found
 
 
-async def _given(tx: Tx, account: int) -> Quotas:
+def _read(labels: Mapping[str, str], key: str, kind: type[T]) -> T | None:
     try:
-        return msgspec.json.decode((await accounts.labels(tx, account)).get(GIVEN, "{}"), type=Quotas)
-    except msgspec.DecodeError:  # An administrator has written over it.
-        return {}
+        return msgspec.json.decode(labels.get(key, ""), type=kind)
+    except msgspec.DecodeError:  # There is none, or an administrator has written over it.
+        return None
 
 
 def _largest(terms: Iterable[GroupTerms]) -> Quotas:

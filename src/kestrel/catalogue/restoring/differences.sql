@@ -19,7 +19,7 @@ FROM (
     UNION ALL SELECT 'subscription', 'subscriptions', s.name, a.name, to_jsonb(s), '{}'
         FROM subscriptions s JOIN accounts a ON a.id = s.account
     UNION ALL SELECT 'account', 'accounts', name, name, to_jsonb(a), jsonb_build_object('labels', (
-        SELECT jsonb_object_agg(key, value) FROM account_labels WHERE account = a.id AND key <> 'oidc.quotas')) FROM accounts a
+        SELECT jsonb_object_agg(key, value) FROM account_labels WHERE account = a.id AND key NOT IN ('oidc.quotas', 'oidc.offers'))) FROM accounts a
     UNION ALL SELECT 'scope', 'scopes', s.name, '', '{}', jsonb_build_object('owner', a.name)
         FROM scopes s JOIN accounts a ON a.id = s.account
     UNION ALL SELECT 'grant', 'registrars', r.scope || ' at ' || s.name, a.name, to_jsonb(r), '{}'
