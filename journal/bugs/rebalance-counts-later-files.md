@@ -1,25 +1,13 @@
 # A rebalance counts files that were never at the store as having left it, and the next one then moves nothing
 
-**Open.** No fix has been tried.
-
 **Found by** an independent test of the manual, by a model.
 
-**Harm:** wrong answer. An operator is told that a full store was relieved when it was not.
+**How it showed.** A dataset gained 2 MB at another store while 100 kB of it were being rebalanced. The status counted them as gone, and a second rebalance of 1 MB moved nothing.
 
-**Promise:** RB1 and RB2. `--bytes` moves "at least so much", or fails and says why.
+**Cause.** Any present file of the datasets that was not at the store was taken to have left it.
 
-**Takes:** plain use. A dataset gains files at another store while it is being rebalanced. The script pauses deletion
-only to keep the first rebalance unfinished.
+**Fix.** A rebalance notes how much was at the store when it began (migration 1483), and reports no more than that.
 
-**Expected:** the status counts the bytes that left. A second `rebalance --bytes 1MB` frees 1 MB in all.
+**Cost.** None. One that version 0.4 began is counted as before.
 
-**Got:** the status counts 2 MB as gone while no byte has left. The second command says "Nothing more has to leave
-A_DISK" and exits with 0. The end is "2.1 MB of 2.1 MB have left A_DISK. It is done." The store never held over
-1.1 MB, and 100 kB were freed.
-
-**Cause:** `of` in `catalogue/admin/rebalancing/reports.py` adds all the dataset's present files to `bytes`, and takes
-any that is not at the store as gone. The `PUT` in `api/routes/grid/rebalancing.py` subtracts that from the amount.
-
-**Repeated:** 2 of 2. The control (no file joins) passed.
-
-**Test.** `tests/known/users/rebalance-counts-later-files.py`, which is expected to fail.
+**Test.** `tests/cells/test_rebalancing.py`: `test_files_that_join_elsewhere_have_not_left_the_store`.

@@ -1,24 +1,15 @@
 # A rebalance that exits with 75, "safe to repeat", moves the whole amount again at each repeat
 
-**Open.** No fix has been tried.
-
 **Found by** an independent test of the manual, by a model.
 
-**Harm:** broken promise. A loop empties the store, and fills others and their links. No data is lost.
+**How it showed.** `store rebalance --bytes 400kB --wait --timeout 1s` exited with 75. A loop that repeated it, with rests, moved 1.6 MB.
 
-**Promise:** C1. Exit code 75 means "it is safe to repeat the command" (`docs/cli.md`, `docs/production.md`).
+**Cause.** An earlier rebalance counts only while it is unfinished, and nothing tells a repeat from a new wish for the same amount.
 
-**Takes:** plain use. `store rebalance --bytes N --wait --timeout T` times out, and the move ends before the repeat.
+**Fix.** With `--bytes` the command never exits with 75. After a timeout, a short start or an outage it exits with 1, and names the command that only waits.
 
-**Expected:** the repeat finds its work done and exits with 0, as a repeated `rule add --wait` does. Or the first try
-does not exit with 75.
+**Cost.** A script that retried on 75 now stops.
 
-**Got:** four tries for 400 kB each exited with 75, and moved 1.6 MB: all that the store had.
+**Not chosen.** Counting a finished rebalance until the same command has seen it end. Whoever followed it by `--status`, and asks for as much next week, would be told that nothing has to leave.
 
-**Cause:** the `PUT` in `api/routes/grid/rebalancing.py` counts an earlier rebalance only while it is unfinished
-(`goes_on`). `rebalance` in `cli/commands/store_rebalance.py` sends nothing by which a repeat could be known.
-`docs/stores.md` promises only that a repeat "meanwhile" adds nothing, and a caller cannot know that it is in time.
-
-**Repeated:** 2 of 2. The control (the first try does not time out) passed.
-
-**Test.** `tests/known/users/rebalance-repeat-moves-again.py`, which is expected to fail.
+**Test.** `tests/transfers/test_steering.py`: `test_repeating_a_rebalance_that_is_half_done_adds_nothing`.

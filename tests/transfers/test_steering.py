@@ -96,6 +96,9 @@ def test_repeating_a_rebalance_that_is_half_done_adds_nothing(site):
     wait_until(lambda: site.client.get("/v1/stores/AGAIN1/rebalance")["bytes_left"] == 10_000, 120, every=0.3)
     assert "is paused" in site.client.get("/v1/stores/AGAIN1/rebalance")["why"]
     assert site.rebalance("AGAIN1", bytes=20_000)["moves"] == []
+    for how, code in (("--bytes", "20kB"), 1), (("--status",), 75):  # Only what can always be repeated says so.
+        waited = site.cli("store", "rebalance", "AGAIN1", *how, "--wait", "--timeout", "0.1s", check=False)
+        assert waited.returncode == code and "10 kB of 20 kB have left" in waited.stdout
 
 
 def test_a_later_try_of_a_rebalance_that_has_ended_moves_nothing_more(site):

@@ -7,7 +7,9 @@ from datetime import datetime
 from enum import StrEnum
 from typing import NamedTuple
 
+from kestrel.decisions import hindrances, reaching
 from kestrel.decisions.budget import Budget
+from kestrel.decisions.hindrances import Hindrance
 from kestrel.decisions.placement import HEADROOM, Placer, Stores, Unit
 from kestrel.decisions.planner import CHANCE
 from kestrel.model.grid import Grid
@@ -26,7 +28,14 @@ class Stays(StrEnum):
     DRAINING = "a drain is moving another copy"
     NO_STORE = "the rules allow no other store of that type that lacks a copy"
     NO_ROOM = "the other stores are full or out of service"
+    NO_SOURCE = "no store that can be read, and that a rule allows as its source, has the files"
+    NO_LINK = "no working link leads to the other stores"
     NO_QUOTA = "an account lacks the quota for a second copy meanwhile"
+
+
+class View(NamedTuple):
+    grid: Grid
+    now: datetime
 
 
 class Choice(NamedTuple):
@@ -51,6 +60,7 @@ class Bundle:
     bytes: int = 0
     locked_at: set[int] = field(default_factory=set)  # By any rule, for any of its files, or about to be.
     claims: set[tuple[int, int]] = field(default_factory=set)  # Each such rule, with each dataset of those files.
+    holders: set[tuple[int, frozenset[int]]] = field(default_factory=set)  # Each file's cell, and who has a copy.
 
 
 def hindrance(rule: Rule, grid: Grid, *, met: bool) -> Stays | None:
@@ -66,8 +76,10 @@ def hindrance(rule: Rule, grid: Grid, *, met: bool) -> Stays | None:
 class Destinations:
     """Hands out the other stores' room and the accounts' quota, bundle by bundle."""
 
-    def __init__(self, grid: Grid, now: datetime, source: Store, among: str, free: Mapping[int, int]) -> None:
-        self._grid, self._now, self._source, self._free = grid, now, source, free
+    def __init__(self, views: Mapping[int, View], source: Store, among: str, free: Mapping[int, int]) -> None:
+        """Each cell has its own `views` of which stores and links fail."""
+        grid, now = views[0]
+        self._views, self._grid, self._now, self._source, self._free = views, grid, now, source, free
         others = map(grid.stores.__getitem__, grid.index.spelled(among) - {source.id})
         self._stores = [store for store in others if store.tape == source.tape]
         self._given = Counter[int]()
@@ -84,10 +96,12 @@ class Destinations:
         for choice in bundle.choices:
             allowed = self._allowed(choice, allowed, bundle)
             costs[choice.rule.account] += choice.bytes
-        roomy = [store for store in allowed if self._has_room(store, bundle)]
+        obstacles = [self._obstacle(store, bundle) for store in allowed]
+        roomy = [store for store, obstacle in zip(allowed, obstacles, strict=True) if not obstacle]
         paid = [one for one in roomy if all(budgets[account].room(one.id) >= size for account, size in costs.items())]
         if not paid:
-            return Stays.NO_QUOTA if roomy else Stays.NO_ROOM if allowed else Stays.NO_STORE
+            furthest = next((one for one in reversed(Stays) if one in obstacles), Stays.NO_STORE)
+            return Stays.NO_QUOTA if roomy else furthest
         sites, network = {store.site for store in holders if store.id != self._source.id}, self._grid.network
 
         def rank(store: Store) -> tuple[object, ...]:
@@ -103,8 +117,6 @@ class Destinations:
 
     def _allowed(self, choice: Choice, stores: Sequence[Store], bundle: Bundle) -> list[Store]:
         rule, grid = choice.rule, self._grid
-        if bundle.locked_at.isdisjoint(grid.sources_for(rule.terms.source_expression or None)):
-            return []
         placer = Placer(rule.terms, grid, CHANCE, self._now, None, rule.moves, rule.heirless, rule.worded_at)
         taking = placer.taking & grid.index.matching(rule.terms.expression)
         return [
@@ -114,9 +126,18 @@ class Destinations:
             and placer.keeps(Unit(choice.did, 0, 0, current=choice.with_one_swapped(self._source.id, store.id)))
         ]
 
-    def _has_room(self, store: Store, bundle: Bundle) -> bool:
-        well = not (store.sick or store.is_unwell(self._now) or store.is_full(self._now)) and store.can_read
-        return well and self._fill(store, bundle) <= 1 - HEADROOM
+    def _obstacle(self, store: Store, bundle: Bundle) -> Stays | None:
+        """The new copy must be readable too, or the old one could not go."""
+        seen = ((grid.stores.get(store.id), now) for grid, now in self._views.values())
+        well = all(one and one.can_read and hindrances.is_sound(one, now) for one, now in seen)
+        if not well or self._fill(store, bundle) > 1 - HEADROOM:
+            return Stays.NO_ROOM
+        for source in {choice.rule.terms.source_expression for choice in bundle.choices}:
+            for cell, holders in bundle.holders:
+                grid, now = self._views[cell]
+                if store.id not in holders and (found := reaching.obstacle(grid, now, store.id, holders, source)):
+                    return Stays.NO_SOURCE if found is Hindrance.NO_SOURCE else Stays.NO_LINK
+        return None
 
     def _fill(self, store: Store, bundle: Bundle) -> float:
         if store.limit is None or store.id not in self._free:

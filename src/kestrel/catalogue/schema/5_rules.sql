@@ -87,6 +87,9 @@ CREATE TABLE rebalanced (
     did   bigint NOT NULL,
     rule  bigint NOT NULL,
     since timestamptz NOT NULL DEFAULT catalogue_now(),
+    -- What was at the store then. Of rows that move together, the first has it all. NULL if version 0.4 began it.
+    files bigint,
+    bytes bigint,
     PRIMARY KEY (store, did, rule)
 );
 

@@ -1,16 +1,17 @@
 import time
+from collections.abc import Mapping
 from datetime import timedelta
 from typing import Any
 
 import click
 
 from kestrel.cli import connect, output
-from kestrel.cli.arguments import Parsed
-from kestrel.cli.commands.rule import timeout_option
+from kestrel.cli.arguments import DURATION, Parsed
 from kestrel.cli.commands.store import store
 from kestrel.cli.progress import Progress
 from kestrel.cli.root import Exit
 from kestrel.client import route
+from kestrel.model.errors import KestrelError, ServiceUnavailable, TooManyRequests
 from kestrel.model.units import parse_share, parse_size
 
 POLL = 0.5
@@ -26,7 +27,9 @@ MOST_SHOWN = 50
 @click.option("--to", metavar="EXPRESSION", help="Only to these stores.")
 @click.option("--dry-run", is_flag=True, help="Show what would go where, and change nothing.")
 @click.option("--wait", is_flag=True, help="Wait until the old copies have gone.")
-@timeout_option
+@click.option(
+    "--timeout", type=DURATION, help="Give up waiting after this long. With --bytes the exit code is 1, else 75."
+)
 @click.option("--status", is_flag=True, help="Change nothing, and show how far the last one has got.")
 def rebalance(
     name: str,
@@ -45,22 +48,37 @@ def rebalance(
         raise click.UsageError(
             "--status takes only --wait, a dry run cannot be waited for, and --timeout needs --wait."
         )
+    request = {"bytes": size, "to_fill": fill, "to": "*" if to is None else to, "dry_run": dry_run}
+    if size is None or dry_run:
+        if not _finishes(name, None if status else request, wait, timeout):
+            click.get_current_context().exit(Exit.TRY_AGAIN)
+        return
+    advice = (
+        "Once it has ended, the same command would move as much again. "
+        f"To follow it: kestrel store rebalance {name} --status --wait"
+    )
+    try:
+        if not _finishes(name, request, wait, timeout):
+            raise KestrelError(f"The amount has not left yet. {advice}")
+    except (ServiceUnavailable, TooManyRequests) as error:
+        raise KestrelError(f"{error.message} But a rebalance may have begun. {advice}") from None
+
+
+def _finishes(name: str, request: Mapping[str, object] | None, wait: bool, timeout: timedelta | None) -> bool:
+    """Whether all has begun, and with `wait` whether it has ended. Without a request it only shows the status."""
     path, plan = route("v1", "stores", name, "rebalance"), {}
-    if not status:
-        plan = connect().put(
-            path, {"bytes": size, "to_fill": fill, "to": "*" if to is None else to, "dry_run": dry_run}
-        )
+    if request:
+        plan = connect().put(path, request)
         if not (wait and output.wants_json()):
             output.show(plan, _describe_plan)
-        if plan["moves"] and not (wait or dry_run or output.wants_json()):
+        if plan["moves"] and not (wait or request["dry_run"] or output.wants_json()):
             output.say(f"To follow it: kestrel store rebalance {name} --status --wait")
     unfinished = bool(plan.get("bytes_short"))
-    if wait or status:
+    if wait or not request:
         report = _awaited(path, timeout) if wait else connect().get(path)
         output.show(plan | report, _describe_report)
         unfinished |= wait and not report["done"]
-    if unfinished:
-        click.get_current_context().exit(Exit.TRY_AGAIN)
+    return not unfinished
 
 
 def _awaited(path: str, timeout: timedelta | None) -> Any:
@@ -91,7 +109,7 @@ def _describe_plan(plan: dict[str, Any]) -> None:
     if plan["bytes_under_way"]:
         output.say(f"{output.size(plan['bytes_under_way'])} of an unfinished rebalance were counted towards it.")
     if plan["bytes_short"]:
-        output.warn(f"That is {output.size(plan['bytes_short'])} too little, since rules changed meanwhile. Repeat it.")
+        output.warn(f"That is {output.size(plan['bytes_short'])} too little, since rules changed meanwhile.")
 
 
 def _describe_report(report: dict[str, Any]) -> None:

@@ -6,13 +6,13 @@ from itertools import accumulate, takewhile
 
 from kestrel.catalogue.admin.rebalancing.survey import FILES_A_READ, Survey
 from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.policy import quotas, room
 from kestrel.decisions.budget import Budget
-from kestrel.decisions.rebalancing import Bundle, Destinations, Stays
+from kestrel.decisions.rebalancing import Bundle, Destinations, Stays, View
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.stores import Store
 from kestrel.model.units import exact_size
-from kestrel.net.clock import clock
 
 MOST_MOVED = 2000  # Bundles, by one call.
 READ_AHEAD = 200  # Collections.
@@ -23,7 +23,8 @@ Moving = tuple[Bundle, int]  # With its new store.
 async def choose(db: Database, store: Store, wanted: int, among: str) -> list[Moving]:
     """At least so many bytes, or the refusal: the largest that do not pass that, and then the smallest that does."""
     free = (await db.read(lambda tx: room.read(tx, []))).left_for()
-    chooser = _Chooser(db, survey := Survey(db, store), Destinations(db.grid, clock.now(), store, among, free), wanted)
+    views = await db.everywhere(lambda cell: cell.read(_view))
+    chooser = _Chooser(db, survey := Survey(db, store), Destinations(views, store, among, free), wanted)
     candidates = await survey.candidates()
     await chooser.go_through(candidates, may_pass=False)
     await chooser.go_through(candidates[::-1], may_pass=True)
@@ -38,6 +39,10 @@ async def choose(db: Database, store: Store, wanted: int, among: str) -> list[Mo
         wanted=wanted,
         movable=wanted - chooser.lacking,
     )
+
+
+async def _view(tx: Tx) -> View:
+    return View(tx.grid, await tx.now())
 
 
 class _Chooser:

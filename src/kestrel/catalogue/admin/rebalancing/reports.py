@@ -4,7 +4,7 @@ from datetime import datetime
 
 from msgspec import Struct
 
-from kestrel.catalogue.admin.rebalancing.survey import Survey
+from kestrel.catalogue.admin.rebalancing.survey import Size, Survey
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.model.rules import Reason, RuleState
@@ -12,7 +12,7 @@ from kestrel.model.settings import DELETION_PAUSED
 from kestrel.model.stores import Store
 from kestrel.net.clock import clock
 
-NOTED = "SELECT did, rule, since FROM rebalanced WHERE store = $1"
+NOTED = "SELECT did, rule, since, files, bytes FROM rebalanced WHERE store = $1"
 FORGET = "DELETE FROM rebalanced WHERE store = $1 AND since <= $2"
 
 
@@ -37,11 +37,13 @@ async def of(db: Database, store: Store) -> RebalanceReport:
     unwalked = {
         id_ for id_, rule in survey.rules.items() if survey.progress[id_].pending and rule.has_move(Reason.REBALANCE)
     }
+    there = Size()
     for lot, size in (await survey.lots({row["did"] for row in noted})).items():
         report.files += size.files
         report.bytes += size.bytes
         if not lot.there:
             continue
+        there = there.plus(*size)
         wanted = [lock for lock in lot.locks if not lock.leaving]
         keepers = {lock.rule for lock in wanted if lock.store == store.id}
         if keepers - unwalked or not wanted:
@@ -51,6 +53,9 @@ async def of(db: Database, store: Store) -> RebalanceReport:
         report.bytes_left += size.bytes
         if keepers or any(lock.store not in lot.holders for lock in wanted):
             report.bytes_to_copy += size.bytes
+    if all(row["files"] is not None for row in noted):  # What has joined since was never at the store.
+        report.files = max(there.files, min(report.files, sum(row["files"] for row in noted)))
+        report.bytes = max(there.bytes, min(report.bytes, sum(row["bytes"] for row in noted)))
     if report.files_left:
         report.done, report.why = False, _obstacle(db, store, survey)
     return report

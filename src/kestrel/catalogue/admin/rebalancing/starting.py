@@ -23,8 +23,9 @@ from kestrel.model.rules import Reason, Rule
 
 AT_ONCE = 20  # Bundles.
 NOTE = """
-    INSERT INTO rebalanced (store, did, rule) SELECT * FROM unnest($1::int[], $2::bigint[], $3::bigint[])
-    ON CONFLICT DO NOTHING"""
+    INSERT INTO rebalanced (store, did, rule, files, bytes)
+    SELECT * FROM unnest($1::int[], $2::bigint[], $3::bigint[], $4::bigint[], $5::bigint[])
+    ON CONFLICT (store, did, rule) DO UPDATE SET files = excluded.files, bytes = excluded.bytes"""
 CHANGED = "The rules or stores changed while the rebalance was planned. Nothing was changed, so try again."
 
 
@@ -51,7 +52,12 @@ async def _start(tx: Tx, source: int, chosen: Sequence[Moving]) -> None:
             by_rule[choice.rule.id].append((choice, store))
     for id_, own in sorted(by_rule.items()):
         await _move(await parts.home(tx, id_), source, own)
-    await tx.for_all(NOTE, sorted((source, choice.did, id_) for id_, own in by_rule.items() for choice, _ in own))
+    notes = {}
+    for bundle, _ in chosen:
+        first, *others = sorted((source, choice.did, choice.rule.id) for choice in bundle.choices)
+        notes[first] = bundle.files, bundle.bytes
+        notes |= dict.fromkeys(others, (0, 0))
+    await tx.for_all(NOTE, sorted((*key, *size) for key, size in notes.items()))
 
 
 async def _keep_apart(tx: Tx, chosen: Sequence[Moving]) -> None:

@@ -162,6 +162,7 @@ class Survey:
             sum(size.bytes for size in lots.values()),
             {lock.store for lot in lots for lock in lot.locks}.union(*chosen),
             claims,
+            {(lot.cell, lot.holders) for lot in lots},
         )
 
     def _choices(self, id_: int, datasets: Iterable[int]) -> dict[tuple[int, int], tuple[int, ...]] | Stays:
