@@ -77,6 +77,20 @@ async def test_a_new_part_gives_a_rule_the_heirs_that_its_home_does(world, down,
     assert await heirs_of_rules(world.rig(2)) == {"C"}
 
 
+async def test_the_upgrade_makes_a_part_as_old_as_the_heirs_to_which_it_went(world):
+    await world.create("d", cell=1)
+    await world.upload("f", "B", dataset="d", cell=2)
+    await world.add_rule("d", "C")
+    await change_grid(world.rigs, drain("C", "D"))
+    await world.evaluate()
+    newer = "SET LOCAL kestrel.following = on; UPDATE rules SET created_at = catalogue_now()"
+    await world.rig(2).db.run(lambda tx: tx.connection.execute(newer))
+    assert await heirs_of_rules(world.rig(2)) == set()
+    for rig in world.rigs:
+        await migrate_again(rig, "order_of_words_and_heirs")
+    assert await heirs_of_rules(world.rig(2)) == {"C"}
+
+
 async def test_removing_a_store_leaves_the_age_of_its_heirs(world):
     await world.create("d", cell=1)
     await change_grid(world.rigs, drain("A", "B"))
