@@ -12,6 +12,7 @@ when another job's bytes had [taken the name](bugs/rucio-claim-confirms-other-by
 | Judge by the path that was signed last | The slower of two jobs gets the other's answer |
 | Refuse for a day after any other content | Sending the right file after a refused edit would fail |
 | Keep each signed path by name, with its outcome and whether its writer has been answered | Chosen |
+| Also give each job a cookie with its path | [Added later](bugs/stale-path-refuses-right-upload.md). It narrows the paths below to the job's own |
 
 `decisions/claiming.py` has the rule. A claim succeeds if a path that it may be about has passed, and none that it may be about had other bytes. A refusal counts as the answer
 to the other bytes' writer only if no writer of the right ones is waiting too. Otherwise it may have gone to either, and all are refused until the URL's time is over.
@@ -25,4 +26,4 @@ That rests on three more changes.
 Each upload by Rucio's client passes through Kestrel once, and its claim is one more transaction. Kestrel's own client pays neither.
 
 ## What is left
-A write that never arrives whole shows no MD5. If it was an edit, and its job still claims while another job of that account has just written the original and not yet claimed, the first claim gets the success.
+A write that never arrives whole shows no MD5. If it was an edit, and its job still claims, without its cookie, while another job of that account has just written the original and not yet claimed, the first claim gets the success.

@@ -1,15 +1,15 @@
-# After a killed `rucio upload` of other bytes, a sound one is listed and told that it failed
+# After a killed `rucio upload` of other bytes, a sound one was listed and told that it failed
 
-**Open.**
+**Found by** an independent test of the fixes to uploads, by a model.
 
-**Found by:** the fixes to uploads
+**How it showed.** The rerun exited with 79, though its replica was available.
 
-**How it showed:** The rerun exited with 79, though its replica was available.
+**Cause.** [The rule for claims](../claims-by-name.md) counted the dead job as a claimant until its URL had ended, since nothing in a claim told two jobs apart.
 
-**Cause:** [The rule for claims](../claims-by-name.md) counts the dead job as a claimant until its URL has ended.
+**Fix.** The client makes all its calls through one `requests.Session`, which returns cookies. So the answer that gives a URL to write also gives a mark, and a claim that shows one is judged by that job's paths.
 
-**Fix:** None was found. A dead job and a slow one have sent the same calls, and the slow one's claim is the rerun's, byte for byte. A wrong refusal costs a repeat, and a wrong success the file.
+**Cost.** A column. A job that renews its token between its write and its claim loses its cookies, and is judged by all its account's paths, as before.
 
-**Not taken:** Asking the store whether the old path is whole. It may have been deleted since its writer's own check.
+**Test.** `tests/rucio/test_own_bytes.py`: `test_a_dead_job_with_other_bytes_does_not_fail_a_sound_upload` and `test_jobs_that_keep_their_cookies_are_each_answered_by_their_own_bytes`. Both failed without the fix.
 
-**Test:** The tester's script.
+**Tried or weighed.** We first held that no fix exists, as the two jobs' claims are the same byte for byte. They are so only while the server gives them nothing to send back. Asking the store whether the old path is whole fails, since it may have been deleted after its writer's own check. The connection does not outlast a long write, and a proxy shares it.

@@ -83,6 +83,31 @@ def test_no_claim_succeeds_while_it_may_be_of_either_of_two_contents(cluster, me
         refused(mei, path)
 
 
+@pytest.mark.parametrize("claims", [1, -1], ids=["in order", "in reverse"])
+@pytest.mark.parametrize("order", [(ORIGINAL, EDITED), (EDITED, ORIGINAL)], ids=["edit last", "edit first"])
+def test_jobs_that_keep_their_cookies_are_each_answered_by_their_own_bytes(cluster, mei, new_file, order, claims):
+    begin(cluster, mei, path := new_file(), "rucio")
+    signing = {"rse": STORE, "op": "write", "url": path_to_write(mei, path)}
+    with cluster.client_as("mei", "mei-secret") as ours, requests.Session() as one, requests.Session() as other:
+        options = {"headers": {"X-Rucio-Auth-Token": ours.token()}, "verify": str(cluster.ca_file)}
+        for job, data in (jobs := list(zip((one, other), order, strict=True))):
+            url = job.get(f"{cluster.url}/credentials/signurl", params=signing, **options).text
+            assert requests.put(url, data, verify=cluster.ca_file)
+        for job, data in jobs[::claims] * 2:  # As if the first answers had been lost.
+            answer = job.put(f"{cluster.url}/replicas", json={"rse": STORE, "files": claim(path)}, **options)
+            assert answer.ok == (data == ORIGINAL), answer.text
+
+
+def test_a_dead_job_with_other_bytes_does_not_fail_a_sound_upload(cluster, mei, new_file, dataset):
+    begin(cluster, mei, path := new_file(), "rucio")
+    mei.get_signed_url(STORE, "kestrel", "write", path_to_write(mei, path))
+    with cluster.client_as("mei", "mei-secret") as ours:
+        assert ours.upload([path], to="CHICAGO_DISK", dataset=f"mei:{dataset}").sent
+    mei.upload([item(path)])
+    assert replicas(mei, path)["states"][STORE] == "AVAILABLE"
+    refused(mei, path)  # It was only slow, and has lost its cookies with its token.
+
+
 def test_two_jobs_with_the_same_bytes_get_a_path_each_and_both_succeed(cluster, mei, new_file):
     ticket = begin(cluster, mei, path := new_file(), "kestrel")
     shared = path_to_write(mei, path)

@@ -1,9 +1,9 @@
 """Whose bytes is a claim by Rucio's client about? It names a file and a store, and neither a path nor a checksum.
 
-So it is judged by all the paths of that name which were signed there for its account. See journal/claims-by-name.md.
+So it is judged by all the paths of that name that its job may have been given there. See journal/claims-by-name.md.
 """
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from datetime import datetime
 from enum import StrEnum
 from typing import NamedTuple
@@ -26,6 +26,14 @@ class Signed(NamedTuple):
     outcome: str | None
     answered: bool  # Its writer has had the answer to its claim.
     live: bool  # Its writer's time is not over.
+    writer: str | None  # The mark of the job that was given it, if that is known.
+
+
+def of_claimant(paths: Sequence[Signed], marks: Collection[str]) -> Sequence[Signed]:
+    """Those that a job with these marks may have written. One that shows the mark of none may have lost its own."""
+    if not any(one.writer in marks for one in paths):
+        return paths
+    return [one for one in paths if one.writer is None or one.writer in marks]
 
 
 def outcome_of(event: Event) -> Outcome:

@@ -24,11 +24,11 @@ KEPT = timedelta(days=1)
 LISTING_KEPT = timedelta(seconds=5)  # Until the client's next call.
 
 
-async def note(tx: Tx, file: File, replica: Replica, account: int) -> bool:
+async def note(tx: Tx, file: File, replica: Replica, account: int, writer: str | None = None) -> bool:
     """False if that path has been signed before."""
     await tx.execute(SQL.forget_expired)
     path = file.id, replica.incarnation, replica.store, str(file.did), deadline(file, replica)
-    new = await tx.value(SQL.note, *path, account, list(file.datasets), KEPT, not file.available)
+    new = await tx.value(SQL.note, *path, account, list(file.datasets), KEPT, not file.available, writer)
     if file.state is DidState.REGISTERED:  # As for any upload of a known file. Its claim will hold the file.
         windows.note_wanted(tx, [file.id])
         windows.note_release(tx, [file.id])
@@ -45,9 +45,9 @@ async def at(tx: Tx, did: Did, store: int, account: int | None = None) -> list[S
     return sorted((one for one in found if account in (None, one.account)), key=attrgetter("at"))
 
 
-async def answer(tx: Tx, did: Did, store: int, account: int, saved: int | None = None) -> bool:
+async def answer(tx: Tx, did: Did, store: int, account: int, marks: list[str], saved: int | None = None) -> bool:
     """Ends a claim by name, which has failed unless it found a file `saved`. Returns whether it succeeds."""
-    paths = await at(tx, did, store, account)
+    paths = claiming.of_claimant(await at(tx, did, store, account), marks)
     success = saved is not None and claiming.is_proven(paths, saved)
     file = saved or next((entry.id for entry in (await dids.find_part(tx, [did])).values()), None)
     _note_answered(tx, claiming.answered_by(paths, file, success=success))

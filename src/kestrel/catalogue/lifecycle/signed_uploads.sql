@@ -1,6 +1,6 @@
 -- name: note
-INSERT INTO signed_uploads (file, incarnation, store, did, deadline, account, datasets, expires_at, unlisted)
-VALUES ($1, $2, $3, $4, $5, $6, $7, catalogue_now() + $8::interval, $9) ON CONFLICT DO NOTHING RETURNING true;
+INSERT INTO signed_uploads (file, incarnation, store, did, deadline, account, datasets, expires_at, unlisted, writer)
+VALUES ($1, $2, $3, $4, $5, $6, $7, catalogue_now() + $8::interval, $9, $10) ON CONFLICT DO NOTHING RETURNING true;
 
 -- name: note_outcome
 UPDATE signed_uploads s SET outcome = new.outcome
@@ -22,7 +22,7 @@ DELETE FROM signed_uploads WHERE (file, incarnation) IN (
     FOR UPDATE SKIP LOCKED);
 
 -- name: at
-SELECT file, incarnation, account, datasets, expires_at - $3::interval, outcome, answered, deadline > catalogue_now()
+SELECT file, incarnation, account, datasets, expires_at - $3::interval, outcome, answered, deadline > catalogue_now(), writer
 FROM signed_uploads WHERE (did, store) = ($1, $2) AND catalogue_now() - expires_at < '0';
 
 -- name: latest

@@ -180,6 +180,7 @@ CREATE TABLE signed_uploads (
     deadline    timestamptz NOT NULL,  -- When its write should have ended.
     outcome     text,  -- Of its check. See `decisions/claiming.py`.
     answered    boolean NOT NULL DEFAULT false,
+    writer      text,  -- The mark of the job that was given it, if that is known.
     PRIMARY KEY (file, incarnation)
 );
 CREATE INDEX signed_uploads_name ON signed_uploads (did, store);
