@@ -1,21 +1,13 @@
-# The numbered repeat of an upload's start attaches the file again and calls off its erasure
-
-**Open.** No fix has been tried.
+# The numbered repeat of an upload's start attached the file again and called off its erasure
 
 **Found by** an independent test of names and transactions, by a model.
 
-**Harm:** answers wrongly (mild: acknowledged changes are undone). **Promises:** P12 (a write whose answer was lost is not carried out twice), P1. api.md's table of repeats does not name this route, but its text says that a repeat does no harm.
+**How it showed.** `POST /v1/uploads` took effect, and its answer was lost. Another client detached the file and erased it. After the repeat it was in the dataset again, and the erasure had lapsed.
 
-**Trigger:** One lost answer. `POST /v1/uploads` with `X-Kestrel-Try: CALL/0` takes effect. Another client detaches the file and erases it. Then `CALL/1` arrives; Kestrel's client repeats for 60 s.
+**Cause.** The call's answer has signed URLs, so it is not kept, and nothing else showed a repeat what its first try had done. `POST /v1/registrations` and `POST /replicas` had the same fault.
 
-**Got:** The file is in the dataset again, and the erasure has lapsed.
+**Fix.** Each try records the files that it has dealt with, in their own cells and in the same transaction (`tries.FilesDone`). A repeat still gets a URL for such a file, but neither attaches it nor notes it as wanted.
 
-**Runs:** 2 of 2. **Control:** Passed: the repeat of a plain attachment changes nothing.
+**Cost.** One row for each numbered call and cell, kept as long as the history, and a week at least. It travels with the transaction's other writes. Only a repeat reads it.
 
-**Cause:** `api/routes/copies/uploads.py`, `start_uploads`, is neither `whole` nor `once`. So `catalogue/lifecycle/uploads.py` runs `_open` (which joins the dataset) and `windows.note_wanted` anew. A first try has no row in `tries` (`db/tries.py`, `merged`). K109 is about Rucio's client, which cannot number its tries.
-
-**Same mistake elsewhere,** by reading: `POST /v1/registrations` and `POST /replicas`.
-
-**Commit:** 198365fd, so 0.4 has it.
-
-**Test.** `tests/known/names/repeated-upload-undoes-detach-and-erasure.py`, which is expected to fail.
+**Test.** `tests/scenarios/test_late_tries.py`, `test_a_repeat_undoes_neither_a_detachment_nor_an_erasure_and_a_new_call_does`. It failed without the fix.

@@ -68,6 +68,34 @@ def test_a_late_registration_does_not_undo_a_detachment(cluster):
     assert list(cluster.client.files("demo:third")) == []
 
 
+@pytest.mark.parametrize("route", ["/v1/uploads", "/v1/registrations", "/replicas"])
+def test_a_repeat_undoes_neither_a_detachment_nor_an_erasure_and_a_new_call_does(cluster, route):
+    name = route.rpartition("/")[2]
+    (cluster.store_root("LYON_DISK") / name).write_bytes(b"a")
+    cluster.client.create_dataset(dataset := f"demo:{name}.set")
+    file = {"did": f"demo:{name}", **(sums := {"bytes": 1, "adler32": "00620062"})}
+    lying = {"store": "LYON_DISK", "files": [file | {"path": name, "dataset": dataset}]}
+    body = {
+        "/v1/uploads": {"store": "LYON_DISK", "dataset": dataset, "files": [file]},
+        "/v1/registrations": lying,
+        "/replicas": {"rse": "LYON_DISK", "files": [{"scope": "demo", "name": name, "state": "C", **sums}]},
+    }[route]
+
+    def is_being_erased():
+        return any(one["did"] == file["did"] for one in cluster.client.get("/v1/erasures"))
+
+    assert cluster.client.post("/v1/registrations", lying)[0]["new"]
+    assert send(cluster, "POST", route, body, call := secrets.token_hex(16), 0).status < 300
+    cluster.client.detach(dataset, [file["did"]])
+    cluster.client.post(f"/v1/erasures/demo/{name}")
+    repeat = send(cluster, "POST", route, body, call, 1)
+    assert repeat.status < 300 and b"Exception" not in repeat.data
+    assert not list(cluster.client.files(dataset)) and is_being_erased()
+    assert send(cluster, "POST", route, body, secrets.token_hex(16), 1).status < 300  # Its first try never came.
+    cluster.wait_until(lambda: not is_being_erased())
+    assert len(list(cluster.client.files(dataset))) == (route != "/replicas")
+
+
 @pytest.mark.parametrize("write", ["attach", "lifetime"])
 def test_an_unnumbered_write_is_dropped_once_its_client_has_hung_up(cluster, tmp_path, write):
     """As Rucio's client does when it times out. Whatever it did next, this write would come after."""

@@ -4,7 +4,7 @@ Such a try can lie for any time in a paused API process, and would then undo wha
 So would a repeat of a call whose first answer was lost.
 """
 
-from collections.abc import AsyncIterator, Collection
+from collections.abc import AsyncIterator, Collection, Iterable
 from contextlib import asynccontextmanager
 from datetime import timedelta
 from typing import NamedTuple, cast
@@ -27,7 +27,13 @@ KEEP_PART = """
 ANSWER = "SELECT answer FROM tries WHERE call = $1"
 KEEP_ANSWER = "UPDATE tries SET answer = $2 WHERE call = $1"
 ANY_REPEATED = "SELECT EXISTS (SELECT FROM tries WHERE call = ANY($1::uuid[]) AND number > 0)"
-FORGET = "DELETE FROM tries WHERE at < catalogue_now() - $1::interval"
+FILES = "SELECT call, unnest(files) FROM try_files WHERE call = ANY($1::uuid[])"
+KEEP_FILES = """
+    INSERT INTO try_files (call, files)
+    SELECT call, array_agg(file) FROM unnest($1::uuid[], $2::bigint[]) new (call, file) GROUP BY call"""
+FORGET = """
+    WITH files AS (DELETE FROM try_files WHERE at < catalogue_now() - $1::interval)
+    DELETE FROM tries WHERE at < catalogue_now() - $1::interval"""
 KEPT_AT_LEAST = timedelta(days=7)
 REPLACED = "A later try of this call has been answered. Nothing was changed."
 
@@ -93,6 +99,29 @@ async def note_part(tx: Tx, this: Try | None, answer: object) -> None:
 async def parts(tx: Tx, this: Try | None, answer_type: type[T]) -> list[T]:
     """All that the call's tries have noted. Enter this one first, so that no earlier one adds to them."""
     return [msgspec.json.decode(kept, type=answer_type) for kept in await tx.column(PARTS, this.call)] if this else []
+
+
+class FilesDone:
+    """For calls that act on each file by itself, and whose answer has secrets: the files that each has dealt with."""
+
+    def __init__(self, tx: Tx, earlier: set[tuple[UUID, int]]) -> None:
+        self._tx, self._earlier = tx, earlier
+
+    @classmethod
+    async def read(cls, tx: Tx, these: Iterable[Try | None]) -> "FilesDone":
+        """Hold the files first. An earlier try has then committed, or will be refused."""
+        repeated = list({this.call for this in these if this and this.number})
+        return cls(tx, {(call, file) for call, file in await tx.rows(FILES, repeated)} if repeated else set())
+
+    def has(self, this: Try | None, file: int) -> bool:
+        return this is not None and (this.call, file) in self._earlier
+
+    def add(self, this: Try | None, file: int) -> bool:
+        """False if an earlier try has dealt with it."""
+        if self.has(this, file):
+            return False
+        self._tx.defer(KEEP_FILES, [(this.call, file)] if this else [])
+        return True
 
 
 @asynccontextmanager

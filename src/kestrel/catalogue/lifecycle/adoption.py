@@ -15,6 +15,7 @@ from kestrel.catalogue.copies import files, paths
 from kestrel.catalogue.copies.paths import Claim, Standing
 from kestrel.catalogue.db.database import Database, side_by_side
 from kestrel.catalogue.db.transaction import Retry, Tx
+from kestrel.catalogue.db.tries import FilesDone
 from kestrel.catalogue.grid import settings
 from kestrel.catalogue.lifecycle import collections, spread_collections, uploads, write_offs
 from kestrel.catalogue.lifecycle.uploads import Upload
@@ -122,6 +123,8 @@ async def register(
     async with files.hold(tx, (one.id for one in known.values())) as held:
         for file in created.values():
             held.add_new(file)
+        done = await FilesDone.read(tx, (one.upload.numbered for one in checked))
+        checked = [one._replace(upload=one.upload.beyond(done, known)) for one in checked]
         if homes := await write_offs.closed_homes(tx, held, datasets):
             checked = [one._replace(upload=one.upload.outside(homes)) for one in checked]
         fit: dict[int, File] = {}
@@ -166,8 +169,9 @@ async def register(
         for file in created.values():
             if not file.replicas:
                 ending.abandon_if_hopeless(file)
-    confirmed = (index for index in fit if checked[index].upload.afresh and isinstance(outcomes[index], bool))
-    windows.note_wanted(tx, again := {fit[index].id for index in confirmed} - held.new)
+    confirmed = ((checked[index].upload, fit[index].id) for index in fit if isinstance(outcomes[index], bool))
+    again = {id_ for upload, id_ in confirmed if done.add(upload.numbered, id_) and upload.afresh} - held.new
+    windows.note_wanted(tx, again)
     windows.note_release(tx, again)
     await rules.note_uploads(tx, ((dataset, store.name) for dataset in added))
     await pending.add_files(tx, added)

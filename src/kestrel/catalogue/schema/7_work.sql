@@ -149,6 +149,14 @@ CREATE TABLE try_parts (
     PRIMARY KEY (call, part)
 );
 
+-- The files that a call's tries have put in their datasets and noted as wanted, so that its repeat does neither again.
+CREATE TABLE try_files (
+    call  uuid NOT NULL,
+    files bigint[] NOT NULL,
+    at    timestamptz NOT NULL DEFAULT catalogue_now()
+);
+CREATE INDEX ON try_files (call);
+
 -- How many copies within a store each verifier and reaper may be making. Together they keep within the store's share.
 CREATE TABLE scratch_loans (
     store  integer NOT NULL,
