@@ -85,7 +85,8 @@ def test_a_repeat_undoes_neither_a_detachment_nor_an_erasure_and_a_new_call_does
         return any(one["did"] == file["did"] for one in cluster.client.get("/v1/erasures"))
 
     assert cluster.client.post("/v1/registrations", lying)[0]["new"]
-    assert send(cluster, "POST", route, body, call := secrets.token_hex(16), 0).status < 300
+    call = secrets.token_hex(16)
+    assert send(cluster, "POST", route, body, call, 0).status < 300
     cluster.client.detach(dataset, [file["did"]])
     cluster.client.post(f"/v1/erasures/demo/{name}")
     repeat = send(cluster, "POST", route, body, call, 1)
