@@ -1,13 +1,13 @@
-# Repeats of an upload that overlap write past a tight store's capacity
+# Repeats of an upload that overlapped wrote past a tight store's capacity
 
-**The worsening is undone. The rest is open.**
+**Found by** an independent test of the fixes to uploads, by a model.
 
-**Found by:** the fixes to uploads
+**How it showed.** Four jobs sent the same 16 MB to a store of 20 MB. Its disk held 22 to 25 MB while they shared their paths, and 50 to 60 MB while each replaced the others'.
 
-**How it showed:** Four jobs sent the same 16 MB to a store of 20 MB, whose disk then held 50 to 60 MB. With version 0.4 it held 21.7 MB.
+**Cause.** Each job had URLs for a whole batch, and the books had room for one job's.
 
-**Cause:** [A repeat replaced a try](repeated-upload-gets-its-path-again.md) whose job was alive, and whose URL still wrote.
+**Fix.** A repeat [waits for a job that is alive](../held-attempts.md), so each file is sent once.
 
-**Fix:** They share the path again, as in 0.4, and it is now watched from that moment. What is left is a job that writes it after another's bytes have been moved away. No URL can be taken back, so those bytes lie unbooked until the sweeper's next look.
+**Cost.** At a store that may run short of room, a call for each batch every 1.5 s.
 
-**Test:** The tester's script, which still shows an excess: 25.4 MB at most, gone within 30 s, against 23.8 MB that stayed with 0.4. A run before the watching had 32.9 MB.
+**Test.** `tests/scenarios/test_parallel_uploads.py`, which failed without the fix, and `test_a_try_is_replaced_only_once_its_job_has_gone_silent` in `tests/transfers/test_upload_copies.py`.

@@ -11,6 +11,6 @@ A claim asked the redirector for the missing file, which takes 5 s to deny one, 
 
 **Fix:** A path whose server does not answer counts as spent. A claim asks the upload's own server, and fails at once if nothing is there.
 
-**Cost:** If the store has no room for a second path, the repeat still needs the first server, since the first path may hold bytes.
+**Cost:** If the store has no room for a second path, the repeat [takes the first one's](../held-attempts.md). Bytes at that path are unbooked until their server is back.
 
 **Test:** `tests/scenarios/test_xrootd_upload_faults.py`. Without the fix both clients' repeats failed, and the claim was answered `pending`.

@@ -523,10 +523,10 @@ MUTATIONS = {
         "any(replica.pending for replica in file.replicas)",
         "transfers/test_upload_troubles.py::test_a_lost_file_is_not_written_off_while_its_new_upload_is_pending",
     ),
-    "reopened-upload-is-judged-anew": skipping(
-        "catalogue/lifecycle/upload_steps.py",
-        "_is_outdated(step, replica)",
-        "transfers/test_upload_copies.py::test_a_look_from_before_a_path_was_given_out_again_does_not_end_its_upload",
+    "repeat-waits-for-a-live-job": skipping(
+        "catalogue/lifecycle/uploads.py",
+        "last and attempts.is_held(uploading.record_of(last), file.seen_at, against=call)",
+        "transfers/test_upload_copies.py::test_a_try_is_replaced_only_once_its_job_has_gone_silent",
     ),
     "upload-md5": skipping(
         "verification/sealing.py",

@@ -91,6 +91,7 @@ def test_a_repeat_undoes_neither_a_detachment_nor_an_erasure_and_a_new_call_does
     cluster.client.post(f"/v1/erasures/demo/{name}")
     repeat = send(cluster, "POST", route, body, call, 1)
     assert repeat.status < 300 and b"Exception" not in repeat.data
+    assert not cluster.sql("SELECT FROM withdrawn_orders JOIN dids ON id = did WHERE name = %s", [name])
     assert not list(cluster.client.files(dataset)) and is_being_erased()
     assert send(cluster, "POST", route, body, secrets.token_hex(16), 1).status < 300  # Its first try never came.
     cluster.wait_until(lambda: not is_being_erased())

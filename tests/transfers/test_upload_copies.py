@@ -16,6 +16,7 @@ from kestrel.catalogue.copies import files
 from kestrel.catalogue.lifecycle import replicas, uploads
 from kestrel.catalogue.queues import health
 from kestrel.daemons import reaper, verifier
+from kestrel.decisions import attempts
 from kestrel.decisions.attempts import Promised
 from kestrel.model.errors import FileConsistencyMismatch, UnsupportedOperation
 from kestrel.model.files import ReplicaState
@@ -296,7 +297,7 @@ def calling(rig):
     call = Mock(
         author=rig.author, grid=rig.db.grid, context=rig.context, read=lambda work, at=0: rig.db.read(work), write=write
     )
-    call.caller.id, call.caller.person, call.refused_early = 1, None, False
+    call.caller.id, call.caller.person, call.refused_early, call.numbered_try = 1, None, False, None
     call.shared = lambda make, at=0: shared.get(make) or shared.setdefault(make, make(rig.context))
     return call
 
@@ -335,21 +336,26 @@ async def test_a_look_at_a_try_that_has_been_replaced_does_not_end_its_repeat(st
     assert not (await rig.fail_upload(file, repeat)).still(repeat)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="repeated-upload-gets-its-path-again")
 async def test_a_repeated_upload_gets_a_new_path_at_a_store_that_is_nearly_full(start):
     rig = await start()
     await rig.change("A", capacity=10)
     assert len({one.url.partition("?")[0] for one in await tickets_for(rig, b"a", times=2)}) == 2
+    assert len((await rig.file("f")).replicas) == 1
 
 
-async def test_a_look_from_before_a_path_was_given_out_again_does_not_end_its_upload(start):
+async def test_a_try_is_replaced_only_once_its_job_has_gone_silent(start, monkeypatch):
+    monkeypatch.setattr(upload_places, "HOLD", timedelta())
+    monkeypatch.setattr(attempts, "HOLD", timedelta(minutes=10))
     rig = await start()
     await rig.change("A", capacity=10)
-    file, seen = await rig.start_upload("f", "A", b"a")
-    await repeated_while_down(rig, 1)
-    await rig.fail_upload(file, seen)
-    assert (reopened := (await rig.file("f")).still(seen))
-    assert not (await rig.fail_upload(file, reopened)).still(seen)
+    assert only(await tickets_for(rig)).held
+    await rig.advance(timedelta(minutes=1))
+    first = only((file := await rig.file("f")).replicas)
+    await rig.step(file, first, attempts.Sending())
+    refused = only(await tickets_for(rig))
+    assert refused.error and refused.error.details["contended"] and (await rig.file("f")).still(first)
+    await rig.advance(timedelta(minutes=11))
+    assert only(await tickets_for(rig)).url and not (await rig.file("f")).still(first)
 
 
 async def test_a_program_may_ask_for_no_further_url_at_a_store_that_is_down(start):

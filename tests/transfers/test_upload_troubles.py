@@ -283,7 +283,9 @@ async def test_an_attempt_is_not_confirmed_by_another_file_with_its_id(start, mo
     file = await rig.arrive(file, replica, DATA)
     for name, state in {"f": "available", "other": "failed"}.items():
         monkeypatch.setattr(routes, "_FINISHING", Mock(one=AsyncMock(return_value=structs.replace(file, name=name))))
-        assert (await routes._finish(Mock(caller=Mock(id=file.owner)), attempt)).state == state
+        assert (
+            await routes._finish(Mock(caller=Mock(id=file.owner)), routes.Finishing(attempts=[attempt]), attempt)
+        ).state == state
 
 
 async def free(rig):

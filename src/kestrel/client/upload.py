@@ -11,6 +11,7 @@ from typing import Any
 
 from kestrel.client.batches import batches
 from kestrel.client.crew import BATCH_FILES, Crew, Meter
+from kestrel.client.holds import Holds
 from kestrel.client.records import Uploaded
 from kestrel.client.stores import SILENCES, Changed, StoreFailure, Stores, Summed, sum_up
 from kestrel.client.transport import Transport
@@ -124,17 +125,36 @@ class Upload:
         self._result.failed |= failures
 
     def _try(self, sums: Mapping[Did, Summed]) -> dict[Did, str]:
-        """Returns the failures that another try might mend."""
+        """Returns the failures that another try might mend. A file that another job is sending is waited for."""
+        failures: dict[Did, str] = {}
+        while True:
+            tickets = self._start(sums)
+            with Holds(self._api, (one["attempt"] for one in tickets.values() if one.get("held"))) as holds:
+                failed, contended = self._send(sums, tickets, holds)
+            failures |= failed
+            if not (sums := {did: sums[did] for did in contended}):
+                return failures
+            self._crew.advance()
+            time.sleep(SHORTEST_PAUSE)
+
+    def _start(self, sums: Mapping[Did, Summed]) -> dict[Did, Any]:
         self._result.unanswered.difference_update(sums)
         wanted = [
             {"did": str(did), "bytes": size, "adler32": f"{sum_:08x}", "md5": md5}
             for did, ((size, sum_), md5, _) in sums.items()
         ]
         starting = {"store": self._store, "dataset": str(self._dataset), "files": wanted, "unless_down": True}
-        tickets = self._api.post("/v1/uploads", starting)
-        written, failures, meters = {}, {}, {}
-        for did, ticket in zip(sums, tickets, strict=True):
-            if ticket["error"] and "store_silent" in ticket["error"]["details"]:
+        return dict(zip(sums, self._api.post("/v1/uploads", starting), strict=True))
+
+    def _send(
+        self, sums: Mapping[Did, Summed], tickets: Mapping[Did, Any], holds: Holds
+    ) -> tuple[dict[Did, str], list[Did]]:
+        """Returns the failures, and the files that another job has in hand."""
+        written, failures, meters, contended = {}, {}, {}, []
+        for did, ticket in tickets.items():
+            if "contended" in ticket["error"]["details"] if ticket["error"] else holds.has_lost(ticket["attempt"]):
+                contended.append(did)
+            elif ticket["error"] and "store_silent" in ticket["error"]["details"]:
                 failures[did] = ticket["error"]["ExceptionMessage"]
                 self._result.unanswered.add(did)
                 self._silent_since = self._silent_since or time.monotonic()
@@ -164,7 +184,7 @@ class Upload:
         self._crew.advance(-len(rejected))
         for did in (failures | rejected).keys() & meters.keys():
             meters[did].undo()
-        return failures | rejected
+        return failures | rejected, contended
 
     def _write(self, did: Did, ticket: Mapping[str, Any], summed: Summed, meter: Meter) -> str | None:
         try:

@@ -1,11 +1,12 @@
 """An upload's steps: `step` says what an event makes of an attempt. See journal/upload-attempts.md."""
 
 from datetime import datetime, timedelta
+from uuid import UUID
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from kestrel.model.attempts import UNSEALED, Attempt, Evidence, Stage
+from kestrel.model.attempts import HOLD, UNSEALED, Attempt, Evidence, Stage
 from kestrel.model.stores import Seal
 
 LEASE = timedelta(seconds=24)  # For which a try at a copy is its maker's alone. Its maker renews that.
@@ -20,6 +21,10 @@ class Placed(Event, frozen=True):
 
     server: str
     seal: Seal  # How that server seals.
+
+
+class Sending(Event, frozen=True):
+    """Its job is alive, and is writing it or about to."""
 
 
 class Promised(Event, frozen=True):
@@ -112,6 +117,8 @@ def _while_unsealed(attempt: Attempt, event: Event, now: datetime) -> Attempt:
     match event:
         case Placed(server, seal) if not attempt.server:
             return replace(attempt, server=server, seal=Seal.COPY if seal is Seal.COPY else attempt.seal)
+        case Sending() if attempt.held_until:
+            return replace(attempt, held_until=now + HOLD)
         case Promised(written):
             worded = written and attempt.evidence is Evidence.NONE
             return replace(attempt, stage=Stage.PENDING, evidence=Evidence.WORD if worded else attempt.evidence)
@@ -148,6 +155,13 @@ def _is_a_loss(attempt: Attempt, fault: Faulty) -> bool:
 
 def is_unheard_of(attempt: Attempt) -> bool:
     return attempt.stage is Stage.OPEN and attempt.evidence is Evidence.NONE and not attempt.restored
+
+
+def is_held(attempt: Attempt, now: datetime, against: UUID | None) -> bool:
+    """Not against a repeat of the call that opened it, whose answer has then reached nobody."""
+    if against and against == attempt.holder:
+        return False
+    return is_unheard_of(attempt) and attempt.held_until is not None and now < attempt.held_until
 
 
 def was_moved(attempt: Attempt) -> bool:

@@ -1,19 +1,21 @@
 """Makes a held file's replicas follow the steps of its uploads."""
 
 from datetime import datetime, timedelta
+from uuid import UUID
 
 from msgspec.structs import replace
 
 from kestrel.decisions import attempts, transitions
 from kestrel.decisions.attempts import Event, Faulty, Verified
 from kestrel.decisions.store_habits import seal_of
-from kestrel.model.attempts import GIVEN_UP, UNSEALED, Attempt, Evidence, Stage
+from kestrel.model.attempts import GIVEN_UP, HOLD, UNSEALED, Attempt, Evidence, Stage
 from kestrel.model.files import LIVE, DidState, File, Replica, ReplicaState
 from kestrel.model.grid import Grid
 from kestrel.model.settings import UPLOAD_KEEP
 from kestrel.model.stores import Seal, Store
 
 AMPLE, LAST_PART = 100, 0.1  # A repeat gets room of its own if it fits so often, and leaves this much of the store.
+IN_BATCHES = 10**10  # Bytes that jobs may well take between a try and its repeat.
 
 
 def begin(
@@ -23,6 +25,8 @@ def begin(
     *,
     first: bool,
     by_name: bool = False,
+    held: bool = False,
+    call: UUID | None = None,
     client: int | None = None,
     folder: str | None = None,
     server: str = "",
@@ -34,7 +38,9 @@ def begin(
     )
     final, seal = transitions.new_incarnation(file), seal_of(store, server)
     attempt = Attempt(Stage.OPEN, client, final, seal, server, first=first and not by_name, by_name=by_name)
-    return file.change(replica, attempt=attempt)
+    return file.change(
+        replica, attempt=replace(attempt, held_until=file.seen_at + HOLD, holder=call) if held else attempt
+    )
 
 
 def record_of(upload: Replica) -> Attempt:
@@ -75,6 +81,10 @@ def moves(upload: Replica, store: Store) -> bool:
 
 def has_ample_room(file: File, store: Store, free: int | None) -> bool:
     return free is None or (free >= AMPLE * file.bytes and free >= LAST_PART * (store.limit or 0))
+
+
+def may_run_short(file: File, store: Store, free: int | None) -> bool:
+    return free is not None and not has_ample_room(file, store, free - IN_BATCHES - AMPLE * file.bytes)
 
 
 def never_seen(file: File) -> list[Replica]:

@@ -1,11 +1,14 @@
 """The record of one attempt to upload a file. Only `decisions.attempts.step` changes it."""
 
-from datetime import datetime
+from datetime import datetime, timedelta
 from enum import StrEnum
+from uuid import UUID
 
 from msgspec import Struct
 
 from kestrel.model.stores import Seal
+
+HOLD = timedelta(seconds=6)  # After a job's last word, for which a repeat waits for its attempt.
 
 
 class Stage(StrEnum):
@@ -41,6 +44,8 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
     server: str = ""  # At a cluster, the one data server for which its URLs are signed.
     first: bool = False  # The call that got its path registered the file, so the file's MD5 is its writer's own.
     by_name: bool = False  # Its client asks for its path, and claims it, by the file's name alone. Rucio's does.
+    held_until: datetime | None = None  # Where room may run short, its job counts as alive until then.
+    holder: UUID | None = None  # The numbered call that opened it, if it is held.
     evidence: Evidence = Evidence.NONE
     restored: bool = False  # It was open at a restore, so nobody knows what its client has been told since.
     tries: int = 0  # At sealing it by a copy.

@@ -37,8 +37,6 @@ async def advance(tx: Tx, steps: list[Step]) -> list[File | None]:
         for step in steps:
             if not ((file := held.get(step.file)) and (replica := file.still(step.replica)) and replica.attempt):
                 continue
-            if _is_outdated(step, replica):
-                continue
             reached = take(tx, file, step._replace(replica=replica))
             if reached is Stage.PENDING:
                 sooner[Queue(Job.UPLOAD, replica.store)][file.id] = file.bytes
@@ -49,12 +47,6 @@ async def advance(tx: Tx, steps: list[Step]) -> list[File | None]:
     await losses.note(tx, lost)
     await rules.end_on(tx, abandoned, "rule.abandoned")
     return [held.get(step.file) for step in steps]
-
-
-def _is_outdated(step: Step, now: Replica) -> bool:
-    """It found nothing at a path that has since been given out again, with a new window."""
-    found_nothing = isinstance(step.event, attempts.Faulty) and step.event.lies_at is None
-    return found_nothing and now.keep_until != step.replica.keep_until
 
 
 def take(tx: Tx, file: File, step: Step) -> Stage | None:
