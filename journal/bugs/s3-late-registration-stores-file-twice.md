@@ -1,21 +1,15 @@
-# At SeaweedFS, `--register-after-upload` leaves a dark second copy of each file over 8 MiB
-
-**Open.** No fix has been tried.
+# At SeaweedFS, `--register-after-upload` left a dark second copy of each file over 8 MiB
 
 **Found by** an independent test of outside systems, by a model.
 
-**Kind:** broken promise. **Promises:** promises.md, "A replica keeps its row until its bytes are gone"; s3.md, a check reads "only for an object that Kestrel did not write".
+**How it showed.** Two objects and one row. The listed object's ETag also belied its label, so each check of it was a whole reading.
 
-**Trigger:** plain use: `rucio upload --register-after-upload` of 9 MB. Real SeaweedFS 4.18. The project's test uses 2 MB.
+**Cause.** The client's object was deleted only if its ETag was the copy's. SeaweedFS 4.18 gives a copied part of several chunks another. Its loose path was not due for an hour or more.
 
-**Expected:** one object. **Got:** two objects and one row. The client's counts against no quota or capacity, and shows as a dark file. Its loose path is due a day later. The listed object's ETag also belies its label, so each check of it is a whole reading.
+**Fix.** That path is looked at as soon as the upload ends. Whatever is still there, also after a DELETE that failed, gets a row, and goes once the copy has passed as its witness. A copy's label has no MD5.
 
-**Runs:** 3 of 3. **Control:** 8 MB.
+**Cost.** A few looks for each such upload. Where the ETags differ, the second object stays, booked, until the first has settled.
 
-**Cause:** `storage/s3/driver.py:280` deletes the client's object only if both ETags agree, and `labels.py:27` expects the part's MD5. Before 4.49, SeaweedFS gives a copied part of several chunks a composite ETag (its pull request 11884). `store test` tries no copied part.
+**Test.** `tests/drivers/test_s3_main_job.py`, `test_the_stock_client_uploads_and_downloads`, now with 9 MB. It failed without the fix.
 
-**Same mistake elsewhere:** none seen.
-
-**A fix to try:** delete the client's object once the final one has passed its reading, and keep its row until then. Leave the MD5 out of a copied object's label.
-
-**Test.** `tests/known/outside/s3-late-registration-stores-file-twice.py`, which is expected to fail.
+**Tried or weighed.** Deleting on the size alone would give up the only good bytes if the copy were garbled.

@@ -1,21 +1,13 @@
-# At SeaweedFS, an upload whose PUT was sent twice is said not to have arrived
-
-**Open.** No fix has been tried.
+# At SeaweedFS, an upload whose PUT was sent twice was said not to have arrived
 
 **Found by** an independent test of outside systems, by a model.
 
-**Kind:** wrong answer. **Promises:** OS1.
+**How it showed.** The answer to a PUT was lost, and Rucio's client sent it again. The claim got "has not arrived", nothing was listed, and the write stayed unfinished.
 
-**Trigger:** one ordinary fault: the answer to the PUT is lost, and Rucio's client sends it again, to the same URL. Real SeaweedFS 4.18, behind a proxy that drops that one answer.
+**Cause.** We took a repeat to replace its part, as at AWS. SeaweedFS 4.18 lists every sending, so the parts came to twice the size.
 
-**Expected:** the file is listed, since the store took the right bytes both times. **Got:** "has not arrived at S3: the store does not have it". `rucio upload` logs an error and exits with 0. Nothing is listed, and the write stays unfinished in the bucket.
+**Fix.** `Writes.parts` keeps the latest of each number. Every reader of parts goes through it.
 
-**Runs:** 3 of 3. **Control:** no answer is lost.
+**Cost.** None.
 
-**Cause:** `storage/s3/writes.py:73` drops each part's number, assuming that a repeat replaces the part, as at AWS. Before 4.55 SeaweedFS lists every attempt (its pull request 12770). So `driver.py:254` counts twice the size, and never completes the write.
-
-**Same mistake elsewhere:** `driver.py:113` and `:121`, so the verifier takes it for too large; `writes.py:88` numbers parts by position. Two jobs that share an attempt should meet it too.
-
-**A fix to try:** keep `PartNumber`, and take the latest of each.
-
-**Test.** `tests/known/outside/s3-resent-part-fails-upload.py`, which is expected to fail.
+**Test.** `tests/drivers/test_s3.py`, `test_a_part_that_is_sent_again_counts_once`. It failed without the fix.

@@ -7,7 +7,7 @@ from datetime import timedelta
 
 import pytest
 
-from kestrel.catalogue.audit import dark, dark_verdicts
+from kestrel.catalogue.audit import dark, dark_verdicts, findings
 from kestrel.catalogue.audit.dark_verdicts import Sighting
 from kestrel.catalogue.erasure import restore
 from kestrel.catalogue.lifecycle import adoption, early_paths
@@ -135,6 +135,22 @@ async def test_too_many_dark_files_wait_for_an_operator(rig, audit, stray):
         await rig.db.run(lambda tx, seen=seen: dark.approve(tx, rig.store("A").id, seen))
         await audit.clean("A")
         assert len(audit.paths("A")) == left
+
+
+@pytest.mark.parametrize(("replicas", "outcome"), [(0, "held"), (3, "deleted")])
+async def test_paths_that_the_store_refuses_hold_up_no_other(rig, audit, stray, monkeypatch, replicas, outcome):
+    monkeypatch.setattr(dark, "FEW", 1)
+    await rig.set("audit.dark_share", "100%")
+    for number in range(replicas):
+        await rig.upload(f"more{number}", "A")
+    await audit.age_replicas()
+    (rig.sites["A"].root / "loop").symlink_to("loop")
+    for hours_ago in (4, 2):
+        await audit.judge("A", audit.listing("A") + b"loop/1\nloop/2\n", hours_ago)
+        with pytest.raises(StorageError):
+            await audit.clean("A")
+    assert await audit.dark() == {"t/stray": outcome, "loop/1": "sighted", "loop/2": "sighted"}
+    assert "cannot be looked at" in only(await findings.of_all(rig.db, [rig.store("A")])).waiting[-1]
 
 
 async def test_after_a_restore_older_dark_files_wait_for_an_operator(rig, audit, stray):

@@ -116,6 +116,16 @@ async def test_an_upload_shows_only_once_it_is_sealed_and_its_url_is_then_dead(d
     assert (bucket / path).read_bytes() == DATA
 
 
+async def test_a_part_that_is_sent_again_counts_once(driver, server, bucket, path):
+    store, sums = bucket.store, sums_of(DATA)
+    write = await driver.server_for_upload(store, path, sums)
+    for _ in range(2):
+        assert server.http.put(driver.sign(store, "create", "own", soon(), write), DATA).ok
+    assert (await driver.describe(store, "own", write)).bytes == len(DATA)
+    await driver.seal(store, "own", path, Seal.MOVE, write, sums=sums)
+    assert (bucket / path).read_bytes() == DATA
+
+
 async def test_a_file_too_large_for_one_request_goes_in_parts(
     driver, server, bucket, path, monkeypatch, issuer, tmp_path
 ):

@@ -123,10 +123,11 @@ def test_files_are_uploaded_read_copied_every_way_and_deleted(cluster, server, b
 
 @pytest.mark.parametrize("options", [[], ["--register-after-upload"]])
 def test_the_stock_client_uploads_and_downloads(bucket, rucio, tmp_path, options):
-    (path := tmp_path / f"stock{len(options)}").write_bytes(data := os.urandom(2_000_000))
+    (path := tmp_path / f"stock{len(options)}").write_bytes(data := os.urandom(9_000_000))  # SeaweedFS cuts it in two.
     rucio.cli("upload", "--rse", "S3", "--scope", "ann", *options, path)
     rucio.cli("download", "--dir", tmp_path, f"ann:{path.name}")
     assert (tmp_path / "ann" / path.name).read_bytes() == data
+    wait_until(lambda: len(bucket.glob(f"ann/*/{path.name}.*")) == 1, LONG, every=0.2)
     assert [one.read_bytes() for one in bucket.glob(f"ann/*/{path.name}.*")] == [data]
 
 
@@ -214,6 +215,17 @@ def test_its_own_dumps_lead_to_repair_and_to_cleaning(cluster, server, tmp_path)
     wait_until(lambda: not dark.exists() and "demo/0/abandoned" not in bucket.unfinished(), LONG, every=0.2)
     [known] = bucket.unfinished()
     assert known in ticket["url"]
+
+
+def test_its_dump_tells_of_all_that_it_leaves_alone(cluster, server):
+    bucket = add(cluster, server.bucket("ODD"))
+    for key in ("old/a", "old/a ", "old/b\r", 'old/c"', "old/d?", "old/e\\f", "old/g\nold/h"):
+        bucket.plant(key, b"12")
+    bucket.plant_part("old/a", b"1")
+    cluster.cli("audit", "collect", "ODD")
+    dump = wait_until(lambda: cluster.client.get("/v1/audit", store="ODD")[0]["last_judged"], LONG, every=0.2)
+    assert "misread are left alone: 6," in dump["note"]
+    assert "key of an object are left alone: 1, such as 'old/a'" in dump["note"]
 
 
 def test_a_source_is_shown_only_for_a_ticket(cluster):

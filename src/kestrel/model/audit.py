@@ -13,14 +13,18 @@ DUMPS_FOLDER = "dumps"
 LARGEST_PART = 8 << 20  # Of a dump, in one request and one row.
 _DEEPEST = 30  # Folders in front of a store's root.
 # Servers read ? and \ in ways of their own, so a path with one could reach another file than it names.
+UNFINISHED = "?uploads"  # In a bucket's listing, it follows a key that has both an object and an unfinished write.
 _PLAIN_SEGMENT = re.compile(r"(?!\.\.?$)[^\x00-\x1f\x7f?\\]+")
 
 
 def is_data_path(path: str) -> bool:
     """Whether the path names exactly one place under a store's root, other than its dumps and Kestrel's own folders."""
+    return not is_reserved(path) and len(path) <= 4096 and all(map(_PLAIN_SEGMENT.fullmatch, path.split("/")))
+
+
+def is_reserved(path: str) -> bool:
     segments = path.split("/")
-    reserved = segments[0] == DUMPS_FOLDER or any(one.startswith(".kestrel-") for one in segments[:-1] or segments)
-    return not reserved and len(path) <= 4096 and all(map(_PLAIN_SEGMENT.fullmatch, segments))
+    return segments[0] == DUMPS_FOLDER or any(one.startswith(".kestrel-") for one in segments[:-1] or segments)
 
 
 def tails(path: str) -> list[str]:

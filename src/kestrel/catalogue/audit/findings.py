@@ -90,13 +90,20 @@ def _failing(store: Store, count: int, patience: timedelta) -> str:
 
 
 def _for_an_operator(
-    audit: StoreAudit, probing: str | None, collecting: str | None, holding: str | None, stalled: str | None
+    audit: StoreAudit,
+    probing: str | None,
+    collecting: str | None,
+    holding: str | None,
+    stalled: str | None,
+    refusal: str | None,
 ) -> list[str]:
     name, dump, waiting = audit.store, audit.last_dump, []
     if lost := audit.losses.get(LossOutcome.LOST):
         waiting.append(f"{NO_COPY_LEFT}: {lost:,}. See: kestrel audit lost --store {name}")
     if held := audit.dark.get(DarkState.HELD):
         waiting.append(f"Dark files held: {held:,}, as {holding}. To delete them: kestrel audit approve {name}")
+    if refusal:
+        waiting.append(f"Some dark files cannot be looked at: {refusal}")
     if probing:
         bare = "lacks its marker" in probing or "mount may be away" in probing
         advice = f" If it has really lost everything: kestrel audit accept {name}" if bare else ""

@@ -22,7 +22,8 @@ FROM unnest($1::int[]) s (id),
 SELECT s.id, (SELECT problem FROM dump_collection WHERE store = s.id),
     (SELECT note FROM dark_files WHERE store = s.id AND state = 'held' LIMIT 1),
     (SELECT 'Dump ' || id || ' does not advance: ' || failure FROM dumps
-     WHERE store = s.id AND state < 'judged' AND failure IS NOT NULL ORDER BY id LIMIT 1)
+     WHERE store = s.id AND state < 'judged' AND failure IS NOT NULL ORDER BY id LIMIT 1),
+    (SELECT note FROM dark_files WHERE store = s.id AND state = 'sighted' AND note IS NOT NULL AND NOT unseen LIMIT 1)
 FROM unnest($1::int[]) s (id);
 
 -- name: recent_dumps

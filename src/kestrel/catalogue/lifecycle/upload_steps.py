@@ -67,7 +67,9 @@ def _why(step: Step) -> str:
 def _note_end(tx: Tx, file: File, upload: Replica, attempt: Attempt, step: Step) -> None:
     store = upload.store
     if upload.state is ReplicaState.UPLOADING:  # However it ends, its client can write its path again.
-        loose_paths.watch(tx, store, file.path(upload), uploading.deadline(file, upload))
+        path = file.path(upload)
+        stays = attempt.server.startswith(path)  # At S3, a write that was begun at that very path is moved by a copy.
+        loose_paths.watch(tx, store, path, uploading.deadline(file, upload), file.seen_at if stays else None)
         if attempt.by_name:
             signed_uploads.note_outcome(tx, file, upload, claiming.outcome_of(step.event))
     if attempt.stage in GIVEN_UP:

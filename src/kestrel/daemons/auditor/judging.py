@@ -11,6 +11,7 @@ from collections import Counter
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import closing
 from functools import partial
+from itertools import filterfalse
 from pathlib import Path
 from typing import TypeVar
 
@@ -26,7 +27,7 @@ from kestrel.daemons.auditor.fetching import ReplicaExport, fetch_dump
 from kestrel.daemons.auditor.reading import DumpReader
 from kestrel.daemons.auditor.refusing import refusing_if_unfit
 from kestrel.daemons.auditor.scratch import scratch_folder
-from kestrel.model.audit import Dump, DumpState, is_data_path
+from kestrel.model.audit import UNFINISHED, Dump, DumpState, is_data_path, is_reserved
 from kestrel.model.errors import InvalidObject, NotFound
 from kestrel.model.files import ReplicaState
 from kestrel.model.stores import Store
@@ -40,6 +41,7 @@ MANY_MISSING = 10_000  # With more, and over a twentieth of the store, a sample 
 SAMPLE = 300
 CELLS_AT_ONCE = 3  # More would only wait for the comparison, and take its memory.
 MANY_DIFFERING = 100  # With more, and over half of the lines, the column is something else.
+MISREADABLE, BESIDE_OBJECTS = "Paths that a server might misread", "Unfinished writes under the key of an object"
 
 
 async def judge(context: Context, store: Store) -> None:
@@ -140,11 +142,18 @@ class Judgement:
             await self._db.run(partial(self._while_judging, partial(dark.reset_unseen, dump=dump)), long=True)
 
     def _dark_paths(self) -> Iterator[list[str]]:
+        """Invariant: each unlisted path, but for Kestrel's own folders, is among these or is counted in a note."""
         unknown: Counter[int] = Counter()
+        odd, examples = Counter[str](), dict[str, str]()
         for page in self._comparison.unlisted():
             strangers = of_unknown_cells(self._db.grid, page)
             unknown.update(strangers.values())
-            yield [path for path in page if is_data_path(path) and path not in strangers]
+            plain = list(filter(is_data_path, page))
+            for path in filterfalse(is_reserved, set(page).difference(plain, strangers)):
+                odd[kind := BESIDE_OBJECTS if path.endswith(UNFINISHED) else MISREADABLE] += 1
+                examples[kind] = path.removesuffix(UNFINISHED)
+            yield [path for path in plain if path not in strangers]
+        self._notes += [f"{kind} are left alone: {odd[kind]:,}, such as {examples[kind][:300]!r}." for kind in odd]
         if unknown:
             self._notes.append(
                 f"Files of cells that this catalogue lacks, such as cell {min(unknown)}, "

@@ -276,7 +276,8 @@ class S3:
             return
         if not await self._head(store, final):
             origin = {COPY_SOURCE: as_source(store, path)}
-            async with self.writes.begun(store, final, sums) as write:
+            # A copied part's ETag need not be its MD5, and would then belie a label that has one.
+            async with self.writes.begun(store, final, sums._replace(md5=None)) as write:
                 answer = await self.calls.send(
                     store, "PUT", final, write.part(1), origin, b"", patience=sums.size / JOINING_RATE
                 )
@@ -284,7 +285,7 @@ class S3:
                 await self._complete(store, write, [etag], sums.size)
         old, new = await self._head(store, path), await self._head(store, final)
         if old and new and old.header("etag") == new.header("etag"):
-            with suppress(StorageError):  # It is then dark, and goes as such.
+            with suppress(StorageError):  # What stays is at a loose path, and goes once the copy is its witness.
                 await self.calls.send(store, "DELETE", path)
 
     async def check(

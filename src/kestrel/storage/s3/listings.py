@@ -1,11 +1,12 @@
 """What lies under a prefix: objects, folders, and writes that were begun and not ended."""
 
-from collections.abc import AsyncGenerator
+import re
+from collections.abc import AsyncGenerator, Iterable
 from datetime import datetime
 from typing import NamedTuple
 from urllib.parse import unquote_plus, urlsplit
 
-from kestrel.model.audit import is_data_path
+from kestrel.model.audit import UNFINISHED, is_reserved
 from kestrel.model.stores import Store
 from kestrel.net.clock import clock
 from kestrel.storage.driver import Entry
@@ -13,6 +14,7 @@ from kestrel.storage.s3.calls import Calls, size_in, time_in
 from kestrel.storage.s3.signing import prefix_of
 
 PAGE = 1000
+_LOST_IN_A_LINE = re.compile(r'[\x00-\x1f\x7f]|[ "/]\Z|(?<![^/])/')
 
 
 class Unfinished(NamedTuple):
@@ -54,8 +56,19 @@ async def dump(calls: Calls, store: Store) -> AsyncGenerator[bytes]:
     """It lists unfinished writes too. So one that no attempt knows goes as any dark file does, and no sooner."""
     root = urlsplit(store.url).path
     yield f"# taken-at: {clock.wall().isoformat()}\n".encode()
-    begun = {one.path for one in await unfinished(calls, store, "")}
+    writes = await unfinished(calls, store, "")
+    alone = {one.path for one in writes}
     async for page in objects(calls, store, ""):
-        begun.difference_update(path for path, _ in page)
-        yield "".join(f"{root}{path}\t{size}\n" for path, size in page if is_data_path(path)).encode()
-    yield "".join(f"{root}{path}\t0\n" for path in sorted(begun) if is_data_path(path)).encode()
+        alone.difference_update(path for path, _ in page)
+        yield _lines(root, page)
+    yield _lines(root, (Entry(path, 0) for path in sorted(alone)))
+    if beside := {one for one in writes if one.path not in alone}:
+        beside.intersection_update(await unfinished(calls, store, ""))  # Most have only been completed meanwhile.
+        yield _lines(root, sorted({Entry(one.path + UNFINISHED, 0) for one in beside}))
+
+
+def _lines(root: str, entries: Iterable[Entry]) -> bytes:
+    """A key that a line would change is escaped, so that it is taken for no other. An empty folder is no file."""
+    files = ((path, size) for path, size in entries if not is_reserved(path) and (size or path.rpartition("/")[2]))
+    escaped = ((_LOST_IN_A_LINE.sub(lambda odd: f"\\x{ord(odd[0]):02x}", path), size) for path, size in files)
+    return "".join(f"{root}{path}\t{size}\n" for path, size in escaped).encode()

@@ -45,6 +45,7 @@ class Write(NamedTuple):
 
 
 class Arrived(NamedTuple):
+    number: int
     bytes: int
     etag: str
     at: datetime | None
@@ -73,10 +74,11 @@ class Writes:
             raise
 
     async def parts(self, store: Store, write: Write) -> list[Arrived]:
-        """None of a write that has ended."""
+        """In their order. None of a write that has ended. SeaweedFS lists each sending of a part, not only the last."""
         query, cursor = {"uploadId": write.id}, {"NextPartNumberMarker": "part-number-marker"}
-        return [
+        sent = [
             Arrived(
+                size_in(store, part.findtext("PartNumber")),
                 size_in(store, part.findtext("Size")),
                 part.findtext("ETag", "").strip('"'),
                 time_in(part.findtext("LastModified", "")),
@@ -84,6 +86,8 @@ class Writes:
             async for page in self._calls.pages(store, write.path, query, "ListPartsResult", **cursor)
             for part in page.iter("Part")
         ]
+        latest = {part.number: part for part in sorted(sent, key=lambda part: part.at.timestamp() if part.at else 0)}
+        return sorted(latest.values())
 
     async def complete(self, store: Store, write: Write, etags: Sequence[str], size: int) -> bool:
         """False if the store has other parts than these. There is then no object."""
