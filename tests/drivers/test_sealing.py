@@ -228,3 +228,13 @@ async def test_a_cluster_seals_at_the_one_server_that_was_signed_for(issuer, dri
         assert await driver.sample(store, final, len(DATA)) == FACTS
         with pytest.raises(StorageError, match="lacks its marker"):
             await driver.check(replace(store, marker=".kestrel-gone"), final, len(DATA), server)
+
+
+@pytest.mark.parametrize("name", ["xrootd", real("real"), real("real-no-persist")])
+async def test_xrootd_shows_a_writer_under_the_name_that_it_opened(driver, site, path):
+    store = replace(site.store, moves_safely=True)
+    async with held_open(driver, site, path):
+        assert await driver.seal(store, path, f"{path}.final", Seal.MOVE)
+        with pytest.raises(StillOpen):
+            await driver.require_closed(store, path)
+    await driver.require_closed(store, path)

@@ -39,6 +39,8 @@ class Habits(NamedTuple):
     moves_by_modifying: bool = False
     # It holds the GET of a file that is being written, and answers nothing.
     holds_readers: bool = False
+    # It refuses the GET of a name under which a write is open, even after that file has been renamed.
+    locks_names: bool = False
     # The site can have its checksums made by a program, such as Kestrel's.
     runs_programs: bool = False
     # It takes any token for a MOVE, and then goes by the rights of the token's account.
@@ -47,7 +49,7 @@ class Habits(NamedTuple):
     decodes_scopes: bool = False
 
 
-_XROOTD = Habits(holds_readers=True, runs_programs=True)
+_XROOTD = Habits(holds_readers=True, locks_names=True, runs_programs=True)
 _HABITS: dict[StoreKind | None, Habits] = defaultdict(
     Habits,
     {

@@ -52,6 +52,7 @@ class Dialect(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fi
     reports_failed_archival: bool = False  # As an error beside the locality DISK.
     open_recalls: int = 0  # Requests that have not been ended, then 429.
     open_files: Literal["refused", "held", "served"] = "refused"  # What the GET of a file that is being written gets.
+    locks_names: bool = False  # The GET of a name that a PUT has open is refused, also after its file has been moved.
     refused_put_deletes: bool = False  # The file that was in its way.
     relays_source_status: bool = False  # A COPY whose source fails gets that status, and not 500.
     moving_right: Literal["create", "modify", "any"] = "create"  # With "any", only the account's rights count.
@@ -76,6 +77,7 @@ DIALECTS = {
         creates_beneath=True,
         open_files="held",  # This and the next come with `ofs.persist auto hold 0`, as docs/storage.md asks.
         refused_put_deletes=True,
+        locks_names=True,
         heeds_overwrite=False,
     ),
     "xrootd-5.5": Dialect(

@@ -3,7 +3,8 @@
 import asyncio
 import os
 import re
-from collections.abc import AsyncGenerator, Awaitable
+from collections.abc import AsyncGenerator, Awaitable, Iterator
+from contextlib import contextmanager
 from itertools import islice
 from typing import BinaryIO
 from urllib.parse import unquote, urlsplit
@@ -36,6 +37,7 @@ class WebDav:
         self._inbound, self._outbound = Link(disk.spec), Link(disk.spec)
         self._queue = CopyQueue(disk.spec) if self._dialect.copies_at_once else None
         self._digests_asked = 0
+        self._open_names: list[str] = []
         self._refused_once: set[str] = set()
         self.methods = {
             "HEAD": self.head,
@@ -73,6 +75,8 @@ class WebDav:
         grant.require(path, "read")
         if path == listings.DUMP_PATH:
             return Response(200, self._dump(), {"Content-Type": "text/plain"})
+        if self._dialect.locks_names and path in self._open_names and not self._disk.find(path):
+            return text(500, f"{path} is already opened by 1 writer")
         found = self._find(path)
         if found.folder:
             return text(200, "This is a folder. PROPFIND lists it.\n")
@@ -106,7 +110,7 @@ class WebDav:
             write = Write(self._disk, "put", path, overwrite=self._may_replace(path, grant))
         except FileExistsError:
             return text(403, "file exists, and the token may not overwrite")
-        with write:
+        with write, self._locking(path):
             await write.receive(request.chunk, Uplink(self._inbound, lambda: request.hung_up, self._disk.spec.linger))
             await write.finish()
         return Response(201)
@@ -174,6 +178,14 @@ class WebDav:
         else:
             listing = listings.multistatus(self._disk, path, self._find(path), request.header("depth") or "1")
         return Response(207, listing.encode(), {"Content-Type": "text/xml; charset=utf-8"})
+
+    @contextmanager
+    def _locking(self, path: str) -> Iterator[None]:
+        self._open_names.append(path)
+        try:
+            yield
+        finally:
+            self._open_names.remove(path)
 
     def _withholds(self, path: str, found: Found) -> bool:
         real = found.background is None and not found.folder

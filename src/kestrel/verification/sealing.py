@@ -12,7 +12,7 @@ from kestrel.catalogue.lifecycle import upload_steps
 from kestrel.catalogue.lifecycle.upload_steps import Step
 from kestrel.decisions import attempts, transitions, uploading
 from kestrel.decisions.attempts import Faulty, Unneeded, Verified
-from kestrel.decisions.store_habits import is_s3
+from kestrel.decisions.store_habits import habits_of, is_s3
 from kestrel.decisions.uploading import record_of
 from kestrel.model.attempts import Evidence
 from kestrel.model.files import LIVE, File, Replica
@@ -82,8 +82,8 @@ class Sealer:
         final, server = file.path(file.sealed(upload)), record_of(upload).server
         md5 = await self._md5_to_check(file, upload)  # While its batch is still together, so that one read serves all.
         sums = await self._md5s.sums_for(file, store := self._store(upload))
-        await self._context.driver.seal(store, file.path(upload), final, Seal.MOVE, server, sums=sums)
-        return await self._check_final(file, upload, md5, by_verifier)
+        moved = await self._context.driver.seal(store, file.path(upload), final, Seal.MOVE, server, sums=sums)
+        return await self._check_final(file, upload, md5, by_verifier, just_moved=moved)
 
     async def finish_if_sealed(self, file: File, upload: Replica) -> bool:
         """Whether its final path passes the check and is listed. It neither writes at the store nor condemns."""
@@ -92,9 +92,16 @@ class Sealer:
         after = await self.advance(Step(file.id, upload, outcome)) if isinstance(outcome, Verified) else None
         return bool(after and file.path(file.sealed(upload)) in map(after.path, after.verified(upload.store)))
 
-    async def _check_final(self, file: File, upload: Replica, md5: bytes | None, by_verifier: bool) -> Outcome | None:
+    async def _check_final(
+        self, file: File, upload: Replica, md5: bytes | None, by_verifier: bool, *, just_moved: bool = False
+    ) -> Outcome | None:
         """For bytes whose way there is not on record, so that they must be taken for the client's own."""
         store, final = self._store(upload), file.sealed(upload)
+        if habits_of(store).locks_names:  # Its trial may be outdated. This proves something only after the move.
+            driver, server = self._context.driver, record_of(upload).server
+            if not (just_moved or await driver.describe(store, file.path(final), server)):
+                return None
+            await driver.require_closed(store, file.path(upload), server)
         small = file.bytes <= self._context.db.grid[READ_DIRECTLY] and not store.tape
         read = small or (bool(md5) and not store.tape and (by_verifier or file.bytes <= LARGEST_CARRIED))
         if not (checked := await self._check(file, final, whole=read, md5=read and bool(md5))):

@@ -251,16 +251,21 @@ class S3:
         *,
         relay: int | None = None,
         sums: Sums | None = None,
-    ) -> None:
+    ) -> bool:
         """Completes the client's write once it has all its bytes, which ends its URLs."""
         if how is Seal.COPY or not sums:
-            return await self.copy(store, path, store, final, not_after=not_after, sums=sums)
+            await self.copy(store, path, store, final, not_after=not_after, sums=sums)
+            return False
         write = Write.named(server)
         parts = await self.writes.parts(store, write) if server else []
         if parts and sum(part.bytes for part in parts) == sums.size:
             await self._complete(store, write, [part.etag for part in parts], sums.size)
         if write.path == path:  # It was begun before its file was registered, and so before it had a final path.
             await self._move(store, path, final, sums)
+        return False
+
+    async def require_closed(self, store: Store, path: str, server: str = "") -> None:
+        """An object has no writer."""
 
     async def _complete(self, store: Store, write: Write, etags: list[str], size: int) -> None:
         """Another process may be doing the same."""

@@ -376,18 +376,22 @@ class WebDav:
         *,
         relay: int | None = None,
         sums: Sums | None = None,
-    ) -> None:
+    ) -> bool:
         place = at_server(store, server)
         if how is Seal.COPY and relay is not None:
-            return await self.put(place, final, relay, lambda: self.get(place, path), not_after or inf)
-        if how is Seal.COPY:
-            return await self.copy(place, path, place, final, None, None, not_after)
-        if not may_move_at(store, server):
-            return None
+            await self.put(place, final, relay, lambda: self.get(place, path), not_after or inf)
+        elif how is Seal.COPY:
+            await self.copy(place, path, place, final, None, None, not_after)
+        if how is Seal.COPY or not may_move_at(store, server):
+            return False
         status, folder = await sealing.move(self.session, place, path, final, not_after), final.rpartition("/")[0]
         if status >= 300 and folder != path.rpartition("/")[0]:  # Stores differ in how they say that it is missing.
             await self.make_folder(place, folder)
-            await sealing.move(self.session, place, path, final, not_after)
+            status = await sealing.move(self.session, place, path, final, not_after)
+        return status < 300
+
+    async def require_closed(self, store: Store, path: str, server: str = "") -> None:
+        await sealing.require_closed(self.session, at_server(store, server), path)
 
     async def check(
         self,

@@ -33,6 +33,18 @@ async def move(session: Session, store: Store, path: str, final: str, not_after:
     return answer.status
 
 
+async def require_closed(session: Session, store: Store, path: str) -> None:
+    """XRootD looks up a name's writers before it looks for the file. A HEAD opens nothing, and so does not."""
+    url = url_of(store, path)
+    with await session.reading(store, "GET", url, {"Range": "bytes=0-0"}, session.timeout) as reply:
+        if reply.status in (200, 206, 404, 416):
+            return
+        answer = await answer_of(reply)
+    if answer.status == _LOCKED or b"is already opened by" in answer.body:
+        raise StillOpen(f"{path} is still being written at {store.name}.", store=store.id, kind=Failure.BUSY)
+    raise refusal(store, "GET", url, answer)
+
+
 class Checking:
     """One check of one file. Mostly it is one request.
 
