@@ -1,6 +1,6 @@
 # A restart of the API leaves a waiting `rucio upload` out of its dataset
 
-**Fixed for a restart, and open for a crash of the only API process.** `test_an_upload_is_attached_although_the_only_api_process_dies` in `rucio/test_repeats.py` is the expected failure. The client waits about a second, or for the settling where no store syncs. That it must then reach an API [no server can mend](../upload-attempts.md#what-no-server-can-mend). Tests: the last test of `rucio/test_repeats.py`. The rest of this page is from before [the attempt's record](../upload-attempts.md).
+**Fixed for a restart and for a crash.** That the client must reach an API after its wait [no server can mend](../upload-attempts.md#what-no-server-can-mend).
 
 **Found by:** an independent test of the fixes to uploads, by a model
 
@@ -15,8 +15,10 @@ on the port, and the client spends its three tries, and those of its attach, wit
 **Cost:** The restart takes a few seconds longer, and a waiting client spends two of its three tries. If it needs another, it reports a
 failure, but still attaches its file. With `--register-after-upload` it does not, and must be repeated.
 
-**What is left:** A crash, `kestrel stop` and a restart of the supervisor still close the port. A socket that the supervisor owns would cover
-the first, and was not tried. Kestrel cannot attach the file itself, since the client has not yet named the dataset for it.
+**A crash:** The supervisor makes the socket of a machine's only API process, and lends it (`net/kept_port.py`). So the client's next try waits there until that process is back, mostly for a second or two.
+A client that has another API to turn to waits too. The port closes if the process is stopped or held, or fails twice running. `test_an_upload_is_attached_although_the_only_api_process_dies` in `tests/rucio/test_repeats.py` failed without that.
+
+**What is left:** `kestrel stop` and the loss of the machine still close the port. Kestrel cannot attach the file itself, since the client has not yet named the dataset for it.
 
 **Tried and undone:** Answering the claim at once and holding the attach instead, wherever the calls before it on the connection showed that
 the command was sure to attach. The file was then in its dataset however the wait ended. But that was a guess, and the wait hung on a write that had
@@ -28,4 +30,4 @@ finishes the upload. So the claim always waits.
 may be another file's.
 
 **Test:** `tests/launcher/test_upkeep.py`, `test_the_port_stays_open_while_the_only_api_process_restarts`. It failed without the fix.
-The reproducing script exited 0 afterwards. For what is left: `tests/known/uploads/restart-orphans-rucio-upload.py` and the last test of `tests/rucio/test_repeats.py`, both expected failures.
+The reproducing script exited 0 afterwards.

@@ -154,7 +154,6 @@ def test_the_python_class_has_attached_its_file_long_before_its_store_has_settle
         assert mei.list_parent_dids("mei", path.name) and len(replicas(mei, path)["rses"]) == 2
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="restart-orphans-rucio-upload")
 def test_an_upload_is_attached_although_the_only_api_process_dies(cluster, mei, new_file, dataset):
     with ThreadPoolExecutor() as pool, settling(cluster):
         upload = pool.submit(mei.upload, [item(path := new_file(), dataset)])

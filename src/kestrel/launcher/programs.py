@@ -24,6 +24,7 @@ def services(plan: Plan, directory: Directory) -> list[Program]:
             background=role not in URGENT_ROLES,
             outlasts_failures=plan.deployed and directory.cell > 0,
             cell=directory.cell,
+            keeps_port=(plan.bind, plan.api_port) if role == "api" and count == 1 else None,
         )
         for role, count in plan.processes_in(directory.cell).items()
         for number in range(1, count + 1)

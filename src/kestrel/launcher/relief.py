@@ -17,6 +17,7 @@ from kestrel.launcher.plan import Plan
 from kestrel.launcher.readiness import api_is_serving
 from kestrel.launcher.roster import Entry, Roster, Running
 from kestrel.launcher.supervisor import kestrel_run
+from kestrel.net import kept_port
 
 LONGEST_START = 60.0  # Seconds, after which the restart goes on without it.
 
@@ -48,6 +49,7 @@ async def _start_like(directory: Directory, entry: Entry) -> asyncio.subprocess.
         environment, user, group = original.environ(), original.uids().real, original.gids().real
     except psutil.Error:
         return None
+    environment.pop(kept_port.VARIABLE, None)
     with directory.log(entry.name).open("ab") as output:
         return await asyncio.create_subprocess_exec(
             *tether.command(*await kestrel_run(entry.role)(False)),

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import os
 import signal
+import socket
 import sys
 import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Mapping
@@ -13,6 +14,7 @@ from pathlib import Path
 
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.roster import STARTED_BY, Entry, Roster, Running, kill
+from kestrel.net import kept_port
 
 log = logging.getLogger(__name__)
 
@@ -36,6 +38,7 @@ class Program:
     tend: Callable[[], Coroutine[None, None, None]] | None = None  # Runs beside it.
     outdated: Callable[[], Awaitable[None]] | None = None  # When this returns, it is killed and started anew.
     cell: int = 0  # Where the API or a daemon reports.
+    keeps_port: tuple[str, int] | None = None  # This address stays open from its crash until its next start.
 
 
 def kestrel_run(*arguments: str) -> Callable[[bool], Awaitable[list[str]]]:
@@ -63,6 +66,7 @@ class Supervisor:
         self._roster = Roster(Running.of(os.getpid()))
         self._changed = asyncio.Event()
         self._programs: dict[str, Program] = {}
+        self._ports: dict[str, socket.socket] = {}  # By program.
         self._chains: dict[int | None, list[list[asyncio.Task[None]]]] = {}
         # By their chain, and the number of its stages that they precede.
         self._preludes: dict[tuple[int | None, int], Callable[[], Awaitable[None]]] = {}
@@ -77,6 +81,8 @@ class Supervisor:
         """Stops the stages in reverse order, so that nothing loses what it depends on."""
         self._roster.ready = False
         self._changed.set()
+        for name in list(self._ports):
+            self._close_port(name)
         await self._stop_chain(None)
         await asyncio.gather(*(self._stop_chain(chain) for chain in self._chains if chain is not None))
         await _cancel([self._recorder])
@@ -139,6 +145,7 @@ class Supervisor:
         failures = 0
         while True:
             while (self._directory.holds / program.name).exists():
+                self._close_port(name)
                 await asyncio.sleep(0.05)
             started, program = time.monotonic(), self._programs[name]
             try:
@@ -152,6 +159,8 @@ class Supervisor:
             log.warning("%s", trouble)
             entry.restarts += 1
             failures = 0 if code < 0 else 1 if time.monotonic() - started > _STEADY_SECONDS else failures + 1
+            if failures > 1:
+                self._close_port(name)
             if failures == _FAILURES_THAT_END_A_START and program.outlasts_failures:
                 log.warning("%s keeps failing, and is tried again.%s", program.name, self._last_words(program))
             elif failures == _FAILURES_THAT_END_A_START and not self.failure.done():
@@ -183,7 +192,20 @@ class Supervisor:
             if watching:
                 watching.cancel()
 
+    def _close_port(self, name: str) -> None:
+        if kept := self._ports.pop(name, None):
+            kept.close()
+
+    def _port_for(self, program: Program) -> dict[str, int]:
+        """Its variable and its descriptor, if it keeps one."""
+        if program.keeps_port and (kept := self._ports.get(program.name) or kept_port.bound(*program.keeps_port)):
+            self._ports[program.name] = kept
+            return {kept_port.VARIABLE: kept.fileno()}
+        return {}
+
     async def _run(self, program: Program, entry: Entry, argv: list[str]) -> int:
+        port = self._port_for(program)
+        numbers = {name: str(number) for name, number in {**port, STARTED_BY: os.getpid()}.items()}
         with self._directory.log(program.name).open("ab") as output:
             child = await asyncio.create_subprocess_exec(
                 *argv,
@@ -191,7 +213,8 @@ class Supervisor:
                 stdout=output,
                 stderr=output,
                 cwd=self._directory.root,
-                env={**os.environ, **program.environment, STARTED_BY: str(os.getpid())},
+                env={**os.environ, **program.environment, **numbers},
+                pass_fds=list(port.values()),
                 start_new_session=True,  # Ctrl-C then reaches the supervisor alone, which stops things in order.
             )
         if program.background:

@@ -21,6 +21,8 @@ from collections.abc import Callable
 from contextlib import suppress
 from operator import itemgetter
 
+from kestrel.net import kept_port
+
 BACKLOG = 4096
 _IDLE_TURN = 0.0001  # Seconds. A turn of the loop that is this short had next to nothing to do.
 _LONGEST_GAP = 0.02  # Between handshakes on average, however busy the loop is.
@@ -77,6 +79,16 @@ class _Backlog:
                 del self._by_address[address]
 
 
+def _listening(host: str, port: int, shared: bool) -> list[socket.socket]:
+    if (kept := kept_port.inherited()) and kept.getsockname()[1] == port:
+        kept.listen(BACKLOG)
+        return [kept.dup()]
+    return [
+        socket.create_server(address, family=family, backlog=BACKLOG, reuse_port=shared)
+        for family, address in kept_port.addresses(host, port)
+    ]
+
+
 class Listener:
     def __init__(
         self, protocol: Callable[[], asyncio.Protocol], host: str, port: int, tls: ssl.SSLContext | None, shared: bool
@@ -88,11 +100,7 @@ class Listener:
         self._next_turn: asyncio.Handle | None = None
         self._turned_at = self._greeted_at = self._sparing_until = self._cpu_at_greeting = 0.0
         self._hang_ups = deque([-math.inf] * _HANG_UPS, maxlen=_HANG_UPS)
-        found = socket.getaddrinfo(host or None, port, type=socket.SOCK_STREAM, flags=socket.AI_PASSIVE)
-        self._sockets = [
-            socket.create_server(address, family=family, backlog=BACKLOG, reuse_port=shared)
-            for family, address in {(family, address) for family, *_, address in found}
-        ]
+        self._sockets = _listening(host, port, shared)
         for listening in self._sockets:
             listening.setblocking(False)
             self._watch(listening)
