@@ -30,6 +30,7 @@ from kestrel.verification.markers import Renewal, RollCall, mark_new_stores
 from kestrel.verification.nesting import Search
 from kestrel.verification.overlaps import Survey
 from kestrel.verification.remains import Sifter
+from kestrel.verification.returns import Returns
 from kestrel.verification.scratch import Scratches
 from kestrel.verification.sealing import LARGEST_CARRIED
 from kestrel.verification.space import SpaceWatch
@@ -396,6 +397,7 @@ async def main(context: Context) -> None:
         context.repeat(verifier.recalls.stagings.sweep, every=SWEEP_EVERY),
         context.repeat(partial(early_bytes.measure, context), every=2, dozes=True),
         _look_after_stores(context),
+        context.repeat(Returns(context).step, every=0.5),
         context.repeat(SpaceWatch(context).step, every=1),
         context.repeat(partial(context.db.run, scrubbing.step), every=2),
     )

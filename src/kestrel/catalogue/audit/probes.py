@@ -30,6 +30,13 @@ async def add(
         await tx.execute(SQL.add, *zip(*ordered, strict=True), reason, dump)
 
 
+async def add_unsettled(tx: Tx, store: int, start: datetime, end: datetime) -> None:
+    """Has the replicas checked that were listed there in that time."""
+    if store in tx.grid.stores:
+        pairs = [(file, store) for file in await tx.column(SQL.listed_between, store, start, end)]
+        await add(tx, pairs, Job.CHECK, Urgency.ORDINARY, "its store went down before it had settled")
+
+
 async def ask(tx: Tx, pairs: Collection[tuple[int, int]], job: Job, urgency: Urgency, *, afresh: bool) -> None:
     """Queues a look at replicas that someone could not read, unless one that is as good is queued.
 

@@ -28,3 +28,9 @@ FROM unnest($1::bigint[], $2::int[]) each (file, store);
 DELETE FROM probes p USING unnest($1::bigint[], $2::int[], $3::int[]) old (file, store, asked)
 WHERE (p.store, p.file, p.asked) = (old.store, old.file, old.asked) AND p.store = ANY($2) AND p.file = ANY($1)
 RETURNING p.file, p.store, p.asked, p.dump;
+
+-- name: listed_between
+-- Transactions are numbered nearly in the order of their times, so only the history since then is read.
+SELECT DISTINCT did FROM events
+WHERE tx >= coalesce((SELECT tx FROM event_batches WHERE at < $2::timestamptz - '1h'::interval ORDER BY tx DESC LIMIT 1), '0')
+    AND at BETWEEN $2 AND $3 AND store = $1 AND kind IN ('replica.uploaded', 'replica.copied');

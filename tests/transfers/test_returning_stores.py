@@ -1,0 +1,32 @@
+"""A replica is listed before it has settled if its file is safe elsewhere. A power cut can then take it."""
+
+from functools import partial
+
+from kestrel.catalogue.queues import health
+from kestrel.daemons import mover, verifier
+from kestrel.verification.returns import Returns
+from tests.support.rig import eventually
+from tests.transfers import test_saving
+from tests.transfers.test_saving import claimed, cut, holders
+
+grid = test_saving.grid
+
+
+async def test_what_a_store_has_lost_in_its_outage_is_unlisted_on_its_return(grid):
+    rig = await grid()
+    await rig.set("upload.guard_stores", "B")
+    await claimed(rig)
+
+    async def is_at(*stores):
+        return await holders(rig) == set(stores)
+
+    async with rig.running(mover, verifier):
+        await eventually(partial(is_at, "A", "B"))
+    cut(rig, "A", "missing")
+    returns = Returns(rig.context)
+    for change in (partial(health.trip, sickness="silent"), health.reset):
+        await rig.db.run(partial(change, id_=rig.store("A").id, direction=health.Direction.BOTH))
+        await rig.db.refresh_grid()
+        await returns.step()
+    async with rig.running(verifier):
+        await eventually(partial(is_at, "B"))
