@@ -389,12 +389,13 @@ async def test_an_upload_that_is_moved_needs_its_room_once_and_lies_once_where_n
     assert await free(rig) == 0 and len(rig.files_at("A")) == 1
 
 
-async def test_a_repeat_at_a_tight_store_gets_the_same_path_while_that_is_empty(grid):
+async def test_a_repeat_at_a_tight_store_takes_the_room_of_a_path_that_is_empty(grid, monkeypatch):
+    monkeypatch.setattr("kestrel.decisions.uploading.HOLD", timedelta())  # Each job has died.
     rig = await grid()
     await rig.change("A", capacity=3 * len(SMALL))
     for written in (1, 2, 3):
         first, second = await tickets_for(rig, SMALL, times=2)
-        assert first.attempt.split("-")[1] == second.attempt.split("-")[1]
+        assert first.attempt.split("-")[1] != second.attempt.split("-")[1]
         file = await rig.file("f")
         rig.sites["A"].plant(file.path(file.replicas[-1]), SMALL[:-1])
         assert await free(rig) == (3 - written) * len(SMALL)
@@ -402,7 +403,8 @@ async def test_a_repeat_at_a_tight_store_gets_the_same_path_while_that_is_empty(
     assert "making room" in ticket.error.message
 
 
-async def test_a_cut_upload_that_fills_its_store_makes_way_for_its_repeat(grid):
+async def test_a_cut_upload_that_fills_its_store_makes_way_for_its_repeat(grid, monkeypatch):
+    monkeypatch.setattr("kestrel.decisions.uploading.HOLD", timedelta())  # Each job has died.
     rig = await grid()
     await rig.change("A", capacity=len(SMALL))
     await sent(rig, SMALL[:100], announced=SMALL)

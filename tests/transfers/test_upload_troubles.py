@@ -340,6 +340,7 @@ async def claim_by_rucio(rig, monkeypatch, file, check):
         context=rig.context,
         read=lambda work, at: rig.db.read(work),
         read_at=time.monotonic(),
+        request=Mock(headers={}),
     )
     await rucio_uploads._await_safety(call, rig.store("A"), *await rucio_uploads._checked(call, rig.store("A"), file))
 

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Collection, Iterable
-from datetime import timedelta
+from datetime import datetime, timedelta
 
 from kestrel.catalogue.audit import dumps
 from kestrel.catalogue.db.statements import statements_beside
