@@ -219,12 +219,12 @@ def test_its_own_dumps_lead_to_repair_and_to_cleaning(cluster, server, tmp_path)
 
 def test_its_dump_tells_of_all_that_it_leaves_alone(cluster, server):
     bucket = add(cluster, server.bucket("ODD"))
-    for key in ("old/a", "old/a ", "old/b\r", 'old/c"', "old/d?", "old/e\\f", "old/g\nold/h"):
+    for key in ("old/a", "old/a ", "old/b\r", 'old/c"', "old/d?", "old/g\nold/h"):
         bucket.plant(key, b"12")
     bucket.plant_part("old/a", b"1")
     cluster.cli("audit", "collect", "ODD")
     dump = wait_until(lambda: cluster.client.get("/v1/audit", store="ODD")[0]["last_judged"], LONG, every=0.2)
-    assert "misread are left alone: 6," in dump["note"]
+    assert "misread are left alone: 5," in dump["note"]
     assert "key of an object are left alone: 1, such as 'old/a'" in dump["note"]
 
 

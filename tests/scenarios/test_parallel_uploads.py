@@ -16,7 +16,7 @@ def test_each_file_is_written_once_and_every_job_succeeds(cluster, tmp_path, mon
     def job(_):
         return cluster.client.upload(paths, to="A", dataset="demo:run")
 
-    cluster.cli("scope", "add", "demo", "--account", "root")
+    cluster.cli("scope", "add", "demo")
     written, put, paths = [], Stores.put, [tmp_path / f"f{n}" for n in range(10)]
     for path in paths:
         path.write_bytes(os.urandom(100_000))
