@@ -112,13 +112,14 @@ async def test_an_upload_is_written_once_for_at_most_five_calls(grid, calls, dat
     calls.clear()
     after = await claimed(rig, data)
     assert bool(after.available) == ("sync" in saved_by)
-    assert [method for method, _ in calls] == ["PUT", "MOVE", "PROPFIND", "GET"]
+    for_writer = ["GET"] * ("sync" in saved_by)  # That store is XRootD.
+    assert [method for method, _ in calls] == ["PUT", "MOVE", *for_writer, "PROPFIND", "GET"]
     if saved_by == "settling":
         await settle(rig)
     async with rig.running(verifier, mover, reaper):
         await eventually(lambda: holders(rig))
     about_it = [method for method, url in calls if url.startswith(rig.store("A").url) and "/f." in url]
-    assert about_it == ["PUT", "MOVE", "GET", *["GET"] * (saved_by == "settling")]
+    assert about_it == ["PUT", "MOVE", *for_writer, "GET", *["GET"] * (saved_by == "settling")]
     assert [event.op for event in rig.events("A", "put") + rig.events("A", "copy") + rig.events("A", "delete")] == [
         "put"
     ]
