@@ -17,6 +17,7 @@ def test_each_file_is_written_once_and_every_job_succeeds(cluster, tmp_path, mon
         return cluster.client.upload(paths, to="A", dataset="demo:run")
 
     cluster.cli("scope", "add", "demo")
+    cluster.cli("quota", "set", "root", "*", "1GB")
     written, put, paths = [], Stores.put, [tmp_path / f"f{n}" for n in range(10)]
     for path in paths:
         path.write_bytes(os.urandom(100_000))
