@@ -1,28 +1,30 @@
-"""Jobs that send the same files at once, to a store that has room for them once."""
+"""Jobs that send the same files at once, to a store that is short of room."""
 
 import os
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 from kestrel.client.stores import Stores
 
-CLUSTER = {"grid": 'stores.A = { capacity = "3MB", standin = { rate = "100kB" } }\n'}  # Longer than a hold.
 
+def test_a_job_renews_its_hold_while_it_writes_and_those_that_wait_for_it_succeed(cluster, tmp_path, monkeypatch):
+    def slowly(*arguments):
+        go_on.wait()
+        return put(*arguments)
 
-def test_each_file_is_written_once_and_every_job_succeeds(cluster, tmp_path, monkeypatch):
-    def counted(self, url, path, *rest):
-        written.append(path)
-        return put(self, url, path, *rest)
+    def holds():
+        rows = cluster.sql("SELECT attempt::json ->> 'held_until' AS until FROM replica_notes")
+        seen.update(row["until"] for row in rows if row["until"])
+        return len(seen)
 
-    def job(_):
-        return cluster.client.upload(paths, to="A", dataset="demo:run")
-
-    cluster.cli("scope", "add", "demo")
-    cluster.cli("quota", "set", "root", "*", "1GB")
-    written, put, paths = [], Stores.put, [tmp_path / f"f{n}" for n in range(10)]
-    for path in paths:
-        path.write_bytes(os.urandom(100_000))
-    monkeypatch.setattr(Stores, "put", counted)
+    put, go_on, seen = Stores.put, threading.Event(), set()
+    monkeypatch.setattr(Stores, "put", slowly)
+    cluster.cli("store", "set", "GENEVA_DISK", "--capacity", "3MB")
+    (path := tmp_path / "f").write_bytes(os.urandom(100_000))
     with ThreadPoolExecutor() as pool:
-        results = list(pool.map(job, range(3)))
-    assert [(len(one.sent + one.skipped), one.failed) for one in results] == [(10, {})] * 3
-    assert sorted(written) == paths
+        jobs = [pool.submit(cluster.client.upload, [path], to="GENEVA_DISK", dataset="demo:run") for _ in range(3)]
+        try:
+            cluster.wait_until(lambda: holds() > 6)  # Longer than the others' calls wait.
+        finally:
+            go_on.set()
+    assert [(len((one := job.result()).sent + one.skipped), one.failed) for job in jobs] == [(1, {})] * 3

@@ -161,7 +161,7 @@ def is_held(attempt: Attempt, now: datetime, against: UUID | None) -> bool:
     """Not against a repeat of the call that opened it, whose answer has then reached nobody."""
     if against and against == attempt.holder:
         return False
-    return is_unheard_of(attempt) and attempt.held_until is not None and now < attempt.held_until
+    return attempt.held_until is not None and now < attempt.held_until
 
 
 def was_moved(attempt: Attempt) -> bool:
