@@ -6,7 +6,7 @@
 
 **Cause.** Each job had URLs for a whole batch, and the books had room for one job's.
 
-**Fix.** A repeat [waits for a job that is alive](../held-attempts.md), so each file is sent once.
+**Fix.** A repeat [waits for a job that is alive](../held-attempts.md). One that finds an upload `pending` at a slow store may still send the file again, into room of its own.
 
 **Cost.** At a store that may run short of room, a call for each batch every 1.5 s.
 
