@@ -1,25 +1,15 @@
 # A registration that fails as a whole has registered some of its files (K32)
 
-**Open.** No fix has been tried.
+**Fixed.**
 
-**Found by** an independent test of stalls, by a model.
+**Found by:** an independent test of stalls, by a model.
 
-**Harm:** wrong answer. The files are listed and their names are taken, and the caller is not told which.
+**How it showed:** With cell 2 down, a registration got 503, and two of its four files were then available.
 
-**Promises:** P7 (in a bulk call each failed item has its own error), CE1, and "a refused write changes nothing".
+**Cause:** Each cell commits its own files, and one cell's error was raised for the whole call.
 
-**Takes:** One ordinary fault. One call registers files that are born in two cells, and one of these is down.
+**Fix:** If any cell has answered, the others' files each get that error. Kestrel's client sends those again, so it still outwaits a failover. Rucio's `add_replicas` has no answer for each file, and gets the first error as with one cell.
 
-**Expected:** Nothing is registered, or the answer says for each file what happened.
+**Cost:** None.
 
-**Got:** 503, "Cell 2 is not answering. It is safe to try again." Two of the four files were then available.
-
-**Cause:** `verification/adoption.py`, `_register`. It commits in each cell by itself, and raises one cell's error for the whole call.
-
-**Runs:** 2 of 2. The control, with all cells up, passed.
-
-**The entry's other half is no wrong answer:** A change of settings with a cell down gets 503 and holds, but its answer says just that: "The change is saved, but has not reached cell 2."
-
-**A fix to try:** Give the absent cell's files an error of their own.
-
-**Test.** `tests/known/stalls/k32-failed-registration-registers-some.py`, which is expected to fail.
+**Test:** `tests/cells/test_absent_cell.py`, `test_a_registration_tells_which_files_it_has_registered`. It failed without the fix.

@@ -1,19 +1,29 @@
 """Work that was set aside only because another cell was away."""
 
-import pytest
+from datetime import timedelta
 
 from kestrel.catalogue.queues import steps
 from kestrel.catalogue.queues.aside import Share
 from kestrel.model.errors import ServiceUnavailable
+from tests.support.cells import running_cells
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rests-outlast-a-cells-outage")
-async def test_it_is_tried_soon_after_that_cell_returns(rig):
+async def test_it_waits_for_that_cell_and_no_longer(postgres_server, tmp_path):
+    tried = []
+
     async def work(db, share):
-        raise ServiceUnavailable("Cell 1 is not answering.", cell=1)
+        tried.append(share.item)
+        if db.cell(1).silent:
+            raise ServiceUnavailable("Cell 1 is not answering.", cell=1)
 
     step = steps.Step(name="expiring", kind="rule", work=work)
-    for _ in range(10):
-        await steps.attempt(rig.db, step, Share(step.name, step.kind, (1,)))
-    [rest] = await rig.db.run(lambda tx: tx.row("SELECT not_before - catalogue_now() FROM set_aside"))
-    assert rest.total_seconds() <= 60
+    async with running_cells(postgres_server, tmp_path, 2) as (rig, _):
+        rig.db.cell(1).pool.note_silence(True)
+        for _ in range(10):
+            await steps.attempt(rig.db, step, Share(step.name, step.kind, (1,)))
+        await rig.advance(timedelta(seconds=5))
+        await steps.retry(rig.db, step)
+        assert len(tried) == 10
+        rig.db.cell(1).pool.note_silence(False)
+        await steps.retry(rig.db, step)
+        assert len(tried) == 11

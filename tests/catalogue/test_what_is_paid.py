@@ -74,7 +74,7 @@ async def test_a_stuck_rule_whose_walk_begins_during_a_look_is_found_by_the_next
             await rig.db.run(partial(revision.replace, id_=id_))
             return await budgets(*arguments)
 
-        with patch.object(quotas, "budgets_at_best", budgets_after_a_try):
+        with patch.object(quotas, "budgets_within_reach", budgets_after_a_try):
             return await shortfalls.hopeful(tx, shortfalls.Outlooks({}, {}))
 
     await two_files(rig)
@@ -82,7 +82,7 @@ async def test_a_stuck_rule_whose_walk_begins_during_a_look_is_found_by_the_next
     await rig.evaluate()
     await change_store(rig, "A", draining=True)
     await settle(rig)
-    [(id_,)], budgets = await sql(rig, "SELECT id FROM rules"), quotas.budgets_at_best
+    [(id_,)], budgets = await sql(rig, "SELECT id FROM rules"), quotas.budgets_within_reach
     first, outlooks = await rig.db.read(overtaken)
     await rig.evaluate()
     second, _ = await rig.db.read(partial(shortfalls.hopeful, earlier=outlooks))

@@ -125,12 +125,12 @@ class Client(Transport):
             self.post(route("dids", *dataset), {"type": "DATASET", "rules": rules, "account": account})
             return False
         except DataIdentifierAlreadyExists as taken:
-            try:
-                kind = self.get(route("dids", *dataset))["type"]
+            try:  # Its description has the totals, and so needs every cell that has a part.
+                kind = taken.details.get("kind") or self.get(route("dids", *dataset))["type"].lower()
             except DataIdentifierNotFound:
                 raise taken from None  # It says that the dataset was erased.
-        if kind != "DATASET":
-            raise InvalidObject(f"{dataset} is a {kind.lower()}, not a dataset. Nothing was changed.")
+        if kind != "dataset":
+            raise InvalidObject(f"{dataset} is a {kind}, not a dataset. Nothing was changed.")
         if rule:
             with suppress(DuplicateRule):  # That one may have ended by the time that the files are there.
                 self.add_rule(dataset, where=store, dry_run=True, account=account)

@@ -52,10 +52,16 @@ def register(
     body = {"store": store, "account": account, "imported": imported, "files": [entry._asdict() for entry in entries]}
     answers = api.call("POST", "/v1/registrations", body, timeout=CHECKING)
     errors = (answer["error"] for answer in answers)
-    return [
+    outcomes = [
         Outcome(entry, answer["new"], error and error_named(error["ExceptionClass"], error["ExceptionMessage"], {}))
         for entry, answer, error in zip(entries, answers, errors, strict=True)
     ]
+    missed = [place for place, one in enumerate(answers) if one["error"] and "cell" in one["error"]["details"]]
+    if 0 < len(missed) < len(entries):  # Their cell is away. By themselves they get a 503, which is tried again.
+        again = register(api, store, [entries[place] for place in missed], account, imported=imported)
+        for place, outcome in zip(missed, again, strict=True):
+            outcomes[place] = outcome
+    return outcomes
 
 
 @contextmanager

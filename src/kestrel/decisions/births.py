@@ -73,7 +73,8 @@ class Outlook:
     ) -> None:
         self._loads, self._given = loads, given
         self.few = few = needed(open_ := with_room(cells, loads), loads)
-        self.in_use = sorted(few)
+        self.in_use, self.open = sorted(few), open_
+        self.silent = {cell for cell, load in loads.items() if load.silent}
         self.beside = lru_cache(10_000)(partial(_beside, open_=open_, few=few, loads=loads))
 
     def ready(self, did: Did, home: int) -> list[int]:

@@ -46,13 +46,14 @@ class Budget:
         self.account = account
         self.limits = list(limits)
         self.uncounted: int | None = None  # The account's id, if this has its use in only one of several cells.
+        self.unheard: int | None = None  # A cell that is away. All that it may have used is taken as used.
         self._covering: dict[int, list[Limit]] = {}
         for store, size in (usage or {}).items():
             self.charge(store, size)
 
     def copy(self) -> "Budget":
         twin = Budget(self.account, [replace(limit) for limit in self.limits])
-        twin.uncounted = self.uncounted
+        twin.uncounted, twin.unheard = self.uncounted, self.unheard
         return twin
 
     def require_whole(self) -> None:
@@ -138,6 +139,8 @@ class Budget:
         burdened = any(limit and (limit.burden or limit.weighed[0] > limit.weighed[1]) for _, limit in short)
         held = " Its uploads and held copies count too. To see them: kestrel held files" if burdened else ""
         message = f"Not enough quota: it {' It also '.join(sentences[:MOST_NAMED])}{more}{held}"
+        if self.unheard is not None:
+            message += f" This counts all that cell {self.unheard} may have used, since it is not answering."
         return InsufficientAccountLimit(message, **details[0], short=details)
 
 

@@ -9,6 +9,7 @@ from kestrel.model.names import Did
 
 Name = Did | UUID  # Of a file or a collection, or of a rule.
 
+SHORT_ID = 12  # Digits of a rule's id. They are unique among ten million rules for all but a few.
 _DIGIT = re.compile("[0-9]")
 _VERSION, _CELL = 0xF << 76, 0xFFFF
 _MARKED = 8 << 76  # The version of UUID whose layout is its maker's affair.

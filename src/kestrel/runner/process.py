@@ -14,6 +14,7 @@ from kestrel.catalogue.queues import aside, steps, workers
 from kestrel.model.errors import KestrelError, ServiceUnavailable
 from kestrel.model.node import NodeConfig
 from kestrel.net.loop import run_loop
+from kestrel.runner.absences import mind_other_cells
 from kestrel.runner.context import Context
 from kestrel.runner.logs import start_logging
 from kestrel.runner.pace import pressure
@@ -66,7 +67,8 @@ async def attend(context: Context, main: Main, meanwhile: Main | None = None) ->
         finally:
             standing_in.cancel()
         log.info("started")
-        await together(context.wakeups.run(), context.repeat(lambda: beat(context), every=workers.BEAT), main(context))
+        beating = context.repeat(lambda: beat(context), every=workers.BEAT)
+        await together(context.wakeups.run(), beating, main(context), mind_other_cells(context.db))
     finally:
         with contextlib.suppress(ServiceUnavailable, TimeoutError):
             async with asyncio.timeout(1):

@@ -88,6 +88,7 @@ async def _register(
         index: unfit[name] for index, one in enumerate(checked) if (name := one.upload.dataset) and name in unfit
     }
     refused_whole: list[KestrelError] = []
+    failures: list[KestrelError] = []  # One for each cell that has registered nothing, or cannot say.
 
     async def register(tx: Tx, own: list[Existing]) -> Outcomes:
         try:
@@ -105,16 +106,20 @@ async def _register(
 
     async def in_cell(cell: int, indexes: list[int]) -> None:
         work = partial(register, own=[checked[index] for index in indexes])
-        outcomes.update(zip(indexes, await (write(work, at=cell) if cell else write(work)), strict=True))
+        try:
+            outcomes.update(zip(indexes, await (write(work, at=cell) if cell else write(work)), strict=True))
+        except KestrelError as error:  # The other cells may have registered theirs.
+            outcomes.update(dict.fromkeys(indexes, error))
+            failures.append(error)
 
     groups = homes.by_cell({index: cells[one.upload.did] for index, one in enumerate(checked) if index not in outcomes})
     reports = {db: db.grid.stores.get(store.id) for db in map(context.db.cell, context.db.grid.cells or [0])}
-    try:
-        await side_by_side(in_cell(*group) for group in (groups or {0: []}).items())
-    except KestrelError as error:
-        if error in refused_whole:  # Otherwise the catalogue is away.
-            await note_refusal(context, store)
-        raise
+    await side_by_side(in_cell(*group) for group in (groups or {0: []}).items())
+    in_part = 0 < len(failures) < len(groups)
+    if in_part or any(error in refused_whole for error in failures):  # Otherwise the catalogue is away.
+        await note_refusal(context, store)
+    if failures and not in_part:
+        raise failures[0]
     size = sum(checked[index].upload.bytes for index, outcome in outcomes.items() if outcome is True)
     if size:
         await side_by_side(_count_in_report(db, reported, size) for db, reported in reports.items() if reported)

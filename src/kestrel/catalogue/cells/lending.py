@@ -49,9 +49,9 @@ async def _lapsed(tx: Tx) -> list[Key]:
     lent = {(row[0], row[1]): row[2:] for row in await tx.rows(SQL.terms) if row[0] < 0 or not grid.cell}
 
     def stands(fund: Fund) -> bool:
-        stores, whole, cells = lent[fund.key]
+        stores, whole, cells, provisional = lent[fund.key]
         same = fund.stores == (None if stores is None else tuple(stores))
-        return same and cells == len(grid.cells) and whole <= fund.whole
+        return same and cells == len(grid.cells) and whole <= fund.whole and not provisional
 
     keys = {fund.key for fund in funds} | lent.keys()
     return sorted(keys - {fund.key for fund in funds if fund.key in lent and stands(fund)})
@@ -92,8 +92,9 @@ def _faults(seen: Mapping[int, Sequence[Any]]) -> Iterator[tuple[int, str]]:
         for cell, (*_, size, drawn) in own.items():
             if drawn > size:
                 yield payer, f"Cell {cell} has drawn {drawn} bytes on {name}, and is allowed {size}."
-        first, total = next(iter(own.values())), sum(row["bytes"] for row in own.values())
-        if len(own) != first["cells"] or any(row[2:5] != first[2:5] for row in own.values()):
+        first, total = own[min(own)], sum(row["bytes"] for row in own.values())
+        alike = first["provisional"] or all(row[2:5] == first[2:5] for row in own.values())
+        if len(own) != first["cells"] or not alike:
             yield payer, f"The cells' allowances of {name} were not lent together."
         elif total != first["whole"]:
             yield payer, f"The allowances of {name} add up to {total} bytes, and not to {first['whole']}."

@@ -64,6 +64,7 @@ async def free_for(tx: Tx, needs: Mapping[int, int], *, surely: bool = False) ->
             short.update(own.keys() & member.spending.claims.keys())
     others = await tx.elsewhere(partial(allowances.balances, funds=short), leaving_out_silent=True) if short else {}
     silent = sorted(tx.grid.cells.keys() - {tx.grid.cell, *others})
+    beyond = await allowances.beyond_reach(tx, short, others) if short and silent else {}
     for fund, balance in own.items():
         id_, claim = -fund.payer, Claim()
         if fund not in short:
@@ -72,7 +73,9 @@ async def free_for(tx: Tx, needs: Mapping[int, int], *, surely: bool = False) ->
             claim = Claim(others_had=(theirs := sum(one[fund].drawn for one in others.values())))
             free[id_] = (fund.whole or 0) - balance.drawn - theirs
         else:
-            free[id_] = allowances.unused([balance, *(one[fund] for one in others.values())]) or 0
+            free[id_] = (
+                (fund.whole or 0) - beyond[fund] - balance.drawn - sum(one[fund].drawn for one in others.values())
+            )
             if free[id_] < needs[id_] or 0 in silent:
                 if surely:
                     raise Away(silent[0])

@@ -6,13 +6,14 @@ Whoever moves allowance locks the payer in cell 0 first, and then in each cell t
 
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
+from contextlib import suppress
 from functools import partial
 from typing import Any
 
 import msgspec
 
 from kestrel.catalogue.db.statements import statements_beside
-from kestrel.catalogue.db.transaction import Retry, Tx, side_by_side
+from kestrel.catalogue.db.transaction import Away, Retry, Tx, side_by_side
 from kestrel.model.funds import Balance, Fund, Key, Uncounted
 
 SQL = statements_beside(__file__)
@@ -55,7 +56,11 @@ async def cover(tx: Tx) -> None:
     if wanting := await _pool(await _take(tx, {0, *short}, payers, funds)):
         lenders = await _lenders(tx, wanting)
         wanting = await _pool(await _take(tx, {0, *short, *lenders}, payers, wanting)) if lenders else wanting
-    if wanting:
+    if wanting and (silent := await _silent(tx)):
+        if wanting := await _lend_provisionally(await _take(tx, tx.grid.cells.keys() - silent, payers, wanting)):
+            uncounted = {fund.payer for fund in wanting if fund.payer > 0 and fund in claimers} - tx.crossing.counted
+            raise Uncounted(*uncounted) if uncounted else Away(min(silent))  # The work may do without that charge.
+    elif wanting:
         everywhere = await _take(tx, tx.grid.cells, payers, wanting)
         if passed := [one for one in wanting if one in claimers and not _holds(one, claimers[one], everywhere[one])]:
             accounts = [fund.payer for fund in passed if fund.payer > 0]
@@ -68,6 +73,55 @@ async def cover(tx: Tx) -> None:
 async def renew(tx: Tx, keys: Collection[Key]) -> None:
     """Lends these funds anew, by what each cell has drawn."""
     await _lend_anew(await _take(tx, tx.grid.cells, {payer for payer, _ in keys}, await present(tx, keys)))
+
+
+async def beyond_reach(tx: Tx, funds: Collection[Fund], others: Iterable[int]) -> dict[Fund, int]:
+    """How much of each may have been drawn outside this cell and those others, by a look without locks."""
+    ask = partial(_lent, funds=funds)
+    seen = {tx.grid.cell: await ask(tx)} | {cell: await tx.glance(cell, ask) for cell in others}
+    rest = _lent_to_the_rest(seen)
+    return {fund: rest.get(fund.key, fund.whole or 0) for fund in funds}
+
+
+async def _lent(tx: Tx, funds: Iterable[Fund]) -> dict[Key, tuple[int, int]]:
+    """Of the last lending, lapsed or not: the whole, and this cell's part."""
+    return {(row[0], row[1]): (row[2], row[3]) for row in await tx.for_all(SQL.lent, (fund.key for fund in funds))}
+
+
+def _lent_to_the_rest(seen: Mapping[int, Mapping[Key, tuple[int, int]]]) -> dict[Key, int]:
+    """Cell 0 is in every lending, so its whole is the latest. A fund that has never been lent is left out."""
+    return {
+        key: max(0, whole - sum(own[key][1] for own in seen.values()))
+        for key, (whole, _) in seen[min(seen)].items()
+        if all(key in own for own in seen.values())
+    }
+
+
+async def _silent(tx: Tx) -> set[int]:
+    """All other cells have then joined the transaction."""
+    silent = set(tx.grid.cells)
+
+    async def join(cell: int) -> None:
+        with suppress(Away):
+            await tx.at(cell)
+            silent.remove(cell)
+
+    await side_by_side(map(join, tx.grid.cells))
+    return silent
+
+
+async def _lend_provisionally(taken: Balances) -> Balances:
+    """Anew, among these cells. What the others were lent counts as spent. Returns the funds that do not allow that."""
+    cells = next(iter(taken.values()))
+    rest = _lent_to_the_rest({there.grid.cell: await _lent(there, taken) for there in cells})
+    left = {
+        fund: size
+        for fund, held in taken.items()
+        if fund.whole is not None and fund.key in rest
+        if (size := fund.whole - rest[fund.key] - sum(one.drawn for one in held.values())) >= 0
+    }
+    await _share_out(taken, left, anew=True)
+    return {fund: held for fund, held in taken.items() if fund not in left}
 
 
 async def _take(tx: Tx, cells: Iterable[int], payers: Collection[int], funds: Collection[Fund]) -> Balances:
@@ -135,5 +189,6 @@ async def _share_out(taken: Balances, left: Mapping[Fund, int], *, anew: bool) -
             share = size // (2 * (cells := len(there.grid.cells)))
             own = share if there.grid.cell else size - share * (len(taken[fund]) - 1)
             amounts = {"cells": cells, "bytes": balance.drawn + own, "margin": own // 8}
+            amounts["provisional"] = anew and len(taken[fund]) < cells
             rows[there].append(msgspec.structs.asdict(fund) | amounts)
     await side_by_side(there.execute(SQL.put, own, anew) for there, own in rows.items())

@@ -23,11 +23,16 @@ FROM ROWS FROM (jsonb_to_recordset($1) AS (payer integer, expression text, store
     WITH ORDINALITY c (payer, expression, stores, whole, place)
 ORDER BY place;
 
+-- name: lent
+SELECT payer, expression, whole, bytes FROM unnest($1::int[], $2::text[]) asked (payer, expression)
+JOIN allowances USING (payer, expression) WHERE cells = (SELECT count(*) FROM cells);
+
 -- name: put
 -- Unless they are lent anew ($2), they go on adding up to what they did.
 INSERT INTO allowances AS a SELECT * FROM jsonb_populate_recordset(NULL::allowances, $1)
 ON CONFLICT (payer, expression) DO UPDATE SET stores = excluded.stores, cells = excluded.cells, bytes = excluded.bytes,
-    margin = excluded.margin, whole = CASE WHEN $2 THEN excluded.whole ELSE a.whole END;
+    margin = excluded.margin, whole = CASE WHEN $2 THEN excluded.whole ELSE a.whole END,
+    provisional = CASE WHEN $2 THEN excluded.provisional ELSE a.provisional END;
 
 -- name: drop
 DELETE FROM allowances a USING unnest($1::int[], $2::text[]) gone (payer, expression)

@@ -141,12 +141,12 @@ class Database:
             answers |= zip(wanted, await side_by_side(ask(self.cell(cell)) for cell in wanted), strict=True)
         return answers
 
-    async def watch(self, note: Callable[[bool], None] | None = None) -> None:
+    async def watch(self, note: Callable[[bool], None] | None = None, *, patience: float = 0) -> None:
         """Finds out whether the cell is `silent`. It waits in steps, so that a pause of our own does not count.
 
         Any other work that commits meanwhile shows that the cell is only slow, as with a new connection under load.
         The steps are short, so that a loop that is behind gives the fence many turns.
-        `note` takes the verdicts in place of the pool.
+        `note` takes the verdicts in place of the pool. `patience` is in seconds, if not the usual.
         """
         note = note or self.pool.note_silence
         async with asyncio.TaskGroup() as tasks:
@@ -154,7 +154,7 @@ class Database:
             await self.allow_for_distance(fence)
             quiet, step = 0.0, SILENT_AFTER / 16
             while not fence.done():
-                note(quiet >= (CUT_OFF_AFTER if self.vouched_for else SILENT_AFTER))
+                note(quiet >= (patience or (CUT_OFF_AFTER if self.vouched_for else SILENT_AFTER)))
                 fences = self._fences
                 await asyncio.wait([fence], timeout=step)
                 quiet = quiet + step if fences == self._fences else 0

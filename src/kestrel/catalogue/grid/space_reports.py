@@ -53,7 +53,4 @@ async def note(tx: Tx, readings: Iterable[Reading], ours: Mapping[int, int]) -> 
 
 async def add_adopted(tx: Tx, store: Store, size: int) -> None:
     """Bytes that lay at the store already were never in its free space. A newer report has counted them by itself."""
-    if await tx.value(SQL.add_adopted, store.id, store.reported_at, size):
-        for there in await tx.everywhere():  # Each cell has read a report for itself.
-            if there is not tx:
-                await there.execute(SQL.add_adopted, store.id, there.grid.stores[store.id].reported_at, size)
+    await tx.execute(SQL.add_adopted, store.id, store.reported_at, size)

@@ -6,4 +6,4 @@ WHERE kind = 'stored' AND subject = ANY($1::bigint[]) AND part = ANY($2::int[]) 
 UPDATE stores SET reported_capacity = $2, reported_at = $3, report_problem = $4, report_stamp = $5 WHERE id = $1;
 
 -- name: add_adopted
-UPDATE stores SET reported_capacity = reported_capacity + $3 WHERE id = $1 AND reported_at = $2 RETURNING true;
+UPDATE stores SET reported_capacity = reported_capacity + $3 WHERE id = $1 AND reported_at = $2;

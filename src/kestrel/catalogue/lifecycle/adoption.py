@@ -73,18 +73,18 @@ async def cells_for(db: Database, checked: list[Existing]) -> tuple[dict[Did, in
     cells = await homes.claim(db, [Birth(one.upload.did, one.upload.dataset) for one in checked])
     refusals: dict[Did, KestrelError] = {}
     needs = {(cells[upload.did], upload.dataset): upload for upload, _ in checked if upload.dataset}
-    datasets = await homes.read(db, {name for _, name in needs}, dids.find_part) if db.grid.cells else {}
 
     async def provide(cell: int) -> None:
-        names = [name for there, name in needs if there == cell and name in datasets]
-        for name in set(names) - (await db.cell(cell).read(partial(dids.find_part, names=names))).keys():
+        names = [name for there, name in needs if there == cell]
+        lacking = set(names) - (await db.cell(cell).read(partial(dids.find_part, names=names))).keys()
+        for name, dataset in (await homes.read(db, lacking, dids.find_part)).items():
             try:
-                uploads.check_dataset(needs[cell, name], dataset := datasets[name])
+                uploads.check_dataset(needs[cell, name], dataset)
                 await spread_collections.change(db, dataset.id, partial(spreading.spread, ids=[dataset.id], cell=cell))
             except (AccessDenied, DataIdentifierNotFound, UnsupportedOperation) as refusal:
                 refusals[name] = refusal
 
-    await side_by_side(map(provide, {cell for cell, name in needs if name in datasets}))
+    await side_by_side(map(provide, {cell for cell, _ in needs if db.grid.cells}))
     return cells, refusals
 
 

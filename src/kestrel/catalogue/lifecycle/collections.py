@@ -67,10 +67,11 @@ async def create_each(tx: Tx, wanted: Sequence[NewCollection]) -> list[int | Kes
         outcomes[index := first[Did(*name)]] = id_
         tx.events.append(Event(f"{wanted[index].kind}.created", id_, actor=wanted[index].author.person))
     taken = {index: one.did for index, one in enumerate(wanted) if index not in outcomes}
-    live = await dids.find_part(tx, taken.values()) if taken else ()
+    live = await dids.find_part(tx, taken.values()) if taken else {}
     for index, did in taken.items():
         erased = "" if did in live else " It was erased, and a name is never used again."
-        outcomes[index] = DataIdentifierAlreadyExists(f"The name {did} is taken.{erased}")
+        details = {"kind": str(live[did].kind)} if did in live else {}
+        outcomes[index] = DataIdentifierAlreadyExists(f"The name {did} is taken.{erased}", **details)
     return [outcomes[index] for index in range(len(wanted))]
 
 

@@ -3,13 +3,14 @@
 import asyncio
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
+from contextlib import suppress
 from functools import partial
 from typing import TypeVar
 
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.directory import N
-from kestrel.catalogue.db.transaction import Retry, Tx
-from kestrel.catalogue.names import claims, loads
+from kestrel.catalogue.db.transaction import Away, Retry, Tx
+from kestrel.catalogue.names import claims, dids, loads
 from kestrel.catalogue.names.claims import Elsewhere
 from kestrel.decisions import births
 from kestrel.decisions.births import Birth
@@ -67,7 +68,22 @@ async def _wishes(db: Database, wanted: Sequence[Birth], older: set[Did], asking
     homes = db.directory.hints(older)
     if unknown := older - homes.keys():
         homes |= await asking(dict.fromkeys(unknown))
-    return births.choose(wanted, homes, await loads.outlook(db))
+    outlook = await loads.outlook(db)
+    silent = {at for at in db.grid.cells.keys() & homes.values() if at in outlook.silent or db.cell(at).silent}
+    if silent:
+        homeless = {name for name, cell in homes.items() if cell in silent} - {birth.did for birth in wanted}
+        homes |= await _with_a_part(db, homeless, {*outlook.open} - outlook.silent - silent)
+    return births.choose(wanted, homes, outlook)
+
+
+async def _with_a_part(db: Database, names: set[Did], cells: Iterable[int]) -> dict[Did, int]:
+    """For each of these collections, the first of those cells that has it."""
+    found: dict[Did, int] = {}
+    for cell in sorted(cells):
+        with suppress(Away):
+            if rest := list(names - found.keys()):
+                found |= dict.fromkeys(await db.glance(cell, partial(dids.find_part, names=rest)), cell)
+    return found
 
 
 async def ask(db: Database, wishes: Mapping[N, int | None]) -> dict[N, int]:

@@ -101,7 +101,8 @@ async def _put_rules(home: Tx, part: Tx, stated: Difference) -> None:
     await part.for_all(SQL.free_ids, ((row["uuid"],) for row in stated.new))
     given_away = [row for row in stated.differing(["account"]) if (row["id"],) in stated.part]
     await rows.put(part, rows.RULES, given_away)  # A trigger numbers the gain, which is then set to the home's.
-    await rows.put(part, rows.RULES, list(changed.values()))
+    for known in True, False:  # A new rule may have the very words that an older one gives up.
+        await rows.put(part, rows.RULES, [row for id_, row in changed.items() if ((id_,) in stated.part) == known])
     await part.for_all(SQL.set_shortfall, map(tuple, asked))
     await pending.add_walks(part, (Walk(row["did"], id_) for id_, row in walked.items()))
 

@@ -61,13 +61,15 @@ def _budgets(tx: Tx, rows: Sequence[Any]) -> dict[int, Budget]:
 
 
 class _OfCells(Question[dict[int, Budget]]):
+    at_worst = False
+
     def __await__(self) -> Generator[Any, None, dict[int, Budget]]:
         found = yield from super().__await__()
         for account, budget in found.items():
             if any(limit.bytes < math.inf for limit in budget.limits):
                 budget.uncounted = account
         wanted = [budget for account, budget in found.items() if self._counts(account)]
-        yield from complete(self.tx, wanted, with_held=bool(self.arguments[1])).__await__()
+        yield from complete(self.tx, wanted, with_held=bool(self.arguments[1]), at_worst=self.at_worst).__await__()
         return found
 
     def _counts(self, account: int) -> bool:
@@ -79,14 +81,23 @@ class _OfAllCells(_OfCells):
         return True
 
 
-async def complete(tx: Tx, found: Iterable[Budget], *, with_held: bool = False, at_best: bool = False) -> None:
-    """Adds the other cells' use to budgets that were read in this one. `at_best` takes a silent cell to have none."""
+async def complete(tx: Tx, found: Iterable[Budget], *, with_held: bool = False, at_worst: bool = False) -> None:
+    """Adds the other cells' use to budgets that were read in this one.
+
+    `at_worst` takes a silent cell to have used all that it may.
+    """
     if not (lacking := [(budget.uncounted, budget) for budget in set(found) if budget.uncounted is not None]):
         return
     ids = list({account for account, _ in lacking})
-    others = await tx.elsewhere(partial(standings_here, ids=ids), leaving_out_silent=at_best)
+    others = await tx.elsewhere(partial(standings_here, ids=ids), leaving_out_silent=at_worst)
+    if silent := tx.grid.cells.keys() - {tx.grid.cell, *others}:
+        others = {} if 0 in silent else others  # Nothing can be borrowed without cell 0.
+        finite = [(_fund(tx, id_, one), one) for id_, budget in lacking for one in budget.limits if _size(one)]
+        beyond = await allowances.beyond_reach(tx, {fund for fund, _ in finite}, others)
+        for fund, limit in finite:
+            limit.used += beyond[fund]
     for account, budget in lacking:
-        budget.uncounted = None
+        budget.uncounted, budget.unheard = None, min(silent, default=None)
         for standing, limit in product([own[account] for own in others.values()], budget.limits):
             limit.used += limit.under(standing.bytes + standing.held if with_held else standing.bytes)
             if not with_held:
@@ -94,12 +105,12 @@ async def complete(tx: Tx, found: Iterable[Budget], *, with_held: bool = False, 
                 limit.spare += limit.under(standing.spare)
 
 
-async def budgets_at_best(tx: Tx, accounts: Iterable[int]) -> dict[int, Budget]:
-    """By the cells that answer. Nothing may be refused or promised on them."""
+async def budgets_within_reach(tx: Tx, accounts: Iterable[int]) -> dict[int, Budget]:
+    """Like `budgets`, but it waits for no cell. It is for daemons, which try again what does not fit."""
     asked = budgets(tx, accounts)
-    found = await (_OfCells(tx, partial(_budgets, tx), asked.statement, *asked.arguments) if tx.grid.cells else asked)
-    await complete(tx, found.values(), at_best=True)
-    return found
+    if isinstance(asked, _OfCells):
+        asked.at_worst = True
+    return await asked
 
 
 async def budgets_for(tx: Tx, sizes: Mapping[tuple[int, int], int]) -> dict[int, Budget]:
@@ -240,7 +251,7 @@ async def purse(tx: Tx, rules: Collection[Rule], held: Mapping[int, File]) -> Pu
     """The means to pay for these rules' locks on these files."""
     if not rules:
         return Purse({}, {}, Joinings({}))
-    found = await budgets(tx, (rule.account for rule in rules))
+    found = await budgets_within_reach(tx, (rule.account for rule in rules))
     # With no limit it does not matter what a reservation is spent on.
     limited = [rule.id for rule in rules if any(limit.bytes < math.inf for limit in found[rule.account].limits)]
     datasets = set[int]().union(*{file.datasets for file in held.values()})

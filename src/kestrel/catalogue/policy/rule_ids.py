@@ -9,6 +9,8 @@ import msgspec
 
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.model.directory import SHORT_ID
 from kestrel.model.errors import Duplicate, InvalidObject, RuleNotFound
 from kestrel.model.rules import Rule, RuleRequest
 
@@ -44,7 +46,13 @@ async def complete(db: Database, prefix: str) -> UUID:
     if not re.fullmatch(r"[0-9a-f]{4,32}", prefix):
         raise InvalidObject(f"{prefix!r} is not a rule's id, or its first 4 or more hex digits. See: kestrel rule list")
     bounds = UUID(prefix.ljust(32, "0")), UUID(prefix.ljust(32, "f"))
-    each = await db.everywhere(lambda cell: cell.read(lambda tx: tx.column(SQL.between, *bounds)))
+
+    async def look(tx: Tx) -> list[UUID]:
+        return await tx.column(SQL.between, *bounds)
+
+    each = await db.read(lambda tx: tx.in_each(look)) if len(prefix) >= SHORT_ID else {}
+    if not any(each.values()):  # A cell that is away may have it, or another that starts with so few digits.
+        each = await db.everywhere(lambda cell: cell.read(look))
     found: list[UUID] = sorted(set().union(*each.values()))
     if not found:
         raise RuleNotFound(f"No rule's id starts with {prefix}.")

@@ -169,6 +169,9 @@ async def add(
     astray = {one.uuid: one for one in (await get(tx, moved) if moved else {}).values() if moving.astray(one, tx.grid)}
     replaced: list[Rule] = []  # Twins that are not where their words say, and so are no duplicates.
     stated |= taken
+    if tx.grid.cells:  # A duplicate is told so without asking any part.
+        new = {key[1] for key in keys if key[1] and (key[1:] not in twins or twins[key[1:]] in astray)}
+        beneath = planning.units_beneath(tx, new - too_wide - too_many)
     units, budgets, space = await beneath, await allowed, await room.read(tx, [one.id for one in targets.values()])
     if dry_run:
         with suppress(Away):  # Then this cell's allowance must do.

@@ -59,7 +59,7 @@ async def hopeful(tx: Tx, earlier: Outlooks) -> tuple[list[int], Outlooks]:
     It reads the rules of an account only if something about that account has changed, and none of them is queued.
     """
     summaries = await tx.rows(SQL.short_accounts, LockStatus.UNPLACED)
-    budgets = await quotas.budgets_at_best(tx, (row["account"] for row in summaries))
+    budgets = await quotas.budgets_within_reach(tx, (row["account"] for row in summaries))
     now = time.monotonic()
     wakes = {account: moment for account, moment in earlier.wakes.items() if moment > now}
     latest = Outlooks({}, {}, wakes)

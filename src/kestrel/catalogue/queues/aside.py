@@ -16,6 +16,7 @@ from kestrel.catalogue.queues.workers import SILENCE
 SQL = statements_beside(__file__)
 
 LONGEST_REST = 600.0  # Seconds.
+PARKED_FOR = 1.0  # Seconds, at least.
 CLAIMED_FOR = 2.0  # Seconds. By then it is in hand.
 DIED = "Its process ended while working on it."
 
@@ -84,6 +85,11 @@ async def fail(tx: Tx, step: str, kind: Kind, item: Item, error: str) -> None:
     await tx.execute(SQL.fail, step, kind, _texts([item]), error, LONGEST_REST)
 
 
+async def park(tx: Tx, step: str, kind: Kind, item: Item, error: str, cell: int) -> None:
+    """It needs a cell that is away. That is not its own fault, so its rests do not grow."""
+    await tx.execute(SQL.park, step, kind, item, error, cell, PARKED_FOR)
+
+
 async def others(tx: Tx, step: str, items: Collection[Item]) -> list[Item]:
     """Those that are not set aside. Each of the rest will have a try that begins after this commits."""
     if not (items and await waiting(tx, [step])):
@@ -103,9 +109,9 @@ async def waiting(tx: Tx, steps: Collection[str]) -> list[str]:
     return await tx.column(SQL.waiting, list(steps))
 
 
-async def claim(tx: Tx, step: str, kind: Kind) -> Share | None:
-    """The step's next item whose rest is over."""
-    row = await tx.row(SQL.claim, step, LONGEST_REST, CLAIMED_FOR)
+async def claim(tx: Tx, step: str, kind: Kind, silent: Collection[int] = ()) -> Share | None:
+    """The step's next item whose rest is over, and that awaits none of those cells."""
+    row = await tx.row(SQL.claim, step, LONGEST_REST, CLAIMED_FOR, list(silent))
     return Share(step, kind, tuple(row["item"]), row["failures"], row["asked"]) if row else None
 
 

@@ -1,21 +1,28 @@
 -- name: add
 INSERT INTO set_aside (step, kind, item, error) SELECT $1, $2, item::bigint[], $4 FROM unnest($3::text[]) item ORDER BY 3
-ON CONFLICT (step, item) DO UPDATE SET asked = set_aside.asked + 1;
+ON CONFLICT (step, item) DO UPDATE SET asked = set_aside.asked + 1, awaits = NULL;
 
 -- name: fail
 INSERT INTO set_aside AS a (step, kind, item, error, failures) SELECT $1, $2, item::bigint[], $4, 1 FROM unnest($3::text[]) item
 ORDER BY 3
-ON CONFLICT (step, item) DO UPDATE SET failures = a.failures + 1, error = $4,
+ON CONFLICT (step, item) DO UPDATE SET failures = a.failures + 1, error = $4, awaits = NULL,
     not_before = catalogue_now() + make_interval(secs => least(2 ^ least(a.failures, 20) - 1, $5));
 
+-- name: park
+-- It has one failure, so that the status shows it.
+INSERT INTO set_aside AS a (step, kind, item, error, failures, awaits, not_before)
+VALUES ($1, $2, $3, $4, 1, $5, catalogue_now() + make_interval(secs => $6))
+ON CONFLICT (step, item) DO UPDATE SET failures = greatest(a.failures, 1), error = $4, awaits = $5, not_before = excluded.not_before;
+
 -- name: ask_again
-UPDATE set_aside SET asked = asked + 1 WHERE step = $1 AND item IN (SELECT unnest($2::text[])::bigint[]) RETURNING item;
+UPDATE set_aside SET asked = asked + 1, awaits = NULL WHERE step = $1 AND item IN (SELECT unnest($2::text[])::bigint[]) RETURNING item;
 
 -- name: claim
 -- A rest that is longer than any can be shows that the clock was set back.
 UPDATE set_aside SET not_before = catalogue_now() + make_interval(secs => $3) WHERE (step, item) = (
     SELECT step, item FROM set_aside a
     WHERE step = $1 AND not_before NOT BETWEEN catalogue_now() AND catalogue_now() + make_interval(secs => $2) + '1 min'
+        AND (awaits = ANY($4::int[])) IS NOT TRUE
         AND NOT EXISTS (SELECT FROM in_hand h WHERE h.step = $1 AND worker IS NOT NULL AND items = ARRAY[a.item::text])
     ORDER BY not_before LIMIT 1 FOR UPDATE SKIP LOCKED)
 RETURNING item, failures, asked;

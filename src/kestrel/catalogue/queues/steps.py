@@ -1,7 +1,8 @@
 """Runs the daemons' steps so that no item can stop the others.
 
 If a try fails, overruns or ends its process, its items are set aside. The step goes on without them, and each is tried
-alone: at once, and then at growing intervals, for as long as it fails. An outage is held against nothing.
+alone: at once, and then at growing intervals, for as long as it fails. An outage is held against nothing,
+and an item that needs an absent cell is tried again when that is back.
 """
 
 import asyncio
@@ -163,7 +164,10 @@ async def attempt(db: Database, step: Step, share: Share | None = None) -> objec
         level = logging.WARNING if isinstance(error, KestrelError) else logging.ERROR
         reason, trace = reason_for(error), level == logging.ERROR
         log.log(level, "%s: %d set aside, from %s. %s", step.name, len(taken), taken[0], reason, exc_info=trace)
-        if len(taken) == 1:
+        cell = error.details.get("cell") if isinstance(error, ServiceUnavailable) else None
+        if len(taken) == 1 and isinstance(cell, int) and cell != db.grid.cell:
+            await db.run(lambda tx: aside.park(tx, step.name, step.kind, taken[0], reason, cell))
+        elif len(taken) == 1:
             await db.run(lambda tx: aside.fail(tx, step.name, step.kind, taken[0], reason))
         else:
             await db.run(lambda tx: aside.add(tx, step.name, step.kind, taken, reason))
@@ -192,5 +196,9 @@ async def each(db: Database, step: Step, items: Collection[Item], *, at_once: in
 
 async def retry(db: Database, step: Step) -> None:
     """Tries alone each of the step's items whose rest is over."""
-    while share := await db.peek(partial(aside.claim, step=step.name, kind=step.kind)):
+
+    def claim(tx: Tx) -> Awaitable[Share | None]:
+        return aside.claim(tx, step.name, step.kind, [cell for cell in db.grid.cells if db.cell(cell).silent])
+
+    while share := await db.peek(claim):
         await attempt(db, step, share)

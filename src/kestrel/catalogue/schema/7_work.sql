@@ -117,6 +117,7 @@ CREATE TABLE set_aside (
     error      text,
     not_before timestamptz NOT NULL DEFAULT catalogue_now(),
     asked      bigint NOT NULL DEFAULT 0,  -- Rises when it is wanted again, which a try that has begun may not see.
+    awaits     integer,  -- The other cell for want of which its last try failed.
     PRIMARY KEY (step, item)
 );
 CREATE INDEX set_aside_due ON set_aside (step, not_before);

@@ -10,6 +10,7 @@ CREATE TABLE allowances (
     whole      bigint NOT NULL,
     bytes      bigint NOT NULL,
     margin     bigint NOT NULL,  -- What charges must leave free if they only share the payer's lock.
+    provisional boolean NOT NULL DEFAULT false,  -- It was lent without some cell, whose row has older terms.
     PRIMARY KEY (payer, expression)
 ) WITH (fillfactor = 70);
 

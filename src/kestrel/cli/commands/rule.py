@@ -11,10 +11,10 @@ from kestrel.cli.arguments import DID, DURATION
 from kestrel.cli.progress import Progress
 from kestrel.cli.root import Exit
 from kestrel.client.records import Rule, RuleProgress
+from kestrel.model.directory import SHORT_ID as SHORT_ID
 from kestrel.model.names import Did
 from kestrel.model.units import format_duration
 
-SHORT_ID = 12  # Unique among ten million rules for all but a few.
 STILL_OPEN = "Its DID, or something beneath, is still open."
 
 timeout_option = click.option("--timeout", type=DURATION, help="Give up waiting after this long, with exit code 75.")

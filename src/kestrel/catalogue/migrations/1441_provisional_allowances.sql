@@ -1,0 +1,1 @@
+ALTER TABLE allowances ADD COLUMN provisional boolean NOT NULL DEFAULT false;
