@@ -12,6 +12,7 @@ from kestrel.model.errors import KestrelError
 from tests.support import crossings
 from tests.support.cells import running_cells
 from tests.support.history import STORES, History, set_zone
+from tests.support.operating import Operating, operated, plain
 from tests.support.world import World
 
 SEEDS = range(*map(int, os.environ.get("KESTREL_SEEDS", "0 4").split()))
@@ -26,6 +27,10 @@ NAMES = f"""SELECT jsonb_build_array(name, state, c.open, e.stage, e.cause,
     FROM dids d LEFT JOIN collections c USING (id) LEFT JOIN erasures e ON e.did = d.id WHERE {OWN}"""
 RULES = f"""SELECT jsonb_build_array(uuid, d.name, grouping, clauses -> 0 -> 'expression', clauses -> 0 -> 'copies',
     erases, expires_at IS NULL) FROM rules r JOIN dids d ON d.id = r.did WHERE NOT ended AND {OWN}"""
+LOCKS = """SELECT jsonb_build_array(f.name, d.name, r.clauses -> 0 -> 'expression', greatest(l.store, 0), l.leaving)
+    FROM locks l JOIN dids f ON f.id = l.file JOIN rules r ON r.id = l.rule JOIN dids d ON d.id = r.did"""
+OF_RULES = "name", "account", "rse_expression", "copies", "locks_ok_cnt", "bytes"
+VIEWS = "/v1/quotas", "/v1/erasures", "/v1/lost", "/v1/held?account=ada"
 
 
 async def answer(act, world):
@@ -106,3 +111,40 @@ async def test_three_cells_answer_as_one(postgres_server, tmp_path, seed, cuttin
         assert not await three.breaches() and not await one.breaches()
         assert done["done"] > 25 and (done["cut"] or not cutting)
         assert any(await three.sql("SELECT 1 FROM parts"))
+
+
+async def outcome(act, world):
+    try:
+        said = await act(world)
+    except KestrelError as refusal:
+        return type(refusal).__name__
+    return said if isinstance(said, tuple | list) else None
+
+
+async def shown(world, history):
+    await world.evaluate()
+    paths = [*VIEWS, *(f"/v1/stores/{store}/rebalance" for store in {store for store, _ in history.movable_at})]
+    view = {path: await world.answer("GET", path) for path in paths}
+    _, rules = await world.call("GET", "/rules/")  # No mover drops old tasks, which could make one seem stuck.
+    view["rules"] = plain([{key: rule[key] for key in OF_RULES} | {"met": rule["state"] == "OK"} for rule in rules])
+    return view | {"locks": sorted(row for rows in await world.sql(LOCKS) for row in rows)}
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+async def test_so_they_do_through_outages_and_the_operators_changes(postgres_server, tmp_path, seed):
+    stores, history = dict.fromkeys(STORES, {}), Operating(seed)  # noqa: RUF024
+    for name in "13":
+        (tmp_path / name).mkdir()
+    async with (
+        running_cells(postgres_server, tmp_path / "1", 1, stores) as alone,
+        running_cells(postgres_server, tmp_path / "3", 3, stores) as several,
+        operated(alone, tmp_path / "1/api") as one,
+        operated(several, tmp_path / "3/api") as three,
+    ):
+        for _, (what, act) in zip(range(70), history, strict=False):
+            print(what, "->", expected := await outcome(act, one))
+            assert await outcome(act, three) == expected, what
+            ours, theirs = await asyncio.gather(shown(three, history), shown(one, history))
+            for key, value in reversed(theirs.items()):
+                assert ours[key] == value, f"{key} after {what}"
+        assert not await three.breaches() and not await one.breaches()

@@ -1,5 +1,6 @@
 """A rebalance sends data only where it can get to, says truly what holds it, and counts only what was at the store."""
 
+from datetime import timedelta
 from functools import partial
 
 import pytest
@@ -48,3 +49,11 @@ async def test_files_that_join_elsewhere_have_not_left_the_store(world, rule):
     await world.evaluate()
     after = await report()
     assert (after.files, after.bytes) == (after.files_left, after.bytes_left) == (3, before.bytes)
+
+
+async def test_an_outage_of_their_cell_does_not_make_files_seem_to_have_left(world, rule, api):
+    await api("PUT", "/v1/stores/A/rebalance", {"bytes": 1, "to": "B"})
+    await world.rig(0).advance(timedelta(days=1))
+    await world.rig(0).set("history.keep", "100d")  # So the API reads the clock again.
+    report = await api.get("/v1/stores/A/rebalance")
+    assert (report["files_left"], report["done"]) == (3, False)

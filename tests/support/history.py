@@ -11,14 +11,15 @@ from tests.support.cells import change_grid
 from tests.support.world import World
 
 STORES, DATASETS, CONTAINERS = "ABCD", [f"d{n}" for n in range(5)], [f"k{n}" for n in range(3)]
-ODDS = {
-    "upload": 7, "attach": 3, "link": 4, "detach": 2, "rule": 5, "remove": 1, "lifetime": 1.5, "revise": 2,
-    "close": 0.4, "erase": 1.2, "undo": 1, "zone": 0.6, "time": 1.5,
-}  # fmt: skip
 
 
 class History:
     """Draws steps, each a name and a function of a world. It remembers what may exist, and not what was refused."""
+
+    ODDS = {  # noqa: RUF012
+        "upload": 7, "attach": 3, "link": 4, "detach": 2, "rule": 5, "remove": 1, "lifetime": 1.5, "revise": 2,
+        "close": 0.4, "erase": 1.2, "undo": 1, "zone": 0.6, "time": 1.5,
+    }  # fmt: skip
 
     def __init__(self, seed):
         self.luck = random.Random(seed)
@@ -29,7 +30,7 @@ class History:
             make, cell = World.create if name in DATASETS else World.container, self.luck.randrange(3)
             yield f"create {name} {cell}", lambda world, make=make, name=name, cell=cell: make(world, name, cell=cell)
         while True:
-            [kind] = self.luck.choices(list(ODDS), list(ODDS.values()))
+            [kind] = self.luck.choices(list(self.ODDS), list(self.ODDS.values()))
             with suppress(IndexError):  # There is nothing to choose from yet.
                 act, *arguments = getattr(self, kind)(self.luck.choice)
                 yield " ".join(map(str, (kind, *arguments))), lambda world, a=act, b=arguments: a(world, *b)

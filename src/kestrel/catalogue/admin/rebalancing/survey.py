@@ -7,6 +7,8 @@ from functools import partial
 from operator import itemgetter
 from typing import NamedTuple, TypeVar
 
+import asyncpg
+
 from kestrel.catalogue.copies import packing
 from kestrel.catalogue.db.database import Database, Work
 from kestrel.catalogue.db.statements import statements_beside
@@ -17,7 +19,6 @@ from kestrel.model.cells import home_of
 from kestrel.model.files import Lock
 from kestrel.model.rules import Progress, Rule, RuleState
 from kestrel.model.stores import Store
-from kestrel.net.clock import clock
 
 SQL = statements_beside(__file__)
 
@@ -111,9 +112,14 @@ class Survey:
 
     async def _count(self, datasets: list[int], db: Database) -> None:
         after, more = [0, 0], True
-        began = self._began and clock.of(db.grid.cell).now() - (clock.of(self._db.grid.cell).now() - self._began)
+        date = self._began and self._db.grid.timeline.to_wall(self._began)  # Each cell's clock has its own gaps.
+
+        async def page(tx: Tx) -> list[asyncpg.Record]:
+            began = date and tx.grid.timeline.from_wall(date)
+            return await tx.rows(SQL.lots, datasets, self._store.id, *after, FILES_A_READ, began)
+
         while more:
-            rows = await db.read(lambda tx: tx.rows(SQL.lots, datasets, self._store.id, *after, FILES_A_READ, began))
+            rows = await db.read(page)
             for dataset, locks, members_of, holders, there, files, size, last in rows:
                 alike = packing.unpack_locks(locks), packing.unpack_ids(members_of), frozenset(holders)
                 lot, own = Lot(db.grid.cell, *alike, there), self._lots[dataset]
