@@ -1,25 +1,15 @@
 # In a retirement, the heir's stuck rule takes the leaver's quota, and the leaver's rules are left behind
 
-**Open.** No fix has been tried.
-
 **Found by** an independent test of rules, by a model.
 
-**Harm:** broken promise. Rules stay with an account that nobody can use, and its quota is spent twice.
+**How it showed.** An account with 1,500 rules was retired to an heir who had a rule that was stuck for quota. That rule took the new room, and 299 of the leaver's were refused.
 
-**Promise:** X10, and `decisions/inheritance.py`: "whatever fitted the two apart fits them together".
-X10 lets a rule stay that the heir cannot take, but these all fitted when the command began.
+**Cause.** The heir's limits grew first, and nothing was reserved for the rules that were to follow.
 
-**Takes:** plain use, one cell or three. The heir has a rule that is stuck for quota, and the handover lasts a few seconds.
-On three cells, 60 rules were enough.
+**Fix.** In the transaction in which a cell takes the new limits, a trigger reserves for the heir what the leaver uses there (migration 1485). Each rule that is given draws on that, in all cells if its own has too little. The rest goes when the handover ends, or the leaver is active again.
 
-**Expected:** the heir gets all 1,500 rules, and her own stays stuck.
+**Cost.** After an interrupted handover the heir's usage includes that reservation, until the command is repeated. A rule that does not fit is tried twice.
 
-**Got:** 299 are refused for quota. The leaver keeps his whole limit, and the heir has it too.
-The two had 150,100 bytes of quota, and use 180,000.
+**Not chosen.** Not retrying the heir's stuck rules meanwhile would leave the room to files that join its datasets. Giving the rules without a check would put the heir over its limit.
 
-**Cause:** `hand_over` in `catalogue/admin/handover.py` commits the larger limits first, and reserves nothing for the rules
-that are to follow. `shortfalls.hopeful` sees the room within seconds, and the evaluator spends it.
-
-**Repeated:** 2 of 2, and once on three cells. The control (no stuck rule) passed.
-
-**Test.** `tests/known/rules/heirs-stuck-rule-takes-leavers-quota.py`, which is expected to fail.
+**Test.** `tests/cells/test_inherited_quota.py`.

@@ -3,7 +3,9 @@
 Each step commits by itself and moves only what the leaver still has, so an interrupted handover is simply repeated.
 """
 
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from collections import Counter
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping
+from contextlib import suppress
 from functools import partial
 from itertools import chain
 from typing import Any, Literal, NamedTuple, cast
@@ -19,11 +21,12 @@ from kestrel.catalogue.erasure import erasures
 from kestrel.catalogue.erasure.held import files_of
 from kestrel.catalogue.names import parts
 from kestrel.catalogue.people import access, accounts, scopes
-from kestrel.catalogue.policy import limits, revision
+from kestrel.catalogue.policy import limits, quotas, revision
+from kestrel.decisions.budget import Budget
 from kestrel.decisions.inheritance import joined
 from kestrel.model.accounts import ROOT, Account
 from kestrel.model.cells import ID_BITS
-from kestrel.model.errors import Conflict, InvalidObject, UnsupportedOperation
+from kestrel.model.errors import Conflict, InsufficientAccountLimit, InvalidObject, UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.units import format_size
 
@@ -218,16 +221,33 @@ async def give_rule(
 ) -> list[Item]:
     """A rule that the heir cannot take stays in force under the leaver's name."""
 
-    async def give(tx: Tx) -> list[Item]:
+    async def give(tx: Tx, *, gathering: bool = False) -> list[Item]:
         if (rule := await revision.take(tx, id_)) and rule.account == who.leaver.id:
-            await revision.revise(tx, rule, account=who.heir.id, inherited=True)
+            reserved = Counter[int]()
+            for cell in await tx.everywhere() if gathering else [tx]:
+                reserved.update(dict(map(tuple, await cell.rows(SQL.take_reserved, -who.leaver.id, who.heir.id))))
+            plan = await revision.revise(tx, rule, account=who.heir.id, inherited=True)
+            assert plan
+            _reserve_for_the_rest(tx, who, reserved - plan.cost, plan.budget.copy())
             return [Item("rules")]
         return [Item("rules", 0)]
 
     try:
-        return await tell(give)
+        with suppress(InsufficientAccountLimit):  # What is reserved for its files may be in other cells.
+            return await tell(give)
+        return await tell(partial(give, gathering=True))
     except (Conflict, InvalidObject) as refusal:
         return [Item("refused", detail=f"Rule {uuid}: {refusal.message}")]
+
+
+def _reserve_for_the_rest(tx: Tx, who: Parties, sizes: Mapping[int, int], budget: Budget) -> None:
+    """So that nothing else of the heir's takes the quota of the leaver's rules. See schema/handovers.sql."""
+    for store, size in sizes.items():
+        if (fits := min(size, budget.room(store))) > 0:
+            budget.charge(store, int(fits))
+            tx.defer(quotas.SQL.reserve, [(-who.leaver.id, store, who.heir.id, int(fits), None)])
+            if tx.grid.cells:
+                tx.spending.gains[who.heir.id][store] += int(fits)
 
 
 async def _tell_cells(tx: Tx, heir: Account, kind: str, ids: list[int]) -> int | None:

@@ -77,3 +77,6 @@ UPDATE handovers SET done = true WHERE id = $1;
 
 -- name: finish
 UPDATE handovers SET finished = true WHERE id = $1;
+
+-- name: take_reserved
+DELETE FROM reservations WHERE rule = $1 AND account = $2 RETURNING store, bytes;

@@ -7,7 +7,7 @@ SELECT EXISTS (SELECT FROM pg_stat_activity
 SELECT count(*) FROM (
     SELECT rule FROM store_rules WHERE store = $1
     UNION SELECT rule FROM placements WHERE stores @> ARRAY[$1::int]
-    UNION SELECT rule FROM reservations WHERE store = $1) using_it;
+    UNION SELECT rule FROM reservations WHERE store = $1 AND rule > 0) using_it;
 
 -- name: locks
 SELECT coalesce(sum(files), 0)::bigint FROM counters WHERE kind = 'usage' AND part = $1;
