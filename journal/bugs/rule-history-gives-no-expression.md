@@ -1,23 +1,13 @@
 # The stock client's rule history gives a false `rse_expression`
 
-**Open.** No fix has been tried.
-
 **Found by** an independent test of the manual, by a model.
 
-**Harm:** wrong answer. It is mild.
+**How it showed.** `list_replication_rule_full_history` gave `2 of A|B` as the expression, also for the end of a rule that had been moved to `B|C`.
 
-**Promise:** C10. `docs/rucio.md` lists rules' history as working, and names no difference.
+**Cause.** The words of the event `rule.added` were sent as they were, and repeated for the rule's end.
 
-**Takes:** plain use of `list_replication_rule_full_history`.
+**Fix.** `policy/past_rules.py` reads the clauses back from those words, and follows `rule.changed`. So it is right for the events of earlier releases too.
 
-**Expected:** `A_DISK|B_DISK` for the rule as stated, and `B_DISK|C_DISK` for the rule as it ended, after a move.
+**Cost.** None. The account is still the one that stated the rule.
 
-**Got:** `2 of A_DISK|B_DISK` both times. That is no expression, and the move is missing. Whoever states a removed
-rule again from its history gets the stores from before the move.
-
-**Cause:** `history` in `catalogue/policy/rules.py` takes the prose of the event `rule.added`, and repeats it for the
-rule's end. `list_past_rules` in `api/routes/policy/rule_changes.py` sends that as the expression.
-
-**Repeated:** 2 of 2. The control (the expression is read from the rule itself) passed.
-
-**Test.** `tests/known/users/rule-history-gives-no-expression.py`, which is expected to fail.
+**Test.** `tests/cells/test_rule_routes.py`: `test_the_history_has_a_rules_expression_as_it_began_and_as_it_ended`.

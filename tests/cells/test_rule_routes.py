@@ -52,6 +52,14 @@ async def test_a_spread_rule_is_stated_shown_changed_and_removed_as_one(api, spr
     assert [one["rule_id"] for one in await api.get("/rules/t/c/history")] == [id_, id_]
 
 
+async def test_the_history_has_a_rules_expression_as_it_began_and_as_it_ended(api, spread):
+    id_ = (await spread.add_rule("d", "A|B", copies=2)).hex
+    await api("PUT", f"/v1/rules/{id_}", {"sentence": "one copy at B and one at C", "comment": "x, 1 of A -> y"})
+    last = (await api.get(f"/rules/{id_}"))["rse_expression"]
+    await api("DELETE", f"/rules/{id_}", {})
+    assert [one["rse_expression"] for one in await api.get("/rules/t/d/history")] == ["A|B", last]
+
+
 async def test_a_clients_id_is_one_rules_in_all_cells(api, spread):
     id_ = uuid4().hex
     first, repeat = [await api.state("d", "B", id=id_) for _ in range(2)]

@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
-from datetime import datetime, timedelta
+from datetime import timedelta
 from itertools import accumulate
 from typing import NamedTuple
 from uuid import UUID
@@ -511,16 +511,3 @@ async def end(tx: Tx, ids: Collection[int], event: str | None, actor: str | None
     await quotas.cancel_reservations(tx, ids)
     await pending.add_walks(tx, (pending.Walk(row["did"], row["id"], releasing=True) for row in ended))
     tx.events += [Event(event, row["did"], row["uuid"], actor=actor) for row in ended if event]
-
-
-async def history(tx: Tx, did: int) -> list[tuple[UUID, str, str, datetime, datetime]]:
-    """For each rule that was stated or ended on the DID: its id, account and wish, when it was stated, and when."""
-    stated: dict[UUID, tuple[str, str, datetime]] = {}
-    found = []
-    for uuid, kind, detail, at in await tx.rows(SQL.history, did):
-        if kind == "rule.added":
-            wish, _, account = detail.rpartition(" for ")
-            stated[uuid] = account, wish, at
-        if uuid in stated:
-            found.append((uuid, *stated[uuid], at))
-    return found

@@ -133,9 +133,5 @@ WITH ended AS (
 noted AS (INSERT INTO window_restarts (did) SELECT did FROM ended WHERE EXISTS (SELECT FROM erasures WHERE stage >= 'window'))
 TABLE ended;
 
--- name: history
-SELECT rule, kind, detail, at FROM events_of($1)
-WHERE kind IN ('rule.added', 'rule.removed', 'rule.expired', 'rule.erased') ORDER BY id;
-
 -- name: keeping_at
 SELECT did, account, id FROM rules WHERE did = ANY($2::bigint[]) AND NOT ended AND account + 0 = ANY($3::int[]) AND $1::int = ANY(stores);
