@@ -208,6 +208,11 @@ async def test_a_last_copy_that_no_rule_wants_keeps_to_its_medium(world):
     assert await rest(world) == {"U"}
 
 
+async def test_the_last_copies_of_a_dataset_stay_together(world):
+    await drain(world, "A", to="B|C|D|E", move_rules=False)
+    assert await rest(world) in [{store} for store in "BCDE"]
+
+
 async def begin_to_drain(rig, name, to):
     await rig.db.run(partial(draining.start, name=name, destination=to, move_rules=False, dead=False))
     await rig.db.refresh_grid()

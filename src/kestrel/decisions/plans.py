@@ -290,7 +290,7 @@ def merged(units: list[Unit]) -> Unit:
     barred = {store for unit in units for store in unit.barred}
     clashed = {store for unit in units for store in unit.clashed}
     kept_off = taken, partial, shared, contested, barred, clashed
-    return Unit(first, files, size, present, current, paid, None, awaited, *kept_off)
+    return Unit(first, files, size, present, current, paid, None, awaited, *kept_off, kin=units[0].kin if units else 0)
 
 
 def pieces_of(

@@ -125,7 +125,7 @@ async def add(
     If it has grown too wide to plan, the evaluator places its datasets as it does those that join later.
     With `reworded`, the expressions are some that Kestrel has accepted before, perhaps in its own wording.
     A dry run that goes through several cells passes on the accounts' quota in `left`.
-    A rule that is `draining` a store saves no file from an erasure.
+    A rule that is `draining` a store saves no file from an erasure, and sends it where its oldest dataset would go.
     """
     requests = rule_homes.with_marks(tx, requests)
     targets = await dids.find_steady(tx, (request.did for request in requests))
@@ -231,6 +231,8 @@ async def add(
             pieces = units[target.id]
             if same and target.id in few:
                 pieces = [replace(unit, shared=same.get((unit.id, key[3]), ())) for unit in pieces]
+            if draining and target.id in held:
+                pieces = [replace(unit, kin=min(held[target.id].datasets, default=0)) for unit in pieces]
             # Whoever names a store that is being drained is told so. Older words go to its heirs, unless locked there.
             inherits = reworded or (anyhow and not request.terms.locked)
             snapshot = Snapshot(
