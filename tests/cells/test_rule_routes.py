@@ -234,3 +234,16 @@ async def test_a_dry_run_needs_a_silent_cell_only_beyond_its_own_allowance(api, 
         [fits] = await api(*tried("B"))
         assert (fits["stores"], fits["quota_left"].get("B")) == (["B"], None)
         assert (await api.refusal(*tried("C"))).status_code == 503
+
+
+async def test_deleting_the_data_is_refused_on_a_container_whose_erasure_would_leave_it(api, spread):
+    async def state(name, what):
+        rule = {"did": f"t:{name}", "account": "ada", "sentence": f"one copy at A, delete the {what} after 30 days"}
+        return (await api("POST", "/v1/rules", {"rules": [rule]}))[0]
+
+    assert "would leave all its data" in str((await state("c", "data"))["error"])
+    assert not (await state("d", "data"))["error"]
+    id_ = (await state("c", "container"))["id"]
+    change = {"sentence": "one copy at B, delete the files after 3 days"}
+    assert "would leave all its data" in (await api.refusal("PUT", f"/v1/rules/{id_}", change)).text
+    assert (await api.get(f"/rules/{id_}"))["rse_expression"] == "A"

@@ -225,6 +225,7 @@ class RuleRequest:
     paused: bool = False
     awaits_upload: bool = False  # It counts as `by_upload` only once an upload to its store has joined the dataset.
     own_word: bool = False  # It did not come from Rucio's client, so `by_upload` need not be guessed.
+    of_contents: bool = False  # As in `Sentence`.
 
 
 @dataclass(frozen=True, slots=True)

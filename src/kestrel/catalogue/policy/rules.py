@@ -44,6 +44,7 @@ from kestrel.model.errors import (
 from kestrel.model.events import Event
 from kestrel.model.files import LIVE, DidKind, File, ReplicaState
 from kestrel.model.grid import Grid
+from kestrel.model.names import Did
 from kestrel.model.rules import Clause, ClauseLifetimes, Grouping, Moves, Rule, RuleRequest, Terms
 from kestrel.model.units import lifetime_of
 from kestrel.net.clock import clock
@@ -104,6 +105,16 @@ def check_terms(terms: Terms, grid: Grid, earlier: Terms | None = None) -> None:
 def check_lifetime(lifetime: timedelta | None) -> None:
     if lifetime is not None:
         lifetime_of(lifetime.total_seconds())
+
+
+def check_has_files(did: Did, kind: DidKind) -> None:
+    """For a sentence that says to delete the data."""
+    if kind is DidKind.CONTAINER:
+        raise InvalidObject(
+            f"{did} is a container, and its erasure would leave all its data. To delete the data, say so for each "
+            'dataset. To end only these copies, say "for 30 days". For the name alone, say '
+            '"delete the container after".'
+        )
 
 
 async def add(
@@ -213,6 +224,8 @@ async def add(
             if not anyhow:
                 check_terms(request.terms, tx.grid, request.terms if reworded else None)
                 check_lifetime(request.lifetime)
+            if request.of_contents:
+                check_has_files(request.did, target.kind)
             if target.id in too_wide and not anyhow:
                 raise (Lengthy if briefly else RequestTooLarge)(
                     f"{request.did} holds over {planning.MOST_UNITS:,} collections. State a rule for each part."

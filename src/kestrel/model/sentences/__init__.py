@@ -32,6 +32,7 @@ class Sentence(NamedTuple):
     erases: bool = False  # It said "delete after", not "for".
     clause_lifetimes: ClauseLifetimes = None
     ends: tuple[timedelta | datetime | None, ...] = ()  # Of each clause, as it was said.
+    of_contents: bool = False  # It said "delete the data" or the like, which a container's erasure does not do.
 
     @property
     def dated(self) -> bool:
@@ -70,7 +71,7 @@ def parse_sentence(text: str, index: StoreIndex, now: datetime | None = None) ->
         raise InvalidObject("A clause cannot last longer than the whole sentence. Give each clause its own lifetime.")
     sentence = Sentence.lasting(tuple(wish.clause for wish in wishes), [span.length for span in spans])
     ends = tuple(span.date or (None if span.length == FOREVER else span.length) for span in spans)
-    return sentence._replace(erases=overall.erases, ends=ends)
+    return sentence._replace(erases=overall.erases, ends=ends, of_contents=overall.of_contents)
 
 
 def _read(words: Words, index: StoreIndex, now: datetime) -> tuple[list[Wish], Span | None]:

@@ -30,6 +30,7 @@ class Span(NamedTuple):
     date: datetime | None = None  # If it was given as one.
     pronoun: str | None = None  # By which it says what ends.
     of_the_data: bool = False  # It names that as what it erases.
+    of_contents: bool = False  # And by words that mean more than a container itself.
 
 
 FOREVER = timedelta.max
@@ -53,11 +54,12 @@ def read_span(words: Words, now: datetime) -> Span | None:
 def read_erasure(words: Words) -> Span | None:
     if not words.take("delete", "then delete"):
         return None
-    named = bool(words.take(*DATA))
+    itself = bool(words.take("this container", "the container"))
+    named = itself or bool(words.take(*DATA))
     pronoun = None if named else words.take(*ONE, *SEVERAL)
     if not words.take("after"):
         raise words.unexpected('"after"')
-    return Span(_duration(words), erases=True, pronoun=pronoun, of_the_data=named)
+    return Span(_duration(words), erases=True, pronoun=pronoun, of_the_data=named, of_contents=named and not itself)
 
 
 def _duration(words: Words) -> timedelta:
