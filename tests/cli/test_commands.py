@@ -5,6 +5,7 @@ import os
 import re
 import subprocess
 import sys
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 import pytest
@@ -41,6 +42,16 @@ def test_waiting_in_vain_says_try_again(cluster, uploaded):
         result = cluster.cli(*wish, check=False)
     assert result.returncode == 75
     assert cluster.json("rule", "wait", json.loads(result.stdout)["id"])["state"] == "OK"
+
+
+def test_a_repeated_rule_lasts_as_long_as_the_repeat_asks_and_is_never_cut(cluster, uploaded):
+    cluster.cli("dataset", "create", did := f"{uploaded.did}.input")
+    wish = ("rule", "add", did, "--where", "LYON_DISK", "--lifetime", "14d", "--wait")
+    rule = cluster.json(*wish)["id"]
+    for left, days in ("1h", 14), ("30d", 30):
+        cluster.client.put(f"/v1/rules/{rule}", {"lifetime": left})
+        assert cluster.json(*wish)["id"] == rule
+        assert round((cluster.client.rule(rule).expires_at - datetime.now(UTC)) / timedelta(days=1)) == days
 
 
 def test_a_stuck_rule_names_its_store_once(cluster, uploaded):

@@ -218,7 +218,11 @@ async def add(
                 if twin in of_uploads and not request.by_upload:
                     # One on a file may be the caller's own, stated while the bytes were on their way.
                     message, repeated = f"{message} {ENDS_AS_AN_UPLOADS}", repeated and target.kind is DidKind.FILE
-                raise DuplicateRule(message, rule=twin.hex, same_request=repeated)
+                if repeated and request.clause_lifetimes and (old := (await get(tx, [twin])).get(twin)):
+                    repeated = not old.ends_before(request, await tx.now())  # A new lifetime would not reach them.
+                lasts = request.lifetime if repeated and request.wall_ahead is None else None
+                more = {"lifetime": lasts.total_seconds()} if lasts else {}
+                raise DuplicateRule(message, rule=twin.hex, same_request=repeated, **more)
             if key[1:3] in put_off:
                 raise Lengthy("A rule before it has yet to be planned.")
             if not anyhow:

@@ -1,7 +1,8 @@
+import math
 from collections.abc import Callable
-from datetime import timedelta
+from datetime import UTC, datetime, timedelta
 from functools import partial
-from typing import Any
+from typing import Any, cast
 
 import click
 import msgspec
@@ -9,6 +10,7 @@ import msgspec
 from kestrel.cli import connect, output
 from kestrel.cli.arguments import DID, DURATION_TEXT, confirm, sentence_argument, will_ask, yes_option
 from kestrel.cli.commands.rule import SHORT_ID, rule, timeout_option, wait_and_show
+from kestrel.client import route
 from kestrel.client.records import Placement
 from kestrel.model.errors import DuplicateRule
 from kestrel.model.names import Did
@@ -102,6 +104,11 @@ def add(did: Did, sentence: str | None, wait: bool, timeout: timedelta | None, y
             raise
         # A wait that ran out has exit code 75, which asks for the same command again.
         earlier = connect().rule(str(twin.details["rule"]))
+        lifetime = timedelta(seconds=cast(float, twin.details.get("lifetime", 0)))
+        if lifetime and earlier.expires_at and earlier.expires_at < datetime.now(UTC) + lifetime:
+            # This may be a later job, which counts on the whole lifetime.
+            connect().put(route("v1", "rules", earlier.id), {"lifetime": f"{math.ceil(lifetime.total_seconds())}s"})
+            earlier = connect().rule(earlier.id)
         ends = f"ends {output.when(earlier.expires_at)}" if earlier.expires_at else "never ends"
         nothing_new = Placement(earlier.id, [], 0, 0, 0)
         report(nothing_new, f"Rule {earlier.id} was stated so before, and {ends}.", False, wait, timeout)
