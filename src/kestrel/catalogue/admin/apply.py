@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 from typing import Any, NamedTuple
 
-from kestrel.catalogue.admin import handover
+from kestrel.catalogue.admin import handover, inheritances
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import settings, stores
 from kestrel.catalogue.people import access, accounts, scopes
@@ -33,6 +33,7 @@ async def apply(tx: Tx, grid: GridFile, *, dry_run: bool = False) -> list[Differ
             f"{retired[0]} has been retired, and this grid file would give back their rights. Take them out of it, "
             "or make their account active first. Nothing was changed."
         )
+    await inheritances.check(tx, grid)
     await _refuse_chance_sharing(tx, grid)
     await access.add_members(tx, _memberships(grid), dry_run=dry_run)
     await access.remove_members(tx, await _unlisted_members(tx, grid))

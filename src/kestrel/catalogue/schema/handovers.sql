@@ -4,9 +4,10 @@ CREATE TABLE handovers (
     leaver   integer NOT NULL,
     heir     integer NOT NULL,
     finished boolean NOT NULL DEFAULT false,  -- In all cells.
-    done     boolean NOT NULL DEFAULT false  -- In this one.
+    done     boolean NOT NULL DEFAULT false,  -- In this one.
+    unfiled  jsonb  -- In cell 0: what the heir got, and no grid file has allowed for yet. See admin/inheritances.py.
 );
-CREATE TRIGGER copied AFTER INSERT OR UPDATE OR DELETE ON handovers FOR EACH ROW EXECUTE FUNCTION note_grid_change('done');
+CREATE TRIGGER copied AFTER INSERT OR UPDATE OR DELETE ON handovers FOR EACH ROW EXECUTE FUNCTION note_grid_change('done', 'unfiled');
 
 -- An heir's limits grow before the leaver's rules follow. So each cell reserves what those use, as it takes the new
 -- limits. In a rule's place, such a reservation has the leaver's id, negated.

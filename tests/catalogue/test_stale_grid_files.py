@@ -1,0 +1,27 @@
+"""A slip of an administrator's takes away neither an inheritance nor the last way in."""
+
+import pytest
+
+from kestrel.catalogue.admin import apply
+from kestrel.catalogue.people import scopes
+from kestrel.model.errors import InvalidObject
+from kestrel.model.grid_file import parse_grid_file
+from tests.support.rule_steps import retire
+
+
+async def applying(rig, text):
+    await rig.db.run(lambda tx: apply.apply(tx, parse_grid_file(text.encode())))
+
+
+async def test_a_grid_file_takes_an_inheritance_away_only_once_one_has_had_it(rig):
+    stale = '[accounts.ana]\nscopes = ["ana"]', '[accounts.ana]\nquotas = { "*" = "1kB" }'
+    for text in (*stale, '[accounts.omar]\nscopes = ["omar"]\nquotas = { "*" = "2kB" }'):
+        await applying(rig, text)
+    await retire(rig, "omar", "ana")
+    await applying(rig, '[accounts.ana]\nemail = "ana@example.org"')
+    for text in stale:
+        with pytest.raises(InvalidObject, match="ana has inherited"):
+            await applying(rig, text)
+    await applying(rig, '[accounts.ana]\nscopes = ["ana", "omar"]\nquotas = { "*" = "2500B" }')
+    await applying(rig, f'{stale[1]}\n[accounts.ada]\nscopes = ["t", "omar"]')
+    assert (await rig.db.read(scopes.everything))["omar"] == "ada"
