@@ -4,7 +4,7 @@ import pytest
 
 from kestrel.catalogue.admin import apply
 from kestrel.catalogue.people import scopes
-from kestrel.model.errors import InvalidObject
+from kestrel.model.errors import InvalidObject, UnsupportedOperation
 from kestrel.model.grid_file import parse_grid_file
 from tests.support.rule_steps import retire
 
@@ -25,3 +25,12 @@ async def test_a_grid_file_takes_an_inheritance_away_only_once_one_has_had_it(ri
     await applying(rig, '[accounts.ana]\nscopes = ["ana", "omar"]\nquotas = { "*" = "2500B" }')
     await applying(rig, f'{stale[1]}\n[accounts.ada]\nscopes = ["t", "omar"]')
     assert (await rig.db.read(scopes.everything))["omar"] == "ada"
+
+
+async def test_the_last_administrator_who_can_sign_in_stays(rig):
+    await applying(rig, '[accounts.mei]\npassword = "mei-secret"\nadmin = true')
+    with pytest.raises(UnsupportedOperation, match="nobody could sign in"):
+        await applying(rig, "[accounts.mei]\nadmin = false")
+    with pytest.raises(UnsupportedOperation, match="nobody could sign in"):
+        await retire(rig, "mei", "ada")
+    await applying(rig, '[accounts.mei]\nadmin = false\n[accounts.raj]\npassword = "raj-secret"\nadmin = true')

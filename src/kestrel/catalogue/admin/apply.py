@@ -27,16 +27,17 @@ async def apply(tx: Tx, grid: GridFile, *, dry_run: bool = False) -> list[Differ
     await tx.flush()
     await tx.execute("SAVEPOINT applying")
     index = await _apply_stores(tx, grid)
-    await accounts.save(tx, {name: entry.changes() for name, entry in grid.accounts.items()})
-    if retired := await handover.retired_among(tx, [*grid.accounts, *(one.identity for one in _memberships(grid))]):
-        raise InvalidObject(
-            f"{retired[0]} has been retired, and this grid file would give back their rights. Take them out of it, "
-            "or make their account active first. Nothing was changed."
-        )
-    await inheritances.check(tx, grid)
-    await _refuse_chance_sharing(tx, grid)
-    await access.add_members(tx, _memberships(grid), dry_run=dry_run)
-    await access.remove_members(tx, await _unlisted_members(tx, grid))
+    async with access.keeping_an_administrator(tx):
+        await accounts.save(tx, {name: entry.changes() for name, entry in grid.accounts.items()})
+        if retired := await handover.retired_among(tx, [*grid.accounts, *(one.identity for one in _memberships(grid))]):
+            raise InvalidObject(
+                f"{retired[0]} has been retired, and this grid file would give back their rights. Take them out of it, "
+                "or make their account active first. Nothing was changed."
+            )
+        await inheritances.check(tx, grid)
+        await _refuse_chance_sharing(tx, grid)
+        await access.add_members(tx, _memberships(grid), dry_run=dry_run)
+        await access.remove_members(tx, await _unlisted_members(tx, grid))
     await scopes.assign(tx, dict.fromkeys(await _unlisted_scopes(tx, grid), ROOT) | _scope_owners(grid))
     await limits.set_limits(tx, _limits(grid), index)
     for name, expression in await _unlisted_limits(tx, grid):

@@ -160,10 +160,11 @@ async def _memberships(tx: Tx, leaver: Account) -> list[tuple[str, str]]:
 async def shut_out(tx: Tx, who: Parties) -> list[Item]:
     await accounts.hold(tx)
     deleted = (await _leaver(tx, who.leaver.name)).status == "deleted"
-    await accounts.save(tx, {who.leaver.name: {"status": "deleted" if deleted else "suspended", "admin": False}})
-    memberships = await _memberships(tx, who.leaver)
-    for identity, name in memberships:
-        await access.remove_member(tx, identity, name)
+    async with access.keeping_an_administrator(tx):
+        await accounts.save(tx, {who.leaver.name: {"status": "deleted" if deleted else "suspended", "admin": False}})
+        memberships = await _memberships(tx, who.leaver)
+        for identity, name in memberships:
+            await access.remove_member(tx, identity, name)
     await tx.execute(SQL.note_leavers, who.leaver.id, [who.leaver.name, *(identity for identity, _ in memberships)])
     tx.events.append(Event("account.retired", detail=f"{who.leaver.name}, to {who.heir.name}"))
     return [Item("membership", detail=f"{identity} in {name}") for identity, name in memberships]

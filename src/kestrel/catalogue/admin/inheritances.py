@@ -59,7 +59,7 @@ async def check(tx: Tx, grid: GridFile) -> None:
         await tx.execute(KEEP, id_, msgspec.json.encode(left).decode())
 
 
-def _undoes(listed: Mapping[str, str | int], gain: Quota, present: Mapping[str, int | None]) -> bool:
+def _undoes(listed: Mapping[str, str], gain: Quota, present: Mapping[str, int | None]) -> bool:
     size = parse_limit(listed[gain.expression]) if gain.expression in listed else 0
     return size in (0, gain.before) and size != present.get(gain.expression, 0)
 

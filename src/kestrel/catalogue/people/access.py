@@ -4,7 +4,8 @@ import asyncio
 import hashlib
 import secrets
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import AsyncIterator, Mapping, Sequence
+from contextlib import asynccontextmanager
 from datetime import datetime, timedelta
 from typing import NamedTuple
 from uuid import UUID
@@ -200,6 +201,19 @@ async def _set_first_passwords(tx: Tx, given: Mapping[str, str]) -> None:
         some = distinct[start : start + passwords.THREADS]
         hashes = zip(some, await asyncio.gather(*map(passwords.hashed, some)), strict=True)
         await tx.for_all(SQL.set_passwords, [(name, hash_) for password, hash_ in hashes for name in users[password]])
+
+
+@asynccontextmanager
+async def keeping_an_administrator(tx: Tx) -> AsyncIterator[None]:
+    """Refuses a change after which nobody could sign in to take it back."""
+    await accounts.hold(tx)
+    had = await tx.value(SQL.any_administrator)
+    yield
+    if had and not await tx.value(SQL.any_administrator):
+        raise UnsupportedOperation(
+            "Then nobody could sign in as an administrator. First give root another member, with a password or at an "
+            "issuer: kestrel account member root IDENTITY. Nothing was changed."
+        )
 
 
 async def remove_members(tx: Tx, leaving: Sequence[tuple[str, str]]) -> None:

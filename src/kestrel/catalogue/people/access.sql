@@ -146,3 +146,8 @@ SELECT i.name FROM memberships m JOIN identities i ON i.id = m.identity WHERE m.
 
 -- name: accounts_of
 SELECT m.account FROM identities i JOIN memberships m ON m.identity = i.id WHERE i.name = $1;
+
+-- name: any_administrator
+SELECT EXISTS (
+    SELECT FROM accounts a JOIN usable_memberships m ON m.account = a.id JOIN identities i ON i.id = m.identity
+    WHERE NOT m.by_group AND a.admin AND (i.password_hash IS NOT NULL OR issuer_of(i.name) <> ''));

@@ -8,6 +8,7 @@ import msgspec
 from kestrel.api.call import Call
 from kestrel.api.rucio_forms import rucio_date, rucio_value
 from kestrel.api.table import Input, Who, route
+from kestrel.catalogue.db.database import Work
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.people import access, accounts
 from kestrel.model.accounts import Account, Membership, is_oidc
@@ -114,13 +115,21 @@ async def change_account(call: Call, account: str, body: AccountChange) -> None:
         if body.status == "ACTIVE":
             await access.lift_revocation(tx, account)
 
-    await call.change_grid(work)
+    await call.change_grid(_locking_nobody_out(work))
+
+
+def _locking_nobody_out(work: Work[None]) -> Work[None]:
+    async def guarded(tx: Tx) -> None:
+        async with access.keeping_an_administrator(tx):
+            await work(tx)
+
+    return guarded
 
 
 @route("DELETE", "/accounts/{account}", Who.ADMIN)
 async def remove_account(call: Call, account: str) -> None:
     """Nobody can act as it any more, and its tokens are revoked. Its rules and data stay."""
-    await call.change_grid(lambda tx: accounts.change(tx, account, status="deleted"))
+    await call.change_grid(_locking_nobody_out(lambda tx: accounts.change(tx, account, status="deleted")))
 
 
 @route("GET", "/accounts/{account}/attr", Who.USER)
@@ -143,7 +152,8 @@ async def remove_account_attribute(call: Call, account: str, key: str) -> None:
 
 async def _set_attribute(tx: Tx, account: str, key: str, text: str | None) -> None:
     if key == "admin":
-        await accounts.change(tx, account, admin=text is not None and (text == "1" or parse_flag(text)))
+        async with access.keeping_an_administrator(tx):
+            await accounts.change(tx, account, admin=text is not None and (text == "1" or parse_flag(text)))
     else:
         await accounts.set_label(tx, account, key, text)
 
@@ -174,7 +184,7 @@ async def add_identity(call: Call, account: str, body: Identity) -> None:
 
 @route("DELETE", "/accounts/{account}/identities", Who.ADMIN)
 async def remove_identity(call: Call, account: str, body: Identity) -> None:
-    await call.write(lambda tx: access.remove_members(tx, [(body.identity, account)]))
+    await call.write(_locking_nobody_out(lambda tx: access.remove_members(tx, [(body.identity, account)])))
 
 
 def _type_of(identity: str) -> str:
