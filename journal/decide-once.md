@@ -12,6 +12,7 @@ Five open bugs, and about ten mended ones, had one shape: a subscription judged 
 ## The choice
 **A match is final.** Metadata is judged when the collection is offered. A new filter drops a waiting match only by what cannot have changed: name, scope, type, and the owner
 unless there was a handover. Narrowing by metadata now leaves spare rules, as it always did for the matches that had been served a moment earlier.
+Since then, a match [keeps whole states of the metadata](bugs/k39-narrowed-filter-still-gives-rule.md), and is final only if one is unknown.
 
 **A subscription stores a reading of each rule:** its clauses, each with its end as a duration or a date, and its digest. `copies: "*"` is still counted for each rule, as in Rucio.
 The same sentence sent again keeps its reading, since clients read a subscription, change one thing and write it all back. It is read anew only if the old reading can make no rule.

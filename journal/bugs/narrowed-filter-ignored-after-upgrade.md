@@ -17,4 +17,4 @@ The first must get its rule, and a spare rule is better than a missing one.
 
 **How it ended.** It is no bug any more. Subscriptions [decide once](../decide-once.md), so no filter drops a waiting match for its metadata, whichever release took it.
 
-**Test.** `test_a_new_filter_drops_a_waiting_match_only_for_what_cannot_change` in `tests/catalogue/test_nothing_missed.py`.
+**Test.** `test_a_new_filter_drops_a_waiting_match_only_if_it_would_never_have_taken_it` in `tests/catalogue/test_nothing_missed.py`.

@@ -226,8 +226,9 @@ async def with_quota(rig):
         ({"stage": None}, {"stage": None, "pattern": "raw"}, True),
         ({"stage": ["valid", "checked"]}, {"stage": "checked"}, True),
         ({"stage": "valid"}, {"stage": "valid", "pattern": "sim"}, False),
-        ({"stage": "valid"}, {"stage": "valid", "stream": None}, True),
-        ({"stage": ["valid", "golden"]}, {"stage": "golden"}, True),
+        ({"stage": "valid"}, {"stage": "valid", "stream": None}, False),
+        ({"stage": ["valid", "golden"]}, {"stage": "golden"}, False),
+        ({"stage": "valid"}, {"stage": "published"}, True),
         ({"stage": "valid"}, {"excluded_pattern": "raw"}, False),
         ({"stage": "valid"}, {"scope": "other"}, False),
         ({"stage": "valid"}, {"did_type": "CONTAINER"}, False),
@@ -235,13 +236,27 @@ async def with_quota(rig):
         ({"stage": "valid"}, {"account": "ada", "scope": "t", "did_type": "DATASET"}, True),
     ],
 )
-async def test_a_new_filter_drops_a_waiting_match_only_for_what_cannot_change(rig, old, new, kept):
+async def test_a_new_filter_drops_a_waiting_match_only_if_it_would_never_have_taken_it(rig, old, new, kept):
     await waiting_for_quota(rig, filter=old)
     for stage in ("valid", "checked", "published"):
         await describe(rig, stage=stage, stream="muon")
         assert await ruled(rig) == {}
     await update(rig, filter=new)
     assert await with_quota(rig) == ["B"] * kept
+
+
+@pytest.mark.parametrize("why", ["long", "often changed", "upgraded"])
+async def test_a_waiting_match_stands_if_its_metadata_is_not_all_on_record(rig, why):
+    await waiting_for_quota(rig, filter={"stage": ["valid", "golden"]})
+    await describe(rig, stage="golden", note="x" * (1990 if why == "long" else 1))
+    await ruled(rig)
+    if why == "upgraded":
+        await sql(rig, "UPDATE matches SET seen = NULL")
+    for n in range(22 if why == "often changed" else 1):
+        await describe(rig, stage="valid", note=str(n))
+        await ruled(rig)
+    await update(rig, filter={"stage": "golden"})
+    assert await with_quota(rig) == ["B"]
 
 
 async def test_a_waiting_match_stands_if_the_new_filter_took_it_while_it_rested(rig):

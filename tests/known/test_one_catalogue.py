@@ -14,8 +14,6 @@ from kestrel.model.accounting import last_days
 from kestrel.model.files import DidKind
 from kestrel.model.rules import Grouping
 from tests.catalogue import conftest, test_webhooks
-from tests.catalogue.test_nothing_missed import describe, update, waiting_for_quota, with_quota
-from tests.catalogue.test_subscriptions import ruled
 from tests.catalogue.test_undo_model import World
 from tests.support.rig import running_rig
 from tests.support.rule_steps import settle, sql
@@ -33,15 +31,6 @@ async def test_a_scope_counts_a_file_in_two_datasets_once(rig):
     await counting.count(rig.db, "scope")
     report = await reports.usage(rig.db, "scope", last_days(datetime.now(UTC).date(), 3, 1), 10)
     assert report.total.bytes[-1] == 100
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="k39-narrowed-filter-still-gives-rule")
-async def test_a_waiting_match_gets_no_rule_from_a_filter_that_never_took_it(rig):
-    await waiting_for_quota(rig, filter={"stage": ["valid", "golden"]})
-    await describe(rig, stage="valid")
-    await ruled(rig)
-    await update(rig, filter={"stage": "golden"})
-    assert await with_quota(rig) == []
 
 
 @pytest.mark.known

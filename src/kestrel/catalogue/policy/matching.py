@@ -5,17 +5,19 @@ since the first may be committing. It is matched with its metadata of then, and 
 match, and the match into rules, so no crash loses one. The rules of a match that are refused are tried again, and so
 are those of a subscription that is inactive or has expired. A match is never deleted: it knows which rules were given.
 
-Metadata is judged only then. So a new filter drops a match that waits only for what cannot have changed since.
+A new filter drops a match that waits only if it would not have taken the collection at any time that it matched.
+Where that metadata is not all on record, it goes only by what cannot have changed since.
 """
 
 import asyncio
 import json
 import time
-from collections import Counter
-from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
+from collections import Counter, defaultdict
+from collections.abc import AsyncIterator, Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
 from datetime import datetime
 from functools import cache, lru_cache
+from typing import Any
 
 from kestrel.catalogue.db.statements import array_text, statements_beside
 from kestrel.catalogue.db.transaction import Tx
@@ -36,6 +38,7 @@ MOST_MATCHES = 10_000  # After so many, a transaction takes no further collectio
 MATCHING_TIME = 2.0  # Seconds, after which it takes none either.
 VALUES_AT_ONCE = 200  # Of metadata. As the catalogue spells numbers, one can have 100 kB.
 APPLIED_AT_ONCE = 50
+LONGEST_SEEN = 2000  # Characters of metadata, that a match keeps from one offer.
 # Seconds by which a match stands back in the queue, so that one that comes alone passes a crowd. Neither is a wait.
 STAGGER = 0.05  # For each that came with it. It is well above what a match takes to serve.
 EXISTING_BEHIND = 600.0
@@ -83,20 +86,20 @@ async def match_new(tx: Tx, share: Share = WHOLE) -> bool:
 
     matcher = await asyncio.to_thread(_matcher_of_all, tuple((id_, row["filter"]) for id_, row in live.items()))
     matches: set[Match] = set()
-    accounts: dict[int, str] = {}
+    found: dict[int, Candidate] = {}
     passed = []
     async for (did, offer), states in _candidates(tx, [(row["did"], row["id"]) for row in offered], matcher):
         passed.append(offer)
         for candidate in states:
-            accounts[did] = candidate.account
+            found[did] = candidate
             matches.update((id_, did) for id_ in matcher.matching(candidate) if is_for(id_, did, offer))
         if len(matches) >= MOST_MATCHES:
             break
     ahead: Counter[tuple[int, str]] = Counter()  # By the subscription's account and the collection's.
-    rows = []
+    rows, seen = [], await _seen(tx, matcher, matches, found, passed)
     for id_, did in sorted(matches, key=lambda match: (live[match[0]]["priority"], match[1])):
-        crowd = live[id_]["account"], accounts[did]
-        rows.append((id_, did, ahead[crowd] * STAGGER, live[id_]["filter_version"]))
+        crowd = live[id_]["account"], found[did].account
+        rows.append((id_, did, ahead[crowd] * STAGGER, live[id_]["filter_version"], seen.get((id_, did))))
         ahead[crowd] += 1
     await tx.for_all(SQL.match, sorted(rows))
     if again := [row for row in rows if row[1] in anew]:  # Only now, since `match` locks the rows in order.
@@ -116,14 +119,16 @@ async def match_existing(tx: Tx, share: Share = WHOLE) -> bool:
     else:
         page = await tx.column(SQL.collections_from, row["next_did"], MATCHED_AT_ONCE, tx.grid.cell)
         ids = [did for did, _ in await share.take_from(tx, [(did, row["id"]) for did in page])]
-    matcher, matched, seen = _matcher_of(subscription.filter), list[int](), 0
+    matcher, matched, seen = _matcher_of(subscription.filter), dict[int, Candidate](), 0
     async for (did, _), states in _candidates(tx, [(id_, None) for id_ in ids], matcher):
         seen += 1
         if any(map(matcher.matching, states)):
-            matched.append(did)
+            matched[did] = states[0]
     digests = [reading.digest for reading in subscription.readings]
-    await tx.execute(SQL.reopen, row["id"], matched, digests, EXISTING_BEHIND)
-    await tx.for_all(SQL.match, [(row["id"], did, EXISTING_BEHIND, row["filter_version"]) for did in matched])
+    await tx.execute(SQL.reopen, row["id"], list(matched), digests, EXISTING_BEHIND)
+    noted = await _seen(tx, matcher, {(0, did) for did in matched}, matched, [])
+    rows = [(row["id"], did, EXISTING_BEHIND, row["filter_version"], noted.get((0, did))) for did in matched]
+    await tx.for_all(SQL.match, rows)
     if not share.alone:
         next_page = page[-1] + 1 if len(page) == MATCHED_AT_ONCE else None
         await tx.execute(SQL.advance, row["id"], ids[seen] if seen < len(ids) else next_page)
@@ -148,23 +153,46 @@ async def _candidates(
             return
 
 
-async def _left_out(tx: Tx, live: Mapping[int, Subscription], versions: Mapping[Match, int]) -> set[Match]:
-    """The matches that a later filter leaves out by name, scope or type, or by an owner that is still the first."""
-    stale = [
-        (id_, did) for (id_, did), version in versions.items() if id_ in live and version != live[id_].filter_version
-    ]
+async def _seen(
+    tx: Tx, matcher: Matcher, matches: Collection[Match], found: Mapping[int, Candidate], offers: list[int | None]
+) -> dict[Match, str]:
+    """For `matches.seen`. It leaves out those whose metadata is long, or has changed since it was judged."""
+    states = defaultdict(list)
+    dids = list({did for _, did in matches})
+    for did, *state in await tx.rows(SQL.whole_metadata, dids, offers, LONGEST_SEEN) if dids else ():
+        states[did].append(state)
+    seen: dict[Match, str] = {}
+    async for did, own in tx.paced(states.items()):
+        if all(text for _, text in own) and len(whole := ",".join(text for _, text in own)) <= LONGEST_SEEN:
+            for values, _ in own:
+                seen |= {(id_, did): f"[{whole}]" for id_ in matcher.matching(_with(found[did], values))}
+    return seen
+
+
+def _with(candidate: Candidate, values: object) -> Candidate:
+    return Candidate._make((*candidate[:-1], values))
+
+
+async def _left_out(tx: Tx, live: Mapping[int, Subscription], stale: Mapping[Match, list[Any] | None]) -> set[Match]:
+    """Of matches by earlier filters, each with what it has `seen`. An owner counts only if it is still the first."""
     if not (ids := [did for _, did in stale]):
         return set()
     found = {row["id"]: Candidate._make((*row, {})) for row in await tx.rows(SQL.candidates, ids)}
     inherited = set(await tx.column(SQL.inherited, ids))
 
     @cache
-    def matcher(id_: int, *, by_owner: bool) -> Matcher:
-        keys = (key for key in OWN_KEYS if key in live[id_].filter and (by_owner or key != "account"))
+    def matcher(id_: int, *, by_owner: bool, by_metadata: bool) -> Matcher:
+        keys = (key for key in live[id_].filter if (by_owner if key == "account" else by_metadata or key in OWN_KEYS))
         return _matcher_of({key: live[id_].filter[key] for key in keys})
 
-    present = ((id_, did) for id_, did in stale if did in found)
-    return {(id_, did) for id_, did in present if not matcher(id_, by_owner=did not in inherited).matching(found[did])}
+    now = {did: values for did, values, _ in await tx.rows(SQL.whole_metadata, ids, [], LONGEST_SEEN)}
+
+    def stands(id_: int, did: int, seen: list[Any] | None) -> bool:
+        states = [*seen, now[did]] if seen and now[did] is not None else []
+        judge = matcher(id_, by_owner=did not in inherited, by_metadata=bool(states))
+        return any(judge.matching(_with(found[did], values)) for values in states or [{}])
+
+    return {match for match, seen in stale.items() if match[1] in found and not stands(*match, seen)}
 
 
 async def make_rules(tx: Tx, share: Share = WHOLE) -> bool:
@@ -173,8 +201,10 @@ async def make_rules(tx: Tx, share: Share = WHOLE) -> bool:
     if not (due := [(id_, did, *rest) for did, id_, *rest in taken]):
         return False
     live = {row["id"]: subscriptions.from_row(row) for row in await tx.rows(SQL.live, list({row[0] for row in due}))}
-    dropped = await _left_out(tx, live, {(row[0], row[1]): row[-1] for row in due})
-    due, now = [row[:-1] for row in due], await tx.now()
+    dropped = await _left_out(
+        tx, live, {row[:2]: row[-1] for row in due if row[0] in live and row[-2] != live[row[0]].filter_version}
+    )
+    due, now = [row[:-2] for row in due], await tx.now()
 
     @cache
     def meaning(id_: int, position: int) -> tuple[Terms, Sentence]:

@@ -32,13 +32,21 @@ WHERE (matches.subscription, matches.did) = (new.subscription, new.did);
 
 -- name: match
 -- One that waits keeps its place, and one that is served stays so.
-INSERT INTO matches AS m (subscription, did, turn, filter_version)
-SELECT subscription, did, catalogue_now() + make_interval(secs => behind), filter_version
-FROM unnest($1::bigint[], $2::bigint[], $3::float8[], $4::int[]) new (subscription, did, behind, filter_version)
+INSERT INTO matches AS m (subscription, did, turn, filter_version, seen)
+SELECT subscription, did, catalogue_now() + make_interval(secs => behind), filter_version, seen::jsonb
+FROM unnest($1::bigint[], $2::bigint[], $3::float8[], $4::int[], $5::text[]) new (subscription, did, behind, filter_version, seen)
 ON CONFLICT (subscription, did) DO UPDATE
 SET due = coalesce(m.due, catalogue_now()), turn = CASE WHEN m.due IS NULL THEN excluded.turn ELSE m.turn END, dropped = false,
-    filter_version = excluded.filter_version
-WHERE m.dropped OR m.due IS NOT NULL AND m.filter_version < excluded.filter_version;
+    filter_version = CASE WHEN m.dropped THEN excluded.filter_version ELSE greatest(m.filter_version, excluded.filter_version) END,
+    seen = (SELECT jsonb_agg(DISTINCT one) FROM jsonb_array_elements(m.seen || excluded.seen) one HAVING count(DISTINCT one) <= 20)
+WHERE m.dropped OR m.due IS NOT NULL;
+
+-- name: whole_metadata
+-- Of the collections $1, as it is and as it was in the offers $2. NULL if it is longer than $3.
+SELECT did, short, short::text FROM (
+    SELECT did, metadata FROM unmatched WHERE id = ANY($2::bigint[]) AND did + 0 = ANY($1::bigint[]) AND metadata IS NOT NULL
+    UNION SELECT id, (SELECT coalesce(jsonb_object_agg(key, value), '{}') FROM metadata WHERE did = id) FROM unnest($1) id
+) found (did, state), LATERAL (SELECT CASE WHEN length(state::text) <= $3 THEN state END) kept (short);
 
 -- name: reopen
 UPDATE matches SET due = coalesce(due, catalogue_now()), turn = catalogue_now() + make_interval(secs => $4)
@@ -62,13 +70,14 @@ UPDATE subscriptions SET next_did = $2 WHERE id = $1;
 
 -- name: take_due
 -- The sum keeps the plan off the index of `due`, with which each batch would sort the whole queue.
-SELECT m.did, m.subscription, d.scope, d.name, m.made, m.filter_version
+SELECT m.did, m.subscription, d.scope, d.name, m.made, m.filter_version, m.seen
 FROM (SELECT * FROM matches WHERE due IS NOT NULL AND due + '0' <= catalogue_now() AND in_share(ARRAY[did, subscription], $2, $3)
       ORDER BY turn LIMIT $1 FOR UPDATE SKIP LOCKED) m
 JOIN dids d ON d.id = m.did;
 
 -- name: conclude
 UPDATE matches m SET attempts = attempts + 1, error = new.error, made = new.made::bigint[], dropped = new.dropped,
+    seen = CASE WHEN new.error IS NOT NULL THEN seen END,
     due = CASE WHEN new.error IS NOT NULL THEN catalogue_now() + make_interval(secs => 2 ^ least(attempts, 9)) END,
     turn = catalogue_now() + make_interval(secs => 2 ^ least(attempts, 9))
 FROM unnest($1::bigint[], $2::bigint[], $3::text[], $4::text[], $5::boolean[]) new (subscription, did, error, made, dropped)

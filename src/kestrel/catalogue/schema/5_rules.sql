@@ -205,6 +205,8 @@ CREATE TABLE matches (
     turn           timestamptz NOT NULL DEFAULT catalogue_now(),
     filter_version integer NOT NULL DEFAULT 0,
     dropped        boolean NOT NULL DEFAULT false,  -- A new filter left it out while it waited.
+    -- While it waits: the collection's whole metadata, each time that it matched. NULL if some of that is unknown.
+    seen           jsonb DEFAULT '[]',
     PRIMARY KEY (subscription, did)
 );
 CREATE INDEX matches_due ON matches (due) WHERE due IS NOT NULL;
