@@ -6,7 +6,7 @@
 
 **Cause.** An exception among the sample's outcomes counted as a loss.
 
-**Fix.** Only a fault that the store reports counts. If over half of the sample gets no answer, the dump is judged again later.
+**Fix.** Only a fault that the store reports counts. If over half of the sample gets no answer, [nor does the marker](failing-partition-blocks-all-dumps.md), the dump is judged again later.
 
 **Cost.** That try compares the dump again.
 

@@ -12,4 +12,8 @@
 
 **Not taken:** Keeping such bytes. They have no payer, which [was a bug](KS5-unpaid-bytes-at-signed-paths.md), and the audit would delete them as dark files all the same.
 
+Nor may a server refuse it if it could tell: a program that writes with `no_register` and calls `add_replicas` later is sound, and looks the same until then.
+By the client's source, one answer does part the two options. If the first look finds a file, one goes on, and this one ends. But it then says "File already exists on RSE", which is as untrue, and leaves no day in which to register the bytes.
+Registering them unasked would list a write that was cut short, since no size or checksum has been stated.
+
 **Test:** The tester's script.

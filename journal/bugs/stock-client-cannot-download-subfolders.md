@@ -1,6 +1,6 @@
 # `rucio download` fetches no file that `kestrel upload` took from a subfolder or gave a `--prefix run7/`
 
-**Open.** No fix has been tried.
+**Open.**
 
 **Found by** an independent test of the clients, by a model.
 
@@ -12,9 +12,10 @@
 
 **Got:** "None of the requested files have been downloaded." Only -v shows why: No such file or directory, for NAME.part. `--no-subdir` does not help.
 
-**Cause:** The stock client makes no folders for the slashes in a name, and client/naming.py:125 makes such names by default. The bug is in the stock client, but no page warns of it.
+**Cause:** The stock client makes no folders for the slashes in a name, and client/naming.py:125 makes such names by default. The bug is in the stock client.
 
-**A fix to try:** Probably only a sentence in rucio.md and guide.md, with a way round. Whether the metalink could give another local name was not tried.
+**Weighed, by the client's source:** It takes the local path from the metalink's `identity` alone, and makes only the folder of the dataset or scope that was asked for. So a server can help only by a false name without slashes.
+That would rename the files of those for whom it works today, since they have made the folders or use `gfal`, which makes them. The manual now gives the way round.
 
 **Repeated:** twice at 198365fd. The control (no subfolder) passed.
 

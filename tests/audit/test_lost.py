@@ -4,7 +4,6 @@ import gzip
 import os
 import shutil
 import zlib
-from contextlib import suppress
 from datetime import timedelta
 from unittest.mock import patch
 
@@ -162,15 +161,26 @@ async def test_a_large_gap_in_a_dump_is_sampled_before_all_of_it_is_probed(rig, 
 async def test_a_sample_that_the_store_does_not_answer_is_tried_again(rig, audit, monkeypatch):
     monkeypatch.setattr(judging, "MANY_MISSING", 2)
     await dataset_at(rig, "A", 5)
+    await audit.submit("A", b"")
     with (
-        patch.object(judging, "fault_of", side_effect=StorageError("silent", store=None, kind=Failure.TIMEOUT)),
-        suppress(StorageError),
+        patch.object(judging, "fault_of", side_effect=(silent := StorageError("", store=None, kind=Failure.TIMEOUT))),
+        patch.object(rig.context.driver.webdav, "require_mount", side_effect=silent),
+        pytest.raises(StorageError),
     ):
-        await audit.judge("A", b"")
+        await judging.judge(rig.context, rig.store("A"))
     assert await audit.sql("SELECT FROM probes") == []
     await judging.judge(rig.context, rig.store("A"))
     [(state, note)] = await audit.sql("SELECT state, note FROM dumps")
     assert state == "judged" and "incomplete" in note
+
+
+@pytest.mark.parametrize("kind", [Failure.OTHER, Failure.TIMEOUT])
+async def test_a_failing_partition_of_a_store_that_answers_holds_up_no_dump(rig, audit, monkeypatch, kind):
+    monkeypatch.setattr(judging, "MANY_MISSING", 2)
+    await dataset_at(rig, "A", 5)
+    with patch.object(judging, "fault_of", side_effect=StorageError("failing", store=None, kind=kind)):
+        assert (await audit.judge("A", b"")).state == "judged"
+    assert len(await audit.sql("SELECT FROM probes")) == 5
 
 
 async def test_a_packed_dump_that_breaks_off_late_is_refused_whole(rig, audit):

@@ -324,11 +324,20 @@ async def repeated_while_down(rig, times, **options):
 async def test_each_repeat_at_a_store_that_is_down_gets_a_new_path_in_place_of_the_last(start):
     tickets = await repeated_while_down(rig := await start(), uploads.MOST_OPEN + 1)
     paths = [one.url.partition("?")[0].removeprefix(rig.store("A").url) for one in tickets]
-    assert len(set(paths)) == len(tickets) and len((await rig.file("f")).replicas) == 1
-    assert set(await rig.value("SELECT array_agg(path) FROM loose_paths")) >= set(paths[:-1])
+    assert len(set(paths)) == len(tickets) and len((await rig.file("f")).replicas) == uploads.MOST_WHILE_DOWN
+    kept = set(map((file := await rig.file("f")).path, file.replicas))
+    assert set(await rig.value("SELECT array_agg(path) FROM loose_paths")) >= set(paths) - kept and paths[-1] in kept
 
 
-async def test_a_look_at_a_try_that_has_been_replaced_does_not_end_its_repeat(start):
+async def test_a_second_job_leaves_the_first_its_path_at_a_store_that_only_counts_as_down(start):
+    rig = await start()
+    _, first = await rig.start_upload("f", "A", b"a")
+    await repeated_while_down(rig, 1)
+    assert (await rig.file("f")).still(first)
+
+
+async def test_a_look_at_a_try_that_has_been_replaced_does_not_end_its_repeat(start, monkeypatch):
+    monkeypatch.setattr(uploads, "MOST_WHILE_DOWN", 1)
     rig = await start()
     file, seen = await rig.start_upload("f", "A", b"a")
     await repeated_while_down(rig, 1)

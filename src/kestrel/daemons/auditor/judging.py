@@ -102,12 +102,16 @@ class Judgement:
         ids = await asyncio.to_thread(next, self._comparison.missing(SAMPLE))
         found = await self._db.everywhere(lambda cell: cell.read(lambda tx: files.look(tx, ids)))
         sample = (file for own in found.values() for file in own.values())
-        replicas = ((file, replica) for file in sample for replica in file.at(self._store.id, ReplicaState.AVAILABLE))
-        outcomes = await asyncio.gather(*(fault_of(self._context, *pair) for pair in replicas), return_exceptions=True)
-        errors = [one for one in outcomes if isinstance(one, BaseException)]
-        if not (loss := any(one for one in outcomes if one not in errors)) and 2 * len(errors) > len(outcomes):
-            raise errors[0]  # The dump is judged again later.
-        return loss
+        replicas = [(file, replica) for file in sample for replica in file.at(self._store.id, ReplicaState.AVAILABLE)]
+        for _ in range(2):  # The store may have come back just after the first.
+            outcomes = await asyncio.gather(
+                *(fault_of(self._context, *one) for one in replicas), return_exceptions=True
+            )
+            answers = [one for one in outcomes if not isinstance(one, BaseException)]
+            if any(answers) or 2 * len(answers) >= len(outcomes):
+                return any(answers)
+            await self._context.driver.require_mount(self._store)  # If it is away, the dump is judged again later.
+        return True  # It is there, and does not serve these.
 
     async def _suspect_differing(self, counts: Counts) -> int:
         """These are really read, because the store may answer a check from its cache."""
