@@ -2,8 +2,10 @@
 
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from datetime import UTC, datetime, timedelta
 
+import psycopg
 import pytest
 
 from kestrel.catalogue.queues.workers import BEAT
@@ -154,3 +156,22 @@ def test_a_lifetime_given_under_a_fast_clock_is_no_longer_for_it(start_with_cloc
     assert (
         timedelta(minutes=50) < datetime.fromisoformat(rule["expires_at"]) - datetime.now(UTC) < timedelta(minutes=61)
     )
+
+
+def test_a_deadlock_ends_although_the_clock_is_put_back_before_postgresql_looks_for_it(start_with_clock):
+    cluster, set_clock = start_with_clock()
+    set_clock(7200)
+    ours = {"application_name": "api@test", "options": "-c deadlock_timeout=15s"}
+    sessions = [psycopg.connect(cluster.database_url, **ours) for _ in range(2)]
+    take = "SELECT pg_advisory_xact_lock(999, %s)"
+    for number, session in enumerate(sessions):
+        session.execute(take, [number])
+    with ThreadPoolExecutor() as threads:
+        waits = [threads.submit(session.execute, take, [1 - number]) for number, session in enumerate(sessions)]
+        cluster.wait_until(lambda: len(cluster.sql("SELECT FROM pg_locks WHERE classid = 999 AND NOT granted")) == 2)
+        set_clock(0)
+        stuck = wait(waits, 45).not_done
+        cluster.sql("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = 'api@test'")
+    for session in sessions:
+        session.close()
+    assert not stuck

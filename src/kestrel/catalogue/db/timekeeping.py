@@ -6,13 +6,19 @@ from typing import NamedTuple
 
 import asyncpg
 
+from kestrel.model.node import ALL_ROLES
 from kestrel.model.timeline import Gap, Timeline, WallTime
 from kestrel.net.clock import CellClock, steady
 
 KEPT_EVERY = 2.0  # Seconds. The catalogue's clock stops after ten in which no process has kept it.
 DRIFT = 1.001  # Sound clocks differ by less in their speeds.
 LEAST_GAIN, LARGEST_GAIN = 1.0, 10.0  # Seconds. More at once means that this machine was frozen, steady clock and all.
-_KEEP = "SELECT keep_time(), counted + time_counted(wall_clock() - reading), gained FROM clock"
+_KEEP = """SELECT keep_time(), counted + time_counted(wall_clock() - reading), gained,
+    extract(epoch FROM clock_timestamp())::float8 FROM clock"""
+# PostgreSQL ends a deadlock, a long wait or a frozen caller's transaction at a time of day, which is now far off.
+_END_TIMELESS = """SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+    WHERE (datname, usename) = (current_database(), session_user) AND split_part(application_name, '@', 1) = ANY($1)
+        AND xact_start > clock_timestamp() + interval '1 s' AND wait_event_type IN ('Lock', 'Client')"""
 # It is the total, so a gain that several processes see counts once.
 _REPORT = """UPDATE clock SET gained = $1 FROM set_config('synchronous_commit', 'off', true)
     WHERE gained < $1 AND EXISTS (SELECT FROM clock FOR UPDATE SKIP LOCKED) RETURNING true"""
@@ -33,12 +39,16 @@ class Keeper:
 
     def __init__(self) -> None:
         self._lead = math.inf  # The least by which the time that it has rightly counted was ahead of the steady clock.
+        self._origin = math.inf  # The server's time of day when the steady clock read zero, at the earliest.
 
     async def keep(self, connection: asyncpg.Connection, clock: CellClock) -> None:
         """Outside any transaction."""
         asked = steady()
-        [(now, counted, gained)] = await connection.fetch(_KEEP)
+        [(now, counted, gained, wall)] = await connection.fetch(_KEEP)
         clock.note_catalogue(now, asked, answered := steady())
+        if wall - asked < self._origin - LEAST_GAIN:  # It has been put back.
+            await connection.execute(_END_TIMELESS, ALL_ROLES)
+        self._origin = wall - answered
         rightly = (counted - gained).total_seconds()
         if (gain := min(rightly - answered * DRIFT - self._lead, LARGEST_GAIN)) > LEAST_GAIN:
             if await connection.fetchval(_REPORT, gained + timedelta(seconds=gain)):
