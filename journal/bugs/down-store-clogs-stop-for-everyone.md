@@ -1,19 +1,17 @@
 # One store that is down fills a stop, and nothing passes it to any other store
 
-**Open.** No fix has been tried.
+**Fixed.**
 
-**Found by** an independent test of daily operations, by a model.
+**Found by:** an independent test of daily operations, by a model
 
-**Kind:** crash or hang. **Promises:** B6 ("one stuck site must not starve every other site's queue"), B2.
+**How it showed:** Three stores were reached through one hub, and one was down. Its files filled the hub, and nothing passed to the others.
 
-**Trigger:** One ordinary fault. NORTH, SOUTH and WEST are reached only through HUB (`link set --off`). A two-copy rule for `NORTH|SOUTH` covers more than HUB's room, and SOUTH is down.
+**Cause:** A stop's lock stayed while any store of its rule lacked the file.
 
-**Expected:** NORTH gets all six files. Another rule, for WEST, becomes OK. **Got:** After 120 s NORTH has four, which still fill HUB. The other rule is `REPLICATING` at 0 of 2, with "Who can act: nobody needs to".
+**Fix:** A file that can go on to none of its stores gives up a stop that has a capacity: at once if that is nearly full, and else after 15 minutes there. None is sent to such a stop for a store that takes no copy. See `decisions/giving_way.py`.
 
-**Runs:** 2 of 2. **Control:** With SOUTH up, all is done in seconds.
+**Cost:** Such files cross their first link again. An outage counts after `transfer.recall_after`.
 
-**Cause:** `decisions/consequences.py:146-150` keeps a stop's lock while any store of the rule lacks the file, even one that is down. These locks cost no quota and have no bound, so one rule takes all the room. **Same mistake elsewhere:** `paused-rule-keeps-its-stops`; a destination that is full or closed (not run).
+**Test:** `tests/transfers/test_full_stops.py`, `test_files_for_a_store_that_takes_none_let_others_pass`. It failed without the fix.
 
-**A fix to try:** Release the stop when no store that waits can take the file now, and the file is verified elsewhere. Cap one rule's share of a stop.
-
-**Test.** `tests/known/field/down-store-clogs-stop-for-everyone.py`, which is expected to fail.
+**Also weighed:** Giving way only when another rule waits would miss the rules of other cells. Dropping only the lock frees nothing, since the reaper keeps the copy as a source.

@@ -1,14 +1,17 @@
 # A paused rule keeps the copies at its stops, and pays no quota for them
 
-**Open.**
+**Fixed.**
 
 **Found by:** a model
 
-**How it shows:** A rule's files go round a cut link, and the rule is paused. Those that have reached a stop stay locked there for as long as the pause lasts. They count against the store's capacity, and against no quota there.
-The account does pay for each at its destination, where it has yet to arrive. Resuming or removing the rule frees them, and so does a drain of the stop.
+**How it showed:** Files that had reached a stop stayed locked there for as long as their rule was paused, at no cost in quota.
 
-**Cause:** A stop's lock belongs to no account, and is dropped by looking at the file alone, which does not know of pauses.
+**Cause:** A stop's lock was dropped by looking at the file alone, which does not know of pauses.
 
-**Why it is open:** A charge would refuse detours to accounts that have no quota at the stop. Dropping the locks needs a walk of each paused rule, also for a paused activity, and the files would have to cross their first link again.
+**Fix:** The mover's reviews of a paused rule or activity give up its stops. A stop stays only while the file could not be brought there again.
 
-**Test:** `tests/catalogue/test_unpaid_advantages.py`, `test_a_paused_rule_lets_its_stops_go_or_pays_for_them`, is expected to fail.
+**Cost:** After the pause, those files cross their first link again.
+
+**Test:** `tests/transfers/test_full_stops.py`, `test_a_paused_rule_lets_its_stops_go_and_is_met_when_it_is_resumed`. It failed without the fix.
+
+**Also weighed:** A charge would refuse detours to accounts that have no quota at the stop.

@@ -56,6 +56,18 @@ def next_stop(
     return None
 
 
+def last_full_stop(
+    grid: Grid, now: datetime, store: int, holders: Collection[int], expression: str | None, full: Container[int]
+) -> int | None:
+    """On the way that the file would take if every store had room."""
+    passed: list[int] = []
+    while len(passed) < MOST_STOPS and is_cut_off(*(way := (grid, now, store, (*holders, *passed), expression))):
+        if not (stop := next_stop(*way)):
+            return None
+        passed.append(stop)
+    return next((stop for stop in reversed(passed) if stop in full), None)
+
+
 def shared_stops(
     grid: Grid, now: datetime, wanting: Mapping[int, str | None], holders: Collection[int], full: Container[int]
 ) -> dict[int, int]:

@@ -1,6 +1,7 @@
 """Copies at stores that no rule has chosen: on the way to one that is cut off, or to several distant tape stores.
 
-Such a copy has a task of its rule, and from its start a lock that is `at_stop`. `consequences.tidy` drops that.
+Such a copy has a task of its rule, and from its start a lock that is `at_stop`. `consequences.tidy` drops that
+once the file has arrived, and `give_way` if it cannot go on.
 """
 
 from collections.abc import Collection, Hashable, Mapping
@@ -8,16 +9,18 @@ from functools import cache, partial
 
 from kestrel.catalogue.copies import space
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.decisions import detours
+from kestrel.decisions import detours, giving_way, hindrances, reaching
 from kestrel.model.files import File, Lock, ReplicaState
 from kestrel.model.grid import Grid
 from kestrel.model.links import NEAR
-from kestrel.model.tasks import Queue
+from kestrel.model.settings import PAUSED_ACTIVITIES, RECALL_AFTER
+from kestrel.model.tasks import Queue, Urgency
+from kestrel.model.transfers import Ticket
 
 MOST_QUEUED = 10_000  # Files of one rule at one stop.
-EXPRESSIONS = (
-    "SELECT id, nullif(source_expression, ''), paused FROM rules WHERE id = ANY($1::bigint[]) AND ended IS NOT TRUE"
-)
+EXPRESSIONS = """
+    SELECT id, nullif(source_expression, ''), paused OR activity = ANY($2::text[]) FROM rules
+    WHERE id = ANY($1::bigint[]) AND ended IS NOT TRUE"""
 QUEUED = "SELECT unnest(files) FROM tasks WHERE rule = $1 AND store = $2 LIMIT $3"
 
 
@@ -29,6 +32,7 @@ class Detours:
         self._shared: dict[Hashable, list[Lock]] = {}
         self._grid, self._expressions, self._free = grid, expressions, free
         self._next_stop = cache(partial(detours.next_stop, grid)) if expressions else None
+        self._last_full = cache(partial(detours.last_full_stop, grid)) if expressions else None
 
     @classmethod
     async def read(cls, tx: Tx, files: Collection[File]) -> "Detours":
@@ -40,9 +44,11 @@ class Detours:
             if any(network.is_cut(source, lock.store) for source in file.sources)
         }
         rules.update(_for_distant_tapes(tx.grid, files))
+        rules.update(lock.rule for locks in {file.locks for file in files} for lock in locks if lock.at_stop)
         if not rules:
             return cls(tx.grid, {}, {})
-        rows, free = await tx.rows(EXPRESSIONS, list(rules)), await space.free_at(tx, list(tx.grid.stores))
+        rows = await tx.rows(EXPRESSIONS, list(rules), list(tx.grid[PAUSED_ACTIVITIES]))
+        free = await space.free_at(tx, list(tx.grid.stores))
         return cls(tx.grid, {id_: text for id_, text, _ in rows}, free, {id_ for id_, _, paused in rows if paused})
 
     def stops(self, file: File) -> list[Lock]:
@@ -52,19 +58,67 @@ class Detours:
         unmet, found = _unmet(file), []
         wanting = frozenset(lock.store for lock in unmet)
         origins = frozenset(lock.store for lock in file.locks if not lock.at_stop)
-        full = (id_ for id_, free in self._free.items() if free < file.bytes)
-        no_room = frozenset(id_ for id_ in full if not file.at(id_, ReplicaState.COPYING))
+        no_room = self._no_room(file)
         for lock in (lock for lock in unmet if lock.rule in self._expressions):
             way = file.seen_at, lock.store, file.sources, self._expressions[lock.rule]
-            if detours.is_cut_off(self._grid, *way) and (stop := self._next_stop(*way, wanting, no_room, origins)):
+            barred = no_room if self._takes(file, lock.store) else frozenset(self._free)  # It would only clog them.
+            if detours.is_cut_off(self._grid, *way) and (stop := self._next_stop(*way, wanting, barred, origins)):
                 found.append(Lock(lock.rule, stop, lock.account))
         if found:
             return found
         begun = {replica.store for replica in file.replicas if replica.state is ReplicaState.COPYING} & self._grid.tapes
-        unmet = [lock for lock in unmet if lock.store not in begun]
+        unmet = [lock for lock in unmet if lock.store not in begun and self._takes(file, lock.store)]
         if (key := (frozenset(unmet), file.holders, no_room)) not in self._shared:
             self._shared[key] = self._for_tapes(file, unmet, no_room)
         return self._shared[key]
+
+    def _no_room(self, file: File) -> frozenset[int]:
+        full = (id_ for id_, free in self._free.items() if free < file.bytes)
+        return frozenset(id_ for id_ in full if not file.at(id_, ReplicaState.COPYING))
+
+    def _is_full(self, file: File, id_: int) -> bool:
+        """Of the file's own destination. A cache makes room when it is asked."""
+        store = self._grid.stores[id_]
+        fits = store.cache or id_ not in self._free or space.fits(file, store, self._free[id_])
+        return store.is_full(file.seen_at) or not (fits or file.at(id_, ReplicaState.COPYING))
+
+    def _takes(self, file: File, id_: int) -> bool:
+        store = self._grid.stores.get(id_)
+        return bool(store and not hindrances.at(store, file.seen_at) and not self._is_full(file, id_))
+
+    def lack_of_room(self, file: File, rule: int | None, store: int) -> int | None:
+        """The store that is too full for the file to go round: a stop, or the destination itself."""
+        if not (self._last_full and rule and rule in self._expressions and store in self._grid.stores):
+            return None
+        way = file.seen_at, store, file.sources, self._expressions[rule]
+        if not detours.is_cut_off(self._grid, *way):
+            return None
+        if self._is_full(file, store):
+            return store
+        no_room = self._no_room(file)
+        return None if self._next_stop and self._next_stop(*way, (), no_room) else self._last_full(*way, no_room)
+
+    def give_way(self, file: File, ticket: Ticket, *, stuck: bool) -> None:
+        """Frees the rule's stops of a file that can go on to none of its stores. `stuck` is said of the ticket."""
+        stops = [lock.store for lock in file.locks if lock.at_stop and lock.rule == ticket.rule]
+        if not (stops and (rule := ticket.rule) and rule in self._expressions):
+            return
+        if rule not in self._paused or ticket.urgency == Urgency.REPAIR:
+            goals = {lock.store for lock in _unmet(file) if lock.rule == rule} & self._grid.stores.keys()
+            if not goals or not all(self._is_halted(file, rule, id_, stuck) for id_ in goals):
+                return
+            awaited = {full for id_ in goals if (full := self.lack_of_room(file, rule, id_))} - goals
+            stops = [id_ for id_ in stops if giving_way.in_the_way(file, id_, self._grid, self._free, goals, awaited)]
+        for stop in self._grid.stores.keys() & stops:
+            giving_way.leave(file, rule, stop, self._expressions[rule], self._grid)
+
+    def _is_halted(self, file: File, rule: int, id_: int, stuck: bool) -> bool:
+        """A short outage does not count, and nor does a lack of room until the rule is stuck over it."""
+        grid, now = self._grid, file.seen_at
+        if since := grid.stores[id_].sick_writing_since:
+            return now - since > grid[RECALL_AFTER]
+        no_room = self._no_room(file) if stuck else ()
+        return bool(reaching.obstacle(grid, now, id_, file.sources, self._expressions[rule], no_room))
 
     def _for_tapes(self, file: File, unmet: list[Lock], no_room: frozenset[int]) -> list[Lock]:
         unmet = [lock for lock in unmet if lock.rule not in self._paused and lock.store in self._grid.stores]

@@ -9,7 +9,7 @@ from typing import NamedTuple
 from kestrel.catalogue.copies import files, loose_paths, space
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.lifecycle import detours, tape_folders
+from kestrel.catalogue.lifecycle import detours, full_ways, tape_folders
 from kestrel.catalogue.lifecycle.detours import Detours
 from kestrel.catalogue.lifecycle.tape_folders import Folders
 from kestrel.catalogue.queues import backlog, leases, links, tasks
@@ -102,6 +102,12 @@ async def advance(
             if isinstance(step, Result):
                 answers.append(_end(tx, held.get(step.file), step))
             elif ours.get(step.ticket.store) == step.ticket.portion:
+                if (
+                    step.ticket.attempts >= STUCK_AFTER
+                    and step.ticket.blamed == step.ticket.store
+                    and step.file in held
+                ):
+                    ways.give_way(held[step.file], step.ticket, stuck=True)
                 answers.append(_begin(tx, held.get(step.file), step, room, requeued, folders, ways, credit))
                 # Neither a task with many failing sources gets a review, nor one that waits for a stop near its tape.
                 if (step.ticket.attempts or step.ticket.store in tx.grid.tapes) and step.file in held:
@@ -261,6 +267,7 @@ async def review(tx: Tx, tickets: Collection[Ticket]) -> dict[int, list[int]]:
     listed = {ticket.id: ticket.portion.pick(found[ticket.id]) for ticket in tickets if ticket.id in found}
     left: dict[int, list[int]] = {ticket.id: [] for ticket in tickets}
     requeued: Requeued = defaultdict(dict)
+    lacks: dict[int, full_ways.Lack] = {}
     async with files.hold(tx, (id_ for ids in listed.values() for id_ in ids)) as held:
         ways, diverted = await Detours.read(tx, held.values()), defaultdict[Queue, dict[int, int]](dict)
         for ticket in tickets:
@@ -272,8 +279,14 @@ async def review(tx: Tx, tickets: Collection[Ticket]) -> dict[int, list[int]]:
                 elif queue.sources == ticket.sources:
                     left[ticket.id].append(file.id)
                     _divert(file, ticket, ways, diverted)
+                    if full := ways.lack_of_room(file, ticket.rule, ticket.store):
+                        lacks[ticket.id] = full_ways.Lack(full, file.bytes)
                 else:
                     requeued[queue][file.id] = file.bytes
+        stuck = await full_ways.note(tx, tickets, lacks)
+        for ticket in tickets:
+            for id_ in left[ticket.id]:
+                ways.give_way(held[id_], ticket, stuck=ticket.id in stuck)
     await tasks.enqueue(tx, requeued)
     await tasks.enqueue(tx, await detours.not_yet_queued(tx, diverted))
     changed = [ticket for ticket in tickets if len(left[ticket.id]) < len(listed.get(ticket.id, ()))]
@@ -283,6 +296,8 @@ async def review(tx: Tx, tickets: Collection[Ticket]) -> dict[int, list[int]]:
 
 
 def _is_passing(file: File, store: int, stops: Collection[Lock]) -> bool:
+    """A copy that has begun is finished, though the way on from there may have filled meanwhile."""
+    stops = [*stops, *(lock for lock in file.locks if lock.at_stop)]
     return any(stop.store == store for stop in stops) and bool(file.at(store, ReplicaState.COPYING))
 
 

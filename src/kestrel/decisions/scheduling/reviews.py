@@ -2,6 +2,7 @@
 
 One task of a flow is tried. If that one had changed all are swept, and otherwise none is tried for longer each time.
 A flow that lacks only a source is always swept before it rests, since any of its tasks may have gained one.
+So is one that goes round, since any may have files that must leave a stop.
 """
 
 from collections.abc import Mapping
@@ -14,7 +15,7 @@ from kestrel.model.transfers import Ticket
 FILES_AT_ONCE = 500
 OPEN_AT_ONCE = 20  # Tasks.
 DROPPED_AT_ONCE = 2000  # Tasks.
-LONGEST_GAP = 60.0
+LONGEST_GAP, LONGEST_ON_DETOUR = 60.0, 10.0  # Seconds. Nothing else tells of room at a stop.
 SWEEP_SHARE = 0.1  # Of the time, at most.
 
 
@@ -43,7 +44,7 @@ def take_due(backlog: Backlog, now: float) -> Review | None:
             while flow.waiting and len(review.dropped) < DROPPED_AT_ONCE:
                 review.dropped.append((flow, flow.waiting.popleft()))
         elif room > 0 and not (flow.standing and flow.standing.ended):
-            if flow.lacks_source and not flow.unswept:
+            if (flow.lacks_source or flow.goes_round) and not flow.unswept:
                 flow.unswept, flow.sweep_began = len(flow.waiting), now
             flow.review_at = now  # So that long sweeps take turns.
             for _ in range(min(flow.unswept, len(flow.waiting)) or 1):
@@ -97,5 +98,5 @@ def hasten(backlog: Backlog, rule: int) -> None:
 
 
 def _put_off(flow: Flow, now: float, least: float = 0.0) -> None:
-    flow.review_every = min(LONGEST_GAP, 2 * flow.review_every)
+    flow.review_every = min(LONGEST_ON_DETOUR if flow.goes_round else LONGEST_GAP, 2 * flow.review_every)
     flow.review_at = now + max(flow.review_every, least)

@@ -1,0 +1,144 @@
+"""Files that cannot go on do not keep others from a stop, and a rule that no stop has room for says so."""
+
+import itertools
+from datetime import timedelta
+
+import pytest
+
+from kestrel.catalogue.copies import files
+from kestrel.catalogue.lifecycle import transfers
+from kestrel.catalogue.policy import revision
+from kestrel.catalogue.queues import backlog
+from kestrel.daemons import evaluator, mover, reaper
+from kestrel.decisions import transitions
+from kestrel.decisions.scheduling import reviews
+from kestrel.model.files import NOBODY, Lock, ReplicaState
+
+STOPS = "SELECT count(*) FROM locks WHERE account = 0"
+
+
+@pytest.fixture(autouse=True)
+def frequent_reviews(monkeypatch):
+    monkeypatch.setattr(reviews, "LONGEST_ON_DETOUR", 1.0, raising=False)
+
+
+async def only_along(rig, *lines):
+    ways = [pair for line in lines for pair in itertools.pairwise(line)]
+    await rig.link(("*", "*", {"off": True}), *((*pair, {"off": False}) for pair in ways))
+
+
+async def under_way(rig, dataset, origin, stop, goal):
+    """A rule whose two files of 100 bytes have reached the stop."""
+    ids, store = [file.id for file in await rig.fill(dataset, origin, 2)], rig.store(stop)
+    uuid = await rig.add_rule(dataset, goal)
+    await rig.evaluate()
+    rule = await rig.value("SELECT id FROM rules WHERE uuid = $1", uuid)
+
+    async def reach_stop(tx):
+        async with files.hold(tx, ids) as held:
+            for file in held.values():
+                file.locks |= {Lock(rule, store.id, NOBODY, leaving=True)}
+                replica = transitions.begin(file, store.id, ReplicaState.COPYING)
+                rig.sites[stop].plant(file.path(replica), file.name.encode().ljust(100))
+                transitions.admit(file, replica, store, on_tape=True)
+
+    await rig.db.run(reach_stop)
+    return uuid
+
+
+async def pause(tx):
+    await revision.set_paused(tx, await revision.take(tx, await tx.value("SELECT id FROM rules")), True)
+
+
+async def review_all(rig):
+    async def review(tx):
+        await transfers.review(tx, (await backlog.survey(tx, set(tx.grid.stores), (0, 0, 0), 100))[0])
+
+    for _ in range(5):
+        await rig.db.run(review)
+
+
+@pytest.mark.parametrize("full", ["B", "C"], ids=["stop", "destination"])
+async def test_a_rule_that_lacks_room_to_go_round_is_stuck_until_there_is_some(start, full):
+    rig = await start()
+    await only_along(rig, "ABC")
+    await rig.fill("set", "A", 2)
+    await rig.change("B", capacity=1000)
+    await rig.change(full, capacity=50)
+    async with rig.running(evaluator, mover):
+        await rig.until_state(rule := await rig.add_rule("set", "C"), "STUCK")
+        assert f"{full} is full" in (await rig.progress(rule)).error and not rig.files_at("B")
+        await rig.change(full, capacity=1000)
+        await rig.until_state(rule)
+
+
+async def test_a_rule_whose_own_files_are_passing_the_stop_is_not_stuck(start):
+    rig = await start()
+    await only_along(rig, "ABC")
+    rule = await under_way(rig, "set", "A", "B", "C")
+    await rig.upload("next", "A", dataset="set")
+    await rig.change("B", capacity=200)
+    await rig.evaluate()
+    await review_all(rig)
+    assert (await rig.progress(rule)).state == "REPLICATING" and await rig.value(STOPS) == 2
+
+
+@pytest.mark.parametrize("trouble", ["down", {"can_write": False}, {"capacity": 1}], ids=["down", "closed", "full"])
+async def test_files_for_a_store_that_takes_none_let_others_pass(start, trouble):
+    rig = await start(D={})
+    await only_along(rig, "ABC", "BD")
+    await rig.set("transfer.recall_after", "1s")
+    await under_way(rig, "first", "A", "B", "C")
+    await rig.fill("second", "A", 2)
+    await rig.change("B", capacity=200)
+    rig.fault("C", trouble) if trouble == "down" else await rig.change("C", **trouble)
+    async with rig.running():
+        await rig.place("second", "D")
+    assert set(rig.on_disk("first-0")) >= {"A"}
+
+
+async def test_files_that_go_opposite_ways_through_two_full_stops_all_arrive(start):
+    rig = await start(D={})
+    await only_along(rig, "ABCDCBA")
+    rules = await under_way(rig, "out", "A", "B", "D"), await under_way(rig, "back", "D", "C", "A")
+    for stop in "BC":
+        await rig.change(stop, capacity=200)
+    async with rig.running():
+        for rule in rules:
+            await rig.until_state(rule)
+
+
+async def test_a_stop_with_room_keeps_its_files_for_a_while(start):
+    rig = await start()
+    await only_along(rig, "ABC")
+    await under_way(rig, "set", "A", "B", "C")
+    await rig.change("B", capacity=1000)
+    await rig.change("C", can_write=False)
+    await review_all(rig)
+    assert await rig.value(STOPS) == 2
+    await rig.advance(timedelta(hours=1))
+    await review_all(rig)
+    assert await rig.value(STOPS) == 0
+
+
+async def test_a_paused_rule_lets_its_stops_go_and_is_met_when_it_is_resumed(start):
+    rig = await start()
+    await only_along(rig, "ABC")
+    rule = await under_way(rig, "set", "A", "B", "C")
+    await rig.db.run(pause)
+    async with rig.running(evaluator, mover, reaper):
+        await rig.until_true(lambda: not rig.files_at("B"))
+        assert await rig.value(STOPS) == 0
+        await rig.db.run(lambda tx: tx.execute("UPDATE rules SET paused = false"))
+        await rig.until_state(rule)
+
+
+@pytest.mark.parametrize("cut", [False, True], ids=["unreadable", "cut off"])
+async def test_a_stop_stays_if_the_file_could_not_be_brought_there_again(start, cut):
+    rig = await start()
+    await only_along(rig, "BC" if cut else "ABC")
+    await under_way(rig, "set", "A", "B", "C")
+    await rig.change("A", can_read=cut)
+    await rig.db.run(pause)
+    await review_all(rig)
+    assert await rig.value(STOPS) == 2
