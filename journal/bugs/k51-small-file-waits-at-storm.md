@@ -1,11 +1,15 @@
 # A rule waits at a store that takes no file so small
 
-**Open.**
+**Fixed.**
 
-**Found by** a model that read the manual's limits and the journal against the promises.
+**Found by:** a model that read the manual's limits and the journal against the promises
 
-**How it shows.** A rule can choose a StoRM area whose `minFileSize` refuses its file. It is stuck until `transfer.relocate_after`, although another store would do.
+**How it showed:** A rule chose a StoRM area whose `minFileSize` refused its file. It was stuck for 12 hours, although another store would do.
 
-**Cause.** Placement does not know the least size, and the refusal is treated as one that may pass.
+**Cause:** The refusal was treated as one that may pass.
 
-**Test.** `tests/known/test_stores_and_copies.py`: `test_a_rule_soon_leaves_a_store_that_takes_no_file_so_small` is expected to fail. It was thought that the rule never leaves. Once `transfer.relocate_after` had passed, it did.
+**Fix:** The task records that the store takes no such file, and the rule leaves with no wait. It keeps off the stores that it has left so.
+
+**Cost:** One small file moves all that the rule keeps with it.
+
+**Test:** `tests/transfers/test_unwilling_stores.py`, `test_a_rule_soon_leaves_stores_that_take_no_file_so_small`. It failed without the fix.

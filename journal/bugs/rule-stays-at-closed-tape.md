@@ -1,11 +1,17 @@
 # A rule stays stuck at a tape that is closed for writing
 
-**Open.**
+**Fixed.**
 
-**Found by** an independent test, by a model.
+**Found by:** an independent test, by a model
 
-**How it shows.** If a rule's chosen tape is set to `--no-write`, files that join its dataset stay stuck past `transfer.relocate_after`, although the rule allows another tape.
+**How it showed:** A rule's tape was set to `--no-write`. Later files stayed stuck past `transfer.relocate_after`, although the rule allowed another tape.
 
-**Cause.** By reading: `leaving.hopeless` counts only stores that are sick, and a closed store is not.
+**Cause:** Only sickness had a date, so only a sick store was ever given up.
 
-**Test.** `tests/known/test_stores_and_copies.py`: `test_later_files_go_to_another_tape_once_the_chosen_one_has_long_been_closed` is expected to fail. It passes if the tape stays open.
+**Fix:** Each cell dates a closure, and `leaving.hopeless` counts it like a sickness. A store that is closed at the upgrade counts from then.
+
+**Cost:** A rule that keeps a dataset together moves all of it.
+
+**Test:** `tests/transfers/test_unwilling_stores.py`, `test_later_files_go_to_another_tape_once_the_chosen_one_has_long_been_closed`. It failed without the fix.
+
+**Also weighed:** Going by the tasks' age would move an old backlog at a closure of one minute.

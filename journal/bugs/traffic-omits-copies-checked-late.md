@@ -1,24 +1,15 @@
 # Copies that land just before a store's outage are missing from the traffic report
 
-**Open.** No fix has been tried.
+**Fixed.**
 
-**Found by** an independent test of rules, by a model.
+**Found by:** an independent test of rules, by a model
 
-**Harm:** wrong answer. The counts of links and activities stay too low.
+**How it showed:** After three short outages of a destination, the traffic report had 12 of 24 verified copies, and in another run 5.
 
-**Promise:** US2 (verified copies and bytes, each copy once), US4 (only a killed process loses any).
+**Cause:** A copy that a later try adopted was never counted. Any other was counted before the catalogue had accepted it.
 
-**Takes:** one ordinary fault, one cell. The destination fails between a copy's landing and its check.
+**Fix:** Both are counted where they are recorded. If that answer is lost, the copy is counted then, and not again when it is adopted.
 
-**Expected:** 24 copies in `/v1/usage/traffic`, after three outages of 3 s.
+**Cost:** A copy that another mover made is put down to the link that the adopter would have used.
 
-**Got:** 12 in one run and 5 in another. All 24 were verified, and no process died.
-
-**Cause:** the next try finds the bytes and adopts them. `Copier._adopt` in `daemons/mover/copier.py` records the replica, but
-never calls `Outcomes.succeeded`. The feed has `replica.copied` with the detail `adopted`.
-`_copy` errs the other way: it counts a copy before `record` has accepted it.
-
-**Repeated:** 2 of 2, and once in the recorded load (seed 107). The control (no outage) passed.
-Keep the delay of the store well under 3 s. At 3 s it counts as down by itself, and the control shows the bug too.
-
-**Test.** `tests/known/rules/traffic-omits-copies-checked-late.py`, which is expected to fail.
+**Test:** `tests/transfers/test_unchecked_copies.py`, `test_a_copy_that_is_adopted_counts_once_as_traffic`. Its late check failed without the fix.

@@ -28,6 +28,24 @@ async def reap_at(rig, store):
     await Reaper(rig.context).reap(task, file.id)
 
 
+async def test_the_only_source_of_a_rule_that_is_short_of_quota_stays(rig):
+    await rig.create("set")
+    await rig.add_rule("set", "B")
+    short = await rig.add_rule("set", "C", source_expression="A")
+    await rig.set_quota("C", 1)
+    for store in "AB":
+        await rig.upload("f", store, dataset="set")
+    await rig.evaluate()
+    assert any(lock.store < 0 for lock in (await rig.file("f")).locks)
+    with pytest.raises(Later, match="as its source"):
+        await reap_at(rig, "A")
+
+    await rig.remove_rule(short)
+    await rig.evaluate()
+    await reap_at(rig, "A")
+    assert set(rig.on_disk("f")) == {"B"}
+
+
 async def test_the_only_source_that_an_unfinished_copy_may_use_stays(rig):
     for store in "AB":
         await rig.upload("f", store)

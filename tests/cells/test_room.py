@@ -14,7 +14,7 @@ from kestrel.catalogue.copies import space
 from kestrel.catalogue.db import database
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.grid import space_reports
-from kestrel.catalogue.policy import room
+from kestrel.catalogue.policy import revision, room
 from kestrel.catalogue.queues import health
 from kestrel.daemons import evaluator, mover, reaper
 from kestrel.model.errors import ServiceUnavailable, UnsupportedOperation
@@ -105,6 +105,19 @@ async def test_placing_goes_by_the_whole_store(world):
     await world.add_rule("f", "B|C")
     await world.evaluate()
     assert await world.locked_at("f") == {"C"}
+
+
+async def test_a_rule_does_not_move_to_a_store_that_has_refused_its_files_cell(world):
+    await world.create("d", cell=1)
+    await world.upload("f", "A", b"x" * 500, "d", cell=2)
+    await world.add_rule("d", "B|C")
+    await world.evaluate()
+    [chosen], rig, [rule] = await world.locked_at("f"), world.rigs[2], (await world.sql("SELECT id FROM rules"))[2]
+    for name in "BC":
+        await rig.db.run(partial(health.mark_full, id_=rig.store(name).id, held=0))
+    await revision.replace_counted(rig.db, rule, [rig.store(chosen).id], at_leisure=False)
+    await world.evaluate()
+    assert await world.locked_at("f") == {chosen}
 
 
 async def test_a_full_mark_gives_way_when_another_cell_frees_room(world):

@@ -1,9 +1,7 @@
 """Open bugs that need stores, and the daemons that work on them."""
 
-import asyncio
 import time
 from contextlib import suppress
-from datetime import timedelta
 from functools import partial
 from unittest.mock import Mock
 
@@ -12,12 +10,11 @@ import requests
 
 from kestrel.daemons import evaluator, mover, verifier
 from kestrel.daemons.mover.room import Room
-from kestrel.standin.spec import TapeSpec
 from kestrel.verification import nesting
 from tests.audit.test_overlap import alias, one_place
 from tests.support.rig import eventually
-from tests.support.rule_steps import locked_at, sql
-from tests.support.standins import Issuer, speaking
+from tests.support.rule_steps import sql
+from tests.support.standins import Issuer
 from tests.support.xrootd import running_xrootd
 from tests.transfers import conftest, test_saving
 from tests.transfers.test_cache_room import EVICTED, refusal_at_b
@@ -34,12 +31,6 @@ async def comes_true(condition):
     return False
 
 
-async def outcome_of(rig, rule):
-    with suppress(TimeoutError):
-        await asyncio.wait_for(rig.until_state(rule), PATIENCE)
-    return await rig.progress(rule)
-
-
 @pytest.mark.known
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="k30-deeply-nested-store-counts-twice")
 async def test_a_store_within_another_is_found_beyond_the_budget_of_one_search(start, monkeypatch):
@@ -49,20 +40,6 @@ async def test_a_store_within_another_is_found_beyond_the_budget_of_one_search(s
     alias(rig, "B", rig.sites["A"].root / "groups/2024/disk")
     async with rig.running(verifier):
         assert await comes_true(partial(one_place, rig))
-
-
-@pytest.mark.known
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="k51-small-file-waits-at-storm")
-async def test_a_rule_soon_leaves_a_store_that_takes_no_file_so_small(start):
-    rig = await start(B=speaking("storm", least_bytes=100_000))
-    await rig.fill("set", "A", 1)
-    await rig.change("C", can_write=False)
-    rule = await rig.add_rule("set", "B|C")
-    await rig.evaluate()
-    await rig.change("C", can_write=True)
-    async with rig.running():
-        await rig.until("SELECT count(*) FROM tasks WHERE job = 'copy' AND error LIKE '%too small%'")
-        assert (await outcome_of(rig, rule)).state == "OK"
 
 
 @pytest.mark.known
@@ -119,19 +96,3 @@ async def test_an_upload_is_not_listed_at_the_store_that_lost_it_in_a_power_cut(
         cut(rig, "A", "missing")
         await comes_true(is_true_to_storage)
     assert await holders(rig) == set(rig.on_disk("f"))
-
-
-@pytest.mark.known
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="rule-stays-at-closed-tape")
-async def test_later_files_go_to_another_tape_once_the_chosen_one_has_long_been_closed(start):
-    tape = {"tape": TapeSpec(archive_delay=0, mount_delay=0.01)}
-    rig = await start(T=tape, U=tape)
-    await rig.set("transfer.relocate_after", "1s")
-    await rig.fill("set", "A", 1)
-    async with rig.running():
-        await rig.until_state(rule := await rig.add_rule("set", "type=tape"))
-        await rig.change(await locked_at(rig, "set-0"), can_write=False)
-        await rig.upload("later", "A", dataset="set")
-        await rig.evaluate()
-        await rig.advance(timedelta(days=1))
-        assert (await outcome_of(rig, rule)).state == "OK"

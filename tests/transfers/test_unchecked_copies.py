@@ -7,8 +7,10 @@ import pytest
 
 from kestrel.catalogue.copies import files
 from kestrel.daemons import evaluator, mover
+from kestrel.daemons.mover.writer import Writer
 from kestrel.decisions import transitions
 from kestrel.decisions.scheduling import scheduler
+from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.files import ReplicaState
 from kestrel.runner import worker
 from kestrel.storage.errors import Failure, StorageError
@@ -44,6 +46,28 @@ async def test_a_copy_whose_check_timed_out_is_checked_again(start, monkeypatch,
     async with rig.running(evaluator, mover):
         await rig.place("f", "B")
     assert len(rig.events("B")) == copies
+
+
+@pytest.mark.parametrize("late", ["check", "record"])
+async def test_a_copy_that_is_adopted_counts_once_as_traffic(start, monkeypatch, late):
+    rig, record = await start(), Writer.record
+    await rig.upload("f", "A")
+
+    async def time_out(_):
+        raise StorageError("no answer", store=rig.store("B").id, kind=Failure.TIMEOUT)
+
+    async def fail(*_):
+        monkeypatch.setattr(Writer, "record", record)
+        raise ServiceUnavailable("The catalogue is away.")
+
+    before_first_check(monkeypatch, time_out) if late == "check" else monkeypatch.setattr(Writer, "record", fail)
+    carried = "SELECT sum(files) FROM traffic_days WHERE source = 'A' AND destination = $1"
+    async with rig.running(evaluator, mover):
+        await rig.place("f", "B")
+        await rig.upload("last", "A")
+        await rig.place("last", "C")
+        await rig.until(carried, "C")
+    assert await rig.value("SELECT count(*) FROM events WHERE detail = 'adopted'") == await rig.value(carried, "B") == 1
 
 
 @pytest.mark.parametrize("rule_ends", [False, True])

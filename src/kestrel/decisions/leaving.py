@@ -26,8 +26,13 @@ def out_of_patience(grid: Grid, store: Store, failing_since: datetime | None, no
 
 
 def hopeless(grid: Grid, now: datetime) -> set[int]:
-    """The stores that have been sick for too long."""
-    return {id_ for id_, store in grid.stores.items() if out_of_patience(grid, store, store.sick_writing_since, now)}
+    """The stores that have been sick, or closed for writing, for too long. A drain moves rules by itself."""
+    return {
+        id_
+        for id_, store in grid.stores.items()
+        for since in (store.sick_writing_since, None if store.draining else store.closed_since)
+        if out_of_patience(grid, store, since, now)
+    }
 
 
 class Refuges:

@@ -144,7 +144,7 @@ RELOCATE_AFTER = _define(
     "transfer.relocate_after",
     "12h",
     parse_period,
-    "How long a store may be sick, or fail a rule's copies, before unfinished copies go elsewhere.",
+    "How long a store may be sick or closed, or fail a rule's copies, before unfinished copies go elsewhere.",
 )
 
 SPACE_EVERY = _define("space.every", "5min", read_duration, "How often the stores' reports of free space are read.")

@@ -118,6 +118,7 @@ class Store:
     marker_since: datetime | None = None  # When it got this marker, URL and kind.
     keys: AccessKeys | None = None  # Of an S3 store.
     adopts: bool | None = False  # Some cell may list a path of the site's there. None until they have been asked.
+    closed_since: datetime | None = field(default=None, compare=False)  # For writing, as far as this cell knows.
     timeline: Timeline = field(default=LEVEL, compare=False, repr=False)  # Downtimes are by the time of day.
 
     def __post_init__(self) -> None:

@@ -9,6 +9,7 @@ STUCK_AFTER = 3  # Failed attempts at a copy before its rule is reported stuck.
 SHUN_AFTER = 6  # Failed attempts, in some 15 s, after which a copy turns to its worse sources. A recall is dear.
 LONGEST_RETRY = 3600.0  # Seconds by which a task is put off at most.
 NO_ROOM = "is full: it has no room for"  # In the reason of a copy that would take a store past its capacity.
+UNFIT = "takes no such file."  # After the name of a store that never will.
 INTERNAL_ERROR = "Internal error"  # Begins the reason for a failure of our own, which blames no store.
 
 

@@ -493,7 +493,9 @@ async def _read_grid(connection: asyncpg.Connection, version: int, last: Grid, i
     if last.cells and since == last.same_since:
         return last.revised(version, revision)
     cells = await connection.fetch("SELECT * FROM cells ORDER BY id")
-    stores = await connection.fetch("SELECT * FROM stores ORDER BY id")
+    stores = await connection.fetch(
+        "SELECT s.*, c.since AS closed_since FROM stores s LEFT JOIN write_closures c ON c.store = s.id ORDER BY id"
+    )
     former = await connection.fetch("SELECT *, '' AS url, true AS draining FROM former_stores ORDER BY id")
     broken = await connection.fetch("SELECT * FROM broken_links")
     stalled = await connection.fetch("SELECT source, destination, stall FROM stalled_links")

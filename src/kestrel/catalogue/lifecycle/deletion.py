@@ -55,7 +55,7 @@ async def _doom(tx: Tx, held: files.Held, intents: list[Intent]) -> list[Warrant
     wants = {
         id_: Wants(
             id_ in awaited,
-            frozenset(map(sources.get, waiting[id_])),
+            frozenset([*map(sources.get, waiting[id_]), *filter(None, map(sources.get, stuck[id_]))]),
             tuple(clauses.get(rule, ()) for rule in stuck[id_]),
             kept.get(id_, {}),
             leaving.get(id_, frozenset()),

@@ -16,7 +16,7 @@ from kestrel.catalogue.queues import backlog, leases, links, tasks
 from kestrel.catalogue.queues.tasks import Remainder
 from kestrel.decisions import saving, transitions
 from kestrel.decisions.consequences import needs
-from kestrel.decisions.link_caps import Credit
+from kestrel.decisions.link_caps import Take
 from kestrel.decisions.store_kinds import trust_in
 from kestrel.model.attempts import guard_rule
 from kestrel.model.events import Event
@@ -80,7 +80,7 @@ Answer = Transfer | NoRoom | Capped | bool | None
 
 
 async def advance(
-    tx: Tx, mover: int, steps: list[Request | Result], share_of: links.Shares | None = None
+    tx: Tx, mover: int, steps: list[Request | Result], take_share: Take | None = None
 ) -> list[Answer | Later]:
     """Begins some copies and ends others, under one hold.
 
@@ -97,7 +97,9 @@ async def advance(
         folders = await _tape_folders(tx, held, steps) if any(tx.grid.stores[id_].tape for id_ in ours) else {}
         ways, capped = await Detours.read(tx, held.values()), steps if tx.grid.network.has_caps else ()
         asked = ((step.source, step.ticket.store) for step in capped if isinstance(step, Request))
-        credit = await links.hold_credit(tx, mover, asked, share_of)
+        take_share = take_share if tx.grid.cells else None
+        credit = await links.hold_credit(tx, () if take_share else asked)
+        take = take_share or credit.take
         for step in steps:
             if isinstance(step, Result):
                 answers.append(_end(tx, held.get(step.file), step))
@@ -108,13 +110,13 @@ async def advance(
                     and step.file in held
                 ):
                     ways.give_way(held[step.file], step.ticket, stuck=True)
-                answers.append(_begin(tx, held.get(step.file), step, room, requeued, folders, ways, credit))
+                answers.append(_begin(tx, held.get(step.file), step, room, requeued, folders, ways, take))
                 # Neither a task with many failing sources gets a review, nor one that waits for a stop near its tape.
                 if (step.ticket.attempts or step.ticket.store in tx.grid.tapes) and step.file in held:
                     _divert(held[step.file], step.ticket, ways, diverted)
             else:
                 answers.append(Later("Another mover has taken the store over.", delay=0))
-    await links.save_credit(tx, mover, credit)
+    await links.save_credit(tx, credit)
     await tasks.enqueue(tx, requeued)
     await tasks.enqueue(tx, await detours.not_yet_queued(tx, diverted))
     return answers
@@ -181,7 +183,7 @@ def _begin(
     requeued: Requeued,
     folders: Folders,
     ways: Detours,
-    credit: Credit,
+    take: Take,
 ) -> Transfer | NoRoom | Capped | Later | None:
     ticket = request.ticket
     if file is None:
@@ -212,7 +214,7 @@ def _begin(
         return later
     if ticket.store in room and not space.fits(file, store, room[ticket.store]):
         return space.UNCOUNTED if room[ticket.store] == space.UNKNOWN and not store.cache else NoRoom(file.bytes)
-    if link.caps and (seconds := credit.take(link.caps, file.bytes)):
+    if link.caps and (seconds := take(link.caps, file.bytes)):
         return Capped(seconds)
     if ticket.store in room:
         room[ticket.store] -= file.bytes

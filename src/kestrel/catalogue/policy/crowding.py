@@ -16,7 +16,7 @@ from kestrel.decisions import leaving, plans
 from kestrel.decisions.placement import Placer, Unit
 from kestrel.model.rules import Grouping, Rule, divided
 from kestrel.model.settings import RELOCATE_AFTER
-from kestrel.model.tasks import NO_ROOM, STUCK_AFTER
+from kestrel.model.tasks import NO_ROOM, STUCK_AFTER, UNFIT
 from kestrel.net.clock import clock
 
 SQL = statements_beside(__file__)
@@ -32,7 +32,7 @@ async def stranded(tx: Tx) -> dict[int, set[int]]:
     left: dict[int, set[int]] = defaultdict(set)
     for rule, store in await _at_full_stores(tx):
         left[rule].add(store)
-    for rule, store in await buffers.at(tx, leaving.hopeless(tx.grid, clock.now())):
+    for rule, store in await buffers.at(tx, leaving.hopeless(tx.grid, clock.of(tx.grid.cell).now())):
         left[rule].add(store)
     wary = set()
     for rule, store, for_long in await _failing(tx):
@@ -49,7 +49,7 @@ async def stranded(tx: Tx) -> dict[int, set[int]]:
 
 async def _at_full_stores(tx: Tx) -> list[tuple[int, int]]:
     """Rules and stores. Queued deletions count as room, for a while. A cache is full only once it can evict no more."""
-    now = clock.now()
+    now = clock.of(tx.grid.cell).now()
     stores = {id_: store for id_, store in tx.grid.stores.items() if not store.in_downtime(now)}
     limited = [id_ for id_, store in stores.items() if store.limit is not None or store.is_full(now)]
     waiting = await tx.rows(SQL.waiting, limited, PATIENCE, NO_ROOM) if limited else []
@@ -65,14 +65,15 @@ async def _at_full_stores(tx: Tx) -> list[tuple[int, int]]:
 
 async def _failing(tx: Tx) -> list[tuple[int, int, bool]]:
     """Rules, the stores at which they fail in ways that trip no breaker, and whether that has gone on for very long."""
-    grid, now = tx.grid, clock.now()
+    grid, now = tx.grid, clock.of(tx.grid.cell).now()
     if (patience := grid[RELOCATE_AFTER]) is None:
         return []
-    copying = await tx.rows(SQL.failing, max(STUCK_AFTER, patience // RETRIED_WITHIN), NO_ROOM)
+    copying = await tx.rows(SQL.failing, max(STUCK_AFTER, patience // RETRIED_WITHIN), NO_ROOM, UNFIT)
+    archiving = [(*row, False) for row in await buffers.failing(tx)]
     return [
         (rule, id_, leaving.out_of_patience(grid, store, since, now, SECOND_CHANCE))
-        for rule, id_, since in [*map(tuple, copying), *await buffers.failing(tx)]
-        if (store := grid.stores.get(id_)) and leaving.out_of_patience(grid, store, since, now)
+        for rule, id_, since, unfit in [*map(tuple, copying), *archiving]
+        if (store := grid.stores.get(id_)) and (unfit or leaving.out_of_patience(grid, store, since, now))
     ]
 
 
@@ -86,7 +87,7 @@ async def to_divide(tx: Tx, rule: Rule) -> set[int]:
     budget = (await quotas.budgets(tx, [rule.account], whole=True))[rule.account]
     (placer, _), found = await _placer(tx, rule), set[int]()
     others = {id_ for id_ in placer.taking - placer.unwell if budget.room(id_) > 0}
-    hopeless = leaving.hopeless(tx.grid, clock.now())
+    hopeless = leaving.hopeless(tx.grid, clock.of(tx.grid.cell).now())
     waited = [await t.value(SQL.has_waited, rule.id, list(rule.avoid), PATIENCE) for t in await parts.of(tx, rule.did)]
     for unit in (unit for unit in units if unit.files > 1 and divided(rule.moves).isdisjoint(unit.current)):
         dead = hopeless.intersection(unit.current)

@@ -3,9 +3,9 @@ SELECT rule, store, sum(bytes)::bigint, min(since) < catalogue_now() - $2::inter
 WHERE attempts > 0 AND rule IS NOT NULL AND job::text = 'copy' AND blamed = store AND blamed = ANY($1::int[]) GROUP BY 1, 2;
 
 -- name: failing
-SELECT rule, store, min(since + excused) FROM tasks
-WHERE attempts > 0 AND attempts - excused_attempts >= $1 AND rule IS NOT NULL AND job::text = 'copy'
-    AND blamed = store AND strpos(error, $2) = 0
+SELECT rule, store, min(since + excused), bool_or(strpos(error, $3) > 0) FROM tasks
+WHERE attempts > 0 AND (attempts - excused_attempts >= $1 OR strpos(error, $3) > 0) AND rule IS NOT NULL
+    AND job::text = 'copy' AND blamed = store AND strpos(error, $2) = 0
 GROUP BY 1, 2;
 
 -- name: has_waited

@@ -6,6 +6,7 @@ from collections.abc import Collection, Mapping
 from kestrel.catalogue.copies import space
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.names import parts
 from kestrel.catalogue.policy import planning
 from kestrel.decisions import leaving
 from kestrel.model.rules import Rule
@@ -33,9 +34,9 @@ class Room:
         return {store: size + own[store] for store, size in self._free.items()}
 
 
-async def read(tx: Tx, dids: Collection[int], *, leaving_full: bool = False) -> Room:
+async def read(tx: Tx, dids: Collection[int], *, leaving_full: bool = False, others: Collection[Tx] = ()) -> Room:
     """For plans of rules on these DIDs. One that is leaving a store must not go back to one that was as full."""
-    room = Room(free := await planning.free_space(tx, await _learned_capacities(tx) if leaving_full else {}))
+    room = Room(free := await planning.free_space(tx, await _learned_capacities(tx, others) if leaving_full else {}))
     for did, store, size in await tx.rows(SQL.claims, list(free), list(dids), MOST_TASKS) if free else ():
         room.claim(did, {store: size})
     if free and tx.grid.cells:
@@ -49,18 +50,23 @@ async def awaited(tx: Tx) -> dict[int, int]:
     return {store: size for _, store, size in await tx.rows(SQL.claims, limited, [], MOST_TASKS)} if limited else {}
 
 
-async def _learned_capacities(tx: Tx) -> dict[int, int]:
-    stores = tx.grid.stores
-    holdings = await space.written(
-        tx, [id_ for id_, one in stores.items() if leaving.refused_lately(one, clock.of(tx.grid.cell).now())]
-    )
-    sizes = {id_: leaving.learned_capacity(stores[id_], holds) for id_, holds in holdings.items()}
-    return {id_: size for id_, size in sizes.items() if size is not None}
+async def _learned_capacities(tx: Tx, others: Collection[Tx]) -> dict[int, int]:
+    """Only the cell whose copy a store has refused knows of it."""
+    refused = [
+        store
+        for part in {tx, *others}
+        for store in part.grid.stores.values()
+        if store.id in tx.grid.stores and leaving.refused_lately(store, clock.of(part.grid.cell).now())
+    ]
+    holdings = await space.written(tx, {store.id for store in refused})
+    sizes = [(store.id, leaving.learned_capacity(store, holdings[store.id])) for store in refused]
+    return dict(sorted((id_, size) for id_, size in sizes if size is not None))
 
 
 async def for_rule(tx: Tx, rule: Rule) -> tuple[dict[int, int], dict[int, int]]:
     """For placing it again: the bytes that are free at each store, and those that each cache could give up."""
-    free = (await read(tx, [rule.did], leaving_full=bool(rule.avoid))).left_for(rule.did)
+    others = await parts.of(tx, rule.did) if rule.avoid else ()
+    free = (await read(tx, [rule.did], leaving_full=bool(rule.avoid), others=others)).left_for(rule.did)
     stores = planning.placer_for(rule, tx.grid).stores if rule.avoid else {}
     caches = [id_ for id_, store in stores.items() if store.cache]
     return free, dict(map(tuple, await tx.rows(SQL.evictable, caches, CACHED_SAMPLE))) if caches else {}

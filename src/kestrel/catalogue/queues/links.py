@@ -1,16 +1,14 @@
 """Links' breakers, and what their caps have let through."""
 
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.decisions.link_caps import Credit
 from kestrel.model.events import Event
-from kestrel.model.links import Ends, LinkTerms, Stall
+from kestrel.model.links import Ends, Stall
 
 SQL = statements_beside(__file__)
-
-Shares = Callable[[LinkTerms], int]  # Bytes a second.
 
 
 async def trip(tx: Tx, ends: Ends, error: str, *, of_recall: bool = False) -> None:
@@ -35,19 +33,15 @@ async def note_stalls(tx: Tx, stalls: Mapping[Ends, Stall]) -> None:
     await tx.for_all(SQL.end_stall, [ends for ends, stall in stalls.items() if not stall])
 
 
-async def hold_credit(tx: Tx, mover: int, links: Iterable[Ends], share_of: Shares | None) -> Credit:
-    """The movers of a sole cell draw on one credit, and take turns. With several cells each mover has its share."""
+async def hold_credit(tx: Tx, links: Iterable[Ends]) -> Credit:
+    """The movers of a sole cell draw on one credit, and take turns. With several cells each has `Debts`."""
     caps = {one.cap: one for ends in set(links) for one in tx.grid.network[ends].caps}
     if not caps:
         return Credit({}, {})
-    rates = {cap: share_of(one) if share_of and tx.grid.cells else one.rate or 0 for cap, one in caps.items()}
-    return Credit(rates, dict(map(tuple, await tx.rows(SQL.hold_caps, sorted(caps), _holder(tx, mover)))))
+    rates = {cap: one.rate or 0 for cap, one in caps.items()}
+    return Credit(rates, dict(map(tuple, await tx.rows(SQL.hold_caps, sorted(caps)))))
 
 
-async def save_credit(tx: Tx, mover: int, credit: Credit) -> None:
+async def save_credit(tx: Tx, credit: Credit) -> None:
     if credit.owed:
-        await tx.execute(SQL.save_caps, list(credit.owed), list(credit.owed.values()), _holder(tx, mover))
-
-
-def _holder(tx: Tx, mover: int) -> str:
-    return f" for {mover}" if tx.grid.cells else ""
+        await tx.execute(SQL.save_caps, list(credit.owed), list(credit.owed.values()))

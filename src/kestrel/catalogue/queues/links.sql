@@ -18,15 +18,15 @@ DELETE FROM stalled_links WHERE (source, destination) IN (SELECT * FROM unnest($
 
 -- name: hold_caps
 WITH held AS (
-    INSERT INTO link_caps AS c SELECT md5(name || $2::text)::uuid, catalogue_clock() FROM unnest($1::text[]) name
+    INSERT INTO link_caps AS c SELECT md5(name)::uuid, catalogue_clock() FROM unnest($1::text[]) name
     ON CONFLICT (cap) DO UPDATE SET free_at = c.free_at RETURNING cap, free_at - catalogue_clock() AS owed)
 SELECT name, greatest(extract(epoch FROM owed)::float8, 0)
-FROM unnest($1::text[]) name JOIN held ON cap = md5(name || $2::text)::uuid;
+FROM unnest($1::text[]) name JOIN held ON cap = md5(name)::uuid;
 
 -- name: save_caps
 WITH unused AS (
     DELETE FROM link_caps WHERE cap = ANY(ARRAY(
         SELECT cap FROM link_caps WHERE free_at < catalogue_now() - interval '1 day'
-            AND cap NOT IN (SELECT md5(name || $3::text)::uuid FROM unnest($1::text[]) name) FOR UPDATE SKIP LOCKED)))
+            AND cap NOT IN (SELECT md5(name)::uuid FROM unnest($1::text[]) name) FOR UPDATE SKIP LOCKED)))
 UPDATE link_caps SET free_at = catalogue_clock() + make_interval(secs => least(owed, 1e9))
-FROM unnest($1::text[], $2::float8[]) new (name, owed) WHERE cap = md5(name || $3)::uuid;
+FROM unnest($1::text[], $2::float8[]) new (name, owed) WHERE cap = md5(name)::uuid;

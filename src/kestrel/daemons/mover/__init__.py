@@ -44,7 +44,7 @@ class Mover:
         self._room = Room(context)
         self._recalls = Recalls(context, scheduler, self._room)
         self._shares = CellShares(context, scheduler, self._recalls)
-        self._writer = Writer(context, scheduler, self._shares.rate_under)
+        self._writer = Writer(context, scheduler, self._shares.take)
         self._copier = Copier(context, scheduler, self._writer, self._outcomes, self._room)
         self._reviews = Reviews(context, scheduler.backlog)
         self._leases = StoreLeases(context, scheduler, self._intake, self._outcomes)

@@ -3,10 +3,11 @@
 import asyncio
 import math
 import time
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 
 from kestrel.daemons.mover.recalls import Recalls
 from kestrel.decisions.dividing import Need
+from kestrel.decisions.link_caps import Debts
 from kestrel.decisions.scheduling.lanes import Port
 from kestrel.decisions.scheduling.scheduler import LONGEST_CAPPED, Scheduler
 from kestrel.model.links import LinkTerms
@@ -21,12 +22,13 @@ class CellShares:
         self._context, self._shares = context, Shares(context.db)
         self._several = asyncio.Event()
         self._caps: dict[LinkTerms, float] = {}  # Until when each is wanted.
+        self._debts = Debts(lambda cap: self._shares[f"cap {cap.cap}"], time.monotonic())
 
-    def rate_under(self, cap: LinkTerms) -> int:
-        """Bytes a second. A lane that waits for its cap asks again before the wish runs out."""
-        if self._db.grid.cells:
-            self._caps[cap] = time.monotonic() + LONGEST_CAPPED + 2
-        return self._shares[f"cap {cap.cap}"]
+    def take(self, caps: Collection[LinkTerms], size: int) -> float:
+        """Like `Credit.take`. A lane that waits for its cap asks again before the wish runs out."""
+        self._debts.pay(now := time.monotonic())
+        self._caps |= dict.fromkeys(caps, now + LONGEST_CAPPED + 2)
+        return self._debts.take(caps, size)
 
     def _ports(self) -> Iterator[tuple[str, int, Port, int]]:
         """Each one's key, its store, itself, and its slots for all."""
@@ -50,7 +52,10 @@ class CellShares:
         for store, (files, short) in self._recalls.needs().items():
             needs[f"recalls {store}"] = Need(most, most if short else files, files)
         self._caps = {cap: until for cap, until in self._caps.items() if until > time.monotonic()}
-        needs |= {f"cap {cap.cap}": Need(cap.rate, cap.rate, 0) for cap in self._caps if cap.rate}
+        self._debts.pay(time.monotonic())
+        needs |= {
+            f"cap {cap.cap}": Need(cap.rate, cap.rate, 0) for cap in (*self._caps, *self._debts.bytes) if cap.rate
+        }
         await self._shares.renew(needs)
         self.obey()
 

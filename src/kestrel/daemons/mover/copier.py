@@ -3,7 +3,7 @@
 import asyncio
 import random
 import time
-from collections.abc import Iterable
+from collections.abc import Awaitable, Iterable
 from datetime import datetime
 from functools import partial
 
@@ -20,7 +20,7 @@ from kestrel.decisions.scheduling.scheduler import Scheduler
 from kestrel.decisions.transitions import SENT_WITHIN
 from kestrel.model.files import File, Replica
 from kestrel.model.settings import READ_DIRECTLY
-from kestrel.model.tasks import LONGEST_RETRY, STUCK_AFTER, Later, Obstructed
+from kestrel.model.tasks import LONGEST_RETRY, STUCK_AFTER, UNFIT, Later, Obstructed
 from kestrel.net.clock import clock
 from kestrel.runner.batcher import Batcher, batched_writes
 from kestrel.runner.context import Context
@@ -48,6 +48,7 @@ class Copier:
             context.db, lambda tx, cuts: transfers.note_cut(tx, context.worker, cuts)
         )
         self._doubted: dict[tuple[int, int], datetime | None] = {}  # By task and source: its last reading by then.
+        self._came_from: dict[int, int | None] = {}  # For attempts that were left open. None if it has been counted.
         self._md5s = Md5s(context)
         self._readings = SourceReadings(context)
         self._tasks: dict[Copy, asyncio.Task[None]] = {}
@@ -106,7 +107,8 @@ class Copier:
             if copy.task.ticket.attempts >= STUCK_AFTER:  # It may lie on a dead server, which a new path avoids.
                 await self._writer.record(copy, replica, Ending.FAILED)
             raise
-        await self._writer.record(copy, replica, Ending.FAILED if fault else Ending.ADOPTED, "adopted")
+        recording = self._writer.record(copy, replica, Ending.FAILED if fault else Ending.ADOPTED, "adopted")
+        await (recording if fault else self._counted(copy, file, replica, recording))
         if fault and (beyond := await self._found_cut((copy.task.ticket.id, copy.file)) - DEADLY) >= 0:
             rest = min(LONGEST_RETRY, FIRST_REST * 2 ** min(beyond, 20)) * random.uniform(0.5, 1)
             raise Obstructed("Several movers ended while they made this copy.", delay=rest)
@@ -135,13 +137,32 @@ class Copier:
         if mishap:
             raise await self._give_up(copy, file, source, replica, mishap)
         self._scheduler.succeeded(copy, file.bytes, now := time.monotonic())
-        self._outcomes.succeeded(copy, file.bytes, now)
+        self._outcomes.succeeded(copy, now)
         detail = f"from {stores[lane.source].name}"
         ending = Ending.SYNCED if await self._saves_by_sync(file, replica) else Ending.VERIFIED
-        if not await self._writer.record(copy, replica, ending, detail, source, file.seen_at):
+        recording = self._writer.record(copy, replica, ending, detail, source, file.seen_at)
+        if not await self._counted(copy, file, replica, recording):
             await strays.hand_to_reaper(self._context, file, replica)
             raise Later("Another mover took this copy over.", delay=0.25)
         self._scheduler.backlog.note_present(lane.store, file.id, now)
+
+    async def _counted(self, copy: Copy, file: File, replica: Replica, recording: Awaitable[object]) -> bool:
+        """Whether the verified attempt was still open. Only then is it traffic, or if we cannot know."""
+        source, accepted = self._came_from.pop(replica.incarnation, copy.lane.source), True
+        try:
+            accepted = bool(await recording)
+        except Exception:
+            self._leave_open(replica, None)
+            raise
+        finally:
+            if accepted and source:
+                self._outcomes.count(copy, source, file.bytes)
+        return accepted
+
+    def _leave_open(self, replica: Replica, source: int | None) -> None:
+        if len(self._came_from) > MOST_DOUBTED:
+            self._came_from.clear()
+        self._came_from[replica.incarnation] = source
 
     async def _saves_by_sync(self, file: File, replica: Replica) -> bool:
         """The site may have dropped its checksum program since its trial, so only this copy's own answer counts."""
@@ -157,8 +178,9 @@ class Copier:
     async def _give_up(self, copy: Copy, file: File, source: Replica, replica: Replica, mishap: Mishap) -> Later:
         self._blame(copy, mishap)
         self._scheduler.release(copy)
-        # An unchecked one stays open, and the next try checks it as an orphan.
-        if not copy.unchecked and not await self._writer.record(copy, replica, await self._left(file, replica, mishap)):
+        if copy.unchecked:  # The next try checks it as an orphan.
+            self._leave_open(replica, source.store)
+        elif not await self._writer.record(copy, replica, await self._left(file, replica, mishap)):
             await strays.hand_to_reaper(self._context, file, replica)
         if mishap.suspect:
             await self._suspect((copy.file, copy.lane.source))
@@ -219,7 +241,7 @@ class Copier:
                     str(error), Side.BUSY, unsent=error.store == destination.id, refused=error.store == origin.id
                 )
             if isinstance(error, TooSmall):
-                return Mishap(str(error), Side.DESTINATION, unfit=True)
+                return Mishap(f"{destination.name} {UNFIT} {error}", Side.DESTINATION, unfit=True)
             if error.store == origin.id:
                 side = Side.FILE if error.kind is Failure.MISSING else Side.SOURCE
                 return Mishap(str(error), side, suspect=True)

@@ -67,15 +67,19 @@ class Outcomes:
         self._breakers.heard(lane.store, now)
         self._headway.advanced((lane.source, lane.store), now)
 
-    def _totals(self, copy: Copy) -> Totals:
+    def _totals(self, copy: Copy, source: int) -> Totals:
         rule = copy.task.flow.standing
         activity = rule.activity[: traffic.LONGEST_ACTIVITY] if rule and rule.activity else DEFAULT_ACTIVITY
-        return self._carried.gathered[copy.lane.source, copy.lane.store, activity]
+        return self._carried.gathered[source, copy.lane.store, activity]
 
-    def succeeded(self, copy: Copy, size: int, now: float) -> None:
-        lane, totals = copy.lane, self._totals(copy)
+    def count(self, copy: Copy, source: int, size: int) -> None:
+        """Once for each verified copy."""
+        totals = self._totals(copy, source)
         totals.files += 1
         totals.bytes += size
+
+    def succeeded(self, copy: Copy, now: float) -> None:
+        lane = copy.lane
         self.copied[lane.store] += 1
         self.advanced(lane, now)
         self.links.succeeded((lane.source, lane.store))
@@ -89,7 +93,7 @@ class Outcomes:
             self._headway.refused((copy.lane.source, copy.lane.store), time.monotonic())
         if mishap.side in (None, Side.BUSY):
             return
-        now, lane, file, totals = time.monotonic(), copy.lane, copy.file, self._totals(copy)
+        now, lane, file, totals = time.monotonic(), copy.lane, copy.file, self._totals(copy, copy.lane.source)
         totals.failed += 1
         totals.error = mishap.text
         if mishap.unfit:

@@ -11,8 +11,8 @@ from typing import NamedTuple, cast
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.lifecycle import transfers
 from kestrel.catalogue.lifecycle.transfers import Answer, Capped, Ending, NoRoom, Request, Result, Transfer
-from kestrel.catalogue.queues.links import Shares
 from kestrel.catalogue.queues.tasks import Remainder
+from kestrel.decisions.link_caps import Take
 from kestrel.decisions.scheduling.flows import OpenTask
 from kestrel.decisions.scheduling.lanes import Copy
 from kestrel.decisions.scheduling.scheduler import Scheduler
@@ -34,11 +34,11 @@ _Command = Request | Result | _Settlement
 
 
 class Writer:
-    def __init__(self, context: Context, scheduler: Scheduler, share_of: Shares | None = None) -> None:
+    def __init__(self, context: Context, scheduler: Scheduler, take_share: Take | None = None) -> None:
         self._db, self._backlog, self._delay = context.db, scheduler.backlog, scheduler.commits.delay
         self._hold_back = scheduler.hold_back
         self._advance: BatchWork[Request | Result, Answer] = on_free_files(
-            lambda tx, steps: transfers.advance(tx, context.worker, steps, share_of), attrgetter("file")
+            lambda tx, steps: transfers.advance(tx, context.worker, steps, take_share), attrgetter("file")
         )
         # Heavy work has transactions of its own, so that a small rule's are short.
         self._light: Batcher[_Command, Answer] = Batcher(self._write_timed, IN_WAVES)

@@ -1,0 +1,45 @@
+"""A rule leaves a store that is well, but will not take its files."""
+
+from datetime import timedelta
+
+from kestrel.decisions import leaving
+from kestrel.standin.spec import TapeSpec
+from tests.support.rule_steps import locked_at
+from tests.support.standins import speaking
+
+
+async def test_a_rule_soon_leaves_stores_that_take_no_file_so_small(start):
+    rig = await start(**{name: speaking("storm", least_bytes=100_000) for name in "BD"})
+    await rig.fill("set", "A", 1)
+    for name, luck in ("B", "1e12"), ("D", "1e6"), ("C", "1"):
+        await rig.change(name, attributes={"luck": luck})
+    rule = await rig.add_rule("set", "B|C|D", weight="luck")
+    await rig.evaluate()
+    assert await locked_at(rig, "set-0") == "B"
+    async with rig.running():
+        await rig.until_state(rule)
+
+
+async def test_later_files_go_to_another_tape_once_the_chosen_one_has_long_been_closed(start):
+    tape = {"tape": TapeSpec(archive_delay=0, mount_delay=0.01)}
+    rig = await start(T=tape, U=tape)
+    await rig.fill("set", "A", 1)
+    async with rig.running():
+        await rig.until_state(rule := await rig.add_rule("set", "type=tape"))
+    await rig.change(await locked_at(rig, "set-0"), can_write=False)
+    await rig.upload("later", "A", dataset="set")
+    await rig.evaluate()
+    await rig.advance(timedelta(days=1))
+    async with rig.running():
+        await rig.until_state(rule)
+
+
+async def test_only_an_unbroken_closure_counts(start):
+    rig = await start()
+    for name in "BC":
+        await rig.change(name, can_write=False)
+    await rig.advance(timedelta(hours=7))
+    for name, open_ in ("B", False), ("C", True), ("C", False):
+        await rig.change(name, can_write=open_)
+    await rig.advance(timedelta(hours=7))
+    assert leaving.hopeless(rig.db.grid, await rig.value("SELECT catalogue_now()")) == {rig.store("B").id}
