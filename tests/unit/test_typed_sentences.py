@@ -221,3 +221,17 @@ def test_a_tricky_sentence_is_not_misread(text):
 def test_a_sentence_with_no_one_meaning_is_refused(text):
     with pytest.raises(InvalidObject):
         parse_sentence(text, INDEX)
+
+
+@pytest.mark.parametrize(
+    ("text", "advice"),
+    [
+        ("two copies in Lyon and Tokyo", "its own number"),
+        ("one copy on disk and tape", "its own number"),
+        ("two copies, never delete", "forever"),
+        ("one copy for 1,000 days", "without commas"),
+    ],
+)
+def test_a_refusal_says_how_to_put_it(text, advice):
+    with pytest.raises(InvalidObject, match=advice):
+        parse_sentence(text, INDEX)

@@ -24,7 +24,7 @@ POLL = 0.5
     help="Go on from the cursor in this file, if it exists, and keep it up to date. It wins over start and now.",
 )
 def events(after: str | None, kinds: tuple[str, ...], follow: bool, cursor_file: Path | None) -> None:
-    """Read the event feed, in which no event is ever skipped."""
+    """Read the event feed, in which a reader misses no event."""
     if cursor_file and cursor_file.exists():
         if after not in (None, "start", "now"):
             raise click.UsageError(f"{cursor_file} has a cursor, and --after gives another. Leave one out.")

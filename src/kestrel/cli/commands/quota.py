@@ -19,7 +19,8 @@ def quota() -> None:
 def list_quotas(account: str | None, everyone: bool) -> None:
     """List an account's limits and their use. The default is your own.
 
-    HELD is the uploads and last copies that no rule pays for. LEFT is the room for a rule on other files.
+    HELD is the uploads and last copies that no rule pays for. LEFT is the room under that one limit for a rule on
+    other files. A rule must fit every limit that covers its stores.
     """
     client = connect()
     account = None if everyone else account or client.whoami()
@@ -55,7 +56,8 @@ def set_quota(account: str, expression: str, size: str) -> None:
     )
     output.show(
         {"account": account, "where": expression, "limit": limit},
-        f"{account} may keep {'any amount' if limit is None else output.size(limit)} at {expression}.",
+        f"{account} may keep {'any amount' if limit is None else output.size(limit)} at {expression}, "
+        "as far as its other limits allow.",
     )
 
 

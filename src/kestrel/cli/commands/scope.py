@@ -19,7 +19,7 @@ def list_scopes() -> None:
 @click.argument("name", metavar="SCOPE")
 @click.option("--owner", metavar="ACCOUNT", help="The default is your own account.")
 def add(name: str, owner: str | None) -> None:
-    """Add a scope. Only its owner makes names in it."""
+    """Add a scope. Its owner makes names in it, as do administrators and those who may register there."""
     owner = owner or connect().whoami()
     connect().post(route("accounts", owner, "scopes", name))
     output.show({"scope": name, "account": owner}, f"Added the scope {name}, owned by {owner}.")

@@ -12,6 +12,7 @@ from kestrel.model.sentences.words import Words, ambiguous
 
 _PREPOSITIONS = ("on", "in", "at", "with")
 _COPIES = ("copy", "copies", "replica", "replicas")
+_EACH_PLACE = 'Give each place its own number ("one on disk and one on tape"), or leave a choice with "or".'
 _ANOTHER = ("another one", "another", "one more", "a second", "the other")
 _EXCEPT = ("but not", "and not", "not", "except for", "except", "excluding", "outside of", "outside")
 _DIFFERENT = ("different", "separate", "distinct")
@@ -210,7 +211,8 @@ class ClauseReader:
         at_least = bool(words.take("at least"))
         another = not first and bool(words.take(*_ANOTHER))
         if (copies := 1 if another else words.number()) is None:
-            raise words.unexpected('a number of copies (as in "two copies on disk"), "for" or "delete after"')
+            refusal = words.unexpected('a number of copies (as in "two copies on disk"), "for" or "delete after"')
+            raise refusal if first else InvalidObject(f"{refusal.message} {_EACH_PLACE}")
         wish = Wish(copies, joint, another=another, at_least=at_least)
         if words.take("permanent"):
             wish.span = Span(FOREVER)

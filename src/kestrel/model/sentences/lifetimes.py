@@ -66,6 +66,8 @@ def _duration(words: Words) -> timedelta:
     wanted = "a duration such as 180 days"
     amount = words.take_any(wanted) if (number := words.number()) is None else str(number)
     unit = words.take_any(wanted) if words and not amount[-1].isalpha() else ""
+    if unit == ",":
+        raise InvalidObject(f"A unit must follow {amount[:100]!r}. Write numbers without commas, as in 1000 days.")
     return parse_duration(f"{amount} {unit}".strip())
 
 
