@@ -1,21 +1,13 @@
-# With several cells a cache evicts a dataset that is read every second, and keeps one that nobody reads
+# With several cells, a cache evicted a dataset that was read every second
 
-**Open.** No fix has been tried.
+**Found by** an independent test of names, crossings and caches, by a model.
 
-**Found by** an independent test of names and transactions, by a model.
+**How it showed.** It lost three of its four files, and an unread one in another cell lost none.
 
-**Harm:** answers wrongly (mild: only spare copies go). **Promises:** S8, CE1; transfers.md: "A dataset is used when any of its files is looked up".
+**Cause.** The cell was chosen by its coldest file, and then gave up its coldest dataset, however hot.
 
-**Trigger:** Plain use. Two datasets of different cells lie in a cache. The one that was released first is read, but not all of its files.
+**Fix.** Cells are ranked by their coldest datasets. The coldest file is a bound on that, so mostly one cell is read.
 
-**Got:** The hot dataset lost 3 of 4 files, the unread one none.
+**Cost.** With several cells, each eviction reads a page of 500 replicas once more.
 
-**Runs:** 2 of 2. **Control:** Passed: with both in one cell, the unread one goes.
-
-**Cause:** `catalogue/copies/space.py`, `_coldest_first`, with `space.sql`, `longest_unused`. The cell is chosen by its oldest single replica, and `cold.find` then ranks only the datasets on that cell's page. It evicts the best of those, however hot. The `in_use` guard of `cold.py:32` works only if the page has 500 files.
-
-**A fix to try:** Rank the datasets of all cells' pages together.
-
-**Commit:** 198365fd, so 0.4 has it.
-
-**Test.** `tests/known/names/cache-evicts-hot-dataset-of-other-cell.py`, which is expected to fail.
+**Test.** `tests/cells/test_room.py`, `test_a_cache_keeps_a_dataset_in_use_although_its_cell_has_the_coldest_file`.

@@ -1,19 +1,13 @@
-# A cache takes a file from a small dataset that is in use, because a larger unread one has it too
+# A cache took a file from a small dataset in use, because a larger unread one had it too
 
-**Open.** No fix has been tried.
+**Found by** an independent test of names, crossings and caches, by a model.
 
-**Found by** an independent test of names and transactions, by a model.
+**How it showed.** The shared file went while five of the large dataset's own stayed.
 
-**Harm:** answers wrongly (mild: only spare copies go). **Promises:** S8; transfers.md: "A file in several datasets goes with the smallest".
+**Cause.** A file was ranked with its smallest dataset, but every dataset that went took all its members.
 
-**Trigger:** Plain use, one cell. A dataset of 2 files shares one with a dataset of 7. Its other file is looked up every second. Room for 2 files is needed.
+**Fix.** Both statements use one expression for the dataset with which a file goes.
 
-**Got:** The shared file went, while 5 of the large dataset's own stayed.
+**Cost.** One more look-up for each member that is examined.
 
-**Runs:** 2 of 2. **Control:** Passed: no file is shared.
-
-**Cause:** `catalogue/copies/cold.py`, `_add_members`, with `cold.sql`, `members`: it adds all of a dataset's cached members, also those that `least_used` gave to a smaller one.
-
-**Commit:** 198365fd, so 0.4 has it.
-
-**Test.** `tests/known/names/cache-evicts-shared-file-with-larger-dataset.py`, which is expected to fail.
+**Test.** `tests/transfers/test_cache_room.py`, `test_a_larger_dataset_leaves_the_file_that_it_shares_with_a_smaller`.

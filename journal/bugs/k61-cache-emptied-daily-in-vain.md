@@ -1,11 +1,13 @@
-# A cache is emptied each day for a file that cannot fit
-
-**Open.**
+# A cache was emptied each day for a file that could not fit
 
 **Found by** a model that read the manual's limits and the journal against the promises.
 
-**How it shows.** If only its disk's refusals show that a file cannot fit a cache, the cache is emptied for it once a day.
+**How it showed.** If only its disk's refusals showed that a file could not fit, the cache was emptied for it once a day.
 
-**Cause.** `Room.forget` drops the note of an eviction in vain after a day, since only another try shows whether the disk has grown.
+**Cause.** The note of an eviction in vain was dropped after a day, in case the disk had grown.
 
-**Test.** `tests/known/test_stores_and_copies.py`: `test_a_cache_is_not_emptied_the_next_day_for_a_file_that_its_disk_cannot_hold` is expected to fail. It passes if only an hour goes by.
+**Fix.** The note stays while the file keeps asking. A disk that has grown shows by itself: the cache then holds as much that can go as the file needs.
+
+**Cost.** After a disk has grown, the file may wait until the cache has filled. A mover that restarts tries once more.
+
+**Test.** `tests/transfers/test_cache_room.py`, `test_a_cache_is_emptied_again_only_once_it_has_held_as_much_as_the_file`.

@@ -342,6 +342,18 @@ async def test_the_search_spares_kestrels_folders_and_ends_in_a_loop_of_links(ri
     assert not await sql(rig, "SELECT FROM stores WHERE NOT can_write")
 
 
+async def test_the_search_goes_on_where_its_budget_ended_until_it_has_seen_all(rig, monkeypatch):
+    monkeypatch.setattr(nesting, "BUDGET", 1)
+    monkeypatch.setattr(overlaps, "RETRY", 0)
+    alias(rig, "B", rig.sites["A"].root / "groups/2024/disk")
+    search = nesting.Search(rig.context)
+    for _ in range(6):
+        await search.step()
+    assert await one_place(rig)
+    monkeypatch.setattr(rig.context.driver, "list_folder", lambda *at: pytest.fail(f"{at} is listed again"))
+    await search.step()
+
+
 async def test_two_surveys_that_disagree_leave_one_name_in_use(rig):
     first, second = rig.store("A"), rig.store("B")
     await rig.db.run(lambda tx: stores.switch_off_twins(tx, [(second, first)]))

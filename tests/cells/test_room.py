@@ -170,6 +170,24 @@ async def test_movers_of_three_cells_fill_a_store_and_no_more(world):
         assert await eventually(at_rest) == {"available": 10}
 
 
+async def test_a_cache_keeps_a_dataset_in_use_although_its_cell_has_the_coldest_file(world):
+    await limit(world, "B", 300, cache=True)
+    async with running(world, evaluator, mover):
+        for cell, dataset, names in (2, "hot", ["first", "read"]), (1, "unread", ["idle"]):
+            await world.create(dataset, cell=cell)
+            for name in names:
+                await world.upload(name, "A", b"x" * 100, dataset, cell)
+            await world.add_rule(dataset, "A")
+            await world.rig(cell).until_state(rule := await world.add_rule(dataset, "B"))
+            await world.remove_rule(rule)
+            await world.rig(cell).until_idle()
+            await world.advance(timedelta(hours=1))
+    await world.rig(2).db.run(lambda tx: space.note_uses(tx, [world.ids["read"]]))
+    assert await world.db.run(lambda tx: space.make_room(tx, world.rig(0).store("B").id, [100]))
+    gone = await world.sql("SELECT name FROM replicas JOIN dids ON id = file WHERE cached_at = 'epoch'")
+    assert gone == [[], ["idle"], []]
+
+
 async def test_a_cache_gives_up_the_coldest_cells_files_to_another(world):
     await limit(world, "B", 400, cache=True)
     async with running(world, evaluator, mover, reaper):

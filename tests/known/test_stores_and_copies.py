@@ -3,23 +3,16 @@
 import time
 from contextlib import suppress
 from functools import partial
-from unittest.mock import Mock
 
 import pytest
 import requests
 
 from kestrel.daemons import evaluator, mover, verifier
-from kestrel.daemons.mover.room import Room
-from kestrel.verification import nesting
-from tests.audit.test_overlap import alias, one_place
 from tests.support.rig import eventually
-from tests.support.rule_steps import sql
 from tests.support.standins import Issuer
 from tests.support.xrootd import running_xrootd
 from tests.transfers import conftest, test_saving
-from tests.transfers.test_cache_room import EVICTED, refusal_at_b
 from tests.transfers.test_saving import SMALL, claimed, cut, holders
-from tests.transfers.test_space import cache
 
 start, grid = conftest.start, test_saving.grid
 PATIENCE = 10  # Seconds.
@@ -29,34 +22,6 @@ async def comes_true(condition):
     with suppress(AssertionError):
         return await eventually(condition, PATIENCE)
     return False
-
-
-@pytest.mark.known
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="k30-deeply-nested-store-counts-twice")
-async def test_a_store_within_another_is_found_beyond_the_budget_of_one_search(start, monkeypatch):
-    monkeypatch.setattr(nesting, "BUDGET", 3)
-    rig = await start()
-    await sql(rig, "UPDATE stores SET attributes = jsonb_build_object('site', name)")
-    alias(rig, "B", rig.sites["A"].root / "groups/2024/disk")
-    async with rig.running(verifier):
-        assert await comes_true(partial(one_place, rig))
-
-
-@pytest.mark.known
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="k61-cache-emptied-daily-in-vain")
-async def test_a_cache_is_not_emptied_the_next_day_for_a_file_that_its_disk_cannot_hold(start, monkeypatch):
-    rig = await start()
-    await rig.change("B", cache=True)
-    room, ticket = Room(rig.context), refusal_at_b(rig)
-    await rig.fill("locked", "A", 1)
-    async with rig.running(evaluator, mover):
-        await rig.place("locked", "A", "B")
-        await room.refused(ticket, 1, 1000)
-        await cache(rig, "later", "A", 2)
-    monkeypatch.setattr("kestrel.daemons.mover.room.time", Mock(monotonic=lambda: time.monotonic() + 25 * 3600))
-    await room.forget()
-    await room.refused(ticket, 1, 1000)
-    assert await rig.value(EVICTED) == 0
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="k65-guard-copies-have-no-payer")

@@ -373,3 +373,35 @@ async def test_a_copy_that_a_redirector_keeps_turning_away_has_room_made_once(st
         await rig.add_rule("wanted", "B")
         await rig.until_true(lambda: copy.await_count >= 4)
     assert await rig.value(EVICTED) == 1
+
+
+@pytest.mark.parametrize(("size", "evicted"), [(1000, 0), (200, 2)])
+async def test_a_cache_is_emptied_again_only_once_it_has_held_as_much_as_the_file(start, monkeypatch, size, evicted):
+    rig = await start()
+    await rig.change("B", cache=True)
+    room, ticket = Room(rig.context), refusal_at_b(rig)
+    await rig.fill("locked", "A", 1)
+    async with rig.running(evaluator, mover):
+        await rig.place("locked", "A", "B")
+        await room.refused(ticket, 1, size)
+        await cache(rig, "later", "A", 2)
+    for hours in 13, 26:
+        later = Mock(monotonic=lambda hours=hours: time.monotonic() + hours * 3600)
+        monkeypatch.setattr("kestrel.daemons.mover.room.time", later)
+        await room.forget()
+        await room.refused(ticket, 1, size)
+    assert await rig.value(EVICTED) == evicted
+
+
+async def test_a_larger_dataset_leaves_the_file_that_it_shares_with_a_smaller(start):
+    rig = await start()
+    await rig.change("B", cache=True, capacity=500)
+    async with rig.running(evaluator, mover):
+        await cache(rig, "large", "A", 4)
+        await cache(rig, "small", "A", 1)
+    [(coldest,)] = await sql(rig, "SELECT name FROM replicas JOIN dids ON id = file ORDER BY cached_at, id LIMIT 1")
+    await rig.attach("small", coldest)
+    await rig.evaluate()
+    assert await make_room(rig, 200)
+    gone = await sql(rig, "SELECT name FROM replicas JOIN dids ON id = file WHERE cached_at = 'epoch'")
+    assert len(gone) == 2 and {(coldest,), ("small-0",)}.isdisjoint(gone)

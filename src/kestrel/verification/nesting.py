@@ -2,34 +2,49 @@
 
 import re
 from collections import deque
-from collections.abc import Container
+from collections.abc import Collection
 
 from kestrel.catalogue.people import scopes
 from kestrel.decisions.store_habits import is_redirector
 from kestrel.model.stores import Store
+from kestrel.runner.context import Context
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.verification.overlaps import Survey
 
-# What one search of a store may cost, in listings. A site's own tree can have millions of folders.
+# What one minute's search of a store may cost, in listings. A site's own tree can have millions of folders.
 BUDGET = 500
 AT_A_CLUSTER, OF_A_FAILURE, ENTRIES_A_LISTING = 5, 100, 200
+WIDEST, DEEPEST = 10_000, 16  # With more folders in hand, it goes down first. Links can make a tree endless.
 _OURS = re.compile(r"(.*\.)?[0-9a-f]+")  # The folders that `replica_path` and `dataset_folder` make in a scope's.
 
 
 class Search(Survey):
-    """Walks each store from the top, past Kestrel's own folders. It is slow, so it runs beside the plain survey."""
+    """Walks each store from the top, past Kestrel's own folders. It is slow, so it runs beside the plain survey.
 
-    async def _markers_at(self, store: Store, wanted: Container[str], folders: set[str]) -> set[str] | None:
+    It goes through the whole tree once for each set of markers, and otherwise looks only near the top.
+    """
+
+    def __init__(self, context: Context) -> None:
+        super().__init__(context)
+        self._walks: dict[int, tuple[set[str], deque[str]]] = {}  # By store: its URL and the markers, and what is left.
+
+    def _has_more_to_show(self, store: Store) -> bool:
+        return super()._has_more_to_show(store) or bool(self._walks[store.id][1])
+
+    async def _markers_at(self, store: Store, wanted: Collection[str], folders: set[str]) -> set[str] | None:
         known = await self._context.db.read(scopes.everything)
-        shown, unread, left = set(), deque([""]), float(BUDGET)
+        if store.id not in self._walks or not self._walks[store.id][0] >= {store.url, *wanted}:
+            self._walks[store.id] = {store.url, *wanted}, deque([""])
+        shown, unread, left = set(), self._walks[store.id][1] or deque([""]), float(BUDGET)
         async with self._turns:
             while unread and left > 0:
-                folder = unread.popleft()
+                folder = unread.pop() if len(unread) > WIDEST else unread.popleft()
                 left -= AT_A_CLUSTER if is_redirector(store) else 1
                 try:
                     entries = await self._context.driver.list_folder(store, folder) or []
                 except StorageError as error:
                     if not folder:
+                        unread.append(folder)
                         return None
                     left -= 0 if error.kind is Failure.DENIED else OF_A_FAILURE
                     continue
@@ -38,5 +53,5 @@ class Search(Survey):
                     if name in wanted:
                         shown.add(folder + name)
                     elif not (name.startswith(".kestrel-") or (folder[:-1] in known and _OURS.fullmatch(name))):
-                        unread.append(f"{folder}{name}/")
+                        unread += [f"{folder}{name}/"] if folder.count("/") < DEEPEST else []
         return shown

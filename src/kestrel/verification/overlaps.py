@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import time
-from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from itertools import combinations
@@ -82,7 +82,7 @@ class Survey:
 
     async def _find_twins(self, in_use: Sequence[Store]) -> list[tuple[Store, Store]]:
         """Asks the stores that have not answered yet. Gives nothing if none of them does now."""
-        silent = [store for store in in_use if store.id not in self._shown and not store.down]
+        silent = [store for store in in_use if self._has_more_to_show(store) and not store.down]
         owners = {store.marker: store for store in in_use if store.marker}
         folders = _likely_folders(in_use) if silent else set()
         found = await asyncio.gather(*(self._markers_at(store, owners, folders) for store in silent))
@@ -93,6 +93,9 @@ class Survey:
             await grid_changes.note(self._context.db, partial(markers.note_others, changes=changes))
         self._next_retry = time.monotonic() + RETRY
         return list(_twins(in_use, self._shown)) if answers else []
+
+    def _has_more_to_show(self, store: Store) -> bool:
+        return store.id not in self._shown
 
     async def _gone(self, store: Store) -> list[str]:
         """The other stores' markers that it has stopped showing, though it has its mount."""
@@ -105,7 +108,7 @@ class Survey:
                         gone.append(path)
         return gone
 
-    async def _markers_at(self, store: Store, wanted: Container[str], folders: set[str]) -> set[str] | None:
+    async def _markers_at(self, store: Store, wanted: Collection[str], folders: set[str]) -> set[str] | None:
         """The paths of those at its root, and in as many of the folders as it has. None if it does not answer."""
         shown, unread = set[str](), [""]
         async with self._turns:

@@ -1,18 +1,21 @@
+-- name: smallest
+-- The dataset with which the file of `n` goes.
+(SELECT dataset FROM contents c WHERE c.file = n.file
+ ORDER BY (SELECT sum(files) FROM counters WHERE kind = 'content' AND subject = c.dataset), dataset LIMIT 1)
+
 -- name: least_used
--- A file goes with its smallest dataset. One that has none stands for itself.
-SELECT coalesce((
-        SELECT dataset FROM contents c WHERE c.file = n.file
-        ORDER BY (SELECT sum(files) FROM counters WHERE kind = 'content' AND subject = c.dataset), dataset LIMIT 1), file),
+-- A file that has no dataset stands for itself.
+SELECT coalesce({smallest}, file),
     file, (SELECT catalogue_now()) - cached_at AS unused
 FROM replica_notes n WHERE store = $1 AND cached_at > 'epoch' ORDER BY cached_at LIMIT $2;
 
 -- name: members
 -- The cached ones, among the $4 on either side of a given file of each dataset.
-SELECT dataset, file, (SELECT catalogue_now()) - cached_at
+SELECT dataset, n.file, (SELECT catalogue_now()) - cached_at
 FROM (SELECT d.dataset, near.file FROM unnest($2::bigint[], $3::bigint[]) d (dataset, file), LATERAL (
         (SELECT file FROM contents c WHERE c.dataset = d.dataset AND c.file >= d.file ORDER BY dataset, file LIMIT $4)
         UNION ALL
         (SELECT file FROM contents c WHERE c.dataset = d.dataset AND c.file < d.file ORDER BY dataset DESC, file DESC LIMIT $4)
       ) near LIMIT $5) m,
-    LATERAL (SELECT store, cached_at FROM replica_notes n WHERE n.file = m.file OFFSET 0) n
-WHERE store = $1 AND cached_at > 'epoch' LIMIT $6;
+    LATERAL (SELECT file, store, cached_at FROM replica_notes n WHERE n.file = m.file OFFSET 0) n
+WHERE store = $1 AND cached_at > 'epoch' AND dataset = {smallest} LIMIT $6;

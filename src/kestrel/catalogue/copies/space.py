@@ -174,8 +174,13 @@ async def _coldest_first(tx: Tx, store: int) -> list[int]:
     if not tx.grid.cells:
         return [tx.grid.cell]
     each = await tx.in_each(lambda there: there.value(SQL.longest_unused, store))
-    ages = {cell: age * (COLDER if cell == tx.grid.cell else 1) for cell, age in each.items() if age is not None}
-    return sorted(ages, key=ages.__getitem__, reverse=True)
+    ages, judged = {cell: age for cell, age in each.items() if age is not None}, set[int]()
+    while True:  # No dataset is colder than its cell's coldest file, so few cells' datasets need be read.
+        order = sorted(ages, key=lambda cell: ages[cell] * (COLDER if cell == tx.grid.cell else 1), reverse=True)
+        if len(order) < 2 or order[0] in judged:
+            return order
+        judged.add(order[0])
+        ages[order[0]] = await cold.longest_unused(tx, order[0], store, EVICTED_AT_ONCE)
 
 
 async def can_shrink_below(tx: Tx, store: int, size: int) -> bool:

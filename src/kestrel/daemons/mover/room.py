@@ -74,10 +74,13 @@ class Room:
         return True
 
     async def _gives_way(self, store: int, file: int, size: int) -> bool:
-        """A file that did not fit when nothing more could go needs more to go than could then."""
-        last = self._in_vain.get((store, file))
-        if last and not await self._db.peek(partial(space.can_shrink_below, store=store, size=last.bytes)):
-            return False
+        """A file that did not fit when nothing more could go needs more to go than could then, or its size."""
+        if last := self._in_vain.get((store, file)):
+            self._in_vain[store, file] = last._replace(at=time.monotonic())
+            held = (await self._db.peek(partial(space.written, stores=[store])))[store]
+            below = max(last.bytes, held - size + 1)
+            if not await self._db.peek(partial(space.can_shrink_below, store=store, size=below)):
+                return False
         if await self._evicts(store, file, size, refused=True):
             self._in_vain.pop((store, file), None)
             return True
