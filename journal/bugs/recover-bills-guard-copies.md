@@ -1,23 +1,13 @@
-# `kestrel recover` turns guard copies into copies that their owner pays for, for a week
-
-**Open.** No fix has been tried.
+# `kestrel recover` made owners pay for guard copies, for a week
 
 **Found by** an independent test of restores, by a model.
 
-**Harm:** broken promise: an account is put over its limit, and its uploads are refused. **Promise:** UP6: a guard copy costs no quota, and goes once the upload has settled and its rules are met.
+**How it showed.** A restore came while uploads still had guard copies. Afterwards their owner was over her limit, and her uploads were refused.
 
-**What it takes:** Plain use: a restore while new uploads still have guard copies, which is their first 10 minutes. Then the manual's steps.
+**Cause.** Every recovered copy got the `keep_until` of an upload.
 
-**Expected:** As before the restore, mei uses 200 of 300 bytes, and the guard copies go.
+**Fix.** One that had neither that nor a lock in the replaced catalogue gets none, unless a rule on its file had found no store.
 
-**Got:** With her rule stated again and deletion resumed, she has 200 bytes used and 200 held. An upload of 50 bytes gets `InsufficientAccountLimit`.
-The guard copies were still there after three settling times. By the code they stay for `upload.keep`, 7 days. `kestrel quota list` meanwhile shows 100 bytes left.
+**Cost.** A look at each recovered file's locks. A dark file's path does not say what it was, so that still counts as an upload.
 
-**Cause:** `launcher/recovery.py`, `_replicas`, takes every available replica, wanted or not. `catalogue/lifecycle/adoption.py`, `_admit`, gives each the `keep_until` of an upload, and so its owner pays.
-backup.md says that an unwanted copy is kept, but not that it is billed.
-
-**Runs:** 2 of 2. **Control:** If the guard copies have gone before the restore, all is as before.
-
-**A fix to try:** Recover a copy that had no payer as one that has none.
-
-**Test.** `tests/known/restore/recover-bills-guard-copies.py`, which is expected to fail.
+**Test.** `tests/launcher/test_recovering_as_it_was.py`.

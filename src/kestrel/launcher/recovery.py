@@ -4,7 +4,7 @@ import asyncio
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Container, Iterable
 from contextlib import AsyncExitStack, suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cache, partial
 from itertools import compress
 from uuid import UUID
@@ -105,6 +105,7 @@ class _Recovery:
         self._ownerless: set[Did] = set()
         self._writable: set[str] = set()  # Paths that a client can still change.
         self._unfinished = 0
+        self._storeless: list[Existing] = []  # At stores that this catalogue lacks.
         self._unshown: Pairs = []  # Yet to be probed.
         self._left_out, self._spared = Counter[Did](), Counter[Did]()
 
@@ -115,6 +116,7 @@ class _Recovery:
         """
         for old in cells:
             await old.each(partial(self._replicas, old))
+        await self._report_storeless()
         for old in [old for old in cells if any(await old.each(partial(self._memberships, old, False)))]:
             await old.each(partial(self._memberships, old, True))
         for old in cells:
@@ -125,6 +127,14 @@ class _Recovery:
         ]
         if self._unfinished:
             self.result.notes.append(f"Uploads that were cut short, and must be made again: {self._unfinished:,}.")
+
+    async def _report_storeless(self) -> None:
+        """Unless their files have come back from other stores."""
+        for start in range(0, len(self._storeless), newer.PAGE):
+            safe = await newer.accounted_for(self._db, some := self._storeless[start : start + newer.PAGE])
+            for upload in (upload for upload, path in some if path not in safe):
+                why = f"It has no other copy, and there is no store {upload.store}. Add that store again."
+                self.result.failed[f"{upload.did} at {upload.store}"] = why
 
     async def _keep_monotonic(self, restore: Restore, catalogue: Replaced) -> None:
         """A dataset that was made again may have another home."""
@@ -147,7 +157,7 @@ class _Recovery:
                     unchecked.add(path)
                 unlisted = row["state"] != ReplicaState.AVAILABLE
                 upload = Upload(did, *facts, md5=row["md5"], guid=row["guid"], recovered=True, unsettled=unlisted)
-                wanted.append(Existing(upload, path))
+                wanted.append(Existing(replace(upload, unpaid=row["unpaid"]), path))
             await self._register(wanted, unchecked)
 
     async def _memberships(self, old: Witnesses, threatened: bool, restore: Restore, catalogue: Replaced) -> bool:
@@ -231,6 +241,8 @@ class _Recovery:
         by_store = defaultdict(list)
         for one in wanted:
             by_store[one.upload.store].append(one)
+        for name in by_store.keys() - {store.name for store in self._db.grid.stores.values()}:
+            self._storeless += [one for one in by_store.pop(name) if one.path not in unchecked]
         for name, some in by_store.items():
             steady = [one for one in some if one.path not in self._writable]
             await self._finish_uploads([one for one in steady if one.path not in unchecked])

@@ -247,7 +247,7 @@ async def _admit(
             )
         else:
             replica = file.change(transitions.begin(file, store.id, ReplicaState.LEFTOVER), path=path)
-            until = file.seen_at + tx.grid[UPLOAD_KEEP]
+            until = None if upload.unpaid else file.seen_at + tx.grid[UPLOAD_KEEP]
             if upload.unsettled and not transitions.needs_no_settling(file, store):
                 transitions.admit_when_saved(file, replica, store, keep_until=until)
             else:

@@ -44,7 +44,8 @@ UNION ALL SELECT 'store', name, '' FROM stores;
 -- name: replicas
 -- This catalogue's clock has stopped, and an upload's URL expires by the time of day.
 SELECT r.file, r.incarnation, r.path, s.name AS store, f.scope, f.name, f.bytes, f.adler32, f.md5, f.guid, a.name AS owner,
-    r.state::text, r.state = 'uploading' AND r.keep_until + (SELECT reading - moment FROM clock) > wall_now() AS writable
+    r.state::text, r.state = 'uploading' AND r.keep_until + (SELECT reading - moment FROM clock) > wall_now() AS writable,
+    r.keep_until IS NULL AND NOT EXISTS (SELECT FROM locks l WHERE l.file = r.file AND (l.store = r.store OR l.store < 0) OFFSET 0) AS unpaid
 FROM replicas r JOIN names f ON f.id = r.file JOIN stores s ON s.id = r.store JOIN accounts a ON a.id = f.owner
 WHERE r.file >= $1 AND (r.file, r.incarnation) > ($1, $2)
     AND (r.state = 'available' AND r.verified_at > $3 OR r.state IN ('archiving', 'uploading'))
