@@ -56,7 +56,7 @@ async def drained_by_an_old_release(rig, grouping=Grouping.DATASET, *, removed=F
 
 
 async def upgrade(rig):
-    await migrate_again(rig, "words_of_drained_rules")
+    await migrate_again(rig, "words_of_drained_rules", "owners_later_words")
     await rig.db.refresh_grid()
     await settle(rig)
 
@@ -101,3 +101,51 @@ async def test_old_words_that_the_account_has_stated_again_make_no_duplicate(rig
     await world.copy()
     assert await sql(rig, WORDS) == [("B",), ("B&*",)]
     assert await world.copies() == [{"A", "D"}]
+
+
+@pytest.mark.parametrize("history", ["plain", "erased", "drained again", "followed by 0.4"])
+async def test_an_owners_later_choice_stands_though_it_has_the_drains_words(rig, history):
+    world = await World(rig).fill(1)
+    rule = await rig.add_rule("set", "B")
+
+    async def drain(store, heir):
+        await rig.db.run(lambda tx: draining.start(tx, store, heir, move_rules=True, dead=False))
+        await world.copy()
+        await reword(rig, rule, heir)
+        await sql(rig, "UPDATE rules SET moves = NULL")
+
+    await drain("B", "D")
+    for store in "CD":
+        await reword(rig, rule, store, "ada")
+    if history == "erased":
+        await erase(rig, "set")
+    elif history == "drained again":
+        await drain("D", "E")
+    elif history == "followed by 0.4":
+        await migrate_again(rig, "words_of_drained_rules")
+        await rig.db.run(lambda tx: draining.cancel(tx, "B"))
+        await settle(rig)
+        await sql(rig, "UPDATE rules SET stores = ARRAY(SELECT id FROM stores WHERE name = 'B')")
+    await upgrade(rig)
+    if history == "erased":
+        await undo(rig, "set")
+    await world.copy()
+    assert await sql(rig, WORDS) == [("D",)]
+    assert await sql(rig, "SELECT stores[1] FROM rules WHERE NOT ended") == [
+        (rig.store("E" if history == "drained again" else "D").id,)
+    ]
+
+
+@pytest.mark.parametrize("removed", [False, True])
+async def test_a_rule_goes_on_sharing_its_copy_with_a_subscriptions_that_came_after_the_drain(rig, removed):
+    world, _ = await drained_by_an_old_release(rig, removed=removed)
+    await rig.db.refresh_grid()
+    for store in "DE":
+        await rig.add_rule("set", store)
+    await world.copy()
+    await sql(rig, "UPDATE rules SET subscription = 1 WHERE clauses -> 0 ->> 'expression' IN ('D', 'E')")
+    await upgrade(rig)
+    await rig.upload("later", "A", dataset="set")
+    await world.copy()
+    assert not await sql(rig, "SELECT FROM clashes UNION ALL SELECT FROM locks WHERE store < 0")
+    assert not await sql(rig, "SELECT FROM rules WHERE shortfall IS NOT NULL")

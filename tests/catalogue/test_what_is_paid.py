@@ -20,6 +20,7 @@ from kestrel.model.errors import InsufficientAccountLimit
 from kestrel.model.files import DidKind
 from kestrel.model.rules import Grouping
 from tests.catalogue.test_quota_promise import accepted, container_of, fill, usage
+from tests.support.old_data import migrate_again
 from tests.support.rig import did
 from tests.support.rule_steps import add_as, change_store, locked_at, new_account, retire, revising, settle, sql
 
@@ -361,3 +362,18 @@ async def test_registrations_in_a_row_of_anothers_files_stay_within_the_quota_of
     await rig.evaluate()
     assert outcomes == [bool, bool, InsufficientAccountLimit]
     assert (await rig.progress(rule)).state == "OK" and await usage(rig, mei) == {"B": 20}
+
+
+async def test_an_upgrade_counts_a_spare_copy_beside_an_open_upload(rig):
+    await rig.start_upload("own", "B", bytes(10))
+    await rig.upload("own", "A", bytes(10))
+    async with rig.running(evaluator, mover):
+        for store in "AB":
+            await rig.until_state(rule := await rig.add_rule("own", store))
+    await rig.remove_rule(rule)
+    await settle(rig)
+    await sql(rig, "DELETE FROM counters WHERE kind = 'spare'")  # Migration 0172 found none.
+    await sql(rig, "UPDATE migrations SET applied_at = applied_at - interval '1 day' WHERE name < '0172'")
+    assert await rig.breaches()
+    await migrate_again(rig, "spare_uploads_again")
+    assert await rig.breaches() == []

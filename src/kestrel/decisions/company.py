@@ -91,7 +91,8 @@ def _met(grid: Grid) -> dict[Hashable, Clause]:
 
 
 def party_of(rule: Rule, grid: Grid) -> Party:
-    worded_at = None if rule.subscription else rule.worded_at
+    """A subscription's rule has its own date only if no store had heirs when it was made, as before version 0.4."""
+    worded_at = None if rule.subscription and rule.worded_at != rule.created_at else rule.worded_at
     return party(grid, rule.terms, rule.moves, worded_at, as_one=rule.stores is not None and not divided(rule.moves))
 
 
