@@ -1,24 +1,13 @@
-# An `api_name` that is added by a later deployment is in no certificate
-
-**Open.** No fix has been tried.
+# An `api_name` that a later deployment added was in no certificate
 
 **Found by** an independent test of the catalogue's machines, by a model.
 
-**Harm:** broken promise. No client can reach Kestrel by that name, and nothing says why.
+**How it showed.** `kestrel deploy` succeeded, and every call to that name failed with `CERTIFICATE_VERIFY_FAILED`.
 
-**Promise:** `docs/deployment.md`: `api_name` is "a DNS name or load balancer that leads to any API machine", and the cluster
-file may be edited and deployed again (G5, X11).
+**Cause.** Only the first of the API's URLs was named, and the old issuer keeps that place.
 
-**Takes:** plain use. Deploy without `api_name`. Later add it, deploy again, copy the folders and restart.
+**Fix.** An API machine's certificate names each of them that is not another API machine's own.
 
-**Expected:** the API's certificates name it, or `kestrel deploy` refuses and says what to do.
+**Cost.** None.
 
-**Got:** the command succeeds. Each call to that name fails with `CERTIFICATE_VERIFY_FAILED`.
-`kestrel rotate certificates` does not mend it.
-
-**Cause:** `launcher/credentials.py`, `issue_certificates`, adds only the host of `plan.api_url`, the first of `api_urls`.
-`launcher/deployment.py`, `_issuer_first`, keeps the old issuer in that place. So the new name is never asked for.
-
-**Repeated:** 2 of 2. The control has `api_name` from the first deployment, and its calls get 200.
-
-**Test.** `tests/known/nodes/later-api-name-gets-no-certificate.py`, which is expected to fail.
+**Test.** `tests/launcher/test_deploy.py`, `test_an_api_name_that_is_added_later_is_in_the_certificates_of_the_api`.

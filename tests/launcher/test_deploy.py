@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from kestrel.launcher.certificates import hosts_of
 from kestrel.launcher.deployment import deploy
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.ha.node import NODE_NAMES
@@ -64,6 +65,15 @@ def test_a_machine_gets_only_the_secrets_that_it_needs(tmp_path):
     for machine, expected in [(api, {"owner"}), (store, set())]:
         assert {name for name, secret in secrets.items() if secret in "".join(contents(machine).values())} == expected
         assert not machine.consensus_identity.folder.exists()
+
+
+def test_an_api_name_that_is_added_later_is_in_the_certificates_of_the_api(tmp_path):
+    write(tmp_path)
+    home = write(tmp_path, f'api_name = "data.example.org"{MACHINES}')
+    named = [
+        last for last in (11, 21, 22, 31) if "data.example.org" in hosts_of(home.machine(f"127.0.0.{last}").identity)
+    ]
+    assert named == [21, 22]
 
 
 def test_deploying_again_moves_no_store_and_changes_no_secret(tmp_path):

@@ -187,9 +187,15 @@ def assert_work_goes_on(cluster, contents, folder):
 
 def test_a_folder_with_a_setting_that_is_gone_is_upgraded(tmp_path):
     gone = "deletion.earlier_reading"
-    with ReleasedCluster(tmp_path / "cluster", {gone: "1h"}, grid="[stores.A]", commit=RELEASE_0_3) as cluster:
+    grid = f'[stores.A]\n[settings]\n{gone} = "2h"'
+    with ReleasedCluster(tmp_path / "cluster", {gone: "1h"}, grid=grid, commit=RELEASE_0_3) as cluster:
         assert cluster.sql("SELECT value FROM settings WHERE key = %s", [gone]) == [{"value": "1h"}]
         cluster.upgrade()
         assert gone not in cluster.cli("settings", "list").stdout
         assert cluster.client.store("A")["seal"] == "move"
         cluster.check()
+        cluster.stop()
+        shutil.rmtree(cluster.directory.root / "catalogue")
+        cluster.directory.catalogue_id.unlink()
+        cluster.start()  # It founds an empty catalogue, for a restore.
+        assert cluster.sql("SELECT name FROM stores") == [{"name": "A"}]

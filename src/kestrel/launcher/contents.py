@@ -3,6 +3,7 @@
 import msgspec
 
 from kestrel.model.grid_file import GridFile
+from kestrel.model.settings import SETTINGS
 from kestrel.model.stores import StoreKind
 
 
@@ -12,6 +13,12 @@ class Contents(msgspec.Struct):
     grid: GridFile | None = None
     settings: dict[str, str] = {}
     standin_kinds: dict[str, StoreKind] = {}
+
+    def forget_dropped_settings(self) -> None:
+        """An earlier release may have written it. Migrations drop them only from the catalogue."""
+        for settings in self.settings, self.grid.settings if self.grid else {}:
+            for key in settings.keys() - SETTINGS.keys():
+                del settings[key]
 
 
 class Founding(msgspec.Struct):

@@ -36,10 +36,12 @@ def replace_authorities(home: Directory) -> int:
 def issue_certificates(home: Directory, *, renew: bool) -> None:
     """Without `renew`, a certificate that is there stays, if it names the right hosts."""
     service, consensus = authorities(home)
-    for machine in home.machines():
-        plan = Plan.load(machine)
+    plans = [(machine, Plan.load(machine)) for machine in home.machines()]
+    api_hosts = {plan.host.lower() for _, plan in plans if "api" in plan.roles}
+    for machine, plan in plans:
         hosts = [plan.host, *LOOPBACK]
-        public = [str(urlsplit(plan.api_url).hostname)] if "api" in plan.roles else []
+        issuer, *others = (str(urlsplit(url).hostname) for url in plan.api_urls)
+        public = [issuer, *(name for name in others if name not in api_hosts)] if "api" in plan.roles else []
         wanted = [(service, machine.identity, hosts + public)]
         if any(group.nodes for group in plan.groups(machine)):
             wanted.append((consensus, machine.consensus_identity, hosts))

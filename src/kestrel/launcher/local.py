@@ -61,7 +61,7 @@ def revise(previous: Plan | None, request: Request) -> tuple[Plan, Contents]:
     default = None if request.grid or previous else _place_standins(plan, DEFAULT_GRID)
     changes.standin_kinds = plan.standin_kinds()
     if plan.founding:
-        first = plan.founding.contents
+        (first := plan.founding.contents).forget_dropped_settings()
         contents = Contents(changes.grid or default or first.grid, first.settings | settings)
         plan.founding = Founding(plan.founding.root_password, contents)
     return plan, changes
