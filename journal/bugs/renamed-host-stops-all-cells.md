@@ -1,25 +1,15 @@
-# With several cells, replacing one machine under a new host name takes the whole catalogue down
-
-**Open.** No fix has been tried.
+# With several cells, a machine's new host name took the whole catalogue down
 
 **Found by** an independent test of the catalogue's machines, by a model.
 
-**Harm:** hang or crash. A cluster that served on two nodes of three stops serving.
+**How it showed.** One node was lost, and replaced under a new name as the runbook says. `kestrel deploy` accepted that, and both sound machines then refused to start.
 
-**Promise:** `docs/lost-site.md`: with one node lost, "Replace the machine as in step 4", and of host names, "One can change at
-any time" (F1, TO5). `docs/running-cells.md` says among its limits that a cell keeps its hosts' names. So the pages disagree, and
-the tool enforces neither. K58 has only two machines, and no outage.
+**Cause.** Each cell lists all cells' addresses as they joined. Nothing changed those lists, and a start refused a plan that differed.
 
-**Takes:** one ordinary fault, two cells, and the runbook's steps: change the name, deploy again, copy the folders, restart.
+**Fix.** A deployment that changes an address dates its plans. Before a machine starts the processes of a cell, it writes its plan's addresses into that cell's list, unless the list is as new. A machine that still has the old plan starts too.
 
-**Expected:** the new machine joins. Or `kestrel deploy` refuses, as it does for another number of nodes.
+**Cost.** Every machine must be restarted, as the runbook says already.
 
-**Got:** `kestrel deploy` exits with 0. Each sound machine then ends at every start, and stops its servers: "Cell 0 has joined
-as ..., but this machine's plan has it at ...". They were restarted for two minutes. None became ready, and writes failed.
+**Test.** `tests/launcher/test_deployed_cells.py`, its last test.
 
-**Cause:** `launcher/deployment.py`, `_name_nodes`, accepts other hosts for a cell. The only check is
-`launcher/cells.py`, `require_same_servers`. It runs at each machine's start, and its error ends the supervisor.
-
-**Repeated:** 2 of 2, once with the machines restarted in turn and once together. The control keeps the name, and all four become ready.
-
-**Test.** `tests/known/nodes/renamed-host-stops-all-cells.py`, which is expected to fail.
+**Tried or weighed.** Refusing in `kestrel deploy`. That cannot know whether a cell has joined, so a mistyped name could never be put right.

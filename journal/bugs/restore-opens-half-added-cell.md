@@ -1,27 +1,15 @@
-# A restore opens a cell that is still being added, and new rules then get 500
-
-**Open.** No fix has been tried.
+# A restore opened a cell that was still being added, and new rules then got 500
 
 **Found by** an independent test of upgrades, by a model.
 
-**Harm:** hang or crash. It lasts until the third node is back, and then mends itself.
+**How it showed.** With one node down, `kestrel cell add` waited. A restore then listed the new cell as open, with no daemons, and beside a cell 0 that could prepare no transaction.
 
-**Promise:** CE2 (the cluster works while a cell is added), B12 (any one node may be down), and running-cells.md:
-a new cell is opened only once it has joined and its daemons run.
+**Cause.** A restore took its cells from the plan, and opened each that the backup lacked.
 
-**It takes:** `--ha`, one node down, `kestrel cell add`, and a restore. The add waits for that node, as documented.
-Meanwhile neither `cell list` nor the status mentions it, and no command cancels it.
+**Fix.** It is refused, before any change, until all servers have restarted for the second cell. An added cell that was never opened stays unopened.
 
-**Expected:** the restore is refused, or it leaves the new cell waiting. The cluster goes on working.
+**Cost.** Between the start of that addition and the restart, a restore needs the missing node back, or replaced.
 
-**Got:** the restore succeeds, and `cell list` shows cell 1 as open. None of its daemons runs. A rule on a new dataset
-gets 500 each time, with "prepared transactions are disabled" in the API's log. The same job worked just before.
+**Test.** `tests/launcher/test_deployed_cells.py`, its last test, and `tests/launcher/test_adding_cells.py`, `test_no_restore_overtakes_the_restart_for_a_second_cell`.
 
-**Cause:** `restoring_cells.Fellowship` takes its cells from the plan, which has the new one from the start of the add.
-`Fellowship.close` lists each cell that the backup lacks with `births=True`. That passes over
-`cells.wait_until_it_can_cross` and `opening.require_daemons`. Cell 0 has not been restarted yet, so it still has
-`max_prepared_transactions = 0`.
-
-**Repeated:** 4 of 4 runs. The control, with the node down and no `cell add`, passed.
-
-**Test.** `tests/known/upgrade/restore-opens-half-added-cell.py`, which is expected to fail.
+**Tried or weighed.** Leaving the new cell out. It could then join the catalogue that is about to be replaced.

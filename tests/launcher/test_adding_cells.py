@@ -8,9 +8,12 @@ from contextlib import ExitStack, contextmanager, suppress
 import psycopg
 import pytest
 
+from kestrel.launcher import local
+from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.ha.consensus import Consensus, Unanswered
 from kestrel.launcher.ha.node import NODE_NAMES
 from kestrel.launcher.plan import Plan
+from kestrel.launcher.restoring_cells import Fellowship
 from kestrel.launcher.roster import Roster, kill, wait_until_gone
 from tests.support.cluster import Cluster
 from tests.support.released import RELEASE_0_3, ReleasedCluster
@@ -177,3 +180,11 @@ def test_an_upgraded_cluster_gains_a_cell_under_load(tmp_path, ha):
         assert [one["files"] for one in cluster.json("cell", "list")] == [one["files"] for one in counts]
         assert [row["restarts"] for row in cluster.processes("catalogue") if not row["cell"]] == [1] * (3 if ha else 1)
         cluster.check()
+
+
+@pytest.mark.slow
+def test_no_restore_overtakes_the_restart_for_a_second_cell(start_cluster):
+    cluster = start_cluster(grid=GRID)
+    local.add_cell(plan := Plan.load(cluster.directory))
+    with pytest.raises(LaunchError, match="cell 0 has yet to restart"):
+        asyncio.run(Fellowship(plan.groups(cluster.directory), ()).look())

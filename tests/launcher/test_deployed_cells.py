@@ -141,3 +141,29 @@ def test_a_cell_on_its_own_machine_is_emptied_by_a_backup_from_before_it_was_add
             first.cli("recover")
             assert names_in(api, "demo:set") == dids(old + new)
             first.check()
+
+
+@pytest.mark.slow
+def test_cell_0_serves_before_a_new_cell_is_started_and_each_follows_the_other_to_a_new_host(tmp_path):
+    def deployed(*teams):
+        rest = '[[machines]]\nhosts = ["127.0.0.21"]\nruns = ["api", "stores"]\n'
+        return write(tmp_path, f'grid = "grid.toml"\ncells = {len(teams)}\n{"".join(teams)}{rest}{tail}', GRID)
+
+    tail = RANDOM + some_ports()
+    site = Cluster((home := deployed(team(0, 11))).root)
+    with running(home, [11, 21]) as (first, api):
+        first.cli("backup", tmp_path / "dump")
+        first.stop()
+        deployed(team(0, 11), team(1, 12))
+        first.start()
+        with running(home, [12]) as (second,):
+            for machine in second, first:
+                machine.cli("restore", tmp_path / "dump", "--yes")
+            assert [one["births"] for one in site.json("cell", "list")] == ["open", "not yet"]
+            site.cli("cell", "add", "--wait")
+    for old, new in (11, 13), (12, 14):
+        home.machine(f"127.0.0.{old}").root.rename(home.machine(f"127.0.0.{new}").root)
+    deployed(team(0, 13), team(1, 14))
+    with running(home, [13, 14, 21]) as (*_, api), site.client as api.client:
+        names = upload(api, tmp_path, "demo:set", "new", [0, 1])
+        assert names_in(api, "demo:set") == dids(names)

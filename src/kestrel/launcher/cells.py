@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Collection, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from functools import partial
 
 import asyncpg
@@ -12,7 +12,8 @@ from kestrel.catalogue.db.connections import CONNECTION_ERRORS
 from kestrel.catalogue.db.database import Database, side_by_side
 from kestrel.catalogue.db.migrate import migrate
 from kestrel.catalogue.restoring import mending
-from kestrel.launcher import founding
+from kestrel.client.private_files import write_private
+from kestrel.launcher import belonging, founding
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.group import Group
 from kestrel.launcher.plan import Plan
@@ -31,31 +32,51 @@ _UNMADE = (
     asyncpg.UndefinedTableError,
     asyncpg.UndefinedColumnError,
 )
-_CAN_CROSS = "SELECT current_setting('max_prepared_transactions') <> '0'"
+_PATIENCE = 3.0  # Seconds.
+_READDRESS = """
+WITH later AS (
+    UPDATE this_cell SET readdressed = $1 WHERE readdressed < $1 RETURNING set_config('kestrel.following', 'on', true)),
+moved AS (
+    UPDATE cells SET servers = ($2::text[])[id + 1] FROM later WHERE servers <> ($2::text[])[id + 1])
+SELECT true"""
+_SERVERS = "SELECT servers FROM cells c, this_cell WHERE c.id = $1 AND readdressed <= $2"
+CAN_CROSS = "SELECT current_setting('max_prepared_transactions') <> '0'"
 
 
 async def awaits_restore(first: Group, group: Group) -> str | None:
     """Why the cell cannot work until then. Its machine starts all the same, since a restore needs its servers."""
     cell = group.cell
-    if await _says(group, _EMPTY) or (cell and not await _says(group, _BEGUN) and await _says(first, _LISTED, cell)):
+    if await says(group, _EMPTY) or (cell and not await says(group, _BEGUN) and await says(first, _LISTED, cell)):
         return f"Cell {cell} is empty. Restore it with: kestrel restore FOLDER --cell {cell}"
-    if await _says(group, _CLOSED):
+    if await says(group, _CLOSED):
         return f"The restore of cell {cell} is not finished. Run `kestrel recover`, or the restore again."
     return None
 
 
+def note_if_new(groups: Sequence[Group]) -> None:
+    """Before cell 0 may be founded, so that a start which is cut short after that leaves the question open."""
+    if len(groups) > 1 and groups[0].admin_url and not belonging.was_founded(groups[0].directory):
+        write_private(groups[0].directory.may_be_new, "")
+
+
 async def close_if_new(groups: Sequence[Group]) -> str | None:
     """A cell 0 that was founded in place of a lost one must not say that the other cells' names do not exist."""
-    if len(groups) < 2 or not groups[0].admin_url or await _says(groups[0], _LISTED, 1):
+    if len(groups) < 2 or not groups[0].admin_url:
         return None
-    if not await _says(groups[1], _JOINED, 1) or await _says(groups[0], _LISTED, 1):
+    doubt, replaces = groups[0].directory.may_be_new, False
+    if not await says(groups[0], _LISTED, 1):
+        with suppress(TimeoutError):  # It is older than cell 1, whose machines may not have been started yet.
+            async with asyncio.timeout(None if doubt.exists() else _PATIENCE):
+                replaces = await says(groups[1], _JOINED, 1) and not await says(groups[0], _LISTED, 1)
+    if not replaces:
+        doubt.unlink(missing_ok=True)
         return None
     with mending.opened(groups[0].url) as db:
         await db.run(mending.close_for_good)
     return await awaits_restore(groups[0], groups[0])
 
 
-async def _says(group: Group, question: str, *arguments: object) -> bool:
+async def says(group: Group, question: str, *arguments: object) -> bool:
     """Not if it has yet to be made or migrated."""
     while True:
         try:
@@ -76,10 +97,17 @@ async def has_joined(group: Group) -> bool:
         return bool(await connection.fetchval(_JOINED, group.cell, timeout=5))
 
 
-async def require_same_servers(group: Group) -> None:
-    """The other cells know it by the addresses with which it joined."""
+async def note_addresses(group: Group, groups: Sequence[Group], plan: Plan) -> None:
+    """Tells one cell where a deployment has moved the cells, unless it knows of a later one. It needs no other."""
+    if plan.readdressed:
+        servers = [Cell.at(one.cell, one.url).servers for one in groups]
+        await founding.wait_until(group.url, _READDRESS, plan.readdressed, servers)
+
+
+async def require_same_servers(group: Group, readdressed: int = 0) -> None:
+    """The other cells know it by the addresses in their lists. A machine may have yet to get its new plan."""
     async with connected(group.url) as connection:
-        listed = await connection.fetchval("SELECT servers FROM cells WHERE id = $1", group.cell, timeout=5)
+        listed = await connection.fetchval(_SERVERS, group.cell, readdressed, timeout=5)
     if listed not in (None, planned := Cell.at(group.cell, group.url).servers):
         raise LaunchError(
             f"Cell {group.cell} has joined as {listed}, but this machine's plan has it at {planned}. "
@@ -99,7 +127,7 @@ async def wait_until_listed(first: Group, cells: Collection[int]) -> None:
 
 async def wait_until_it_can_cross(first: Group) -> None:
     await founding.wait_until_founded(first.url)
-    await founding.wait_until(first.url, _CAN_CROSS)
+    await founding.wait_until(first.url, CAN_CROSS)
 
 
 async def join(first: Group, new: Group, plan: Plan) -> None:

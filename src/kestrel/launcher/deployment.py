@@ -1,6 +1,7 @@
 """From a cluster file to one folder for each machine, holding its plan and only the secrets that it needs."""
 
 import ipaddress
+import time
 from collections import Counter
 from pathlib import Path
 
@@ -17,6 +18,7 @@ from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.ha.node import NODE_NAMES, Address
 from kestrel.launcher.options import sort_settings
 from kestrel.launcher.plan import Plan
+from kestrel.model.cells import Cell
 from kestrel.model.errors import InvalidObject
 from kestrel.model.grid_file import GridFile, flattened, parse_grid_file
 from kestrel.model.node import API_ROLES
@@ -49,7 +51,9 @@ def deploy(cluster_file: Path, home: Directory) -> list[Directory]:
     for host in cluster.hosts_in(0, "catalogue"):
         plans[host].founding = Founding(passwords.root, Contents(grid, settings))
     _count_processes(cluster, plans)
+    readdressed = _readdressed(next(plan for plan in plans.values() if plan.catalogue), earlier, home)
     for plan in plans.values():
+        plan.readdressed = readdressed if plan.catalogue else 0
         plan.directories, plan.added, plan.api_urls = directories, added, api_urls
         _check_ports(plan)
 
@@ -70,6 +74,16 @@ def deploy(cluster_file: Path, home: Directory) -> list[Directory]:
 def _latest_plan(home: Directory) -> Plan | None:
     machines = sorted(home.machines(), key=lambda machine: machine.plan.stat().st_mtime_ns)
     return next((plan for plan in map(Plan.load, reversed(machines)) if plan.catalogue), None)
+
+
+def _readdressed(plan: Plan, earlier: Plan | None, home: Directory) -> int:
+    """A time, and no count, since a catalogue may be restored from another deployment's backup."""
+    if not earlier:
+        return 0
+    pairs = zip(plan.groups(home), earlier.groups(home), strict=False)
+    if all(Cell.at(new.cell, new.url) == Cell.at(old.cell, old.url) for new, old in pairs):
+        return earlier.readdressed
+    return max(earlier.readdressed + 1, int(time.time()))
 
 
 def _issuer_first(urls: list[str], cluster: ClusterFile, earlier: Plan | None) -> list[str]:

@@ -68,6 +68,11 @@ class Directory:
         return self.home / "catalogue.id"
 
     @property
+    def may_be_new(self) -> Path:
+        """It is there until cell 0 is known not to have been founded in place of a lost one."""
+        return self.knew_catalogue.with_name("may-be-new")
+
+    @property
     def knew_catalogue(self) -> Path:
         """It stays when `catalogue_id` is removed."""
         return self.home / "catalogue.known"

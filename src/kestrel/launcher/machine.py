@@ -82,10 +82,11 @@ class Machine:
         await others.migrate()
         if plan.cells and (why := await cells.awaits_restore(self._groups[0], self._groups[0])):
             return self._start_unattended(supervisor, why)
+        cells.note_if_new(self._groups)
         backed_up = [await self._prepare(first) for first in self._groups[:1]]
+        self._awaited = "the other cells"
         if why := await cells.close_if_new(self._groups):
             return self._start_unattended(supervisor, why)
-        self._awaited = "the other cells"
         await others.begin()
         supervisor.start(backing_up.programs(plan, directory))
         supervisor.start(services := programs.services(plan, directory))
@@ -109,11 +110,13 @@ class Machine:
         """Returns whether any machine backs it up."""
         if not (first := self._plan.founding):
             await group.join()
+            await cells.note_addresses(group, self._groups, self._plan)
             return False
 
         async def fill() -> bool:
             await founding.fill(group.url, first, self._changes)
-            await cells.require_same_servers(group)
+            await cells.note_addresses(group, self._groups, self._plan)
+            await cells.require_same_servers(group, self._plan.readdressed)
             return await backing_up.declare(self._plan, self._directory)
 
         return await group.prepare(fill)

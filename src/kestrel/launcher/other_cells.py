@@ -151,11 +151,13 @@ class OtherCells:
         first, awaiting = self._groups[0], partial(self._supervisor.note_cell, group.cell)
         awaiting(_ITS_SERVER)
         if not group.admin_url:
-            return await cells.wait_until_joined(group)
+            await cells.wait_until_joined(group)
+            return await cells.note_addresses(group, self._groups, self._plan)
 
         async def fill() -> None:
             await migrate(group.url)
-            await cells.require_same_servers(group)
+            await cells.note_addresses(group, self._groups, self._plan)
+            await cells.require_same_servers(group, self._plan.readdressed)
             if not await cells.has_joined(group):
                 awaiting(_RESTARTS)
                 if making_room := self._tasks.get(0):

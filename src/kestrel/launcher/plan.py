@@ -26,6 +26,7 @@ class Plan(msgspec.Struct, kw_only=True):
     cells: list[Single | Lone | Replicated] = []  # The catalogues after the first, from cell 1 on.
     directories: list[int] = []  # The cells that hold the directory of names, if cell 0 does not.
     added: list[int] = []  # The cells that came after the founding. They join closed for births.
+    readdressed: int = 0  # When a deployment last gave any cell other addresses, in seconds since 1970.
     founding: Founding | None = None
     roles: list[str]
     daemon_cells: list[int] | None = None  # The cells whose daemons run here, if not all.

@@ -58,7 +58,7 @@ async def restore(
     """Of these `cells`, or of all, it restores those that have a node here. All are loaded before any is swapped in."""
     if not plan.catalogue or not (plan.founding or plan.cells):
         raise LaunchError("Restore on a machine that has a catalogue node.")
-    await (fellows := Fellowship(plan.groups(directory), cells)).look()
+    await (fellows := Fellowship(plan.groups(directory), cells, plan.added)).look()
     moments, notes, swaps, replaced = [], list[str](), [], None
     older: dict[int, str] | None = None  # The cells that cell 0's backup lists. If all go back, any other is emptied.
     named = fellows.whole and fellows.several and _series_in(folder) == [Series(folder)]

@@ -15,6 +15,7 @@ from kestrel.catalogue.db import verdicts
 from kestrel.catalogue.db.connections import CONNECTION_ERRORS, SYSTEM
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.restoring import mending
+from kestrel.launcher.cells import CAN_CROSS, says
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.group import Group
 from kestrel.launcher.postgres import connected
@@ -23,14 +24,16 @@ from kestrel.model.timeline import WallTime
 
 _UNGUARDED = "ALTER TABLE cells DISABLE TRIGGER USER; DELETE FROM cells; ALTER TABLE cells ENABLE TRIGGER USER"
 _STATE = "SELECT id, restored_with FROM this_cell"
+_OPENED = "SELECT births IS NOT NULL FROM cells WHERE id = $1"
 _UNCHANGED = "Nothing was changed."
 
 
 class Fellowship:
     """The cells that go back together, and the cluster's others."""
 
-    def __init__(self, groups: Sequence[Group], chosen: Sequence[int]) -> None:
-        self._groups = groups
+    def __init__(self, groups: Sequence[Group], chosen: Sequence[int], added: Sequence[int] = ()) -> None:
+        self._groups, self._added = groups, added
+        self._unopened: set[int] = set()  # Still being added. They are opened once their daemons run.
         self.fellows = sorted(set(chosen)) or [group.cell for group in groups]
         if unknown := [cell for cell in self.fellows if cell >= len(groups)]:
             raise LaunchError(f"This cluster has no cell {unknown[0]}.")
@@ -66,6 +69,13 @@ class Fellowship:
         cell = group.cell
         async with connected(group.admin_url or group.url) as connection:
             self._places[cell] = Cell.at(cell, group.url)._replace(system=await connection.fetchval(SYSTEM))
+            if not await connection.fetchval(CAN_CROSS):
+                raise LaunchError(
+                    f"A cell is being added, and cell {cell} has yet to restart for that, for which it needs all its "
+                    f"nodes. Bring them back or replace them, and then restore. {_UNCHANGED}"
+                )
+        if cell in self._added and not await says(group, _OPENED, cell):
+            self._unopened.add(cell)
         if cell in self.here or (cell in self.fellows and 0 not in self.here):
             return
         async with connected(group.url) as connection:
@@ -122,9 +132,8 @@ class Fellowship:
         if self.several:
             roles = self._standing or self._backed_up.get(0, self._backed_up[tx.grid.cell])
             await tx.execute("SELECT set_config('kestrel.following', 'on', true)")
-            rows = [
-                (*place[:4], *roles.get(id_, place._replace(births=True))[4:]) for id_, place in self._places.items()
-            ]
+            new = {id_: Cell(id_, "", "", births=None if id_ in self._unopened else True) for id_ in self._places}
+            rows = [(*place[:4], *(new | roles)[id_][4:]) for id_, place in self._places.items()]
             await tx.for_all(mending.SQL.add_cells, rows)
             await mending.close(tx, self.fellows, self._reached[tx.grid.cell])
 

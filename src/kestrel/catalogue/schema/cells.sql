@@ -21,7 +21,8 @@ CREATE TABLE this_cell (
     same_until  bigint NOT NULL DEFAULT 0,
     -- Until it has been mended after a restore: the cells that go back together, and the time of day that it reached.
     restored_with integer[],
-    restored_to   timestamptz
+    restored_to   timestamptz,
+    readdressed   bigint NOT NULL DEFAULT 0  -- `Plan.readdressed` of the plan that last set `cells.servers` here.
 );
 CREATE TRIGGER changed BEFORE UPDATE OF id, revision ON this_cell EXECUTE FUNCTION raise_grid_version();
 

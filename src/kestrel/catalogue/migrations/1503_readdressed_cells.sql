@@ -1,0 +1,1 @@
+ALTER TABLE this_cell ADD readdressed bigint NOT NULL DEFAULT 0;
