@@ -4,10 +4,8 @@ from datetime import timedelta
 
 import pytest
 
-from kestrel.launcher import unprivileged
 from tests.audit.test_import_whole import CLUSTER as FOR_IMPORTS
 from tests.audit.test_import_whole import set_meta
-from tests.launcher import test_continuous_backup
 from tests.launcher.test_restoring_cells import (
     GRID,
     SETTINGS,
@@ -18,11 +16,9 @@ from tests.launcher.test_restoring_cells import (
     registered,
     upload,
 )
-from tests.support.backups import as_admin, now, wait_until_backed_up
 from tests.support.small_rucio import DAY, date, small_rucio
 
 pytestmark = pytest.mark.known
-backed_up = test_continuous_backup.backed_up
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="k42-import-overlooks-change-like-outage")
@@ -50,21 +46,6 @@ def test_a_lost_cell_is_restored_alone_to_before_the_removal_of_a_store(start_cl
     lose(cluster, 1)
     done = cluster.cli("restore", tmp_path / "backup", "--cell", 1, "--yes", check=False)
     assert done.returncode == 0, done.stderr
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="k71-no-restore-after-new-tablespace")
-def test_a_moment_between_a_new_tablespace_and_the_next_base_can_be_restored(backed_up, tmp_path):
-    cluster = backed_up({"backup.to": (folder := tmp_path / "backup")})
-    (disk := tmp_path / "disk").mkdir()
-    unprivileged.hand_over(disk)
-    with cluster.held("backup"):
-        as_admin(cluster, f"CREATE TABLESPACE second LOCATION '{disk}'")
-        cluster.sql("CREATE TABLE moved TABLESPACE second AS SELECT 1 AS number")
-        moment = now(cluster)
-    wait_until_backed_up(cluster)
-    done = cluster.cli("restore", folder, "--to", moment.isoformat(), "--yes", check=False)
-    assert "A tablespace was made" not in done.stderr
-    done.check_returncode()
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="k72-restored-cell-escapes-erasure")

@@ -174,10 +174,8 @@ def test_a_restore_never_enters_a_tablespace_and_a_base_with_one_restores(cluste
     written = {path: path.stat().st_mtime_ns for path in disk.rglob("*")}
 
     new = start_cluster(grid=GRID)
-    refused = new.cli(
-        "restore", folder, "--to", (between + timedelta(microseconds=1)).isoformat(), "--yes", check=False
-    )
-    assert "A tablespace was made" in refused.stderr
+    new.cli("restore", folder, "--to", (between + timedelta(microseconds=1)).isoformat(), "--yes")
+    assert new.sql("SELECT number FROM moved") == [{"number": 1}]
     new.cli("restore", folder, "--yes")
     assert new.sql("SELECT number FROM moved") == [{"number": 1}]
     new.cli("restore", folder, "--to", before.isoformat(), "--yes")

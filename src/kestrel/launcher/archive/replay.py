@@ -10,6 +10,7 @@ import tempfile
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from datetime import UTC, datetime, timedelta
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import quote
@@ -147,10 +148,12 @@ async def _replay(ways: list[Choice], target: Path, sizing: Sizing, say: Callabl
         log = target.with_name("postgres.log")
         argv = unprivileged.command(*tether.command(binaries.program("postgres"), "-D", data))
         output = stack.enter_context(log.open("wb"))
-        server = await asyncio.create_subprocess_exec(*argv, stdout=output, stderr=output)
+        start = partial(asyncio.create_subprocess_exec, *argv, stdout=output, stderr=output)
         try:
-            if not await _opens(server, url := f"postgresql://{ADMIN}@/{OWNER}?host={quote(sockets)}"):
-                raise _why_not(data, log)
+            while not await _opens(await start(), url := f"postgresql://{ADMIN}@/{OWNER}?host={quote(sockets)}"):
+                if not (data / fetching.TABLESPACE_MET).exists():
+                    raise _why_not(data, log)
+                (data / fetching.TABLESPACE_MET).unlink()
             say("Reading the catalogue out ...")
             await backup.back_up(url, target, live=False)
         finally:
@@ -239,11 +242,6 @@ async def _opens(server: asyncio.subprocess.Process, url: str) -> bool:
 
 def _why_not(data: Path, log: Path) -> Exception:
     lines = (text := log.read_text(errors="replace")).splitlines()
-    if (data / fetching.TABLESPACE_MET).exists():
-        return LaunchError(
-            "A tablespace was made between the base and that moment, and replaying that would write into its folder. "
-            "So nothing was changed. Choose a moment before it was made, or after the next base, with --to."
-        )
     if found := _CUT_SHORT.search(text):
         return _EndsEarly(datetime.fromisoformat(found[1]))
     said = [
