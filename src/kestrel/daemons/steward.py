@@ -12,6 +12,7 @@ from kestrel.catalogue.db import verdicts
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.verdicts import Branch, Verdict
 from kestrel.catalogue.names import loads
+from kestrel.catalogue.parts.following import send_owed
 from kestrel.runner.context import Context
 from kestrel.runner.pace import PROMPT
 from kestrel.runner.process import together
@@ -32,6 +33,7 @@ async def main(context: Context) -> None:
         context.repeat(loads.Meter(context.db).report, every=loads.EVERY),
         context.repeat(partial(post_bulletin, context), every=EVERY, woken_by=context.pulsed, patience=PROMPT),
         context.repeat(partial(find_adoptions, context.db), every=EVERY),
+        context.repeat(partial(send_owed, context.db), every=5 * EVERY),
         context.repeat(partial(following.trim, context.db), every=3600),
     )
 

@@ -33,6 +33,9 @@ _FREEZE_LIMIT = "SET LOCAL idle_in_transaction_session_timeout = '60s'"
 # for it already has its snapshot, and would see the old version of a row that was only updated. A table that was
 # rewritten is empty to it, so its process looks at the schema again.
 _TURN_AWAY = "ALTER TABLE grid_version ALTER version TYPE bigint USING version + 1"
+_OWE_TO_PARTS = """DO $$ BEGIN IF to_regclass('owed_to_parts') IS NOT NULL THEN
+    WITH changed AS (DELETE FROM unsent RETURNING *) INSERT INTO owed_to_parts TABLE changed ON CONFLICT DO NOTHING;
+END IF; END $$"""
 
 
 class UnknownSchema(KestrelError):
@@ -130,7 +133,7 @@ async def _apply(connection: asyncpg.Connection, missing: list[Path], *, first: 
             await connection.reload_schema_state()
             await _run_python(migration, connection)
             message = []
-    await connection.execute("\n;\n".join([*message, last]))
+    await connection.execute("\n;\n".join([*message, _OWE_TO_PARTS, last]))
 
 
 async def _run_python(migration: Path, connection: asyncpg.Connection) -> None:

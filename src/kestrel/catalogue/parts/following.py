@@ -5,7 +5,10 @@ Lock order: `Gate.FOLLOWING` at the home and then in the part, the part's collec
 
 from collections import defaultdict
 from collections.abc import Collection
+from contextlib import suppress
+from functools import partial
 
+from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx, side_by_side
 from kestrel.catalogue.erasure import erasing
@@ -14,6 +17,7 @@ from kestrel.catalogue.parts import rows
 from kestrel.catalogue.parts.rows import Difference
 from kestrel.catalogue.policy import former_locks, pending, rules, windows
 from kestrel.catalogue.policy.pending import Walk
+from kestrel.model.errors import ServiceUnavailable
 
 SQL = statements_beside(__file__)
 
@@ -25,6 +29,20 @@ async def send(tx: Tx) -> None:
     assert tx.crossing
     changed = await side_by_side(home.column(SQL.take_unsent) for home in tx.crossing.members)
     await follow(tx, set[int]().union(*changed))
+
+
+async def send_owed(db: Database) -> None:
+    """The steward's step: sends what migrations have changed. A cell that is away holds up only its own collections."""
+    for id_ in await db.peek(lambda tx: tx.column(SQL.owed)):
+        with suppress(ServiceUnavailable):
+            await db.run(partial(_send_owed, id_=id_))
+
+
+async def _send_owed(tx: Tx, id_: int) -> None:
+    await tx.execute(SQL.take_owed, id_)
+    await tx.lock(Gate.PARTS, [id_], shared=True)
+    if len(await parts.of(tx, id_)) > 1:
+        await follow(tx, [id_])
 
 
 async def follow(tx: Tx, ids: Collection[int], only: int | None = None) -> None:

@@ -31,3 +31,9 @@ SELECT id FROM dids WHERE id = ANY($1::bigint[]) AND state::text = 'erased';
 
 -- name: above
 SELECT DISTINCT ancestor FROM above($1::bigint[]);
+
+-- name: owed
+SELECT collection FROM owed_to_parts;
+
+-- name: take_owed
+DELETE FROM owed_to_parts WHERE collection = $1;

@@ -145,7 +145,9 @@ async def _leave_out_outages(home: Tx, source: Tx, ids: list[int]) -> None:
 async def _make_alike(home: Tx, ids: list[int], furthest: int) -> None:
     if (source := await home.at(furthest)) is not home:
         await claims.permit(home, await source.column(SQL.names, ids))
+        repaired = await home.rows(SQL.repaired, ids)
         await following.take_own(source, home, ids)
+        await home.for_all(SQL.repair_again, map(tuple, repaired))
         await home.execute(SQL.note_stated, ids)
         await spreading.spread(home, await source.column(SQL.parents, ids), home.grid.cell)
         await following.take_upward(source, home, ids)

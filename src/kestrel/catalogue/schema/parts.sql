@@ -10,6 +10,9 @@ WITH (autovacuum_vacuum_cost_delay = 0, autovacuum_vacuum_scale_factor = 0, auto
     vacuum_truncate = false);
 CREATE INDEX unsent_collection ON unsent (collection);
 
+-- Those that a migration has changed. It can reach no other cell, so the steward sends them.
+CREATE TABLE owed_to_parts (collection bigint PRIMARY KEY);
+
 CREATE FUNCTION require_sent() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
     IF EXISTS (SELECT FROM unsent WHERE collection = NEW.collection) THEN
