@@ -4,10 +4,10 @@
 
 **How it showed.** A dataset got more files after the backup, and was closed. Step 1 closed it again, and `kestrel recover` then refused its files.
 
-**Cause.** Files went back into a closed dataset only with several cells, and only if the replaced catalogue had it closed.
+**Cause.** Files went back into a dataset that the replaced catalogue had closed only with several cells.
 
-**Fix.** They always do, since it was open when they joined. The special case is deleted.
+**Fix.** They do with one too. A dataset that was opened after the backup is listed as a `reopening`, which step 1 repeats.
 
-**Cost.** A dataset that is closed between a restore and the recovery can still grow.
+**Tried.** Refilling any closed dataset. One that is first closed after the restore would then grow, against its owner's word.
 
 **Test.** `tests/launcher/test_recovering_as_it_was.py`.

@@ -24,11 +24,13 @@ def test_no_closing_shuts_files_out_and_a_spare_copy_stays_free(start_cluster, t
     cluster.wait_until(lambda: len(kept()) == 3)
     cluster.cli("rule", "remove", rules[0])
     cluster.wait_until(lambda: not cluster.sql("SELECT FROM locks JOIN stores s ON s.id = store WHERE name = 'B'"))
+    cluster.cli("dataset", "close", "demo:run")
     cluster.cli("restore", tmp_path / "backup", "--yes")
     cluster.cli("dataset", "close", "demo:run")
-    done = cluster.cli("recover", check=False)
-    got = done.returncode, names_in(cluster, "demo:run"), kept()
-    assert got == (0, ["demo:newer", "demo:older"], {"A": True, "B": False, "C": True})
+    cluster.cli("recover")
+    assert names_in(cluster, "demo:run") == ["demo:newer", "demo:older"]
+    cluster.wait_until(lambda: not kept()["A"])  # The dataset's rule takes that copy over.
+    assert kept() == {"A": False, "B": False, "C": True}
     cluster.check()
 
 

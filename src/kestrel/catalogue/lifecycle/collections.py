@@ -35,7 +35,7 @@ class Attachment(NamedTuple):
     children: Sequence[Did]
     author: Author
     ignore_duplicates: bool = False
-    were_members: bool = False  # Until a restore, so they may go back into a closed dataset.
+    were_members: bool = False  # When the dataset was closed. Only their cell has lost that, in a restore.
 
 
 class NewCollection(NamedTuple):

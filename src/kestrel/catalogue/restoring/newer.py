@@ -104,18 +104,15 @@ async def memberships(replaced: Replaced, restore: Restore) -> AsyncIterator[tup
             yield dataset, owner, files
 
 
-async def fill(tx: Tx, dataset: Did, owner: int, files: Collection[Did]) -> int:
-    """Makes the dataset if need be, and attaches those of the files that exist. Returns how many were not in it.
-
-    It may be closed, since it was open when they joined.
-    """
+async def fill(tx: Tx, dataset: Did, owner: int, files: Collection[Did], *, closed_with_them: bool = False) -> int:
+    """Makes the dataset if need be, and attaches those of the files that exist. Returns how many were not in it."""
     found, author = await dids.find_part(tx, files), Author(owner, admin=True)
     if not (wanted := {found[file].id: file for file in files if file in found}):
         return 0
     id_ = await made_again(tx, dataset, owner)
     for member in await tx.column(SQL.members_among, id_, list(wanted)):
         del wanted[member]
-    attachment = collections.Attachment(dataset, list(wanted.values()), author, True, were_members=True)
+    attachment = collections.Attachment(dataset, list(wanted.values()), author, True, closed_with_them)
     if wanted and (refusal := (await collections.attach(tx, [attachment]))[0]):
         raise refusal
     return len(wanted)

@@ -19,6 +19,7 @@ from kestrel.model.names import Did
 
 RECOVERED = "SELECT file FROM recovered_members WHERE dataset = $1 AND file = ANY($2::bigint[])"
 REMEMBER = "INSERT INTO recovered_members SELECT unnest($2::bigint[]), $1 ON CONFLICT DO NOTHING"
+CLOSED = "SELECT NOT c.open FROM names JOIN collections c USING (id) WHERE (scope, name) = ($1, $2)"
 DETACHED = """SELECT file FROM unnest($1::bigint[]) file
     WHERE EXISTS (SELECT FROM events_of(file) WHERE kind = 'content.detached' AND detail = $2)"""
 
@@ -35,12 +36,14 @@ async def refill(
 ) -> Refilled:
     """`files` are in the dataset in the replaced catalogue."""
     known = await replaced.read(partial(reprieves.namesakes, names=[str(did) for did in (dataset, *files)]))
+    # The operator or another cell may have closed it again before its members are back.
+    closed = bool(await replaced.read(lambda tx: tx.value(CLOSED, *dataset)))
     done = Refilled()
     cells = {did: home_of(entry.id) for did, entry in (await homes.read(db, files, dids.find_part)).items()}
     for cell, some in homes.by_cell(cells).items():
         if (home := (await homes.claim(db, [Birth(dataset, some[0])]))[dataset]) != cell:
             await db.cell(home).run(partial(_spread, dataset=dataset, owner=owner, cell=cell))
-        work = partial(_refill, restore=restore, dataset=dataset, owner=owner, files=some, known=known)
+        work = partial(_refill, restore=restore, dataset=dataset, owner=owner, files=some, known=known, closed=closed)
         more = await db.cell(cell).run(work)
         done = Refilled(done.attached + more.attached, done.left_out + more.left_out, done.spared + more.spared)
     return done
@@ -62,7 +65,7 @@ async def detached(tx: Tx, dataset: Did, files: Collection[Did]) -> set[Did]:
 
 
 async def _refill(
-    tx: Tx, restore: Restore, dataset: Did, owner: int, files: Collection[Did], known: Namesakes
+    tx: Tx, restore: Restore, dataset: Did, owner: int, files: Collection[Did], known: Namesakes, closed: bool
 ) -> Refilled:
     found = await dids.find_steady(tx, [dataset], exclusive=True)  # A detachment comes wholly before or after.
     present = await dids.find_part(tx, set(files) - await detached(tx, dataset, files))
@@ -71,7 +74,7 @@ async def _refill(
     then = known.get(str(dataset))
     if ids - inside and await reprieves.is_threatened(tx, dataset) and not (then and then.threats):
         return Refilled(left_out=Counter({dataset: len(ids - inside)}))
-    if not (attached := await newer.fill(tx, dataset, owner, list(present))) and not found:
+    if not (attached := await newer.fill(tx, dataset, owner, list(present), closed_with_them=closed)) and not found:
         return Refilled()
     await tx.execute(REMEMBER, (await dids.find_part(tx, [dataset]))[dataset].id, list(ids))
     # A file comes back without its own rules, which may be all that kept it from its dataset's erasure.
