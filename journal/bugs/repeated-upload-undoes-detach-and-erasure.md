@@ -10,4 +10,4 @@
 
 **Cost.** One row for each numbered call and cell, kept as long as the history, and a week at least. It travels with the transaction's other writes. Only a repeat reads it.
 
-**Test.** `tests/scenarios/test_late_tries.py`, `test_a_repeat_undoes_neither_a_detachment_nor_an_erasure_and_a_new_call_does`. It failed without the fix for the two routes under `/v1`.
+**Test.** `tests/scenarios/test_late_tries.py`, `test_a_repeat_undoes_neither_a_detachment_nor_an_erasure_and_a_new_call_does`. It failed without the fix.

@@ -19,7 +19,7 @@ class Holds:
     def __init__(self, api: Transport, attempts: Iterable[str]) -> None:
         self._api, self._attempts = api, list(attempts)
         self._ended: set[str] = set()
-        self._renewed_at = time.monotonic()
+        self._asked_at = time.monotonic()
         self._over = threading.Event()
         self._thread = threading.Thread(target=self._keep, daemon=True)
 
@@ -35,17 +35,16 @@ class Holds:
 
     def has_lost(self, attempt: str) -> bool:
         """Whether its room may be another's, as after this process was suspended."""
-        if self._attempts and time.monotonic() - self._renewed_at > 3 * EVERY:
+        if self._attempts and time.monotonic() - self._asked_at > 3 * EVERY:
             self._renew()
         return attempt in self._ended
 
     def _keep(self) -> None:
         while not self._over.wait(EVERY):
-            with suppress(KestrelError):  # The job meets it itself, if it lasts.
-                self._renew()
+            self._renew()
 
     def _renew(self) -> None:
-        asked_at = time.monotonic()
-        outcomes = self._api.post("/v1/uploads/finish", {"attempts": self._attempts, "sending": True})
-        self._ended |= {one["attempt"] for one in outcomes if one["state"] != "open"}
-        self._renewed_at = asked_at
+        with suppress(KestrelError):  # Writing needs no API. The job meets the trouble itself, if it lasts.
+            outcomes = self._api.post("/v1/uploads/finish", {"attempts": self._attempts, "sending": True})
+            self._ended |= {one["attempt"] for one in outcomes if one["state"] != "open"}
+        self._asked_at = time.monotonic()
