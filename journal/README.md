@@ -29,6 +29,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Work costs what it touches](work-by-store.md)
 - [The seam between a hub and shards](hub-and-shards.md)
 - [One transaction in several cells](crossings.md)
+- [Crossings that have given up go one at a time](right-of-way.md)
 - [The schema's text, and a catalogue's servers as a unit](groundwork.md)
 - [The cells follow the grid](following-the-grid.md)
 - [Which cell has a name](directory.md)

@@ -1,23 +1,15 @@
 # Eight users who fill spread containers and change rules on them block each other until calls fail
 
-**Open.** No fix has been tried.
+**Fixed.**
 
-**Found by** an independent test of several cells, by a model.
+**Found by:** an independent test of several cells, by a model.
 
-**Kind:** crash or hang. **Promises:** CE1; promises.md: "Writes may stop for at most 30 s in which the catalogue has no fault".
+**How it showed:** On three cells, eight users got 66 calls answered in 70 s, and some got 503 after 30 s.
 
-**Trigger:** Plain use, no fault. Three containers with datasets in three cells. Each user attaches two datasets of their own to two containers, adds, moves and removes a rule there, and detaches them. Random births serve only to spread them.
+**Cause:** Each change takes its gates from its own collection's home outwards, so two can wait for each other in different cells. The loser came straight back, and met the others again.
 
-**Expected:** All are answered promptly.
+**Fix:** A crossing gives up after 0.2 s, and those that have given up [try again one at a time](../right-of-way.md). The same load then had 606 calls answered, the longest in 4.7 s.
 
-**Got:** Only 66 calls in each run, with a median of 1.3 and 2.2 s. Two and four of them got 503 after 30 s: "Cell 1 of the catalogue is away or too busy: canceling statement due to lock timeout".
+**Cost:** A crossing that has once waited 0.2 s for a lock may queue for up to 5 s behind unrelated ones. One cell still does about eight times as many of these calls.
 
-**Runs:** 2 of 2. **Control:** Passed. One cell does 4,986 calls in 70 s, the longest in 0.1 s.
-
-**Cause:** By reading: `catalogue/parts/following.py:36`, `:67` and `:115`. `Gate.FOLLOWING` has no common order. Each change begins at its own collection's home, links go from child to container, and rules from container to child. Each ring costs a second, and `db/database.py:321` sends the loser back within 0.4 s, with no seniority.
-
-**Same mistake elsewhere:** `links-wait-in-a-ring` ordered only `Gate.LINKS`.
-
-**A fix to try:** Take all gates in one order of cell and id, or let the oldest crossing win.
-
-**Test.** `tests/known/crossings/crossings-wait-in-rings.py`, which is expected to fail.
+**Test:** `tests/cells/test_as_on_one_cell.py`, `test_crossings_that_have_given_up_waiting_do_not_meet_again`. It cannot run without the fix. The tester's script showed the bug before, and does not now.

@@ -1,11 +1,13 @@
 # With several cells, some figures are stale or partial
 
-**Open.**
+**Open.** It is partly fixed.
 
 **Found by** a model that read the manual's limits and the journal against the promises.
 
-**How it shows.** With several cells, `quota_left` in a rule's answer can be 2 s old, a spread collection's totals can count half a change, and the dashboard's top lists are chosen cell by cell.
+**How it shows.** A spread collection's totals can count half of a change that is made during the call.
 
-**Cause.** Each such figure needs all cells. After ten readings in 2 s, `api/quota_left.py` gives the last one again.
+**Cause.** Each part is read by itself. Holding their gates meanwhile would make each such read a crossing, and was not tried.
 
-**Test.** `tests/known/test_calls.py`: `test_each_of_a_stream_of_rules_is_told_the_quota_that_it_left` is expected to fail. It covers only `quota_left`, with the cells' answers stubbed: the eleventh rule is told the tenth's figure.
+**Fixed so far.** `quota_left` in a rule's answer could be 2 s old, and is now read anew for each batch of answers. The dashboard's busiest rules and worst links were chosen among each cell's own, and are now chosen from all. That costs a read of every cell for each batch of rules under a finite limit, and more rows for each view of the dashboard. `tests/cells/test_as_on_one_cell.py` tests the quota and the rules, and failed without the fixes.
+
+**Test.** `tests/known/test_several_cells.py`: `test_a_spread_datasets_totals_have_all_of_a_change_or_none` is expected to fail.

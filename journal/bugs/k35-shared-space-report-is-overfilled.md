@@ -1,21 +1,15 @@
 # Two stores in one share of a space report each take all its free space (K35)
 
-**Open.** No fix has been tried.
+**Fixed.**
 
-**Found by** an independent test of stalls, by a model.
+**Found by:** an independent test of stalls, by a model.
 
-**Harm:** broken promise. Kestrel overfills a site's share. **Promise:** S5 (a copy starts only if there is room, and a report can lower that).
+**How it showed:** 16 MB were written into a share with 10 MB free.
 
-**Takes:** Plain use. Two stores have the same `space_report`, with the same share.
+**Cause:** Each store's capacity became the share's whole free space plus its own bytes.
 
-**Expected:** Together they get no more than the share has free, as one store does.
+**Fix:** A reading names its share, and the share's stores get equal parts. One that joins between two reports gets a part of what the others have left.
 
-**Got:** 16 MB were written into a share with 10 MB free.
+**Cost:** A busy store cannot use its idle neighbour's part. It gets its part of the rest with each new report.
 
-**Cause:** `catalogue/grid/space_reports.py`, `note`. Each store's capacity becomes the share's free space plus its own bytes. Nothing joins the stores that have one `report_source`.
-
-**Runs:** 2 of 2. The control, with both rules at one store, passed.
-
-**Not tried:** The entry's other half, on what is written before a report is first read.
-
-**Test.** `tests/known/stalls/k35-shared-space-report-is-overfilled.py`, which is expected to fail.
+**Test:** `tests/cells/test_as_on_one_cell.py`, `test_stores_in_one_share_of_a_report_together_get_its_free_space`. It cannot run without the fix. The tester's script showed the bug before, and does not now.

@@ -1,23 +1,15 @@
 # With two cells, the erasure of a container of 240,000 datasets cannot be undone
 
-**Open.** No fix has been tried.
+**Fixed.**
 
-**Found by** an independent test of several cells, by a model.
+**Found by:** an independent test of several cells, by a model.
 
-**Kind:** broken promise. The rule that the erasure ended cannot be had back. **Promises:** D8, D11, CE1; rules.md allows a rule on 300,000 collections.
+**How it showed:** The undo got 503 after 35 s, with an idle-in-transaction timeout.
 
-**Trigger:** Plain use, no fault, default settings. A container has a rule and 240,000 empty datasets, all in cell 1. Its owner erases it, and then undoes that.
+**Cause:** The totals of every dataset's parts were merged in one loop, even if nothing was spread. It took longer than a transaction may be idle.
 
-**Expected:** The rule comes back, as with one cell.
+**Fix:** Nothing is merged unless something is spread, and that loop is paced.
 
-**Got:** 503 after 35 to 39 s: "terminating connection due to idle-in-transaction timeout. It is safe to try again."
+**Cost:** None.
 
-**Runs:** 2 of 2, on a busy machine. **Control:** Passed. With one cell the undo takes 8 s.
-
-**Cause:** `_OfAllParts._summed` in `catalogue/policy/planning.py` merges every dataset's parts in one loop, even if nothing is spread. It has no `tx.paced`, and a transaction may be idle for only 3 s (`catalogue/db/connections.py:38`). Timed alone on 240,000 rows it took 11 s of CPU, where the code for one cell took 1.4 s. The failure looks like an outage, so it is tried again in vain.
-
-**Same mistake elsewhere:** By reading, whatever calls `units_beneath`, such as stating a rule on that container. The API process serves nobody else during the loop.
-
-**A fix to try:** Skip the merging for what is not spread, and pace the rest.
-
-**Test.** `tests/known/crossings/undo-of-wide-container-fails.py`, which is expected to fail.
+**Test:** `tests/cells/test_as_on_one_cell.py`, `test_adding_up_many_datasets_parts_is_not_taken_for_a_frozen_process`. It failed without the fix.

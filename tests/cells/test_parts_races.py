@@ -12,6 +12,7 @@ from kestrel.catalogue.parts import spreading
 from kestrel.catalogue.policy import rules
 from kestrel.catalogue.queues import steps
 from kestrel.daemons import expirer
+from kestrel.model.directory import key_of
 from kestrel.model.errors import DataIdentifierNotFound, RuleNotFound, ServiceUnavailable, UnsupportedOperation
 from kestrel.model.settings import ERASURE_WINDOW
 from tests.cells.spread import FILES, half_committed, locks, pass_window, uncommitted
@@ -206,7 +207,7 @@ async def test_an_upload_meets_a_close_that_its_part_has_yet_to_commit(spread):
 async def test_links_in_three_cells_close_no_cycle(world, everywhere, foreseen, monkeypatch):
     if not foreseen:  # As if the parts had come just after the gates were chosen.
         hold = spreading.hold_links
-        monkeypatch.setattr(spreading, "hold_links", lambda children: hold(dict.fromkeys(children, ())))
+        monkeypatch.setattr(spreading, "hold_links", lambda into, children: hold(into, dict.fromkeys(children, ())))
     for cell, name in enumerate("abc"):
         await world.container(name, cell)
         for other in range(3) if everywhere else ():
@@ -279,7 +280,7 @@ async def test_a_cell_that_is_away_stops_only_what_has_a_part_there(spread, post
 @pytest.mark.parametrize("members", [["d"], ["e", "d"]])
 async def test_links_take_their_cells_in_order_so_that_none_waits_for_another_in_a_ring(spread, members):
     async def first(tx):
-        await tx.lock(Gate.LINKS, [0])
+        await tx.lock(Gate.LINKS, [key_of(did("top"))])
         await tx.flush()
         second = asyncio.create_task(spread.attach("top", *members))
 

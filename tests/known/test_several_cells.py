@@ -4,39 +4,38 @@ import asyncio
 
 import pytest
 
-from kestrel.daemons.steward import settle_crossings
-from kestrel.model.errors import ServiceUnavailable
+from kestrel.catalogue.names import listings, parts
 from tests.cells import conftest
-from tests.support.cells import away
-from tests.support.crossings import after, settle
+from tests.cells.test_quota import take
+from tests.cells.test_stranded_branches import stranded
 
-cells, world = conftest.cells, conftest.world
-
-
-async def keep_settling(db):
-    seen = set()
-    while True:
-        await asyncio.gather(settle_crossings(db, seen), asyncio.sleep(0.5), return_exceptions=True)
+cells, world, spread = conftest.cells, conftest.world, conftest.spread
 
 
 @pytest.mark.known
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="k48-down-cell-keeps-locks-in-others")
-async def test_what_a_cell_that_is_down_left_prepared_holds_up_no_other_collections(world, postgres_server):
-    for cell, container in (2, "far"), (1, "near"):
-        await world.container(container, cell=cell)
-        await world.create(f"in-{container}", cell=1)
-    work, ended = [], []
+async def test_a_borrower_that_is_down_holds_up_no_charge_in_another_cell(world, postgres_server):
+    await world.rigs[0].set_quota("*", 1000)
+    async with stranded(world, postgres_server, take(world, "far", 1, 2), "all prepared"):
+        done, _ = await asyncio.wait([charge := asyncio.create_task(take(world, "near", 1, 1))], timeout=15)
+    await charge
+    assert done
 
-    async def attach_in_an_outage():
-        async with away(postgres_server, world.rig(2)):
-            work.append(asyncio.create_task(world.attach("near", "in-near")))
-            steward = asyncio.create_task(keep_settling(world.rig(1).db))
-            await asyncio.wait(work, timeout=15)
-            ended.append(work[0].done() and not work[0].exception())
-            steward.cancel()
 
-    with after("one prepared", attach_in_an_outage), pytest.raises(ServiceUnavailable):
-        await world.attach("far", "in-far")
-    await settle([rig.db for rig in world.rigs])
-    await asyncio.gather(*work, return_exceptions=True)
-    assert ended == [True]
+@pytest.mark.known
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="k34-figures-of-cells-are-stale")
+async def test_a_spread_datasets_totals_have_all_of_a_change_or_none(spread):
+    changed = asyncio.Event()
+
+    async def length(tx, ids):
+        if tx.grid.cell == 2:
+            await changed.wait()
+        [found] = (await listings.describe(tx, ids)).values()
+        if tx.grid.cell == 1 and not changed.is_set():
+            await spread.attach("d", "g1", "g2")
+            changed.set()
+        return found.length
+
+    for cell in 1, 2:
+        await spread.upload(f"g{cell}", "A", cell=cell)
+    assert sum(await parts.read_each(spread.db, [spread.ids["d"]], length)) in (3, 5)

@@ -617,7 +617,7 @@ MUTATIONS = {
     ),
     "deadlock-between-cells": Mutation(
         ACROSS,
-        "lock_timeout = '1s'",
+        "lock_timeout = '{:.3f}s'",
         "lock_timeout = '15s'",
         f"{OF_ACROSS}two_crossings_that_wait_for_each_other_both_finish",
     ),
@@ -680,7 +680,7 @@ MUTATIONS = {
     ),
     "links-in-all-parts": Mutation(
         "catalogue/parts/spreading.py",
-        "await there.lock(Gate.LINKS, [0])",
+        "await there.lock(Gate.LINKS, [NESTING])",
         "pass",
         OF_RACES + "links_in_three_cells_close_no_cycle",
     ),
@@ -1542,7 +1542,7 @@ MUTATIONS = {
     ),
     "report-taken-once": Mutation(
         "catalogue/grid/space_reports.py",
-        "free.stamp != stamp",
+        "free.stamp != store.report_stamp",
         "True",
         "transfers/test_space_reports.py::test_a_report_that_is_dated_ahead_is_taken_once_and_shown",
     ),

@@ -13,6 +13,7 @@ from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.verdicts import Branch, Verdict
 from kestrel.catalogue.names import loads
 from kestrel.catalogue.parts.following import send_owed
+from kestrel.catalogue.views import feed
 from kestrel.runner.context import Context
 from kestrel.runner.pace import PROMPT
 from kestrel.runner.process import together
@@ -47,6 +48,7 @@ async def settle_crossings(db: Database, seen: set[Branch | Verdict]) -> None:
     """Finishes those that were already `seen` in the last round. Their own processes finish the others sooner."""
     branches = await db.peek(lambda tx: verdicts.prepared(tx.connection))
     led = await db.peek(lambda tx: verdicts.unfinished(tx.connection))
+    await feed.pass_stranded(db, branches & seen)
     steps = [verdicts.settle(db.reach, one) for one in branches if one in seen]
     steps += [verdicts.finish(db.reach, one) for one in led if one in seen]
     seen.clear()

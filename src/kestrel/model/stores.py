@@ -38,6 +38,7 @@ class FreeSpace(NamedTuple):
     bytes: int
     at: datetime  # When the store measured it, or now if it names a later time.
     stamp: float | None = None  # The time that it names.
+    share: str | None = None  # Of the report, as a URL. Other stores may be in it too.
 
 
 class Abilities(NamedTuple):

@@ -18,7 +18,7 @@ from kestrel.catalogue.db.transaction import Retry, Tx, side_by_side
 from kestrel.catalogue.db.verdicts import Branch, Verdict
 
 # No server sees a deadlock between cells, so no wait is long. And one cell is idle while the work is in another.
-CROSSING = "SET LOCAL lock_timeout = '1s'; SET LOCAL idle_in_transaction_session_timeout = '20s'"
+CROSSING = "SET LOCAL lock_timeout = '{:.3f}s'; SET LOCAL idle_in_transaction_session_timeout = '20s'"
 # Branches stay prepared for as long as a frozen process keeps the leader's transaction open.
 _DECIDING = "SET LOCAL idle_in_transaction_session_timeout = '3s'"
 # One by one, since setting the sequence could take it back behind a serial that is being drawn.
@@ -29,7 +29,10 @@ _WAKE = "SELECT set_config('synchronous_commit', 'off', true), pg_notify(queue, 
 
 
 class Crossing:
-    def __init__(self, leader: Tx, begin: Callable[[int], Awaitable[Tx]], directory: Directory) -> None:
+    def __init__(
+        self, leader: Tx, begin: Callable[[int, str], Awaitable[Tx]], directory: Directory, patience: float
+    ) -> None:
+        self._limits = CROSSING.format(patience)
         self.leader, self._begin, self.directory = leader, begin, directory
         self.others: dict[int, Tx] = {}
         self.subjects: set[int] = set()  # Its collections and calls: see `Database.finish_crossings`.
@@ -54,8 +57,8 @@ class Crossing:
         if cell not in self.others:
             if not self._has_grown:
                 self._has_grown = True
-                await self.leader.connection.execute(CROSSING)
-            self.others[cell] = tx = await self._begin(cell)
+                await self.leader.connection.execute(self._limits)
+            self.others[cell] = tx = await self._begin(cell, self._limits)
             tx.crossing = self
             tx.claimed = self.leader.claimed
             if tx.grid.revision != self.leader.grid.revision:

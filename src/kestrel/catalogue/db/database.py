@@ -18,10 +18,11 @@ from weakref import WeakSet
 import asyncpg
 
 from kestrel.catalogue.db import allowances, timekeeping, verdicts
-from kestrel.catalogue.db.across import CROSSING, Crossing
+from kestrel.catalogue.db.across import Crossing
 from kestrel.catalogue.db.connections import BORROWER, Pool, Silenced, for_everyone
 from kestrel.catalogue.db.directory import Directory
 from kestrel.catalogue.db.fences import FENCE, require_replicated
+from kestrel.catalogue.db.right_of_way import INSISTS_FOR, YIELDS_AFTER, RightOfWay
 from kestrel.catalogue.db.tally import Tally
 from kestrel.catalogue.db.transaction import Away, Retry, Tx
 from kestrel.catalogue.db.transaction import side_by_side as side_by_side
@@ -69,6 +70,8 @@ class _Hindsight:
     """What the earlier tries of some work have shown that it needs from other cells."""
 
     sending: bool = False
+    yielded: bool = False
+    patience: float = YIELDS_AFTER
     borrowing: bool = False
     counted: set[int] = field(default_factory=set)
 
@@ -108,6 +111,7 @@ class Database:
         self.send: Work[None] = _nothing
         self.directory = Directory(self.reach, self.know_of, lambda: self.grid)
         self.tally = Tally()
+        self._right_of_way = RightOfWay()
         self._probe: asyncio.Future[tuple[bool | BaseException]] | None = None  # Slow crossings share it.
         self.vouched_for = False  # Its steward has lately said that it commits.
         self._fences = 0
@@ -202,7 +206,14 @@ class Database:
         A KestrelError rolls it back. `long` lifts the time limit and the pinned plans.
         """
         needs = _Hindsight()
-        return await self._persist(lambda: self._transact(work, actor or self.name, long, needs))
+
+        async def attempt() -> T | Exception:
+            if not needs.yielded or self.cell(0).silent:
+                return await self._transact(work, actor or self.name, long, needs)
+            async with self._right_of_way.taken(self.cell(0).pool) as needs.patience:
+                return await self._transact(work, actor or self.name, long, needs)
+
+        return await self._persist(attempt)
 
     async def read(self, work: Work[T]) -> T:
         """Runs statements that change nothing, each on its own snapshot, and then the fence."""
@@ -344,7 +355,8 @@ class Database:
                 tx = Tx(connection, self.grid, actor, self.glance)
                 async with AsyncExitStack() if tx.grid.cells else nullcontext() as others:
                     if others is not None:
-                        crossing = Crossing(tx, partial(self._join, others, actor, long, [connection]), self.directory)
+                        join = partial(self._join, others, actor, long, [connection])
+                        crossing = Crossing(tx, join, self.directory, needs.patience)
                         crossing.counted, began = needs.counted, time.monotonic()
                     try:
                         outcome = await work(tx)
@@ -382,13 +394,15 @@ class Database:
                 raise outcome
             needs.sending = True
             return await self._transact(work, actor, long, needs)
+        if isinstance(outcome, asyncpg.LockNotAvailableError) and crossing and crossing.others:
+            needs.yielded, needs.patience = True, INSISTS_FOR
         if isinstance(outcome, SHORT | Uncounted):
             needs.borrowing = True
             needs.counted.update(outcome.accounts if isinstance(outcome, Uncounted) else ())
         return outcome
 
     async def _join(
-        self, loans: AsyncExitStack, actor: str, long: bool, unminded: list[asyncpg.Connection], cell: int
+        self, loans: AsyncExitStack, actor: str, long: bool, unminded: list[asyncpg.Connection], cell: int, limits: str
     ) -> Tx:
         """It waits for no turn, since two crossings could each hold the connections that the other waits for."""
         if (db := self.cell(cell)).silent:
@@ -398,7 +412,7 @@ class Database:
                 with for_everyone(queue=False):
                     connection = await loan.enter_async_context(db.pool.borrow(LONG_DEADLINE if long else DEADLINE))
                 await db._keep_time(connection)
-                await db._begin(connection, f"{UNPINNED.format('') if long else 'BEGIN'}; {CROSSING}")
+                await db._begin(connection, f"{UNPINNED.format('') if long else 'BEGIN'}; {limits}")
                 if long:
                     loan.push_async_exit(partial(_limit_again, connection))
                 loans.push_async_exit(loan.pop_all())

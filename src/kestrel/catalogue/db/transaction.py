@@ -59,6 +59,7 @@ class Gate(IntEnum):
     PLACING = 25
     FOLLOWING = 26  # Taken alone while a collection is sent, at its home and in each part.
     SPREADING = 27  # Of a collection, to one cell and then to any. It only saves work.
+    RIGHT_OF_WAY = 28
     SCRATCH_LOANS = 53
     STORE_FILES = 62
     CHECK = 63

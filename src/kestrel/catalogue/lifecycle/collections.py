@@ -121,7 +121,7 @@ async def attach(tx: Tx, requests: list[Attachment]) -> list[KestrelError | None
     if into_containers > MOST_APART:
         raise RequestTooLarge(f"One call may attach to {MOST_APART:,} containers. Nothing was changed.")
     if into_containers:
-        await spreading.hold_links({tx: named})
+        await spreading.hold_links([did for did, one in parents.items() if one.kind is DidKind.CONTAINER], {tx: named})
     children = await (dids.find_steady if into_containers else dids.find_part)(tx, named)
     outcomes: list[KestrelError | None] = []
     added: dict[int, list[int]] = defaultdict(list)
@@ -239,7 +239,7 @@ def _add_files(held: files.Held, dataset: Entry, members: list[Entry], request: 
 
 
 async def _link(tx: Tx, container: Entry, members: list[Entry], request: Attachment) -> None:
-    await spreading.above(tx, container.id, [member.id for member in members])
+    await spreading.above(tx, container.id, members)
     ancestors = set(await tx.column(SQL.ancestors, container.id))
     linked = set(await tx.column(SQL.linked, container.id, [member.id for member in members]))
     for member in members:

@@ -116,12 +116,14 @@ async def _with_parts(
 
 async def _hold_links(shares: Mapping[Tx, Mapping[int, Attachment]]) -> None:
     """For all cells' shares at once. A request's first member tells whether they are collections."""
-    linking = {}
+    linking, containers = {}, set[Did]()
     for there, own in shares.items():
         firsts = await dids.find_part(there, (name for one in own.values() for name in one.children[:1]))
-        if any(entry.kind is not DidKind.FILE for entry in firsts.values()):
+        if members := {name for name, entry in firsts.items() if entry.kind is not DidKind.FILE}:
+            containers.update(one.parent for one in own.values() if members.intersection(one.children[:1]))
             linking[there] = [name for one in own.values() for name in one.children]
-    await spreading.hold_links(linking)
+    if len(containers) <= collections.MOST_APART:  # Else each cell takes its own gates, or refuses so many.
+        await spreading.hold_links(containers, linking)
 
 
 async def _bring_parents(tx: Tx, requests: Collection[Attachment]) -> set[int]:

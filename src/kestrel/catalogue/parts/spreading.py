@@ -9,9 +9,12 @@ from collections.abc import Collection, Iterable, Mapping
 from kestrel.catalogue.db.transaction import Gate, Retry, Tx
 from kestrel.catalogue.names import dids, parts
 from kestrel.catalogue.parts import following
+from kestrel.model.directory import key_of
 from kestrel.model.errors import DataIdentifierNotFound
+from kestrel.model.files import DidKind
 from kestrel.model.names import Did
 
+NESTING = 0  # Among the gates of links.
 PLACING_GATES = 256  # As in the guard.
 LACKING = """SELECT id FROM unnest($1::bigint[]) id
     WHERE NOT EXISTS (SELECT FROM parts WHERE (collection, cell) = (id, $2) OFFSET 0)"""
@@ -53,26 +56,33 @@ async def _list(home: Tx, ids: list[int], cell: int) -> dict[int, list[int]]:
     return dict(map(tuple, await home.rows(ADD, ids, cell))) if ids else {}
 
 
-async def hold_links(children: Mapping[Tx, Iterable[Did]]) -> None:
-    """No other link is made in these cells, nor where their children have parts. Two could close a cycle unseen.
+async def hold_links(containers: Collection[Did], children: Mapping[Tx, Iterable[Did]]) -> None:
+    """These containers get no other link in these cells, nor where their children have parts.
 
+    If a child is a container, no other container becomes one there either. Two such links could close a cycle unseen.
     The gates are taken in the order of the cells. If each took its own first, steady callers would all wait in a ring.
     """
-    cells = {there.grid.cell: there for there in children}
+    cells, gates = {there.grid.cell: there for there in children}, set(map(key_of, containers))
     for there, names in children.items():
-        if there.grid.cells:
-            ids = [entry.id for entry in (await dids.find_part(there, names)).values()]
-            for cell in {cell for _, cell in await there.rows(parts.LISTED, ids)}:  # `above` meets any that come later.
-                cells[cell] = await there.at(cell)
+        found = (await dids.find_part(there, names)).values() if there.grid.cells else None
+        if found is None or _nest(found):
+            gates.add(NESTING)
+        for _, cell in await there.rows(parts.LISTED, [entry.id for entry in found]) if found else ():
+            cells[cell] = await there.at(cell)  # `above` meets any that come later.
     for cell in sorted(cells):
-        await cells[cell].lock(Gate.LINKS, [0])
+        await cells[cell].lock(Gate.LINKS, gates)
 
 
-async def above(tx: Tx, container: int, children: Collection[int]) -> None:
-    """Before links are made: the container goes wherever they are, and no other link is made in those cells.
+async def above(tx: Tx, container: int, children: Collection[dids.Entry]) -> None:
+    """Before links are made: the container goes wherever they are.
 
     Links that would close a cycle together all need the same cells, so the last one sees the others.
     """
-    for there in await parts.of_each(tx, children) if tx.grid.cells else ():
+    for there in await parts.of_each(tx, [child.id for child in children]) if tx.grid.cells else ():
         await spread(tx, [container], there.grid.cell)
-        await there.lock(Gate.LINKS, [0])
+        if _nest(children):
+            await there.lock(Gate.LINKS, [NESTING])
+
+
+def _nest(children: Iterable[dids.Entry]) -> bool:
+    return any(child.kind is DidKind.CONTAINER for child in children)

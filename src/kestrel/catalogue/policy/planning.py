@@ -61,14 +61,16 @@ class _OfAllParts(Question[dict[int, list[Unit]]]):
     async def _summed(self) -> dict[int, list[Unit]]:
         pieces: dict[tuple[int, int], dict[int, Unit]] = defaultdict(dict)
         counted = None  # No other cell's snapshot means anything here.
-        for part, ids in (await parts.of_each(self.tx, self._dids)).items():
+        if (cells := await parts.of_each(self.tx, self._dids)).keys() == {self.tx}:
+            return _units(await self.tx.rows(self.statement, self._dids))
+        for part, ids in cells.items():
             for top, units in _units(await part.rows(self.statement, ids)).items():
                 counted = counted or (units[0].counted if part is self.tx else None)
-                for unit in units:
+                async for unit in self.tx.paced(units):
                     pieces[top, unit.id][part.grid.cell] = unit
         found: dict[int, list[Unit]] = defaultdict(list)
         spread = {top for (top, _), own in pieces.items() if own.keys() != {self.tx.grid.cell}}
-        for (top, _), own in pieces.items():
+        async for (top, _), own in self.tx.paced(pieces.items()):
             each = [(cell, unit.counted, unit.bytes) for cell, unit in own.items()] if top in spread else ()
             found[top].append(replace(plans.merged(list(own.values())), counted=counted, pieces=each))
         return found

@@ -76,7 +76,8 @@ async def _summed(tx: Tx, rules: Collection[int], news: bool) -> tuple[list[tupl
     others: dict[int, list[Progress]] = defaultdict(list)
 
     async def look(part: Tx, dids: set[int]) -> dict[int, Progress]:
-        await part.lock(Gate.FOLLOWING, () if part.crossing else dids, shared=True)
+        if not part.crossing:
+            await part.execute(SQL.pass_briefly, Gate.FOLLOWING, list(dids))
         found = await here(part, ids := [id_ for id_, did, _ in born if did in dids])
         return {id_: found.get(id_, NOT_THERE) for id_ in ids}
 
@@ -85,7 +86,7 @@ async def _summed(tx: Tx, rules: Collection[int], news: bool) -> tuple[list[tupl
     if cells:  # Again, now that no move can begin.
         born = await tx.rows(SQL.dids, [id_ for id_, _, _ in born])
     if news and not any(moved for _, _, moved in born):
-        with suppress(Away):  # A large part takes longer than a glance may.
+        with suppress(Away, asyncpg.LockNotAvailableError):  # A large or busy part takes longer than a glance may.
             seen = await side_by_side(tx.glance(cell, partial(look, dids=set(own))) for cell, own in cells.items())
     if seen is None:
         each = await parts.at_rest(tx, on)

@@ -74,3 +74,8 @@ noted AS (DELETE FROM clashes WHERE rule = ANY($1::bigint[])),
 dropped AS (DELETE FROM rules WHERE id = ANY($1::bigint[])),
 counted AS (DELETE FROM counters WHERE kind = 'rule' AND subject = ANY($1::bigint[]) RETURNING subject, part, files)
 SELECT subject FROM counted GROUP BY subject, part HAVING sum(files) <> 0;
+
+-- name: pass_briefly
+-- Whoever holds one of these gates may be waiting for those that we hold at the home.
+SELECT pg_advisory_xact_lock_shared($1::int, (did & 2147483647)::int) FROM unnest($2::bigint[]) did
+WHERE (SELECT set_config('lock_timeout', '200ms', true)) IS NOT NULL;

@@ -1,13 +1,13 @@
 """The event feed: every event once, in an order that never changes.
 
 Ids would not do as that order, since transactions commit out of turn. Events are ordered by transaction, and a reader
-stops at the oldest transaction that is still running.
+stops at the oldest transaction that is still running. It passes only a branch whose leader is away.
 
 Each cell has a feed of its own. Readers get them interleaved by time, and their cursor has a position in each.
 """
 
 import re
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Collection, Mapping
 from contextlib import aclosing
 from datetime import timedelta
 from functools import partial
@@ -17,6 +17,7 @@ from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.interleaving import interleaved
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.db.verdicts import Branch
 from kestrel.catalogue.grid import settings
 from kestrel.catalogue.views import history
 from kestrel.catalogue.views.history import Happening
@@ -127,6 +128,14 @@ async def head(tx: Tx) -> Cursor:
     """Every event that has yet to be committed comes after this."""
     [(epoch, oldest_running)] = await tx.rows(SQL.head)
     return Cursor(epoch, oldest_running, 0)
+
+
+async def pass_stranded(db: Database, branches: Collection[Branch]) -> None:
+    """Has the feed go on without these. The events of earlier ones that have since committed join it at its end."""
+    if branches:
+        await db.run(lambda tx: tx.execute(SQL.strand, list(map(str, branches))))
+    if await db.peek(lambda tx: tx.value(SQL.any_stranded)):
+        await db.run(lambda tx: tx.execute(SQL.pass_stranded))
 
 
 async def _stretch(

@@ -1,11 +1,11 @@
 -- name: page
--- One snapshot for the bounds and the events. Transactions below its xmin have all ended, so none can add an event.
+-- One snapshot for the bounds and the events.
 SELECT f.epoch, f.trimmed_tx, f.trimmed_id, pg_snapshot_xmax(pg_current_snapshot()) AS unborn, e.*
 FROM feed f LEFT JOIN LATERAL (
     SELECT own.* FROM (
         SELECT tx, last_id FROM event_batches
         WHERE (tx, last_id) > (coalesce($1::xid8, f.trimmed_tx), coalesce($2::bigint, f.trimmed_id))
-            AND tx < pg_snapshot_xmin(pg_current_snapshot())
+            AND tx < (SELECT feed_horizon()) AND tx NOT IN (SELECT tx FROM stranded)
         ORDER BY tx, last_id OFFSET 0) b,
     -- Batch by batch, so that no plan can unpack and sort all that follows the page.
     LATERAL (SELECT * FROM events WHERE (tx, last_id) = (b.tx, b.last_id)
@@ -14,7 +14,21 @@ FROM feed f LEFT JOIN LATERAL (
 ORDER BY e.tx, e.id;
 
 -- name: head
-SELECT epoch, pg_snapshot_xmin(pg_current_snapshot()) FROM feed;
+SELECT epoch, feed_horizon() FROM feed;
+
+-- name: strand
+INSERT INTO stranded SELECT tx FROM pg_snapshot_xip(pg_current_snapshot()) tx
+WHERE tx::xid IN (SELECT transaction FROM pg_prepared_xacts WHERE gid = ANY($1::text[])) ON CONFLICT DO NOTHING;
+
+-- name: any_stranded
+SELECT EXISTS (SELECT FROM stranded WHERE NOT passed OR tx NOT IN (SELECT pg_snapshot_xip(pg_current_snapshot())));
+
+-- name: pass_stranded
+-- A snapshot that has both the row and its transaction still running proves that no reader has been given its events.
+WITH running AS (SELECT pg_snapshot_xip(pg_current_snapshot())),
+passed AS (UPDATE stranded SET passed = true WHERE NOT passed AND tx IN (TABLE running)),
+ended AS (DELETE FROM stranded WHERE tx NOT IN (TABLE running) RETURNING *)
+UPDATE event_batches SET tx = pg_current_xact_id() WHERE tx = ANY(ARRAY(SELECT tx FROM ended WHERE passed));
 
 -- name: bounds
 SELECT trimmed_tx, trimmed_id FROM feed FOR UPDATE SKIP LOCKED;
@@ -26,7 +40,7 @@ SELECT tx, id FROM (
         SELECT tx, last_id AS id,
             at < catalogue_now() - $3::interval AND (at < catalogue_now() - $5::interval OR NOT words ? 'replica.deleted') AS old
         FROM event_batches WHERE (tx, last_id) > ($1::xid8, $2::bigint)
-            AND tx < pg_snapshot_xmin(pg_current_snapshot())
+            AND tx < least(pg_snapshot_xmin(pg_current_snapshot()), (SELECT min(tx) FROM stranded))
         ORDER BY tx, last_id LIMIT $4) first) run
 WHERE all_old ORDER BY tx DESC, id DESC LIMIT 1;
 

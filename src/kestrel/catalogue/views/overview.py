@@ -86,8 +86,8 @@ async def lost_beneath(tx: Tx, collection: int, most: int) -> int:
 
 
 async def active_rules(tx: Tx, account: int | None, limit: int) -> Counter[int]:
-    """Those with the most files still to copy or to plan."""
-    return Counter(dict(map(tuple, await tx.rows(SQL.active, account, limit))))
+    """Those with the most files still to copy or to plan. One of several cells gives all, since they add up."""
+    return Counter(dict(map(tuple, await tx.rows(SQL.active, account, None if tx.grid.cells else limit))))
 
 
 def busiest(each: Iterable[Counter[int]], limit: int) -> list[int]:

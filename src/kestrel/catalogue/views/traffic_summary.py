@@ -68,10 +68,11 @@ async def summary(db: Database, span: timedelta, source: str | None, destination
         chosen = span, list(rows) if source else None, list(columns) if destination else None
         grouping = (list(part) for named in (rows, columns) for part in (named.keys(), named.values()))
         ill = [store.id for store in tx.grid.stores.values() if store.sick]
+        worst = None if tx.grid.cells else MOST_ERRORS  # The worst in all may not be among any cell's worst.
         return _Own(
             [Point(*row) for row in await tx.rows(SQL.recent + SQL.over_time, *chosen, step)],
             [Cell(*row) for row in await tx.rows(SQL.recent + SQL.by_group, *chosen, *grouping)],
-            [FailingLink(*row) for row in await tx.rows(SQL.recent + SQL.failing, *chosen, MOST_ERRORS, BUCKET)],
+            [FailingLink(*row) for row in await tx.rows(SQL.recent + SQL.failing, *chosen, worst, BUCKET)],
             {named[id_] for named in (rows, columns) for id_ in ill if id_ in named},
         )
 
@@ -93,7 +94,7 @@ def _added(series: list[list[Point]]) -> list[Point]:
 
 
 async def _worst(db: Database, span: timedelta, each: list[list[FailingLink]]) -> list[FailingLink]:
-    """Of the links that are among the worst in any cell, with their figures in all."""
+    """Of the links that fail in any cell, with their figures in all."""
     errors = {(link.source, link.destination): link.error for own in each for link in own}
 
     async def read(tx: Tx) -> list[FailingLink]:

@@ -32,7 +32,7 @@ FROM webhooks ORDER BY id;
 -- Those that have events to look at, and no live sender but $1.
 SELECT id, sender FROM webhooks w WHERE NOT paused AND due <= catalogue_now()
     AND (SELECT tx FROM event_batches WHERE (tx, last_id) > (after_tx, after_id) ORDER BY tx, last_id LIMIT 1)
-        < pg_snapshot_xmin(pg_current_snapshot())
+        < (SELECT feed_horizon())
     AND NOT EXISTS (SELECT FROM workers WHERE id = w.sender AND id <> $1
                         AND seen_at > catalogue_now() - make_interval(secs => $2));
 
@@ -40,11 +40,11 @@ SELECT id, sender FROM webhooks w WHERE NOT paused AND due <= catalogue_now()
 UPDATE webhooks SET sender = $3 WHERE id = $1 AND sender IS NOT DISTINCT FROM $2 RETURNING true;
 
 -- name: stretch
--- From its place to the end of the next $3 batches. Transactions below the xmin have ended, so no event can join those.
+-- From its place to the end of the next $3 batches. No event can join those.
 SELECT id, url, kinds, secret, after_tx, after_id, failures, last.* FROM webhooks, LATERAL (
     SELECT *, count(*) OVER () FROM (
         SELECT tx, last_id FROM event_batches
-        WHERE (tx, last_id) > (after_tx, after_id) AND tx < pg_snapshot_xmin(pg_current_snapshot())
+        WHERE (tx, last_id) > (after_tx, after_id) AND tx < (SELECT feed_horizon())
         ORDER BY tx, last_id LIMIT $3) next
     ORDER BY tx DESC, last_id DESC LIMIT 1) last
 WHERE id = $1 AND sender = $2;
@@ -55,7 +55,7 @@ SELECT * FROM (
     SELECT own.* FROM (
         SELECT tx, last_id FROM event_batches
         WHERE (tx, last_id) > ($2::xid8, $3::bigint) AND (tx, last_id) <= ($4::xid8, $5::bigint)
-            AND ($6::text[] IS NULL OR words ?| $6)
+            AND ($6::text[] IS NULL OR words ?| $6) AND tx NOT IN (SELECT tx FROM stranded WHERE passed)
             AND pg_visible_in_snapshot(tx, (SELECT added_in FROM webhooks WHERE id = $1)) IS NOT TRUE
         ORDER BY tx, last_id OFFSET 0) b,
     LATERAL (SELECT * FROM events WHERE (tx, last_id) = (b.tx, b.last_id) AND (tx, id) > ($2, $3)

@@ -107,7 +107,8 @@ def parse_report(store: Store, content: bytes, name: str) -> FreeSpace:
         if not math.isfinite(made):
             raise ValueError("its timestamp is no time")
         moment = min(clock.timeline.from_wall(datetime.fromtimestamp(min(made, clock.seconds()), UTC)), clock.now())
-        return FreeSpace(_bounded(int(share.totalsize) - int(share.usedsize)), moment, made)
+        address = f"{urldefrag(store.space_report or '').url}#{share.name}"
+        return FreeSpace(_bounded(int(share.totalsize) - int(share.usedsize)), moment, made, address)
     except (ValueError, OverflowError, OSError) as error:
         raise _unreadable(store, str(error)) from None
 

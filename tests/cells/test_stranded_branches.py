@@ -1,0 +1,78 @@
+"""What an absent leader has left prepared holds up only its own data."""
+
+import asyncio
+from contextlib import asynccontextmanager
+
+import pytest
+
+from kestrel.catalogue.views import feed
+from kestrel.daemons import steward
+from kestrel.model.errors import ServiceUnavailable
+from kestrel.model.events import Event
+from tests.support.cells import away
+from tests.support.crossings import after, settle
+from tests.support.rig import eventually
+
+
+@asynccontextmanager
+async def stranded(world, server, work, step="one prepared"):
+    """Cell 2 leads the work, and is away from that step until the block ends. Cell 1's steward runs meanwhile."""
+    reached, back = asyncio.Event(), asyncio.Event()
+
+    async def outage():
+        async with away(server, world.rig(2)):
+            reached.set()
+            await back.wait()
+
+    with after(step, outage):
+        crossing = asyncio.create_task(work)
+        await asyncio.wait([crossing, asyncio.create_task(reached.wait())], return_when=asyncio.FIRST_COMPLETED)
+    assert reached.is_set()
+    try:
+        async with world.rig(1).running(steward):
+            yield
+    finally:
+        back.set()
+        [outcome] = await asyncio.gather(crossing, return_exceptions=True)
+        assert isinstance(outcome, ServiceUnavailable | None)
+        await settle([rig.db for rig in world.rigs])
+
+
+@pytest.mark.parametrize(("step", "in_the_end"), [("one prepared", []), ("leader committed", ["stranded"])])
+async def test_the_feed_passes_it_and_gives_its_events_once_if_it_commits(world, postgres_server, step, in_the_end):
+    cursor, told = await feed.now(world.db), []
+
+    def saying(word):
+        async def work(tx):
+            (await tx.at(1)).events.append(Event("store.changed", detail=word))
+
+        return work
+
+    async def has_told(word):
+        nonlocal cursor
+        events, cursor, _ = await world.rig(1).db.read(lambda tx: feed._stretch(tx, cursor, 100, whole=True))
+        cursor = events[-1][0] if events else cursor
+        told.extend(event.detail for _, event in events if event.kind == "store.changed")
+        return word in told
+
+    cursor = feed._parse_cursors(cursor)[1]
+    async with stranded(world, postgres_server, world.rig(2).db.run(saying("stranded")), step):
+        await world.rig(1).db.run(saying("meanwhile"))
+        await eventually(lambda: has_told("meanwhile"))
+    await world.rig(1).db.run(saying("later"))
+    await eventually(lambda: has_told("later"))
+    async with world.rig(1).running(steward):
+        for word in in_the_end:
+            await eventually(lambda word=word: has_told(word))
+    assert sorted(told) == ["later", "meanwhile", *in_the_end]
+    at_first, cursor, told[:] = list(told), None, []
+    await has_told("")
+    assert told == at_first
+
+
+async def test_other_containers_take_datasets_meanwhile(world, postgres_server):
+    for cell, container in (2, "far"), (1, "near"):
+        await world.container(container, cell=cell)
+        await world.create(f"in-{container}", cell=1)
+    async with stranded(world, postgres_server, world.attach("far", "in-far")):
+        await world.attach("near", "in-near")
