@@ -8,7 +8,7 @@ import pytest
 
 from kestrel.catalogue.admin import draining
 from kestrel.catalogue.copies import files
-from kestrel.catalogue.policy import evaluation, planning, revision, shortfalls
+from kestrel.catalogue.policy import drift, evaluation, planning, revision, shortfalls
 from kestrel.daemons import evaluator, mover, reaper, verifier
 from kestrel.decisions import transitions
 from kestrel.model.files import ReplicaState
@@ -159,6 +159,17 @@ async def test_a_drained_rule_is_announced_when_the_last_cell_has_swept_the_stor
     assert await events(spread, "rule.ok") == [0, 1, 0]
     await spread.evaluate()
     assert await events(spread, "rule.ok") == [0, 2, 0]
+
+
+async def test_a_rule_that_is_stated_while_a_drains_sweep_is_under_way_is_announced(world):
+    await world.container("empty")
+    await change_grid(world.rigs, lambda tx: draining.start(tx, "A", "B", move_rules=False, dead=False))
+    [page] = await world.db.read(drift.next_pages)
+    await world.add_rule("empty", "A|B")
+    await world.rig(0).evaluate()
+    await world.db.run(partial(drift.pass_page, page=page))
+    await world.evaluate()
+    assert await events(world, "rule.ok") == [1, 0, 0]
 
 
 async def test_a_rule_that_is_stuck_in_a_part_alone_is_announced_and_placed_again_by_its_home(spread):

@@ -9,8 +9,10 @@ from collections.abc import Iterable, Mapping
 from dataclasses import replace
 from typing import Any, NamedTuple
 
+import asyncpg
+
 from kestrel.catalogue.db.statements import statements_beside
-from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.catalogue.names import parts
 from kestrel.catalogue.policy.rule_rows import moves_of
 from kestrel.decisions.placement import weight_of
@@ -20,6 +22,7 @@ from kestrel.model.rules import Clause, Moves, Reason, divided, granted
 
 SQL = statements_beside(__file__)
 
+ANNOUNCER = 1  # Among the singletons.
 PAGE = 5000
 STEP = "Placing a rule after a change to a store"  # An item is a rule and the store.
 
@@ -52,34 +55,43 @@ class Drift:
 
 
 class Page(NamedTuple):
-    drift: int
+    change: asyncpg.Record
     store: int
     rules: list[int]  # Those that it concerns, and whose home is here.
-    others: list[int]  # Those of other homes. They too were pending here, so their homes must hear of them.
+    others: list[int]  # Those of other homes.
     next_rule: int | None  # None if it is the last.
+
+
+async def _rules_from(tx: Tx, change: asyncpg.Record, most: int | None) -> dict[int, bool]:
+    """In order, each with whether the change concerns it."""
+    _, first, *before = change
+    drift = Drift(tx.grid, *before)
+    return {
+        rule: not ended and drift.concerns(clauses, weight, stores, moves_of(moves))
+        for rule, ended, clauses, weight, stores, moves in await tx.rows(SQL.rules_at, change["store"], first, most)
+    }
 
 
 async def next_pages(tx: Tx) -> list[Page]:
     """One page for each of a few changes, so that a long sweep does not hold up another."""
     pages = []
-    for id_, next_rule, *change in await tx.rows(SQL.oldest):
-        drift = Drift(tx.grid, *change)
-        rows = await tx.rows(SQL.rules_at, change[0], next_rule, PAGE)
-        concerned = [
-            rule
-            for rule, ended, clauses, weight, stores, moves in rows
-            if not ended and drift.concerns(clauses, weight, stores, moves_of(moves))
-        ]
-        own = [rule for rule in concerned if parts.is_home(tx, rule)]
-        others = [rule for rule in concerned if not parts.is_home(tx, rule)]
-        pages.append(Page(id_, change[0], own, others, rows[-1]["id"] + 1 if len(rows) == PAGE else None))
+    for change in await tx.rows(SQL.oldest):
+        found = await _rules_from(tx, change, PAGE)
+        own = [rule for rule, concerned in found.items() if concerned and parts.is_home(tx, rule)]
+        others = [rule for rule, concerned in found.items() if concerned and not parts.is_home(tx, rule)]
+        pages.append(Page(change, change["store"], own, others, max(found) + 1 if len(found) == PAGE else None))
     return pages
 
 
 async def pass_page(tx: Tx, page: Page) -> None:
-    """Call it once the page's rules have been re-placed, or set aside."""
+    """Call it once the page's rules have been re-placed, or set aside.
+
+    Every rule that seemed pending for it is looked at again: those of other homes too, and those stated since.
+    """
+    await tx.lock(Gate.SINGLETON, [ANNOUNCER])
     if page.next_rule is None:
-        await tx.execute(SQL.finish, page.drift)
+        await tx.execute(SQL.finish, page.change["id"])
     else:
-        await tx.execute(SQL.advance, page.drift, page.next_rule)
-    tx.stirred.update(page.rules, page.others)
+        await tx.execute(SQL.advance, page.change["id"], page.next_rule)
+    found = await _rules_from(tx, page.change, page.next_rule and PAGE)
+    tx.stirred.update(page.rules, page.others, (rule for rule, concerned in found.items() if concerned))

@@ -14,7 +14,7 @@ from kestrel.catalogue.db.transaction import Away, Gate, Retry, Tx, side_by_side
 from kestrel.catalogue.names import parts
 from kestrel.catalogue.policy import drift, moves, piecemeal, rule_rows
 from kestrel.catalogue.policy.buffers import NOT_ARCHIVED
-from kestrel.catalogue.policy.drift import Drift
+from kestrel.catalogue.policy.drift import ANNOUNCER, Drift
 from kestrel.catalogue.queues.aside import WHOLE, Share
 from kestrel.decisions import moving
 from kestrel.decisions.closures import Closures, closures
@@ -29,7 +29,6 @@ from kestrel.net.clock import clock
 SQL = statements_beside(__file__)
 
 QUEUE = "stirred"
-ANNOUNCER = 1  # Among the singletons.
 ANNOUNCED_AT_ONCE = 1000  # Rules, and the rest of the last row.
 FEW_PENDING = 2000  # Rows.
 UNPLACED = "Some copies could not be placed within the quota."
