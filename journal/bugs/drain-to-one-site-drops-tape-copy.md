@@ -6,7 +6,7 @@
 
 **Cause.** The placer picked one tape and one disk beforehand, and only ranked the others lower. The search for different sites, or for quota, then took the next store of either medium.
 
-**Fix.** The ranking knows nothing of media. One check, `Placer._media_fit`, judges each set of stores within the search. Heirs never give a rule more copies on disk than it names disks. A choice that changes a copy's medium is made again with so many disks and tapes as it gives up, and that one wins unless it needs a shunned store, another rule's, or more heirs.
+**Fix.** The ranking knows nothing of media. One check, `Placer._media_fit`, judges each set of stores within the search. Heirs never give a clause more copies on disk than it names disks. A choice that changes a copy's medium is made again with so many disks and tapes as it gives up, and that one wins unless it needs a shunned store, another rule's, or more heirs.
 
 **Cost.** A rule whose tape has no heir that it can pay for is stuck, and keeps its old copy. A unit that moves may be placed twice.
 

@@ -11,7 +11,7 @@ from kestrel.catalogue.grid import store_removal
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy import revision, rules
 from kestrel.model.errors import InsufficientAccountLimit
-from kestrel.model.rules import Grouping, RuleRequest, Terms
+from kestrel.model.rules import Clause, Grouping, RuleRequest, Terms
 from kestrel.model.sentences import parse_sentence
 from kestrel.standin.spec import TapeSpec
 from tests.catalogue.test_later_data_stays_apart import drain, join
@@ -171,6 +171,40 @@ async def test_data_that_comes_after_a_disk_and_a_tape_were_drained_gets_one_of_
     for n in range(8):
         world.ids.append((await rig.upload(f"more.{n}", "A", DATA, "set")).id)
     assert await rest(world) <= {"CU", "DU", "EU"}
+
+
+@pytest.mark.parametrize("order", ["BT", "TB"])
+async def test_blocked_drains_that_get_their_heirs_in_turn_keep_the_tape_copy(world, order):
+    rig = world.rig
+    clauses = Clause(2, "B|T"), Clause(1, "A")
+    only(await rig.db.run(lambda tx: rules.add(tx, [RuleRequest(did("set"), 1, Terms(clauses))])))
+    await rest(world)
+    for move_rules in False, True:
+        for name in order:
+            await drain(world, name, to="C|D|E|U", move_rules=move_rules)
+    assert await rest(world) <= {"ACU", "ADU", "AEU"}
+
+
+@pytest.mark.parametrize("where", ["B|T", "B|T|C|D|E|U"], ids=["heirs", "own stores"])
+async def test_a_tapes_drain_during_a_disks_keeps_the_tape_copy(world, where):
+    rig = world.rig
+    await keep(world, "set", where, at="B|T", copies=2, grouping=Grouping.NONE)
+    for name in "BT":
+        await rig.db.run(partial(draining.start, name=name, destination="C|D|E|U", move_rules=True, dead=False))
+        await rig.db.refresh_grid()
+        await settle(rig)
+    assert await rest(world) <= {"CU", "DU", "EU"}
+
+
+async def test_a_disks_heirs_take_no_later_copy_from_a_tape_that_stays(world):
+    await world.rig.add_rule("set", "B|T", 2, grouping=Grouping.NONE)
+    await rest(world)
+    await change_store(world.rig, "T", can_write=False)
+    await drain(world, "B", to="C|D")
+    world.ids.append((await world.rig.upload("late", "A", DATA, "set")).id)
+    await rest(world)
+    await change_store(world.rig, "T", can_write=True)
+    assert await rest(world) <= {"CT", "DT"}
 
 
 @GROUPINGS
