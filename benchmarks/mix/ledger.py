@@ -1,6 +1,6 @@
 """Sets what was asked for against what the stores did, copy by copy."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from typing import NamedTuple
 
 from benchmarks.background import Dataset
@@ -192,14 +192,16 @@ class Ledger:
 
 
 def _merge(parts):
-    whole = Seen(lookups=defaultdict(list), failures=Counter())
+    whole = Seen(lookups=defaultdict(list))
     for part in parts:
         for field in ("uploads", "big_progress", "sightings", "breaches", "lags"):
             getattr(whole, field).extend(getattr(part, field))
-        for field in ("accepted", "ok_asked", "ok_at", "repaired_at", "failures"):
+        for field in ("accepted", "ok_asked", "ok_at", "repaired_at"):
             getattr(whole, field).update(getattr(part, field))
         for second, delays in part.lookups.items():
             whole.lookups[second] += delays
-        whole.calls += part.calls
+        for total, tally in ((whole.warm_up, part.warm_up), (whole.measured, part.measured)):
+            total.calls += tally.calls
+            total.failures.update(tally.failures)
         whole.connections += part.connections
     return whole

@@ -40,6 +40,11 @@ class Sighting(Struct, array_like=True, gc=False):
     path: str
 
 
+class Tally(Struct):
+    calls: int = 0
+    failures: dict[str, int] = msgspec.field(default_factory=Counter)
+
+
 class Seen(Struct):
     """What one part of the load saw."""
 
@@ -52,8 +57,8 @@ class Seen(Struct):
     big_progress: list[int] = []  # Verified copies, at each end of the measured time.
     sightings: list[Sighting] = []
     breaches: list[str] = []
-    calls: int = 0
-    failures: dict[str, int] = msgspec.field(default_factory=Counter)
+    warm_up: Tally = msgspec.field(default_factory=Tally)
+    measured: Tally = msgspec.field(default_factory=Tally)
     lags: list[float] = []
     connections: int = 0
 

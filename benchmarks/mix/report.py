@@ -50,9 +50,10 @@ def conditions(ledger):
         yield _prompt(f"uploads available within {limit} s", _uploads(ledger, window), limit)
     if "lookups" not in shape.without:
         yield _prompt("look-ups within 50 ms", _lookups(ledger, window), LOOKUP_LIMIT)
-    failed = sum(seen.failures.values())
-    figure = f"{failed:,} of {seen.calls:,}"
-    yield Condition("under 0.1% of calls fail", failed < MOST_FAILED * seen.calls, figure, figure)
+    yield _rare("under 0.1% of calls fail", seen.measured.failures.total(), seen.measured.calls)
+    yield _rare("  in the warm-up too", seen.warm_up.failures.total(), seen.warm_up.calls)
+    if early := [*_small_rules(ledger, range(window.start)).values(), *_uploads(ledger, range(window.start))]:
+        yield _rare("under 0.1% of warm-up work never ends", early.count(NEVER), len(early))
     if not {"uploads", "rules"} <= set(shape.without):
         for noun, works in (("copies", ledger.copies), ("deletions", ledger.deletions)):
             if noun == "copies" or not shape.settling:
@@ -65,6 +66,10 @@ def conditions(ledger):
     read = sum(evidence.read for evidence in ledger.stores.values())
     figure = f"{len(ledger.breaches):,} breaches; {read:,} files read, {len(seen.sightings):,} listings traced"
     yield Condition("promises kept at the stores", not ledger.breaches, figure, f"{len(ledger.breaches):,} breaches")
+
+
+def _rare(name, failed, tried):
+    return Condition(name, failed < MOST_FAILED * tried, f"{failed:,} of {tried:,}")
 
 
 def _small_rules(ledger, seconds):
@@ -199,7 +204,8 @@ def _history(rule, name, client, start):
 def summary(ledger, machines, verdicts):
     shape = ledger.scenario.shape
     yield ""
-    yield from (f"Failed {count:,} times: {why}" for why, count in ledger.seen.failures.most_common(EXAMPLES))
+    for when, tally in ((" in the warm-up", ledger.seen.warm_up), ("", ledger.seen.measured)):
+        yield from (f"Failed {count:,} times{when}: {why}" for why, count in tally.failures.most_common(EXAMPLES))
     for machine in machines:
         yield from (f"{program} was restarted {count} times." for program, count in machine.restarts.items())
     offered = (_within((work.due for work in ledger.copies), shape.window) + ledger.left_out) / shape.duration

@@ -16,7 +16,7 @@ from benchmarks.background import Dataset
 from benchmarks.mix import clusters, report
 from benchmarks.mix.__main__ import highest
 from benchmarks.mix.ledger import ALREADY_DOOMED, DOOMED, LOCKED, NEVER_LISTED, UNEXPLAINED, Ledger
-from benchmarks.mix.records import Change, Evidence, Machine, Seen, Sighting, Upload
+from benchmarks.mix.records import Change, Evidence, Machine, Seen, Sighting, Tally, Upload
 from benchmarks.mix.scenario import OLDEST, Shape, draw
 from benchmarks.mix.trace import Step, key_of
 from kestrel.model.names import replica_path
@@ -55,7 +55,7 @@ class Story:
 
     def __init__(self):
         self.scenario = scenario = draw(Shape(k=1, duration=60, files=0, without=("big", "losses")), STORES)
-        self.seen = Seen(lookups={50: [0.001]}, calls=1000, lags=[0.001])
+        self.seen = Seen(lookups={50: [0.001]}, warm_up=Tally(1000), measured=Tally(1000), lags=[0.001])
         self.stores = {store: Evidence([], 0, []) for store in STORES}
         self.paths, self.steps = {}, {}
         healthy = [rule for rule in scenario.expiring if not scenario.needs_hung(rule)]
@@ -100,6 +100,7 @@ class Story:
 
 PROMISES = "promises kept at the stores"
 COPIES, DELETIONS = (f"no {noun} over 30 s old at the end" for noun in ("copies", "deletions"))
+WARM_UP = "under 0.1% of warm-up work never ends"
 OLD = replica_path("mix", "old", 1, 1)
 REWRITES = {
     "nothing": (lambda s: None, []),
@@ -109,9 +110,14 @@ REWRITES = {
     "an old replica is deleted": (lambda s: s.changes.append(Change(9, "delete", OLD)), [PROMISES]),
     "a deleted one is listed": (lambda s: s.seen.sightings.append(Sighting(99, 99, s.rule.store, s.path)), [PROMISES]),
     "a copy was there already": (lambda s: setattr(s.change("copy"), "time", 0), [COPIES]),
-    "a copy is never verified": (lambda s: s.seen.ok_at.pop(s.rule.id), [COPIES]),
+    "a copy is never verified": (lambda s: s.seen.ok_at.pop(s.rule.id), [WARM_UP, COPIES]),
     "a deletion is never done": (lambda s: s.changes.remove(s.change("delete")), [DELETIONS]),
-    "a call fails": (lambda s: s.seen.failures.update(["503"]), ["under 0.1% of calls fail"]),
+    "a call fails": (lambda s: s.seen.measured.failures.update(["503"]), ["under 0.1% of calls fail"]),
+    "a call of the warm-up fails": (lambda s: s.seen.warm_up.failures.update(["503"]), ["  in the warm-up too"]),
+    "an upload of the warm-up never ends": (
+        lambda s: setattr(min(s.seen.uploads, key=lambda one: one.due), "available", report.NEVER),
+        [WARM_UP],
+    ),
 }
 
 

@@ -47,14 +47,14 @@ func (w *work) lookUpAny() {
 	of, second := w.sought(), int(w.due)
 	place := len(w.seen.Lookups[second])
 	w.seen.Lookups[second] = append(w.seen.Lookups[second], never)
-	if _, ok := w.lookUp(did{w.Scope, of.file(w.chance.IntN(of.Files))}, of.Stores, w.measures(w.due), w.chance.IntN(sighted) == 0); ok {
+	if _, ok := w.lookUp(did{w.Scope, of.file(w.chance.IntN(of.Files))}, of.Stores, w.tallyOf(w.due, false), w.chance.IntN(sighted) == 0); ok {
 		w.seen.Lookups[second][place] = seconds(w.now() - w.due)
 	}
 }
 
 // lookUp checks the facts, and that the file is listed at all its `homes`. If told to `keep` them, it gives the paths
 // by store.
-func (w *work) lookUp(file did, homes []string, counted, keep bool) (paths map[string]string, ok bool) {
+func (w *work) lookUp(file did, homes []string, counted *tally, keep bool) (paths map[string]string, ok bool) {
 	var found []listing
 	body, asked := struct {
 		Dids []did `json:"dids"`
@@ -98,7 +98,7 @@ func (w *work) readLost(l *loss) {
 	}
 	for !l.NeedsHung {
 		w.pause(0.25 + (w.now()-w.due)/10)
-		paths, ok := w.lookUp(file, l.Dataset.Stores[1:], false, true)
+		paths, ok := w.lookUp(file, l.Dataset.Stores[1:], nil, true)
 		if !ok {
 			return
 		}
@@ -117,7 +117,7 @@ func (w *work) reportLoss(l *loss, name, store string) bool {
 			URL   string `json:"url"`
 		} `json:"sources"`
 	}
-	counted, missing := w.measures(w.due) && !l.NeedsHung, false
+	counted, missing := w.tallyOf(w.due, l.NeedsHung), false
 	if !w.post(l.Dataset.Owner, "/v1/downloads", object{"dids": []string{name}}, counted, accepting(&offer)) {
 		return false
 	}
@@ -129,7 +129,7 @@ func (w *work) reportLoss(l *loss, name, store string) bool {
 		if source.Store != store {
 			continue
 		}
-		if !w.call("GET", false, toStore("GET", source.URL, nil), func(status int, _ []byte) error { missing = status == 404; return nil }) {
+		if !w.call("GET", nil, toStore("GET", source.URL, nil), func(status int, _ []byte) error { missing = status == 404; return nil }) {
 			return false
 		}
 		if missing {

@@ -71,10 +71,6 @@ type loss struct {
 	NeedsHung bool
 }
 
-func (o *orders) measures(moment float64) bool {
-	return float64(o.First) <= moment && moment < float64(o.Stop)
-}
-
 // An urn draws items by weight.
 type urn[T any] struct {
 	items []T

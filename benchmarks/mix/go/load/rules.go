@@ -20,7 +20,7 @@ type progress struct {
 	OK    *int   `json:"ok"`
 }
 
-func (w *work) stateRule(r *rule, counted bool) bool {
+func (w *work) stateRule(r *rule, counted *tally) bool {
 	lifetime := fmt.Sprintf("%.3fs", math.Ceil((r.Expires-r.At)*1000)/1000)
 	stated := object{"id": r.ID, "did": r.Scope + ":" + r.Dataset, "where": r.Store, "lifetime": lifetime}
 	_, ok := w.postOne(r.Account, "/v1/rules", object{"rules": []object{stated}}, counted)
@@ -31,7 +31,7 @@ func (w *work) stateRule(r *rule, counted bool) bool {
 }
 
 func (w *work) addRule(r *rule) {
-	if !w.stateRule(r, w.measures(w.due) && !r.NeedsHung) {
+	if !w.stateRule(r, w.tallyOf(w.due, r.NeedsHung)) {
 		return
 	}
 	wait := 0.0
@@ -48,7 +48,7 @@ func (w *work) progress(rules []*rule) (found map[string]progress, ok bool) {
 	for _, r := range rules {
 		ids = append(ids, r.ID)
 	}
-	ok = w.post(*w.accounts.draw(w.chance), "/v1/rules/progress", object{"ids": ids}, w.measures(w.now()), accepting(&found))
+	ok = w.post(*w.accounts.draw(w.chance), "/v1/rules/progress", object{"ids": ids}, w.tallyOf(w.now(), false), accepting(&found))
 	return found, ok
 }
 
@@ -97,7 +97,7 @@ func (w *work) poll(rules []*rule) {
 }
 
 func (w *work) followBigRule() {
-	if !w.stateRule(w.BigRule, true) {
+	if !w.stateRule(w.BigRule, &w.seen.Measured) {
 		return
 	}
 	for _, moment := range []int{w.First, w.Stop} {
@@ -120,7 +120,7 @@ func (w *work) overdraw() {
 	of := w.popular.draw(w.chance)
 	stated := object{"did": w.Scope + ":" + of.Name, "where": of.Stores[0], "lifetime": "1s"}
 	switch {
-	case !w.post(w.Pauper, "/v1/rules", object{"rules": []object{stated}}, false, accepting(&answers)):
+	case !w.post(w.Pauper, "/v1/rules", object{"rules": []object{stated}}, nil, accepting(&answers)):
 	case len(answers) != 1:
 		w.nonsense("a rule beyond its quota", answers)
 	case answers[0].Error == nil:

@@ -30,11 +30,20 @@ type seen struct {
 	BigProgress []int              `json:"big_progress"`
 	Sightings   [][4]any           `json:"sightings"` // When it was asked and answered, the store and the path.
 	Breaches    []string           `json:"breaches"`
-	Calls       int                `json:"calls"`
-	Failures    map[string]int     `json:"failures"`
+	WarmUp      tally              `json:"warm_up"`
+	Measured    tally              `json:"measured"`
 	Lags        []seconds          `json:"lags"`
 	Connections int64              `json:"connections"`
-	unanswered  map[string]int
+}
+
+type tally struct {
+	Calls      int            `json:"calls"`
+	Failures   map[string]int `json:"failures"`
+	unanswered map[string]int
+}
+
+func newTally() tally {
+	return tally{Failures: map[string]int{}, unanswered: map[string]int{}}
 }
 
 func newSeen() seen {
@@ -44,8 +53,8 @@ func newSeen() seen {
 		OkAsked:    map[string]float64{},
 		OkAt:       map[string]float64{},
 		RepairedAt: map[string]float64{},
-		Failures:   map[string]int{},
-		unanswered: map[string]int{},
+		WarmUp:     newTally(),
+		Measured:   newTally(),
 	}
 }
 
@@ -57,16 +66,28 @@ func (p *part) nonsense(what string, answer any) {
 	p.breach("An answer made no sense: to %s, %+v", what, answer)
 }
 
-func (p *part) failure(what string, err error) {
-	p.seen.Failures[strings.ToValidUTF8(what+": "+err.Error(), "?")]++
+// tallyOf gives nil for work that is not counted.
+func (p *part) tallyOf(due float64, needsHung bool) *tally {
+	if needsHung || due >= float64(p.Stop) {
+		return nil
+	} else if due < float64(p.First) {
+		return &p.seen.WarmUp
+	}
+	return &p.seen.Measured
+}
+
+func (t *tally) failure(what string, err error) {
+	t.Failures[strings.ToValidUTF8(what+": "+err.Error(), "?")]++
 }
 
 // conclude stops all work for good, and counts the calls that are still open as failed.
 func (p *part) conclude() {
 	p.turn.Lock()
-	for what, count := range p.seen.unanswered {
-		if count > 0 {
-			p.seen.Failures[what+": no answer by the end"] = count
+	for _, each := range []tally{p.seen.WarmUp, p.seen.Measured} {
+		for what, count := range each.unanswered {
+			if count > 0 {
+				each.Failures[what+": no answer by the end"] = count
+			}
 		}
 	}
 	p.seen.Connections = p.pools.Opened.Load()

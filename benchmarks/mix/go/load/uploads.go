@@ -15,7 +15,7 @@ const readBack = 50 // One upload in so many is looked up as soon as it is ackno
 func (w *work) openDataset(r *rule) {
 	body := object{"type": "DATASET", "rules": []object{{"copies": 1, "rse_expression": r.Source}}}
 	creation := w.toAPI(r.Account, "/dids/"+r.Scope+"/"+r.Dataset, body)
-	if w.call("/dids", w.measures(w.due) && !r.NeedsHung, creation, accepting(nil)) {
+	if w.call("/dids", w.tallyOf(w.due, r.NeedsHung), creation, accepting(nil)) {
 		w.made[r] = true
 		w.addRule(r)
 	}
@@ -26,7 +26,7 @@ func (w *work) upload() {
 	r := stream[sort.Search(len(stream), func(index int) bool { return stream[index].Complete > w.due })]
 	name := fmt.Sprintf("%s.%d-%d", r.Dataset, w.number, number)
 	w.seen.Uploads = append(w.seen.Uploads, [4]any{name, r.ID, w.due, never})
-	counted := w.measures(w.due) && r.Source != w.Hung
+	counted := w.tallyOf(w.due, r.Source == w.Hung)
 	data, sum := synthetic.File(name)
 	file := object{"did": r.Scope + ":" + name, "bytes": len(data), "adler32": fmt.Sprintf("%08x", sum)}
 	body := object{"store": r.Source, "dataset": r.Scope + ":" + r.Dataset, "files": []object{file}}
@@ -39,13 +39,13 @@ func (w *work) upload() {
 	} else if ok && w.call("PUT", counted, toStore("PUT", started.URL, data), accepting(nil)) && w.finish(r, started, counted) {
 		w.seen.Uploads[number][3] = w.now()
 		if number%readBack == 0 {
-			w.lookUp(did{r.Scope, name}, []string{r.Source}, false, true)
+			w.lookUp(did{r.Scope, name}, []string{r.Source}, nil, true)
 		}
 	}
 }
 
 // finish says whether the file became available.
-func (w *work) finish(r *rule, started item, counted bool) bool {
+func (w *work) finish(r *rule, started item, counted *tally) bool {
 	for {
 		answer, ok := w.postOne(r.Account, "/v1/uploads/finish", object{"attempts": []any{started.Attempt}}, counted)
 		switch {
