@@ -57,6 +57,7 @@ async def take_census(user, lines, patience, *, lost_cell=False):
         finished = (call for call in calls if call.op == "finish" and call.done)
         confirmed = {call.about["file"] for call in finished if call.answer[0]["state"] == "available"}
         await each(lambda name: _look_for(user, name), confirmed)
+        await _read_births(user, time.monotonic() + patience)
     subscribed = [name for name in collections if name.startswith(SUBSCRIBED)]
     await each(user.labels, subscribed)
     await each(lambda name: user.list_rules(name, final=True), subscribed)
@@ -72,6 +73,16 @@ async def _look_for(user, name):
     await user.session.call(
         "after the loss", "POST", "/replicas/list", {"dids": [{"scope": SCOPE, "name": name}]}, file=name
     )
+
+
+async def _read_births(user, deadline):
+    """An event's id tells which cell made the collection."""
+    cursor, more = "start", True
+    while more and time.monotonic() < deadline:
+        path = f"/v1/events?kind=dataset.created&kind=container.created&limit=5000&after={cursor}"
+        if (call := await user.session.call("births", "GET", path)).done:
+            cursor, more = call.answer["cursor"], call.answer["more"]
+        assert call.done or not call.status, call
 
 
 async def _written_off(user, **about):

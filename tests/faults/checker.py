@@ -402,6 +402,7 @@ CHECKS = [
     bystanders.refusals_name_a_cell_that_is_needed,
     *operator_stories.CHECKS,
     restoring.a_restore_loses_no_file,
+    restoring.a_restore_deletes_nothing_that_is_needed,
     lost_cell.a_lost_cell_comes_back,
     single_tries.single_tries_are_told_the_truth,
 ]

@@ -205,19 +205,18 @@ def replica_events_match_the_stores(h):
             own = [copy for copy in copies if copy not in h.files[place[0]].sent]
             sent = sorted(deletions[copy.store, copy.path] for copy in copies if copy not in own)
             failed = sum(sent[heard["uploaded"] :]) + only_on_bare[place]
-            if (
-                arrivals > sum(copy.written < NEVER for copy in own)
-                or heard["deleted"] > sum(deletions[copy.store, copy.path] for copy in own) + failed
-            ):
-                facts = []
-            elif sum(copy.written < read_until for copy in surely) > arrivals + heard["recovered"]:
-                facts = [("written", copy.store, copy.path) for copy in surely]
-            elif sum(copy.deleted < read_until for copy in surely) > heard["deleted"]:
-                facts = [("event", "deleted", copy.store, copy.path) for copy in surely]
-            else:
-                facts = None
-            text = facts is not None and f"{reader} heard {dict(heard)} of {copies}"
-            yield "A replica's event comes exactly once", text and Contradiction(text, THE_END, *facts)
+            made = sum(copy.written < NEVER for copy in own)
+            gone = sum(deletions[copy.store, copy.path] for copy in own) + failed
+            unheard = {
+                ("written",): sum(copy.written < read_until for copy in surely) - arrivals - heard["recovered"],
+                ("event", "deleted"): sum(copy.deleted < read_until for copy in surely) - heard["deleted"],
+            }
+            wrongs = [([(*op, c.store, c.path) for c in surely], count) for op, count in unheard.items() if count > 0]
+            wrongs += [([], 1)] * (arrivals > made or heard["deleted"] > gone)
+            for facts, count in wrongs or [([], 0)]:
+                text = count and f"{reader} heard {dict(heard)} of {copies}"
+                complaint = text and Contradiction(text, THE_END, *facts, denied=count)
+                yield "A replica's event comes exactly once", complaint
 
 
 def events_come_once(h):

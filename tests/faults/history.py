@@ -34,14 +34,14 @@ def cell_of_event(event):
 
 
 class Contradiction(str):
-    """A complaint that a call's answer denies one of these facts. No other kind can be put down to a lost cell.
+    """A complaint that a call's answer denies some of these facts. No other kind can be put down to a lost cell.
 
-    A fact is an operation and the names that it was done to.
+    A fact is an operation and the names that it was done to. `denied` is how many must be false.
     """
 
-    def __new__(cls, text, call, *facts):
+    def __new__(cls, text, call, *facts, denied=1):
         self = super().__new__(cls, text)
-        self.call, self.facts = call, facts
+        self.call, self.facts, self.denied = call, facts, denied
         return self
 
 
@@ -115,10 +115,11 @@ class History:
         self.directories = {cell for line in lines if isinstance(line, Directories) for cell in line.cells}
         self.damage = [line for line in lines if isinstance(line, Damage)]
         self.kept = [line for line in lines if isinstance(line, Kept)]
-        # Only the bucket's log goes on into the closing restore. What that does is judged by `kept`.
-        restored = min((call.sent for call in self.calls["command"] if "--to" in call.about["words"]), default=NEVER)
-        logged = [line for line in lines if isinstance(line, StoreEvent) and line.time < restored]
-        logged.sort(key=lambda event: event.time)
+        # The closing restore takes writes back, so what the stores do after it has a check of its own.
+        self.restore = next((call for call in self.calls["command"] if "--to" in call.about["words"]), THE_END)
+        logged = sorted((line for line in lines if isinstance(line, StoreEvent)), key=lambda event: event.time)
+        self.after_restore = [event for event in logged if self.restore.sent <= event.time]
+        logged = [event for event in logged if event.time < self.restore.sent]
         self.events = [event for event in logged if not isinstance(event, BareEvent)]
         self.bare_events = [event for event in logged if isinstance(event, BareEvent)]
         self.files = {

@@ -14,6 +14,7 @@ from tests.faults.session import LATE, ONCE
 MOST_LOST_SECONDS = 6  # Three cuts.
 DYING_SECONDS = 2  # From the note of a machine's end until its power is cut.
 _OF_RULES = ("add rule", "extend", "move", "remove rule")
+_TOLD_AT_HOME = ("dataset.created", "container.created", "rule.added")
 
 
 class Loss:
@@ -26,8 +27,9 @@ class Loss:
         resumptions = (call for call in h.calls["command"] if call.done and "resume" in call.about["words"])
         self.recovered = min((call.answered for call in resumptions), default=NEVER)
         self._homes = {file_of(c.about["path"]): cell_in(c.about["path"]) for c in reversed(h.calls["put"])}
-        for event in (event for call in h.calls["events"] if call.done for event in call.answer["events"]):
-            if event["kind"] == "rule.added" and datetime.fromisoformat(event["at"]).timestamp() <= self.end:
+        pages = (call.answer["events"] for call in h.calls["births"] + h.calls["events"] if call.done)
+        for event in (event for page in pages for event in page):
+            if event["kind"] in _TOLD_AT_HOME and datetime.fromisoformat(event["at"]).timestamp() <= self.end:
                 self._homes.setdefault(event["did"].partition(":")[2], cell_of_event(event))
         self._last_rules = {id_ for call in h.final("progress") if call.done for id_ in call.answer}
         self._doubts = dict([*self._writes(), *self._files(), *self._erasures(), *self._access()])  # And until when.
@@ -43,11 +45,9 @@ class Loss:
         return next((cls(h, *pair) for pair in zip(faults, restores, strict=False)), None)
 
     def excuses(self, complaint):
-        return (
-            isinstance(complaint, Contradiction)
-            and self.silent_until < complaint.call.answered
-            and any(complaint.call.sent < self._doubts.get(fact, -NEVER) for fact in complaint.facts)
-        )
+        if not isinstance(complaint, Contradiction) or complaint.call.answered <= self.silent_until:
+            return False
+        return sum(complaint.call.sent < self._doubts.get(fact, -NEVER) for fact in complaint.facts) >= complaint.denied
 
     def may_have_shrunk(self, rule, moment):
         facts = [*rule.grounds, *(("attach", rule.did, name) for name in self._h.children[rule.did])]
@@ -63,7 +63,7 @@ class Loss:
         return {rule.id for rule in rules if rule.until < NEVER and not rule.lifetime} - removed
 
     def _is_own(self, name):
-        """A collection's home is known only from a rule's event. Without one, it may be this cell."""
+        """The other cells keep the events of their collections' births, so one without any was born here."""
         return self._homes.get(name, self.cell) == self.cell
 
     def _is_only_here(self, name):
@@ -101,6 +101,7 @@ class Loss:
         h = self._h
         saved = {(store, path) for call, _, _, store, path in h.listings() if call.answered < self.start}
         listed = {(store, path) for call, _, _, store, path in h.listings() if call.answered < self.silent_until}
+        listed_again = {(store, path) for call, _, _, store, path in h.listings() if self.silent_until <= call.answered}
         begun = {call.about["file"] for call in h.calls["upload"] if call.sent <= self.start}
         for file in (file for file in h.files.values() if self._is_own(file.name)):
             if self.start <= file.verified < self.silent_until:
@@ -111,6 +112,8 @@ class Loss:
                 place = copy.store, copy.path
                 if self.start <= copy.written < self.silent_until or (place in listed and place not in saved):
                     yield ("written", *place), NEVER
+                    if place not in listed_again:  # It may go as a dark file, which has no replica's event.
+                        yield ("event", "deleted", *place), NEVER
                 if self.start <= copy.deleted < self.silent_until:
                     yield ("deleted", *place), self.recovered
                     yield ("event", "deleted", *place), NEVER

@@ -4,6 +4,7 @@ import asyncio
 import multiprocessing
 import random
 import zlib
+from collections import Counter
 
 from kestrel.standin.log import read_log
 from tests.faults import restoring
@@ -88,6 +89,7 @@ def _as_user(config_file, record, work, **manner):
 
 def gather(machine, record, *, restored=False):
     """The disks are read first, so that the logs explain whatever is missing from them."""
+    gathered = Counter(line.store for line in read_record(record, "stores") if type(line) is StoreEvent)
     recorder = Recorder(record, "stores")
     for store in machine.stores:
         root = machine.directory.store_root(store)
@@ -98,7 +100,7 @@ def gather(machine, record, *, restored=False):
                 continue
             found = store, path, len(content), zlib.adler32(content)
             recorder.write(Kept(*found) if restored else OnDisk(*found, modified))
-        for e in [] if restored else machine.store_log(store):
+        for e in machine.store_log(store)[gathered[store] :]:
             recorder.write(StoreEvent(e.time, store, e.op, e.path, e.bytes, e.adler32, e.outcome, e.source))
         bare = machine.directory.store_state(store) / "bare"
         for e in read_log(bare) if not restored and (bare / "log.jsonl").exists() else []:

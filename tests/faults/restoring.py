@@ -19,8 +19,8 @@ from datetime import UTC, datetime
 
 from kestrel.client.private_files import write_private
 from tests.faults.census import each
-from tests.faults.history import file_of
-from tests.faults.record import Call
+from tests.faults.history import SKEW_LINGERS, file_of
+from tests.faults.record import NEVER, Call
 from tests.faults.user import ACCOUNTS, SCOPE
 
 DELETING_SECONDS = 30  # For which the restored catalogue may do its worst.
@@ -143,6 +143,10 @@ def _why_unlisted(call, closed, sound):
     return ". ".join(reasons)
 
 
+def _may_yet_be_erased(h, name):
+    return name in h.postponed and any(did in h.erasures and not h.surely_undone(did) for did in h.parents[name])
+
+
 def a_restore_loses_no_file(h):
     """Of those that were listed just before it, but for any whose erasure was still to come."""
     for call in h.calls["command"]:
@@ -163,7 +167,7 @@ def a_restore_loses_no_file(h):
         if (file := h.files.get(file_of(kept.path))) and (kept.bytes, kept.adler32) == file.facts:
             sound[file.name].add((kept.store, kept.path))
     for name in _listed_in_the_census(h.calls["look up"]):
-        if name in h.postponed and any(did in h.erasures and not h.surely_undone(did) for did in h.parents[name]):
+        if _may_yet_be_erased(h, name):
             continue
         yield "Restoring leaves each file's bytes", not sound[name] and f"{h.files[name]}"
         rows = call.answer if (call := answers.get(name)) and call.done else []
@@ -171,3 +175,39 @@ def a_restore_loses_no_file(h):
         hidden = sound[name] and not listed & sound[name]
         why = hidden and _why_unlisted(in_all_states.get(name), closed, sound[name])
         yield "Restoring and recovering list each file", why and f"{why}: {call}, though it is at {sound[name]}"
+
+
+def _surely_restored(h):
+    """Until when all writes are. A clock that was ahead may have dated earlier ones after the restored moment."""
+    words = h.restore.about["words"]
+    moment = datetime.fromisoformat(words[words.index("--to") + 1]).timestamp()
+    return min([moment, *(f.began for f in h.skews if moment <= f.began + f.seconds + SKEW_LINGERS + f.detail)])
+
+
+def a_restore_deletes_nothing_that_is_needed(h):
+    """P4, for the rules and attachments that it keeps. A copy that is made again afterwards excuses nothing."""
+    good = defaultdict(set)
+    for file in h.files.values():
+        good[file.name] = {(c.store, c.path) for c in file.copies if c.written < NEVER == min(c.deleted, c.damaged)}
+    listed = _listed_in_the_census(h.calls["look up"])
+    for event in h.after_restore:
+        name, place = file_of(event.path), (event.store, event.path)
+        if event.outcome != "ok" or name not in listed or _may_yet_be_erased(h, name):
+            continue
+        if event.op == "move":
+            if (event.store, event.source) in good[name]:
+                good[name] ^= {(event.store, event.source), place}
+        elif event.op != "delete":
+            if (event.bytes, event.adler32) == h.files[name].facts:
+                good[name].add(place)
+        elif place in good[name]:
+            good[name].remove(place)
+            left = {store for store, _ in good[name]}
+            broken = [
+                rule
+                for did, since, until in h.above(name)
+                for rule in h.rules_on[did]
+                if max(since, rule.accepted) < _surely_restored(h) - h.slack and min(until, rule.until) == NEVER
+                if event.store in set(rule.stores) - left and len(left & set(rule.stores)) < rule.copies
+            ]
+            yield "Restoring deletes no last or locked copy", (broken or not left) and f"{event} left {left}: {broken}"

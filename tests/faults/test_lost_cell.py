@@ -60,6 +60,20 @@ def heard(home, times=1):
     return call("events", 200, {"events": [event | {"rule": "r"}] * times}, reader="one")
 
 
+def born(home):
+    [event] = heard(home).answer["events"]
+    return call("births", 200, {"events": [event | {"kind": "dataset.created"}]})
+
+
+def unheard(*moments):
+    """The feed has the upload, and none of the copies that were made at another store at these moments."""
+    event = {"kind": "replica.uploaded", "did": "run:f", "store": "A"}
+    lines = [*upload(2, 10), call("events", 200, {"events": [event]}, reader="one", final=True)]
+    for at in moments:
+        lines += [StoreEvent(at, "B", "copy", path := f"{path_in(2)}{at}", 1, 1, "ok"), listing(at + 0.2, path, "B")]
+    return lines
+
+
 def second_copy(cell, deleted, listed):
     path = f"{path_in(cell)}b"
     events = [StoreEvent(at, "B", op, path, 1, 1, "ok") for at, op in [(20, "copy"), (deleted, "delete")]]
@@ -90,8 +104,11 @@ ERASED, SIGN_IN = "An erased file is gone", "P2 a sign-in"
 SPARED = listing(200, path_in(2), op="after the loss")
 RESTATED = call("progress", 200, {"r": {"state": "OK", "pending": False}}, rules=["r"], final=True)
 UNLISTED = call("after the loss", 200, [], file="f")
+FORGOTTEN = [call("create", 59, did="set"), replace(files(100), status=404)]
 
 EXCUSED = {
+    "its dataset of the last seconds": (2, "P2 an acknowledged dataset", FORGOTTEN),
+    "its copy's event of the last seconds": (2, "A replica's event", unheard(59)),
     "its file of the last seconds": (2, FILE, [*upload(2, 59), files(100)]),
     "its rule of the last seconds": (2, RULE, [rule(59), heard(2), progress(100)]),
     "its deletion of the last seconds": (2, LISTED, second_copy(2, 59, 100)),
@@ -102,6 +119,17 @@ EXCUSED = {
     "cell 0 ends a sign-in": (0, SIGN_IN, [token(10, 200), token(100, 401)]),
 }
 BREACHES = {
+    "another cell's dataset that has no rule": (2, "P2 an acknowledged dataset", [*FORGOTTEN, born(1)]),
+    "an event in the backup, beside a doubtful one": (2, "A replica's event", unheard(20, 59)),
+    "a later deletion's event, of a doubtful copy": (
+        2,
+        "A replica's event",
+        [
+            *unheard(59),
+            listing(160, f"{path_in(2)}59", "B"),
+            StoreEvent(170, "B", "delete", f"{path_in(2)}59", 1, 1, "ok"),
+        ],
+    ),
     "a file in the backup": (2, FILE, [*upload(2, 57), files(100)]),
     "a file from after the restore": (2, FILE, [*upload(2, 96), files(100)]),
     "another cell's file": (2, FILE, [*upload(1, 59), files(100)]),

@@ -227,3 +227,22 @@ def test_the_stores_logs_end_only_at_the_closing_restore(option, at, judged):
     restore = Call("restore-0", "command", {"words": ["restore", option]}, 1000, 1000.5, 200, "")
     deletion = StoreEvent(at, "S3", "delete", STRAY_PATH, SIZE, SUM, "ok")
     assert (deletion in History([restore, deletion]).events) == judged
+
+
+RECOPIED = [at_store(62, "delete", "B"), at_store(63, "copy", "B", STRAY_PATH)]
+
+
+@pytest.mark.parametrize(
+    ("second", "later", "breach"),
+    [
+        (4, RECOPIED, True),
+        (2, RECOPIED, False),
+        (4, [at_store(61, "copy", "B", STRAY_PATH), RECOPIED[0]], False),
+        (0, [at_store(61, "delete", "A"), *RECOPIED], True),
+    ],
+    ids=["locked", "its rule is undone", "its twin stays", "the last"],
+)
+def test_a_deletion_after_the_closing_restore_is_judged_by_the_rules_that_it_keeps(second, later, breach):
+    restore = call(55, "command", words=["restore", "--to", f"1970-01-01T00:00:0{second}Z"])
+    verdict = judge(History([*STORY, *restored("A", "A"), restore, *later]))
+    assert ("Restoring deletes no last or locked copy" in verdict.breaches) == breach
