@@ -33,11 +33,12 @@ def admin(cluster):
 @pytest.mark.slow
 def test_a_node_promoted_with_a_busy_checkpointer_waits_for_a_standby(cluster, nodes, probe):  # noqa: F811
     primary, standby, spare = nodes.settle()
+    before = len(cluster.log(f"{standby}-patroni"))
     (checkpointer := nodes.child(standby, "checkpointer")).suspend()
     try:
         with cluster.held(spare), cluster.held(primary):
             cluster.wait_until(lambda: cluster.primary() == standby)
-            cluster.wait_until(lambda: cluster.log(f"{standby}-patroni").endswith("the leader with the lock\n"))
+            cluster.wait_until(lambda: "the leader with the lock" in cluster.log(f"{standby}-patroni")[before:])
             with admin(cluster) as db, admin(cluster) as writer:
                 writer.pgconn.send_query(b"SELECT pg_logical_emit_message(true, '', '')")
                 cluster.wait_until(lambda: db.execute(WAITING, [writer.info.backend_pid]).rowcount, 20)
