@@ -11,6 +11,7 @@
 | Way | Outcome |
 |---|---|
 | Signing only `roots://` URLs | It reads where the job trusts the store's authority. Any other job, which reads today, fails. Not taken |
+| The same, built into the API and tried with Rucio's client | The test below passes, but `rucio download --protocol root` fetches nothing: it finds no protocol of the store's for that URL. Undone |
 | `xrootd.tls all` at the site | The same `root://` URL then needs TLS, and reads. The manual's configuration has that line now, but nothing checks it |
 
 Refusing redirects to plain http was not tried. It would shut out dCache and EOS as they come, and a copy's redirect is followed by its destination, where Kestrel has no say.
