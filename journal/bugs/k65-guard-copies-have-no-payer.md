@@ -8,4 +8,6 @@
 
 **Cause.** Quota counts locked and held copies, and a guard copy is neither.
 
+**Weighed, and not built.** A charge must either pass a limit, or refuse the guard to an owner with no quota at that store, whose upload then waits out the settling.
+
 **Test.** `tests/known/test_stores_and_copies.py`: `test_a_guard_copy_has_a_payer` is expected to fail. It covers only the unpaid guard copy. `tests/transfers/test_saving.py` demands that it is free, and must change with a fix.

@@ -1,6 +1,6 @@
 # One paused rule keeps all of a file's old copies, tape too, and nobody pays for them
 
-**Open.** No fix has been tried.
+**Open.**
 
 **Found by** an independent test of rules, by a model.
 
@@ -22,5 +22,9 @@ By the code, a `--source` that has no copy has the same effect.
 - It is not K64, which is about locks at stops. These copies have no lock, and no link is cut.
 
 **Repeated:** 2 of 2. The control (no paused rule) passed.
+
+**Tried, and taken back.** A copy that lost its owner's lock while the owner's other rule was unmet got a `keep_until`, so that it stayed paid for like an upload.
+The script then passed, but the model of payers failed. That field also means "an upload" to claims, drains and the reaper, and a stranger's paused rule was still free.
+A fix needs a charge of its own, to the waiting rule's account, with its counters and their migration. It should cover the sources that [stuck rules keep](stuck-rule-loses-its-only-source.md) too.
 
 **Test.** `tests/known/rules/paused-rule-keeps-all-copies-for-free.py`, which is expected to fail.
