@@ -8,4 +8,6 @@
 
 **Cause.** The restored cell has replicas at a store that the grid no longer has.
 
+**Weighed.** Bringing the store back into every cell's grid, as draining. Its name may have been given again, and its former self is what rules' heirs go by. Not built. Cells now [follow new host names](renamed-host-stops-all-cells.md), but two at once after a take-over have not been tried.
+
 **Test.** `tests/known/test_restores_and_imports.py`: `test_a_lost_cell_is_restored_alone_to_before_the_removal_of_a_store` is expected to fail. It covers only the restore.

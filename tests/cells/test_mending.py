@@ -21,7 +21,7 @@ from kestrel.catalogue.lifecycle import collections, uploads
 from kestrel.catalogue.names import claims, homes
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy.shortfalls import Outlooks
-from kestrel.catalogue.restoring import mending, refilling, replaced
+from kestrel.catalogue.restoring import differences, mending, newer, refilling, replaced
 from kestrel.daemons import evaluator
 from kestrel.launcher.postgres import connected, with_database
 from kestrel.model.errors import Conflict, ServiceUnavailable, UnsupportedOperation
@@ -322,16 +322,59 @@ async def test_a_spread_rule_keeps_its_locks_in_a_cell_that_missed_its_handover_
     assert await payers() == [2]
 
 
-async def test_a_home_that_went_back_loses_none_of_its_lifetimes_to_the_outage(cells, backups):
-    await (spread := World(cells)).create("d", cell=1)
-    await spread.upload("f", "A", dataset="d", cell=2)
-    await rule(spread)
-    await lifetime(spread)
+async def back_up_long_ago(spread, backups):
     await spread.rig(1).leap(10 * HOUR)  # The backup is that old.
     await backups.take(spread, 1)
     for cell in 0, 2:
         await spread.rig(cell).advance(10 * HOUR)
         await sql(spread.rig(cell), "UPDATE clock_gaps SET wall = moment + (SELECT reading - moment FROM clock)")
+
+
+async def test_a_home_that_went_back_loses_none_of_its_lifetimes_to_the_outage(cells, backups):
+    await (spread := World(cells)).create("d", cell=1)
+    await spread.upload("f", "A", dataset="d", cell=2)
+    await rule(spread)
+    await lifetime(spread)
+    await back_up_long_ago(spread, backups)
     home = (await backups.restore(spread)).rig(1)
     [left] = await sql(home, "SELECT expires_at - catalogue_now(), due - catalogue_now() FROM rules, erasures")
     assert all(abs(one - WAIT) < NEARLY for one in left)
+
+
+async def losses(cells, world, since):
+    found = set()
+    for old, new in zip(cells, world.rigs, strict=True):
+        async with replaced.opened(old.config.database_url) as catalogue:
+            for things in newer.lost(new.db, catalogue, Mock(since=since)), differences.lost(new.db, catalogue):
+                found |= {(one.kind, one.name, one.detail) async for one in things}
+    return found
+
+
+@pytest.mark.parametrize("age", [-HOUR, HOUR], ids=["young", "old"])
+async def test_what_joined_a_collection_in_a_new_part_is_listed_and_the_collection_is_not(cells, backups, age):
+    await (world := World(cells)).container("c", cell=0)
+    await world.create("d", cell=1)
+    await world.upload("f", "A", cell=2)
+    for cell in range(3):
+        await backups.take(world, cell)
+    since = await world.db.read(Tx.now) + age
+    for parent, member in "cd", "df":
+        await world.attach(parent, member)
+    lost = await losses(cells, await backups.restore(world), since)
+    assert lost == {("attachment", str(did(parent)), str(did(member))) for parent, member in ("cd", "df")}
+
+
+@pytest.mark.parametrize("extended", [False, True])
+async def test_a_home_keeps_exactly_the_deadlines_that_nobody_has_changed(cells, backups, extended):
+    deadlines = "SELECT expires_at, due FROM rules, erasures"
+    await (spread := World(cells)).create("d", cell=1)
+    await spread.upload("f", "A", dataset="d", cell=2)
+    await rule(spread)
+    await lifetime(spread)
+    [before] = await sql(spread.rig(1), deadlines)
+    await back_up_long_ago(spread, backups)
+    if extended:
+        [(uuid,)] = await sql(spread.rig(1), "SELECT uuid FROM rules")
+        await spread.set_lifetime(uuid, 10 * WAIT.total_seconds())
+    [after] = await sql((await backups.restore(spread)).rig(1), deadlines)
+    assert after[1] == before[1] and (after[0] > before[0] + WAIT if extended else abs(after[0] - before[0]) < NEARLY)

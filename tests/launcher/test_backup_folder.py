@@ -117,9 +117,13 @@ def test_each_cell_takes_the_series_of_the_cluster_that_was_named(series, tmp_pa
     assert [restore_source._series_of(tmp_path, "7", to) for to in (at(150), None)] == [series.root, later.root]
 
 
-@pytest.mark.parametrize(("start", "goes_on"), [(100, True), (200, False)], ids=["a trial", "a successor"])
-async def test_a_cluster_takes_up_its_series_again_unless_that_has_been_succeeded(series, tmp_path, start, goes_on):
-    filled(next_series(tmp_path, series, 8), start, 1)
+@pytest.mark.parametrize(
+    ("system", "start", "goes_on"),
+    [(8, 100, True), (8, 200, True), (7, 200, False)],
+    ids=["a trial", "a trial while it was stopped", "its own later state"],
+)
+async def test_a_cluster_takes_up_its_series_again_unless_it_has_gone_back(series, tmp_path, system, start, goes_on):
+    filled(next_series(tmp_path, series, system), start, 1)
     source = AsyncMock(history=HISTORY)
     source.kinship.side_effect = lambda one: Kinship.OWN if one == series else Kinship.FOREIGN
     with nullcontext() if goes_on else pytest.raises(LaunchError, match="another cluster"):

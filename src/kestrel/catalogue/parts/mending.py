@@ -16,6 +16,7 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import erasing
 from kestrel.catalogue.names import claims, homes, parts
 from kestrel.catalogue.parts import following, spreading
+from kestrel.catalogue.parts.rows import JITTER
 from kestrel.catalogue.policy import pending, revision, rules
 from kestrel.catalogue.policy.pending import Walk
 from kestrel.model.cells import ID_BITS, home_of
@@ -142,16 +143,28 @@ async def _leave_out_outages(home: Tx, source: Tx, ids: list[int]) -> None:
     await erasing.put_off(home, await lost(SQL.timed_orders))
 
 
+async def _untouched(home: Tx, source: Tx, ids: list[int]) -> list[tuple[object, ...]]:
+    """The home's deadlines of the orders and rules that the part has no later word on."""
+    theirs = {row[:3]: row["changed_at"] for row in await source.rows(SQL.deadlines, ids)}
+
+    def is_same(ours: datetime | None, other: datetime) -> bool:
+        return not ours or abs(home.grid.timeline.to_wall(ours) - source.grid.timeline.to_wall(other)) <= JITTER
+
+    rows = await home.rows(SQL.deadlines, ids)
+    return [row[:5] for row in rows if row[:3] in theirs and is_same(row["changed_at"], theirs[row[:3]])]
+
+
 async def _make_alike(home: Tx, ids: list[int], furthest: int) -> None:
     if (source := await home.at(furthest)) is not home:
         await claims.permit(home, await source.column(SQL.names, ids))
-        repaired = await home.rows(SQL.repaired, ids)
+        repaired, untouched = await home.rows(SQL.repaired, ids), await _untouched(home, source, ids)
         await following.take_own(source, home, ids)
         await home.for_all(SQL.repair_again, map(tuple, repaired))
         await home.execute(SQL.note_stated, ids)
         await spreading.spread(home, await source.column(SQL.parents, ids), home.grid.cell)
         await following.take_upward(source, home, ids)
         await _leave_out_outages(home, source, ids)
+        await home.for_all(SQL.keep_deadlines, untouched)
     listed = await home.rows(parts.LISTED, ids)
     for cell, some in homes.by_cell({(id_, cell): cell for id_, cell in listed}).items():
         await spreading.spread(home, await home.column(SQL.parents, [id_ for id_, _ in some]), cell)

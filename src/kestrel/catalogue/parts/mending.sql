@@ -74,3 +74,24 @@ WHERE collection = ANY($1::bigint[]) AND NOT ended;
 UPDATE rules r SET by_upload = r.by_upload AND was.by_upload, moves = CASE WHEN NOT due THEN moves ELSE
     coalesce(jsonb_path_query_array(moves, '$[*] ? (@.reason != "review")'), '[]') || '{"reason": "review", "state": "due"}' END
 FROM unnest($1::bigint[], $2::boolean[], $3::boolean[]) was (id, by_upload, due) WHERE r.id = was.id AND NOT ended;
+
+-- name: deadlines
+-- An order that gets another date gets another serial.
+SELECT did, serial, NULL::bigint, due, timed_at, NULL::timestamptz AS changed_at FROM all_orders
+WHERE did = ANY($1::bigint[]) AND NOT begun
+UNION ALL SELECT did, NULL, id, expires_at, timed_at, updated_at FROM rules
+WHERE did = ANY($1) AND NOT ended AND expires_at IS NOT NULL AND clause_ends IS NULL;
+
+-- name: keep_deadlines
+-- Their way through two clocks has moved them a little, which the comparison would take for their owners' doing.
+WITH was AS (
+    SELECT *, due + time_lost(did, timed_at) + interval '1 minute' AS latest
+    FROM unnest($1::bigint[], $2::bigint[], $3::bigint[], $4::timestamptz[], $5::timestamptz[]) was (did, serial, rule, due, timed_at)),
+own AS (
+    UPDATE erasures e SET due = was.due, timed_at = was.timed_at FROM was
+    WHERE (e.did, e.serial) = (was.did, was.serial) AND e.stage = 'scheduled' AND e.due <= latest),
+queued AS (
+    UPDATE queued_orders q SET due = was.due, timed_at = was.timed_at FROM was
+    WHERE (q.did, q.serial) = (was.did, was.serial) AND NOT q.begun AND q.due <= latest)
+UPDATE rules r SET expires_at = was.due, timed_at = was.timed_at, wall_ahead = wall_ahead + (expires_at - was.due) FROM was
+WHERE r.id = was.rule AND r.expires_at BETWEEN was.due - interval '1 minute' AND latest;

@@ -12,9 +12,11 @@ from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import settings, stores
+from kestrel.catalogue.names import dids, homes
 from kestrel.catalogue.restoring import fates, newer
 from kestrel.catalogue.restoring.newer import Lost
 from kestrel.catalogue.restoring.replaced import Replaced
+from kestrel.model.names import Did
 from kestrel.model.settings import (
     AUDIT_GRACE,
     DELETION_PAUSED,
@@ -32,11 +34,6 @@ from kestrel.model.settings import (
 SQL = statements_beside(__file__)
 
 PAGE = 2000
-_PAGED = (
-    ("metadata", "metadata removal", SQL.metadata, (0, ""), SQL.other_metadata),
-    ("attachment", "detachment", SQL.contents, (0, 0), SQL.other_members),
-    ("attachment", "detachment", SQL.links, (0, 0), SQL.other_members),
-)
 _TABLES = "stores", "drains", "subscriptions", "accounts", "registrars", "webhooks"
 _STATED = json.dumps({table: fates.listed(table) for table in _TABLES})
 _WAITS = ERASURE_WINDOW, UPLOAD_KEEP, AUDIT_GRACE, HISTORY_KEEP, USAGE_KEEP  # Something is deleted after each.
@@ -121,15 +118,29 @@ async def _among_names(db: Database, replaced: Replaced) -> AsyncIterator[Lost]:
         yield Lost("write-off", name, owner)
     async for name, owner, size, _ in _differing(db, replaced, SQL.unarrived, (0, 0), SQL.other_arrived):
         yield Lost("file", name, owner, size)
-    # `kestrel recover` makes a newer dataset again, and does not put it back under an older container's rules.
-    async for name, owner, member, _ in _differing(replaced, db, SQL.links, (0, 0), SQL.other_without_member):
-        yield Lost("attachment", name, owner, member)
-    for given, taken, page, start, probe in _PAGED:
-        async for name, owner, detail, _ in _differing(replaced, db, page, start, probe):
-            yield Lost(given, name, owner, detail)
-        async for name, owner, detail, absent in _differing(db, replaced, page, start, probe):
-            if absent:
-                yield Lost(taken, name, owner, detail)
+    async for name, owner, detail, _ in _differing(replaced, db, SQL.metadata, (0, ""), SQL.other_metadata):
+        yield Lost("metadata", name, owner, detail)
+    async for name, owner, detail, absent in _differing(db, replaced, SQL.metadata, (0, ""), SQL.other_metadata):
+        if absent:
+            yield Lost("metadata removal", name, owner, detail)
+    for page in SQL.contents, SQL.links:
+        async for thing in _attachments(db, replaced, page):
+            yield thing
+        async for name, owner, member, _ in _differing(db, replaced, page, (0, 0), SQL.other_members):
+            yield Lost("detachment", name, owner, member)
+
+
+async def _attachments(db: Database, replaced: Replaced, page: str) -> AsyncIterator[Lost]:
+    """To the collections that any cell has. Those to newer ones are listed with them."""
+    owners = {row["id"]: row["name"] for row in await db.read(lambda tx: tx.rows(SQL.account_names))}
+    after: tuple[object, ...] = (0, 0)
+    while rows := await replaced.read(partial(_page, statement=page, after=after)):
+        lacking = await db.read(partial(Tx.for_all, statement=SQL.unattached, rows=[row[2:] for row in rows]))
+        found = await homes.read(db, {Did(*row[:2]) for row in lacking}, dids.find_part) if lacking else {}
+        for scope, name, member in lacking:
+            if collection := found.get(Did(scope, name)):
+                yield Lost("attachment", str(collection.did), owners[collection.owner], member)
+        after = rows[-1][:2]
 
 
 async def doubtful_metadata(db: Database, further: Collection[int]) -> AsyncIterator[Lost]:

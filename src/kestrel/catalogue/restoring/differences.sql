@@ -105,23 +105,32 @@ JOIN dids d USING (scope, name) LEFT JOIN metadata m ON (m.did, m.key) = (d.id, 
 WHERE d.state <> 'abandoned' AND d.state <> 'erased' AND m.value IS DISTINCT FROM w.value::jsonb;
 
 -- name: contents
-SELECT c.dataset, c.file, p.scope, p.name, m.scope, m.name
+SELECT c.dataset, c.file, p.scope, p.name, m.scope, m.name, false
 FROM contents c JOIN names p ON p.id = c.dataset JOIN names m ON m.id = c.file
 WHERE (c.dataset, c.file) > ($1, $2) ORDER BY c.dataset, c.file LIMIT $3;
 
 -- name: links
-SELECT l.parent, l.child, p.scope, p.name, m.scope, m.name
+SELECT l.parent, l.child, p.scope, p.name, m.scope, m.name, true
 FROM links l JOIN names p ON p.id = l.parent JOIN names m ON m.id = l.child
-WHERE (l.parent, l.child) > ($1, $2) ORDER BY l.parent, l.child LIMIT $3;
+WHERE (l.parent, l.child) > ($1, $2) AND l.child >> 48 = (SELECT id FROM this_cell) ORDER BY l.parent, l.child LIMIT $3;
 
--- name: other_without_member
-SELECT p.scope || ':' || p.name, (SELECT name FROM accounts WHERE id = p.owner), w.member_scope || ':' || w.member_name, false
-FROM unnest($1::text[], $2::text[], $3::text[], $4::text[]) w (scope, name, member_scope, member_name) JOIN names p USING (scope, name)
-WHERE NOT EXISTS (SELECT FROM dids m WHERE (m.scope, m.name) = (w.member_scope, w.member_name) AND m.state <> 'abandoned');
+-- name: unattached
+-- A membership lies at its member's home, which may have no part of the collection. `kestrel recover` brings a newer
+-- file back into its datasets, but no newer dataset into its containers.
+SELECT w.scope, w.name, w.member_scope || ':' || w.member_name
+FROM unnest($1::text[], $2::text[], $3::text[], $4::text[], $5::boolean[]) w (scope, name, member_scope, member_name, linked)
+LEFT JOIN dids m ON (m.scope, m.name) = (w.member_scope, w.member_name) AND m.state <> 'abandoned'
+LEFT JOIN dids p ON (p.scope, p.name) = (w.scope, w.name) AND p.state <> 'abandoned'
+WHERE coalesce(m.state <> 'erased', linked)
+    AND NOT EXISTS (SELECT FROM contents WHERE (file, dataset) = (m.id, p.id))
+    AND NOT EXISTS (SELECT FROM links WHERE (parent, child) = (p.id, m.id));
+
+-- name: account_names
+SELECT id, name FROM accounts;
 
 -- name: other_members
 SELECT p.scope || ':' || p.name, (SELECT name FROM accounts WHERE id = p.owner), m.scope || ':' || m.name, true
-FROM unnest($1::text[], $2::text[], $3::text[], $4::text[]) w (scope, name, member_scope, member_name)
+FROM unnest($1::text[], $2::text[], $3::text[], $4::text[], $5::boolean[]) w (scope, name, member_scope, member_name, linked)
 JOIN dids p USING (scope, name) JOIN dids m ON (m.scope, m.name) = (w.member_scope, w.member_name)
 WHERE p.state <> 'abandoned' AND p.state <> 'erased' AND m.state <> 'abandoned' AND m.state <> 'erased'
     AND NOT EXISTS (SELECT FROM contents WHERE (file, dataset) = (m.id, p.id))

@@ -53,7 +53,7 @@ async def _people(db: Database, replaced: Replaced, restore: Restore) -> AsyncIt
 
 async def _names(db: Database, replaced: Replaced, restore: Restore) -> AsyncIterator[Lost]:
     async for rows in _pages(replaced, SQL.names, (0,), restore):
-        known = await db.read(partial(dids.find_part, names=[Did(row[2], row[3]) for row in rows]))
+        known = await homes.read(db, [Did(row[2], row[3]) for row in rows], dids.find_part)  # Or only a part is new.
         for _, kind, scope, name, owner, size, more in rows:
             if (did := Did(scope, name)) not in known:
                 for what, detail in (kind, "" if size is None else f"{size} bytes"), *more:

@@ -20,7 +20,9 @@ async def claim(source: Source, folder: Path, writer: str, url: str) -> Series:
             f"The folder has lost the backup that was in it. Is it mounted? To begin anew, make {folder / GROUP}."
         )
     last = None
-    for last in await asyncio.to_thread(contenders, found):
+    # Another cluster's later series may be a trial's, from while this one was stopped.
+    lasts = {series.system: series for series in found}.values()
+    for last in (*await asyncio.to_thread(contenders, found), *lasts):
         kinship = await source.kinship(last)
         if kinship is Kinship.OWN or (kinship is Kinship.INHERITED and last.number == found[-1].number):
             break
