@@ -20,8 +20,9 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.lifecycle import collections, uploads
 from kestrel.catalogue.names import claims, homes
 from kestrel.catalogue.names.dids import Author
+from kestrel.catalogue.policy import rules
 from kestrel.catalogue.policy.shortfalls import Outlooks
-from kestrel.catalogue.restoring import differences, mending, newer, refilling, replaced
+from kestrel.catalogue.restoring import differences, mending, newer, refilling, replaced, reprieves
 from kestrel.daemons import evaluator
 from kestrel.launcher.postgres import connected, with_database
 from kestrel.model.errors import Conflict, ServiceUnavailable, UnsupportedOperation
@@ -378,3 +379,19 @@ async def test_a_home_keeps_exactly_the_deadlines_that_nobody_has_changed(cells,
         await spread.set_lifetime(uuid, 10 * WAIT.total_seconds())
     [after] = await sql((await backups.restore(spread)).rig(1), deadlines)
     assert after[1] == before[1] and (after[0] > before[0] + WAIT if extended else abs(after[0] - before[0]) < NEARLY)
+
+
+async def test_an_uploads_rule_that_was_stated_since_the_backup_stays_its_owners(cells, backups):
+    await (world := World(cells)).create("d")
+    uuid = await world.state(replace(world.request("d", "A"), by_upload=True))
+    await backups.take(world, 0)
+    since = await world.db.read(Tx.now)
+
+    async def restate(tx):
+        await rules.count_as_stated(tx, [await rules.take(tx, uuid, world.author)])
+
+    await world.db.run(restate)
+    world = await backups.restore(world)
+    async with replaced.opened(cells[0].config.database_url) as old:
+        await reprieves._prolong_rules(world.db, Mock(since=since), old)
+    assert await sql(world.rig(0), "SELECT by_upload FROM rules") == [(False,)]

@@ -61,7 +61,7 @@ SELECT FROM rules JOIN unnest($1::bigint[], $2::timestamptz[]) seen (id, updated
 ORDER BY id FOR NO KEY UPDATE OF rules;
 
 -- name: count_as_stated
-UPDATE rules SET by_upload = false WHERE id = ANY($1::bigint[]);
+UPDATE rules SET by_upload = false, updated_at = catalogue_now() WHERE id = ANY($1::bigint[]);
 
 -- name: awaiting
 -- The rules of the datasets $1 that await an upload to the stores $3, and are older than the files $2, if given.
