@@ -51,7 +51,7 @@ The claim used to obey `--no-write`. But a switch is a row in one catalogue, whi
 [unheard-claim](bugs/unheard-claim.md), [a reopened store](bugs/reopened-store-takes-upload-without-notice.md), [a wait on unrelated stores](bugs/one-down-store-stops-all-deletion.md).
 Either the old cluster waits for other stores, or the new one makes folders at closed ones. It now does the latter. It still removes no marker where deletion is switched off.
 
-Only the store's own refusal excuses a claim, since it holds for both clusters, which have the same keys. Such a store takes registrations and, if it is closed for deletion too, bears witness.
+Only the store's own refusal excuses a claim, since it holds for both clusters, which have the same keys. Such a store takes registrations once another has the notice, and, if it is closed for deletion too, bears witness.
 It is asked again every minute, in case its site opens it.
 
 ## What cannot be caught

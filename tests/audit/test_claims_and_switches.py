@@ -103,3 +103,18 @@ async def test_a_store_that_is_added_closed_is_claimed_only_by_a_restored_cluste
     (root / store.next_marker).mkdir()
     await rig.context.new_markers(rig.context.driver, rig.store("A"))
     assert (root / notice_for(store.marker)).is_dir() == restored
+
+
+@pytest.mark.parametrize("kind", [Failure.FULL, Failure.OTHER, Failure.DENIED])
+async def test_a_store_that_refuses_its_notice_takes_no_file_until_another_has_one(rig, monkeypatch, kind):
+    await change_store(rig, "A", can_write=False, can_delete=False)
+    noticed, take = await as_restored(rig), partial(take_file, rig, Renewal(rig.context), "A")
+    refuse_folders(monkeypatch, "A", kind)
+    for name in set(rig.sites.sites) - {"A"}:
+        set_fault(rig.sites[name].state, "down")
+    for _ in range(2):
+        with pytest.raises(ServiceUnavailable):
+            await take()
+    set_fault(rig.sites["B"].state, "ok")
+    await take()
+    assert noticed() == "B"

@@ -85,6 +85,7 @@ class Renewal:
         self._removed_at: dict[tuple[int, str, tuple[str, ...]], float] = {}
         self._served: set[tuple[str, str | None]] = set()  # URLs and markers.
         self._failed: dict[int, tuple[float, StorageError]] = {}
+        self._excused: set[int] = set()  # Stores that take files although they refuse the notice.
         self._turns: defaultdict[int, asyncio.Lock] = defaultdict(asyncio.Lock)
 
     async def step(self) -> None:
@@ -96,7 +97,7 @@ class Renewal:
             await self._each(self._give_notice, due)
 
     def owes_notice(self, store: Store) -> bool:
-        if (failure := self._late_failure(store)) and is_read_only(store, failure):
+        if store.id in self._excused and (failure := self._late_failure(store)) and is_read_only(store, failure):
             return False
         return not self._is_served(store) and bool(store.former_markers or self._first_to_claim())
 
@@ -104,12 +105,24 @@ class Renewal:
         """Before it takes a new file, which is dark to the backup's cluster."""
         await require_no_deaf_predecessor(self._context.db.grid)
         [failure] = await self._each(self._give_notice, [store])
-        if failure and not is_read_only(store, failure):
+        if failure and not (is_read_only(store, failure) and await self._tell_elsewhere(store, failure)):
             raise ServiceUnavailable(
                 f"{store.name} takes no new file until the cluster that the backup came from is told to stop deleting. "
                 f"{failure}"
             )
+        if failure:
+            self._excused.add(store.id)
         await self._each(self._give_notice, self._first_to_claim())
+
+    async def _tell_elsewhere(self, store: Store, refusal: StorageError) -> bool:
+        """Whether another store has the notice, or has had it. If none could, only a denial keeps the other out."""
+        grid = self._context.db.grid
+        others = [one for one in grid.stores.values() if one.id != store.id and one.can_write]
+        if not grid[DELETION_PAUSED] and any(one.bears_witness for one in others):
+            return True
+        if not (others := [one for one in others if one.contested]):
+            return refusal.kind is Failure.DENIED
+        return any(map(self._is_served, others)) or not all(await self._each(self._give_notice, others))
 
     def _unclaimed(self) -> list[Store]:
         return [one for one in self._context.db.grid.stores.values() if one.former_markers and one.marker and one.url]
