@@ -39,7 +39,7 @@ async def silent(server, world, cell):
     for rig in world.rigs:
         await rig.db.everywhere(Database.refresh_grid)
     pools = [rig.db.cell(cell).pool for rig in world.rigs if rig is not world.rig(cell)]
-    with patch.multiple(database, CELL_PATIENCE=0.2, READ_PATIENCE=0):
+    with patch.multiple(database, CELL_PATIENCE=0.2, READ_PATIENCE=0, GLANCE_DEADLINE=30):
         async with away(server, world.rig(cell)):
             try:
                 for pool in pools:
@@ -92,7 +92,8 @@ async def test_a_rule_that_lacks_quota_holds_up_no_other_rule_on_its_files(world
     assert await world.locked_at("f") == in_the_end
 
 
-async def test_new_files_go_to_a_part_while_the_home_is_away(spread, postgres_server):
+async def test_new_files_go_to_a_part_while_the_home_is_away(spread, postgres_server, monkeypatch):
+    monkeypatch.setattr(loads, "SILENCE", 3600)  # No steward reports again.
     await change_grid(spread.rigs, "UPDATE cells SET births = true")
     await spread.create("whole", cell=1)
     for rig in spread.rigs:

@@ -1,11 +1,13 @@
 """Has a daemon remember which other cells are away. Otherwise each try that needs one would wait for it anew."""
 
 import asyncio
+import logging
 
 from kestrel.catalogue.db import database
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.queues.workers import BEAT
-from kestrel.model.errors import KestrelError
+
+log = logging.getLogger(__name__)
 
 
 async def mind_other_cells(db: Database) -> None:
@@ -23,5 +25,5 @@ async def mind_other_cells(db: Database) -> None:
 async def _watch(other: Database) -> None:
     try:
         await other.watch(patience=database.CELL_PATIENCE)  # So its work still outwaits a failover.
-    except* KestrelError:
-        pass  # A cell that is being upgraded refuses at once, so nobody waits for it.
+    except* Exception as errors:  # One that refuses, as in its upgrade, does so at once, and must not end this daemon.
+        log.warning("Cell %d cannot be watched: %s", other.grid.cell, errors.exceptions[0])
