@@ -525,7 +525,7 @@ MUTATIONS = {
     ),
     "repeat-waits-for-a-live-job": skipping(
         "catalogue/lifecycle/uploads.py",
-        "last and attempts.is_held(uploading.record_of(last), file.seen_at, against=call)",
+        "last and crowded and attempts.is_held(uploading.record_of(last), file.seen_at, against=call)",
         "transfers/test_upload_copies.py::test_a_try_is_replaced_only_once_its_job_has_gone_silent",
     ),
     "upload-md5": skipping(

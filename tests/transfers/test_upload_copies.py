@@ -367,6 +367,15 @@ async def test_a_try_is_replaced_only_once_its_job_has_gone_silent(start, monkey
     assert only(await tickets_for(rig)).url and not (await rig.file("f")).still(first)
 
 
+async def test_a_live_job_holds_up_no_other_while_there_is_room_for_both(start, monkeypatch):
+    monkeypatch.setattr(upload_places, "HOLD", timedelta())
+    monkeypatch.setattr("kestrel.decisions.uploading.HOLD", timedelta(minutes=10))
+    rig = await start()
+    await rig.change("A", capacity=10**9)
+    first, second = await tickets_for(rig, times=2)
+    assert first.held and second.url and len((await rig.file("f")).replicas) == 2
+
+
 async def test_a_program_may_ask_for_no_further_url_at_a_store_that_is_down(start):
     first, second = await repeated_while_down(await start(), 2, unless_down=True)
     assert first.url and second.error.details["store_silent"]

@@ -348,7 +348,7 @@ async def claim_by_rucio(rig, monkeypatch, file, check):
 async def test_a_claim_by_rucios_client_that_the_store_leaves_open_is_pending_and_no_success(start, monkeypatch):
     rig = await start()
     file, replica, _ = await written(rig)
-    monkeypatch.setattr(rucio_uploads, "LONGEST_HOLD", 0.5)
+    monkeypatch.setattr(rucio_uploads, "RUCIOS_PATIENCE", 0.5)
     with pytest.raises(ServiceUnavailable, match="Keep your own copy"):
         await claim_by_rucio(rig, monkeypatch, file, AsyncMock(return_value=None))
     assert (await rig.file("f")).still(replica).pending
