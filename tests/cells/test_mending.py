@@ -395,3 +395,15 @@ async def test_an_uploads_rule_that_was_stated_since_the_backup_stays_its_owners
     async with replaced.opened(cells[0].config.database_url) as old:
         await reprieves._prolong_rules(world.db, Mock(since=since), old)
     assert await sql(world.rig(0), "SELECT by_upload FROM rules") == [(False,)]
+
+
+async def test_a_file_whose_erasure_was_asked_for_after_the_restore_is_not_put_back(cells, backups):
+    await (world := World(cells)).create("d")
+    await world.upload("f", "A")
+    await backups.take(world, 0)
+    await world.attach("d", "f")
+    world = await backups.restore(world)
+    await world.erase("f")
+    async with replaced.opened(cells[0].config.database_url) as old:
+        await refilling.refill(world.db, old, Mock(first_serial=1), did("d"), 1, [did("f")])
+    assert not await sql(world.rig(0), "SELECT FROM withdrawn_orders UNION ALL SELECT FROM contents")

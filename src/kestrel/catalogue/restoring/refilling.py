@@ -71,10 +71,12 @@ async def _refill(
     present = await dids.find_part(tx, set(files) - await detached(tx, dataset, files))
     ids = {entry.id for entry in present.values()}
     inside = set(await tx.column(newer.SQL.members_among, found[dataset].id, list(ids))) if found else set()
+    ordered = await reprieves.ordered_since(tx, ids - inside, restore)  # Attaching them would call that off.
+    files, ids = [did for did, one in present.items() if one.id not in ordered], ids - ordered
     then = known.get(str(dataset))
     if ids - inside and await reprieves.is_threatened(tx, dataset) and not (then and then.threats):
         return Refilled(left_out=Counter({dataset: len(ids - inside)}))
-    if not (attached := await newer.fill(tx, dataset, owner, list(present), closed_with_them=closed)) and not found:
+    if not (attached := await newer.fill(tx, dataset, owner, files, closed_with_them=closed)) and not found:
         return Refilled()
     await tx.execute(REMEMBER, (await dids.find_part(tx, [dataset]))[dataset].id, list(ids))
     # A file comes back without its own rules, which may be all that kept it from its dataset's erasure.

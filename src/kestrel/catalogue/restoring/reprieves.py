@@ -87,6 +87,12 @@ async def is_threatened(tx: Tx, did: Did) -> bool:
     return any(one and one.threats for one in (await namesakes(tx, [str(did)])).values())
 
 
+async def ordered_since(tx: Tx, ids: Iterable[int], restore: Restore) -> set[int]:
+    """Those whose own erasure was asked for after the restore."""
+    threats = await _threats(tx, ids)
+    return {id_ for id_, own in threats.items() if not all(one.rule or _is_older(one, restore) for one in own)}
+
+
 async def _keep_saved(db: Database, witnesses: Witnesses) -> Counter[Did]:
     kept: Counter[Did] = Counter()
     async for ids in members.pages(db, await _all_threatened(db), PAGE):
