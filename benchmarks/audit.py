@@ -95,6 +95,7 @@ def touch(path):
 def running(cores, settings, scratch=None):
     mine = sorted(os.sched_getaffinity(0))
     settings = {"standin.synthetic": "true", "standin.stores_per_process": 1, "audit.every": "never"} | settings
+    settings["audit.grace"] = "0s"  # It runs from a dump's arrival.
     with tempfile.TemporaryDirectory() as home, tempfile.TemporaryDirectory(dir=scratch) as folder:
         os.chmod(home, 0o755)
         os.chmod(folder, 0o1777)

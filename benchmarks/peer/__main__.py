@@ -32,6 +32,7 @@ SETTINGS = {
     "processes.mover": 3,
     "processes.reaper": 3,
     "audit.every": "never",
+    "audit.grace": "0s",  # It runs from a dump's arrival.
     "scrub.every": "never",  # No such daemon ran for Rucio either.
     "catalogue.memory": "8GiB",
     "standin.sync": "false",
