@@ -34,7 +34,7 @@ async def slow(call: Call) -> AsyncIterator[list[int]]:
         await asyncio.sleep(0.1)
         yield [number]
 """
-# With several cells a change leaves a lock's queue after 200 ms and tries again, so no test could order two calls.
+# With several cells a change leaves a lock's queue after 200 ms and tries again. At `root` it keeps its place.
 IN_ORDER = """
 from contextlib import nullcontext
 from kestrel.catalogue.db.transaction import Tx
@@ -388,42 +388,77 @@ def test_a_revoked_token_stays_so_for_a_call_that_outlasts_it(root, issuer, taki
     assert root.ok("GET", f"/accounts/{person.name}")["status"] == ("SUSPENDED" if taking else "ACTIVE")
 
 
-def just_after(catalogue_url, taking, call):
-    """Both wait for one lock, and get it in that order. Returns the call's reply."""
+@pytest.fixture(params=["root", "idle"])
+def either(request):
+    """The process whose changes keep their place in a lock's queue, and one that is as shipped."""
+    return request.getfixturevalue(request.param)
+
+
+def just_after(catalogue_url, taking, call, *, may_overtake=False):
+    """Both wait for one lock, and a taking at `root` gets it first. Returns the call's reply."""
     with ThreadPoolExecutor(2) as threads, psycopg.connect(catalogue_url) as holder:
         holder.execute("SELECT FROM access_version FOR UPDATE")
         started = []
+
+        def ended():
+            return may_overtake and len(started) == 2 and started[1].done()
+
         for step in (taking, call):
             started.append(threads.submit(step))
-            wait_until(lambda: holder.execute(WAITING).fetchone()[0] == len(started))
+            wait_until(lambda: holder.execute(WAITING).fetchone()[0] + ended() >= len(started))
+        time.sleep(0.3)  # For whoever leaves the queue to do so.
         holder.commit()
         started[0].result()
         return started[1].result()
 
 
-def test_an_issuers_token_mints_nothing_just_after_its_revocation(root, issuer, catalogue_url):
+def test_an_issuers_token_mints_nothing_just_after_its_revocation(root, either, issuer, catalogue_url):
     person = Person(root, issuer)
-    send = partial(root.with_token(bearer(issuer, person.name)), headers={"X-Rucio-Account": person.group})
+    send = partial(either.with_token(bearer(issuer, person.name)), headers={"X-Rucio-Account": person.group})
     mint = partial(send, "POST", "/v1/tokens", {"accounts": ["root"]})
     assert mint().ok
     assert just_after(catalogue_url, lambda: TAKINGS["revoke"][0](person), mint).status_code == 401
 
 
-def test_an_administrator_cannot_lift_a_suspension_that_she_waited_behind(root, issuer, catalogue_url):
+def test_an_administrator_cannot_lift_a_suspension_that_she_waited_behind(root, either, issuer, catalogue_url):
     person = Person(root, issuer)
     person.tokens()
-    lift = partial(person.as_group, "PUT", f"/accounts/{person.name}", {"status": "ACTIVE"})
+    lift = partial(either.with_token(person.as_group.token), "PUT", f"/accounts/{person.name}", {"status": "ACTIVE"})
     assert just_after(catalogue_url, lambda: TAKINGS["suspend"][0](person), lift).status_code == 401
     assert root.ok("GET", f"/accounts/{person.name}")["status"] == "SUSPENDED"
 
 
 @pytest.mark.parametrize("token", ["own", "minted for"])
-def test_a_reset_is_not_overwritten_by_a_change_that_proved_the_old_password(root, issuer, catalogue_url, token):
+def test_a_reset_is_not_overwritten_by_a_change_that_proved_the_old_password(
+    root, either, issuer, catalogue_url, token
+):
     person = Person(root, issuer)
-    intruder = root.with_token(person.tokens()[token][0])
+    intruder = either.with_token(person.tokens()[token][0])
     change = partial(intruder, "PUT", "/v1/password", {"old_password": "secret", "password": "intruder's"})
     assert just_after(catalogue_url, lambda: TAKINGS["reset the password"][0](person), change).status_code == 401
     assert status_of(root.log_in(person.name, "new")) == 200
+
+
+@pytest.mark.parametrize("taking", ["revoke", "suspend", "reset the password"])
+def test_a_call_gains_nothing_by_overtaking_the_loss_of_its_right(root, idle, issuer, catalogue_url, taking):
+    """It is taken at the process that is as shipped, so with several cells the call comes first."""
+    person = Person(root, issuer)
+    person.tokens()
+    person.root = idle
+    call = {
+        "revoke": partial(person.as_group, "POST", "/v1/tokens", {"accounts": ["root"]}),
+        "suspend": partial(person.as_group, "PUT", f"/accounts/{person.name}", {"status": "ACTIVE"}),
+        "reset the password": partial(person.own, "PUT", "/v1/password", {"old_password": "secret", "password": "own"}),
+    }[taking]
+    reply = just_after(catalogue_url, lambda: TAKINGS[taking][0](person), call, may_overtake=True)
+    assert reply.ok or reply.status_code == 401
+    if taking == "revoke":
+        time.sleep(TAKES)
+        assert not reply.ok or status_of(idle.with_token(reply.json()["tokens"]["root"])) == 401
+    elif taking == "suspend":
+        assert idle.ok("GET", f"/accounts/{person.name}")["status"] == "SUSPENDED"
+    else:
+        assert status_of(idle.log_in(person.name, "new")) == 200
 
 
 def test_a_token_of_an_issuer_whose_clock_is_ahead_is_revoked_too(root, issuer):

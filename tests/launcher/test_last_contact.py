@@ -52,6 +52,26 @@ def test_a_standby_that_stood_still_while_it_was_replaced_is_not_called_complete
 
 
 @pytest.mark.slow
+@pytest.mark.parametrize("role", [0, 1], ids=["replaced", "newly named"])
+def test_just_after_a_change_of_roles_a_survivor_that_is_called_complete_has_every_write(start_cluster, role):
+    """With default settings, under which a busy machine may change the roles again."""
+    cluster = start_cluster(grid="[stores.ONE]", ha=True)
+    primary, *standbys = (nodes := Nodes(cluster)).settle()
+    nodes.show_roles_to(survivor := standbys[role])
+    with ExitStack() as lost:
+        with ExitStack() as away:
+            if role:
+                lost.enter_context(nodes.down(standbys[0]))
+            else:
+                away.enter_context(cluster.held(survivor))
+            cluster.sql("CREATE TABLE acknowledged ()")
+            lost.enter_context(nodes.down(*{primary, standbys[1]} - {survivor}))
+        done = cluster.json(*VOUCHED, "--node", survivor)
+        has_it = bool(cluster.sql("SELECT FROM pg_tables WHERE tablename = 'acknowledged'"))
+        assert has_it == bool(role) and (has_it or not done["complete"]), done
+
+
+@pytest.mark.slow
 @pytest.mark.parametrize("role", [0, 1], ids=["primary", "synchronous"])
 def test_a_survivor_that_was_cut_off_first_erases_nothing_that_the_others_spared(start_cluster, tmp_path, role):
     """As in a cut, each side sees the other fall silent. Here they take turns, which needs no network of their own."""

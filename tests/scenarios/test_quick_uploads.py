@@ -47,6 +47,19 @@ def xrootd(cluster, tmp_path_factory):
         yield {"XROOTD": [one.root], "CLUSTER": [server.site.root for server in servers]}
 
 
+@pytest.fixture(params=["others sync", "two sites are trusted"])
+def saved_either_way(request, cluster):
+    def trust(setting, settling):
+        stores = "".join(f'stores.{name}.settling = "{settling}"\n' for name in ("NEAR", "FAR"))
+        cluster.client.post("/v1/apply", {"grid": f'{stores}[settings]\nupload.trust_two_sites = "{setting}"'})
+
+    with ExitStack() as stack:
+        if "trusted" in request.param:
+            trust("true", "10min")
+            stack.callback(trust, "false", "0s")
+        yield
+
+
 def new_file(folder, size=SIZE):
     (path := folder / f"f{secrets.token_hex(6)}").write_bytes(os.urandom(size))
     return path
@@ -84,6 +97,7 @@ def timed_upload(cluster, rucio, client, path, store, second_rule):
 CLIENTS = ["kestrel", "rucio", "rucio, registering afterwards"]
 
 
+@pytest.mark.usefixtures("saved_either_way")
 @pytest.mark.parametrize("second_rule", [False, True])
 @pytest.mark.parametrize("client", CLIENTS)
 def test_an_upload_to_a_store_that_settles_takes_seconds(cluster, rucio, tmp_path, client, second_rule):
@@ -106,6 +120,7 @@ def stage_of(cluster, path):
 
 
 @pytest.mark.slow
+@pytest.mark.usefixtures("saved_either_way")
 @pytest.mark.parametrize("victim", ["api", "verifier", "mover"])
 @pytest.mark.parametrize(("stage", "stalled"), [("open", "store"), ("pending", "store"), ("settling", "mover")])
 def test_a_kill_at_any_stage_costs_only_time(cluster, rucio, tmp_path, stage, stalled, victim):

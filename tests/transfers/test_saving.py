@@ -262,6 +262,39 @@ async def test_a_power_cut_after_the_confirmation_loses_nothing(grid, store, los
     assert not await rig.value("SELECT count(*) FROM events WHERE kind = 'file.lost'")
 
 
+@pytest.mark.parametrize(
+    ("guard_syncs", "store", "loss", "data"),
+    [
+        (False, None, None, SMALL),
+        (True, "A", "zeros", LARGE),
+        (False, "A", "unmoved", SMALL),
+        (False, "B", "empty", SMALL),
+    ],
+    ids=["no cut", "by default", "at its own store", "at the guard's"],
+)
+async def test_the_daemons_mend_a_power_cut_and_delete_the_guard_copy_unprompted(grid, guard_syncs, store, loss, data):
+    """Time leaps once, while no daemon runs, and no task is made due."""
+    rig = await grid(B=SYNCING if guard_syncs else {})
+    await rig.set("upload.trust_two_sites", str(not guard_syncs).lower())
+    await rig.set("upload.guard_stores", "B")
+    if guard_syncs:
+        await rig.change("B", settling=timedelta())
+    await rig.create("set")
+    await rig.add_rule("set", "A")
+    await claimed(rig, data, dataset="set")
+    async with rig.running():
+        await rig.until("SELECT count(*) FROM tasks WHERE job = 'reap' AND error LIKE '%still settling%'")
+        assert await holders(rig) == {"A", "B"}
+        assert not store or cut(rig, store, loss)
+    await rig.advance(SETTLING)
+    await rig.change("A", settling=timedelta(seconds=1))  # For the copy that repairs it.
+    async with rig.running():
+        await rig.until("SELECT count(*) = 1 FROM replicas")
+    [replica] = (file := await rig.file("f")).available
+    assert (rig.sites["A"].root / file.path(replica)).read_bytes() == data and not rig.files_at("B")
+    assert not await rig.value("SELECT count(*) FROM events WHERE kind = 'file.lost'")
+
+
 @pytest.mark.parametrize("data", [SMALL, LARGE], ids=["small", "large"])
 @pytest.mark.parametrize("loss", LOSSES)
 async def test_a_power_cut_before_the_second_copy_is_never_confirmed(grid, loss, data):

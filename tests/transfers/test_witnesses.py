@@ -9,7 +9,7 @@ import pytest
 
 from kestrel.catalogue.queues import scratch_loans
 from kestrel.daemons import evaluator, mover, reaper, verifier
-from kestrel.decisions import dooming
+from kestrel.decisions import dooming, pacing
 from kestrel.decisions.scheduling.links import Links
 from kestrel.model.grid import Grid
 from kestrel.model.stores import Store
@@ -232,6 +232,34 @@ async def test_every_process_that_keeps_asking_gets_slots_in_turn(start, slots, 
 def test_the_movers_leave_those_slots_free(fields, slots):
     links = Links(Grid([Store(1, "A", "https://a/", max_inbound=40, **fields)]), ())
     assert tuple(port.allowed for port in links.ports(1)) == slots
+
+
+async def test_the_copies_in_flight_fill_the_movers_slots_and_no_more(start, monkeypatch):
+    monkeypatch.setattr(pacing, "RESERVE", 1000)  # No slot stays free for newcomers.
+    rig, copy, flying, most, full = await start(), WebDav.copy, set(), [], asyncio.Event()
+    await rig.change("B", max_inbound=10)
+    for source in "AC":
+        await rig.fill(f"from-{source}", source, 30)
+
+    async def counted(*arguments, **options):
+        flying.add(arguments[4])
+        most.append(len(flying))
+        if len(flying) == 9:
+            full.set()
+        try:
+            await full.wait()
+            await asyncio.sleep(0.3)
+            return await copy(*arguments, **options)
+        finally:
+            flying.remove(arguments[4])
+
+    monkeypatch.setattr(WebDav, "copy", counted)
+    rules = [await rig.add_rule(f"from-{source}", "B") for source in "AC"]
+    await rig.evaluate()
+    async with rig.running():
+        for rule in rules:
+            await rig.until_state(rule)
+    assert max(most) == 9
 
 
 async def test_a_store_with_few_slots_has_its_witnesses_read_by_kestrel(start, monkeypatch):
