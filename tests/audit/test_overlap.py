@@ -354,6 +354,19 @@ async def test_the_search_goes_on_where_its_budget_ended_until_it_has_seen_all(r
     await search.step()
 
 
+async def test_the_search_comes_back_to_a_folder_that_was_empty(rig, monkeypatch):
+    for module, name in (nesting, "WHOLE_EVERY"), (overlaps, "RETRY"), (overlaps, "EVERY"):
+        monkeypatch.setattr(module, name, 0, raising=False)
+    monkeypatch.setattr(nesting, "BUDGET", 1)
+    (rig.sites["A"].root / "groups").mkdir()
+    search = nesting.Search(rig.context)
+    for turn in range(10):
+        if turn == 3:
+            alias(rig, "B", rig.sites["A"].root / "groups/disk")
+        await search.step()
+    assert await one_place(rig)
+
+
 async def test_two_surveys_that_disagree_leave_one_name_in_use(rig):
     first, second = rig.store("A"), rig.store("B")
     await rig.db.run(lambda tx: stores.switch_off_twins(tx, [(second, first)]))

@@ -13,7 +13,7 @@ def test_every_command_works(site, upload):
     data, doomed = upload("HOME"), upload("OLD", 1)
     site.cli("erase", data.did, "--yes")
     names = {"DATASET": data.did, "FILE": doomed.files[0], "RULE": upload("HOME").rule, "STORE": "OLD"}
-    names |= {"OTHER_STORE": "NEAR", "ACCOUNT": "mei", "HEIR": "omar"}
+    names |= {"OTHER_STORE": "NEAR", "ACCOUNT": "mei", "HEIR": "omar", "EXPRESSION": "OLD"}
     commands = [line or span for line, span in COMMAND.findall(TEXT)]
     assert len(commands) > 30
     for command in dict.fromkeys(commands):

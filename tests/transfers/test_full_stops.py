@@ -10,9 +10,11 @@ from kestrel.catalogue.lifecycle import transfers
 from kestrel.catalogue.policy import revision
 from kestrel.catalogue.queues import backlog
 from kestrel.daemons import evaluator, mover, reaper
-from kestrel.decisions import transitions
+from kestrel.decisions import detours, transitions
 from kestrel.decisions.scheduling import reviews
 from kestrel.model.files import NOBODY, Lock, ReplicaState
+from kestrel.model.links import Stall
+from tests.support.rule_steps import sql
 
 STOPS = "SELECT count(*) FROM locks WHERE account = 0"
 
@@ -47,7 +49,7 @@ async def under_way(rig, dataset, origin, stop, goal):
 
 
 async def pause(tx):
-    await revision.set_paused(tx, await revision.take(tx, await tx.value("SELECT id FROM rules")), True)
+    await revision.set_paused(tx, await revision.take(tx, await tx.value("SELECT min(id) FROM rules")), True)
 
 
 async def review_all(rig):
@@ -142,3 +144,28 @@ async def test_a_stop_stays_if_the_file_could_not_be_brought_there_again(start, 
     await rig.db.run(pause)
     await review_all(rig)
     assert await rig.value(STOPS) == 2
+
+
+async def test_a_stop_stays_while_it_is_the_only_source_of_another_rule(start):
+    rig = await start(D={})
+    await only_along(rig, "ABC", "BD")
+    await under_way(rig, "set", "A", "B", "C")
+    other = await rig.add_rule("set", "D", source_expression="B")
+    await rig.evaluate()
+    await rig.db.run(pause)
+    await review_all(rig)
+    assert await rig.value(STOPS) == 2
+    async with rig.running(evaluator, mover):
+        await rig.until_state(other)
+        await rig.until(f"SELECT ({STOPS}) = 0")
+
+
+@pytest.mark.parametrize(("ends", "stall"), [("AB", Stall.IDLE), ("BD", Stall.REFUSED)])
+async def test_a_stop_whose_links_stand_still_comes_last(start, ends, stall):
+    rig = await start(D={})
+    await rig.link(("A", "D", {"off": True}), ("A", "C", {"cost": 5}))
+    ids, now = {name: rig.store(name).id for name in "ABCD"}, await rig.value("SELECT catalogue_now()")
+    assert detours.next_stop(rig.db.grid, now, ids["D"], [ids["A"]], None) == ids["B"]
+    await sql(rig, "INSERT INTO stalled_links VALUES ($1, $2, $3)", *map(ids.get, ends), stall)
+    await rig.db.refresh_grid()
+    assert detours.next_stop(rig.db.grid, now, ids["D"], [ids["A"]], None) == ids["C"]

@@ -1,7 +1,11 @@
 """A rule leaves a store that is well, but will not take its files."""
 
 from datetime import timedelta
+from unittest.mock import Mock
 
+import pytest
+
+from kestrel.daemons.mover.relocation import Relocation
 from kestrel.decisions import leaving
 from kestrel.standin.spec import TapeSpec
 from tests.support.rule_steps import locked_at
@@ -43,3 +47,20 @@ async def test_only_an_unbroken_closure_counts(start):
         await rig.change(name, can_write=open_)
     await rig.advance(timedelta(hours=7))
     assert leaving.hopeless(rig.db.grid, await rig.value("SELECT catalogue_now()")) == {rig.store("B").id}
+
+
+@pytest.mark.parametrize(("off", "store"), [(True, "B"), (False, "C")])
+async def test_a_rule_leaves_a_closed_store_for_none_that_its_files_cannot_reach(start, off, store):
+    rig = await start()
+    await rig.fill("set", "A", 1)
+    for name, luck in ("B", "1e12"), ("C", "1"):
+        await rig.change(name, attributes={"luck": luck})
+    await rig.add_rule("set", "B|C", weight="luck")
+    await rig.evaluate()
+    await rig.link(("*", "C", {"off": off}))
+    await rig.change("B", can_write=False)
+    await rig.advance(timedelta(days=1))
+    key = Mock(rule=await rig.value("SELECT id FROM rules"), store=rig.store("B").id, sources=(rig.store("A").id,))
+    await Relocation(rig.context, Mock(hindered=[Mock(key=key, standing=None)], by_rule={})).relocate()
+    await rig.evaluate()
+    assert await locked_at(rig, "set-0") == store

@@ -6,7 +6,7 @@ from datetime import datetime
 
 from kestrel.decisions.hindrances import is_sound
 from kestrel.model.grid import Grid
-from kestrel.model.links import NEAR
+from kestrel.model.links import NEAR, Stall
 from kestrel.model.stores import Store
 
 MOST_STOPS = 3
@@ -45,8 +45,9 @@ def next_stop(
         reached = {id_: min(costs) for id_, costs in onward.items() if costs}
         left -= reached.keys()
         ways = [
-            (stop not in wanting, network[source, stop].cost + cost, cost, hash((stop, store)), stop)
+            (stalled, stop not in wanting, network[source, stop].cost + cost, cost, hash((stop, store)), stop)
             for stop, cost in reached.items()
+            for stalled in [network.is_idle(sources, stop) or network.stall(stop, store) >= Stall.REFUSED]
             for source in sources
             if not network.is_cut(source, stop)
         ]

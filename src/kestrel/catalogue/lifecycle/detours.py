@@ -10,6 +10,7 @@ from functools import cache, partial
 from kestrel.catalogue.copies import space
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.decisions import detours, giving_way, hindrances, reaching
+from kestrel.decisions.sparing import stuck_rules, waiting_rules
 from kestrel.model.files import File, Lock, ReplicaState
 from kestrel.model.grid import Grid
 from kestrel.model.links import NEAR
@@ -44,7 +45,8 @@ class Detours:
             if any(network.is_cut(source, lock.store) for source in file.sources)
         }
         rules.update(_for_distant_tapes(tx.grid, files))
-        rules.update(lock.rule for locks in {file.locks for file in files} for lock in locks if lock.at_stop)
+        stopping = (locks for locks in {file.locks for file in files} if any(lock.at_stop for lock in locks))
+        rules.update(lock.rule for locks in stopping for lock in locks)
         if not rules:
             return cls(tx.grid, {}, {})
         rows = await tx.rows(EXPRESSIONS, list(rules), list(tx.grid[PAUSED_ACTIVITIES]))
@@ -110,7 +112,13 @@ class Detours:
             awaited = {full for id_ in goals if (full := self.lack_of_room(file, rule, id_))} - goals
             stops = [id_ for id_ in stops if giving_way.in_the_way(file, id_, self._grid, self._free, goals, awaited)]
         for stop in self._grid.stores.keys() & stops:
-            giving_way.leave(file, rule, stop, self._expressions[rule], self._grid)
+            if not self._is_anothers_source(file, rule, stop):
+                giving_way.leave(file, rule, stop, self._expressions[rule], self._grid)
+
+    def _is_anothers_source(self, file: File, rule: int, stop: int) -> bool:
+        """The only one that it allows."""
+        unmet = (waiting_rules(file) | stuck_rules(file)) - {rule, *self._paused}
+        return any(self._grid.sources_for(self._expressions.get(id_)) & {*file.holders} == {stop} for id_ in unmet)
 
     def _is_halted(self, file: File, rule: int, id_: int, stuck: bool) -> bool:
         """A short outage does not count, and nor does a lack of room until the rule is stuck over it."""

@@ -5,7 +5,8 @@ import time
 from functools import partial
 
 from kestrel.catalogue.policy import revision
-from kestrel.decisions import leaving
+from kestrel.decisions import leaving, reaching
+from kestrel.decisions.hindrances import Hindrance
 from kestrel.decisions.scheduling import reviews
 from kestrel.decisions.scheduling.flows import Backlog
 from kestrel.model.errors import KestrelError, ServiceUnavailable
@@ -35,10 +36,24 @@ class Relocation:
         stranded = {(key.rule, key.store) for key in keys if key.rule and key.rule > 0}
         for rule, store in stranded - self._tried.keys():
             try:
-                await self._db.run(partial(revision.replace, id_=rule, avoid=hopeless))
+                await self._db.run(
+                    partial(revision.replace, id_=rule, avoid=hopeless | self._out_of_reach(rule, store))
+                )
             except ServiceUnavailable:
                 raise
             except KestrelError as refusal:
                 log.warning("a rule's copies could not be moved from %s: %s", grid.stores[store].name, refusal.message)
             self._tried[rule, store] = now
             reviews.hasten(self._backlog, rule)
+
+    def _out_of_reach(self, rule: int, store: int) -> set[int]:
+        """The stores to which some of the files that wait there could not get."""
+        grid, now = self._db.grid, clock.now()
+        return {
+            id_
+            for flow in self._backlog.hindered
+            if (flow.key.rule, flow.key.store) == (rule, store)
+            for expression in [flow.standing.source_expression if flow.standing else None]
+            for id_ in grid.stores.keys() - {*flow.key.sources}
+            if reaching.obstacle(grid, now, id_, flow.key.sources, expression) is Hindrance.UNREACHABLE
+        }
