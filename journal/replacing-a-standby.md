@@ -24,7 +24,7 @@ The runs were made one after another, not alternately. In the last, a standby st
 - It breaks `kestrel take-over`. [The trial](replacing-a-standby/take_over.py) stalls one standby's stream for a second, and then destroys the other two nodes. Under the quorum the command called
   the survivor complete, and 178 acknowledged writes were missing. To be right it would have to doubt every standby. With one name it said that writes may be missing, as 180 were.
 - We had expected the trial to lose nothing in a plain failover. Its logs were not kept, so the cause of the 257 is unknown. One suspect is the hook that keeps a standby past the fork from confirming,
-  which the patch removes. So this shows that the mode cannot simply be switched on, not that no quorum could be safe.
+  which the patch removes. So this shows that the mode cannot simply be switched on, not that no quorum could be safe. A later run [found another cause](fault-testing/eased-and-untraced.md#why-the-quorum-lost-writes).
 
 **A silent primary costs the same.** The table suggests 0.7 s more, and a new primary does now name its standby before it commits, which took 0.2 s in the one log that we read.
 So commits `040cc91d` and `79d1bea8` ran that fault side by side, 12 times each, at a load of about 100. The old had a median of 4.3 s and a worst of 5.5, the new 4.2 and 5.3. That is too few to show 0.2 s.

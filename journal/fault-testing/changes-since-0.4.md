@@ -7,7 +7,7 @@ It saw each mended test pass. The other verdicts come from reading alone.
 |---|---|
 | `cli/test_slips.py` was overwritten by new tests | **No: mended.** Eight tests had gone, with 18 cases. They are back as `cli/test_first_tries.py` |
 | `test_xrootd_upload_faults.py`: two jobs share one ticket | **No: mended.** Each asks for its own again, and they must get the same path |
-| `test_quick_uploads.py`: the two other stores sync | **No: partly mended.** The power cuts also run on the old stores again, with `upload.trust_two_sites`. The kills and timings keep their limits, but run only beside stores that sync |
+| `test_quick_uploads.py`: the two other stores sync | **No: mended.** The power cuts, the kills and the timings at stand-ins also run on the old stores again, with `upload.trust_two_sites` |
 | The mutation `witness-read-since-queued` follows the code | **No: mended.** It took out half the check, and its test passed all the same. It now takes out all of it, and is caught |
 | Other mutations follow the code | Yes for `witness-is-read-after-settling`, `listing-on-tape-is-no-reading`, `dark-twin`, `leftover-twin`, `rescued-copy-settles`, which were run and caught. **The rest were not run** |
 | `faults/bucket.py`, `test_s3_main_job.py`: S3 has no settling time | Yes, that was its default. **They do not cover the new default** of ten minutes |
