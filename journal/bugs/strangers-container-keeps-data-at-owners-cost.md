@@ -1,15 +1,25 @@
 # Any account can hold up another's erasure for ever with a monotonic container, and the owner pays
 
+**Open.** Billing the container's account was built, and undone: [the owner could then bill it any amount](owner-loads-uploads-onto-containers-account.md), which is worse. What is left to try is to let only a collection's owner put it into a monotonic container.
+
 **Found by** an independent test of the manual, by a model.
 
-**How it showed.** omar, who had no quota, put mei's dataset in a monotonic container. When she erased it, the erasure waited for that container, and its files stayed held against her quota for good.
+**Harm:** broken promise.
 
-**Cause.** Only a dataset could be billed for a file that its owner had let go.
+**Promise:** "Whoever keeps a file pays for it" (`docs/erasure.md`; Q9), and X2: a stranger changes nothing.
 
-**Fix.** While a dataset's erasure waits, its monotonic containers take its place in deciding who pays. Triggers queue its files when the erasure starts or stops waiting, when it joins or leaves a container, and when one becomes monotonic. Migration 1484 queues those that wait already.
+**Takes:** plain use. Omar, who has no quota at all, attaches mei's dataset to a monotonic container of his, as a
+record of his inputs. Mei erases her dataset.
 
-**Cost.** Each link that is made or removed looks up its member's erasure. The data still stays, as a monotonic container promises.
+**Expected:** the erasure goes on, or the attachment is refused, or omar is billed as for a dataset of his.
 
-**Not chosen.** Letting the erasure go on would break that promise, and refusing the attachment would stop sound uses, such as a record of a job's inputs.
+**Got:** her rules end, and the erasure waits for his container. All 50 kB stay held against her quota, which stays
+full. Not even root can detach the dataset. By hand, `held erase --yes` did free her files one by one, but nothing
+tells her so, and the empty dataset then still waits.
 
-**Test.** `tests/cells/test_keeping_containers.py`.
+**Cause:** `_parent_keeps` in `decisions/ending.py` waits for any monotonic parent, whoever owns it.
+`catalogue/policy/keepers.py` bills only for a dataset that has the file, and not for a container.
+
+**Repeated:** 2 of 2, and once by hand on three cells. The control (a plain container) passed.
+
+**Test.** `tests/known/users/strangers-container-keeps-data-at-owners-cost.py`, which is expected to fail.

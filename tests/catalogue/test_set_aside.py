@@ -57,6 +57,8 @@ WITHOUT_ITEMS = {
     "markers.step": "stores, side by side",
     "abilities.step": "stores, side by side",
     "overlaps.step": "stores",
+    "returns.step": "stores",
+    "expirer.end_subscriptions": "one statement",
     "space.step": "stores, side by side",
     "webhooks._start_due": "each webhook is served by a task of its own",
 }

@@ -173,3 +173,16 @@ async def test_a_rule_in_another_cell_keeps_off_a_store_in_downtime(world, monke
         await world.upload(f"{name}.file", "E", dataset=name, cell=1)
         await world.add_rule(name, "A|B")
     assert await sql(world.rig(1), "SELECT DISTINCT stores FROM rules") == [([world.rig(1).store("B").id],)]
+
+
+async def test_a_subscription_that_is_ended_makes_no_more_rules_in_any_cell(world):
+    await subscribe(world, "one copy at A")
+    await change_grid(world.rigs, updating(lifetime=timedelta()))
+    assert not await new_data_goes_to(world)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="ended-subscription-still-makes-rules")
+async def test_nor_does_one_whose_time_is_up_before_cell_0_has_said_so(world):
+    await subscribe(world, "one copy at A", lifetime=HOUR)
+    await world.advance(2 * HOUR)
+    assert not await new_data_goes_to(world)

@@ -53,7 +53,7 @@ def is_paid_for(file: File, store: int) -> bool:
 
 
 class Home(NamedTuple):
-    """A dataset that holds the file, or a container for which that dataset's erasure waits."""
+    """A dataset that holds the file."""
 
     id: int
     maker: int

@@ -14,11 +14,11 @@ KEPT_EVERY = 2.0  # Seconds. The catalogue's clock stops after ten in which no p
 DRIFT = 1.001  # Sound clocks differ by less in their speeds.
 LEAST_GAIN, LARGEST_GAIN = 1.0, 10.0  # Seconds. More at once means that this machine was frozen, steady clock and all.
 _KEEP = """SELECT keep_time(), counted + time_counted(wall_clock() - reading), gained,
-    extract(epoch FROM clock_timestamp())::float8 FROM clock"""
+    extract(epoch FROM wall_clock())::float8 FROM clock"""
 # PostgreSQL ends a deadlock, a long wait or a frozen caller's transaction at a time of day, which is now far off.
 _END_TIMELESS = """SELECT pg_terminate_backend(pid) FROM pg_stat_activity
     WHERE (datname, usename) = (current_database(), session_user) AND split_part(application_name, '@', 1) = ANY($1)
-        AND xact_start > clock_timestamp() + interval '1 s' AND wait_event_type IN ('Lock', 'Client')"""
+        AND xact_start > wall_clock() + interval '1 s' AND wait_event_type IN ('Lock', 'Client')"""
 # It is the total, so a gain that several processes see counts once.
 _REPORT = """UPDATE clock SET gained = $1 FROM set_config('synchronous_commit', 'off', true)
     WHERE gained < $1 AND EXISTS (SELECT FROM clock FOR UPDATE SKIP LOCKED) RETURNING true"""

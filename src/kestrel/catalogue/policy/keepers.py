@@ -1,10 +1,9 @@
-"""Moves the bill for a last copy to the account whose collection keeps it, once its owner has let it go.
+"""Moves the bill for a last copy to the account whose dataset keeps it, once its owner has let it go.
 
 Whatever may change the answer queues the file: leaving a dataset, an erasure that starts or stops waiting, and a
 handover. A scope's is a walk, since it may hold millions. The expirer then decides afresh from how things stand.
 """
 
-from collections import defaultdict
 from collections.abc import Collection, Iterable
 
 from kestrel.catalogue.copies import files
@@ -49,17 +48,15 @@ async def _decide(tx: Tx, ids: list[int]) -> None:
     async with files.hold(tx, ids) as held:
         datasets = set[int]().union(*{file.datasets for file in held.values()})
         rows = await tx.rows(SQL.homes, datasets)
-        homes = defaultdict(list)
-        for dataset, id_, maker, owners, _ in rows:
-            homes[dataset].append(Home(id_, maker, frozenset(owners)))
-        names = {maker: name for _, _, maker, _, name in rows}
+        homes = {id_: Home(id_, maker, frozenset(owners)) for id_, maker, owners, _ in rows}
+        names = {maker: name for _, maker, _, name in rows}
         for id_, owners, waits in await tx.rows(SQL.claims, list(held)):
             file = held[id_]
-            own = [home for dataset in file.datasets for home in homes[dataset]]
+            own = [homes[dataset] for dataset in file.datasets if dataset in homes]
             if (keeper := keeper_of(file, set(owners), own, erasure_waits=waits)) != file.keeper:
                 file.keeper = keeper
                 if file.state in LIVE:
-                    payer = f"{names[keeper]}, whose collection keeps it," if keeper else "its owner"
+                    payer = f"{names[keeper]}, whose dataset keeps it," if keeper else "its owner"
                     tx.events.append(Event("file.billed", id_, detail=f"{payer} pays for a copy that no rule wants"))
 
 

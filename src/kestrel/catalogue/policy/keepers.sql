@@ -4,14 +4,9 @@ DELETE FROM keeper_doubts WHERE id = ANY(ARRAY(
 RETURNING file;
 
 -- name: homes
--- A dataset that has been erased and is still being emptied keeps nothing. One whose erasure waits for monotonic
--- containers is kept by those.
-SELECT d.id, h.id, h.owner, ARRAY(SELECT owners(h.id)), (SELECT name FROM accounts WHERE id = h.owner)
-FROM names d LEFT JOIN LATERAL (
-    SELECT parent FROM links WHERE child = d.id AND EXISTS (SELECT FROM erasures WHERE did = d.id AND stage = 'waiting')
-        AND (SELECT monotonic FROM collections WHERE id = parent) OFFSET 0) holding ON true,
-    LATERAL (SELECT id, owner FROM dids WHERE id = coalesce(parent, d.id) OFFSET 0) h
-WHERE d.id = ANY($1::bigint[]);
+-- A dataset that has been erased and is still being emptied keeps nothing.
+SELECT d.id, owner, ARRAY(SELECT owners(d.id)), (SELECT name FROM accounts WHERE id = d.owner)
+FROM names d WHERE d.id = ANY($1::bigint[]);
 
 -- name: claims
 SELECT id, ARRAY(SELECT owners(id)), EXISTS (SELECT FROM erasures WHERE did = id AND stage = 'waiting')
@@ -30,8 +25,7 @@ RETURNING scope, after_name, dataset, after_file;
 WITH page AS MATERIALIZED (
     SELECT id, kind, name FROM dids WHERE scope = $1 AND name > $2 AND state <> 'abandoned' ORDER BY scope, name LIMIT $3),
 files AS (INSERT INTO keeper_doubts (file) SELECT id FROM page WHERE kind = 'file'),
-datasets AS (INSERT INTO keeper_walks (dataset) SELECT id FROM page WHERE kind = 'dataset'
-    UNION ALL SELECT waiting_in(id) FROM page WHERE kind = 'container')
+datasets AS (INSERT INTO keeper_walks (dataset) SELECT id FROM page WHERE kind = 'dataset')
 INSERT INTO keeper_walks (scope, after_name) SELECT $1, max(name) FROM page HAVING count(*) = $3;
 
 -- name: walk_dataset

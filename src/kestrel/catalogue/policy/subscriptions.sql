@@ -26,7 +26,7 @@ WHERE s.id = $1 AND live.until < catalogue_clock();
 -- name: change
 UPDATE subscriptions SET filter = $2::text::jsonb, rules = $3::text::jsonb, comment = $4, priority = $5, active = $6,
     expires_at = CASE WHEN NOT $10 THEN coalesce(catalogue_now() + $7::interval, expires_at) END,
-    expired = CASE WHEN NOT $10 AND $7 IS NULL THEN expired END, updated_at = catalogue_now(),
+    expired = CASE WHEN $10 THEN NULL WHEN $7 IS NULL THEN expired WHEN $7 <= '0' THEN true END, updated_at = catalogue_now(),
     active_until = CASE WHEN active AND NOT $6 THEN catalogue_clock() ELSE active_until END,
     filter_version = filter_version + (filter <> $2::text::jsonb)::int,
     next_did = coalesce($8, next_did), first_did = coalesce($8, first_did),

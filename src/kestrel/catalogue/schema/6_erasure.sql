@@ -123,12 +123,8 @@ RETURN EXISTS (SELECT FROM former_rules f JOIN erasures e ON e.did = f.did
 
 -- An erasure is called off in many ways, and this misses none.
 CREATE FUNCTION doubt_keeper() RETURNS trigger LANGUAGE plpgsql AS $$
-DECLARE
-    subject bigint := coalesce(OLD.did, NEW.did);
 BEGIN
-    INSERT INTO keeper_doubts (file) VALUES (subject);
-    INSERT INTO keeper_walks (dataset) SELECT subject
-    WHERE EXISTS (SELECT FROM links WHERE child = subject AND (SELECT monotonic FROM collections WHERE id = parent));
+    INSERT INTO keeper_doubts (file) VALUES (OLD.did);
     RETURN NULL;
 END $$;
 
@@ -136,37 +132,6 @@ CREATE TRIGGER waits AFTER UPDATE ON erasures FOR EACH ROW
 WHEN ((OLD.stage = 'waiting') <> (NEW.stage = 'waiting')) EXECUTE FUNCTION doubt_keeper();
 
 CREATE TRIGGER called_off AFTER DELETE ON erasures FOR EACH ROW WHEN (OLD.stage = 'waiting') EXECUTE FUNCTION doubt_keeper();
-
--- A part gets it as it is in the end.
-CREATE TRIGGER begins_waiting AFTER INSERT ON erasures FOR EACH ROW WHEN (NEW.stage::text = 'waiting') EXECUTE FUNCTION doubt_keeper();
-
--- The members of a container whose erasures it holds up. Its account pays for their files.
-CREATE FUNCTION waiting_in(container bigint) RETURNS SETOF bigint LANGUAGE sql STABLE AS $$
-    SELECT child FROM links WHERE parent = container AND (SELECT monotonic FROM collections WHERE id = container)
-        AND (SELECT stage FROM erasures WHERE did = child) = 'waiting'
-$$;
-
-CREATE FUNCTION doubt_keepers_within() RETURNS trigger LANGUAGE plpgsql AS $$
-BEGIN
-    INSERT INTO keeper_walks (dataset) SELECT waiting_in(NEW.id);
-    RETURN NULL;
-END $$;
-
-CREATE TRIGGER made_monotonic AFTER UPDATE ON collections FOR EACH ROW WHEN (NEW.monotonic AND NOT OLD.monotonic)
-EXECUTE FUNCTION doubt_keepers_within();
-
-CREATE FUNCTION doubt_keepers_of_members() RETURNS trigger LANGUAGE plpgsql AS $$
-BEGIN
-    INSERT INTO keeper_walks (dataset)
-    SELECT DISTINCT child FROM changed WHERE (SELECT stage FROM erasures WHERE did = child) = 'waiting';
-    RETURN NULL;
-END $$;
-
-CREATE TRIGGER holds_up AFTER INSERT ON links REFERENCING NEW TABLE AS changed
-FOR EACH STATEMENT EXECUTE FUNCTION doubt_keepers_of_members();
-
-CREATE TRIGGER lets_go AFTER DELETE ON links REFERENCING OLD TABLE AS changed
-FOR EACH STATEMENT EXECUTE FUNCTION doubt_keepers_of_members();
 
 -- With several cells, the orders by which collections were erased. A cell that is restored may have to repeat one.
 CREATE TABLE spent_orders (
