@@ -28,3 +28,32 @@ It saw each mended test pass. The other verdicts come from reading alone.
 | `test_dark.py` gives its sighting and dumps fitting dates | Yes. With the old ones the file counts as freshly written, and the race would not be reached |
 | `test_conformance.py`, `test_restoring_cells.py`, `test_browser_login.py`, `cli/test_files.py`, `test_typed_sentences.py` | Stricter, by an assertion or by more cases |
 | `--yes`, `scope=none$`, a grant's folders, `lfns2pfns` with an operation or scheme, `.kestrel-mounted`, signatures and mocks | Yes. The set-up follows the interface. `outside/faults.py` changed only a docstring |
+
+## From b5296109 to b70c6d13
+
+Another model, which wrote none of them, read these in the same way. Each script or expected failure that left `tests/known` has an ordinary test in its place.
+
+| Change | As strict? |
+|---|---|
+| `test_s3_main_job.py`: the stock client sends 9 MB, and a second object may stay for three minutes | **No: mended.** Only a late registration of over 8 MiB may wait. The 2 MB cases are back, with no wait |
+| The script of `k80-stuck-store-stalls-others-uploads`, and its test, set `upload.trust_two_sites` | **Narrower: mended.** The test also runs under the default, with guards that sync |
+| `test_clients_paths.py`: the store of `k19-move-outlives-its-trial` states that it is XRootD | **Narrower.** A store of another kind that is set to `--seal move` still rests on its trial, and no test shows that |
+| `test_backup_folder.py`: a cluster goes on with its series beside a successor's | **No, by design.** [Nothing tells that from a trial](../bugs/trial-during-stop-takes-over-real-backup.md). A restore asks which is meant |
+| `test_upload_copies.py`: a store that is down keeps ten attempts, not one | **No, by design.** [One failed a sound upload](../bugs/second-job-fails-sound-upload-after-outage.md). The count is still exact |
+| `faults/lost_cell.py` excuses the deletion's event of a doubtful copy that is never listed again | **A new excuse**, and right: a dark file has no such event. Otherwise the checker excuses less, and judges deletions after a restore |
+| `test_saving.py`, `test_upload_copies.py`, `test_xrootd_upload_faults.py`: no start shares a path, so two jobs share a ticket again | Rightly replaced. The test and the mutation of a reopened path went with that mechanism. Where `HOLD` is 0, the jobs have died |
+| `test_following.py`, `test_nothing_missed.py`, `test_backup_faults.py`, `test_access_after_upgrade.py` | Rightly replaced. They demanded an end by each cell's own clock, a rule from a filter that never matched, a refused restore, and a token of unknown minter |
+| `test_lost.py`: the silent store hides its marker too | Yes. It must now raise, and the old set-up is the next test's |
+| `test_renewed_markers.py`: other set-ups, and one test has moved | Yes. `test_claims_and_switches.py` has the old set-ups, with every switch |
+| The expected failures of K30, K34, K39, K48, K51, K61, K71, the paused rule's stops, the closed tape and the rests | Yes. Two may take 60 s, not 10. K30's calls the search, not the verifier. K34 and K48 keep one for what is left |
+| `test_stuck_processes.py`, `test_sick_node.py`, `test_links.py` await their set-up | Yes, with the same limits |
+| `test_old_sentences.py` leaves out `as_of`; `test_parts.py` counts `past`; `test_read_backs.py` counts files, not requests | Yes. The first two are new, and each file is still recalled once |
+| `test_taking_access_away.py`, `test_broken_standby.py`, `test_quick_uploads.py`, `test_last_release.py`, `test_ways_back_in.py`, the mix's warm-up | Stricter |
+| Two benchmarks set `audit.grace` to 0 s | Yes. They never ended without it |
+| The script of `upgrade-fails-on-spread-rule-drained-from-tape` awaits STUCK, not OK | Right, since the tape's only heir is a disk. It adds `kestrel check` |
+| Mutations, mocks and signatures follow the code | Yes. **The mutations were not run** |
+| `test_set_aside.py` lists two more loops without items | Yes. Both are new, and each is named |
+| `test_keeping_containers.py` is gone | Rightly: its fix was undone, and the bug's script is back |
+
+The tests added since 613d6dfd were read for races. One was mended, though it was not seen to fail: `test_starting_api.py` took a second's wait for its request's arrival.
+Two suspicions were wrong. In `test_saving.py` the guard's replica is never the only one, since the bad one stays until it is replaced. And where `test_tape_witnesses.py` allows ten requests, six runs on a busy machine each made one.

@@ -121,13 +121,15 @@ def test_files_are_uploaded_read_copied_every_way_and_deleted(cluster, server, b
     assert second.unfinished() == []
 
 
+@pytest.mark.parametrize("size", [2_000_000, 9_000_000])
 @pytest.mark.parametrize("options", [[], ["--register-after-upload"]])
-def test_the_stock_client_uploads_and_downloads(bucket, rucio, tmp_path, options):
-    (path := tmp_path / f"stock{len(options)}").write_bytes(data := os.urandom(9_000_000))  # SeaweedFS cuts it in two.
+def test_the_stock_client_uploads_and_downloads(bucket, rucio, tmp_path, options, size):
+    (path := tmp_path / f"stock{len(options)}-{size}").write_bytes(data := os.urandom(size))
     rucio.cli("upload", "--rse", "S3", "--scope", "ann", *options, path)
     rucio.cli("download", "--dir", tmp_path, f"ann:{path.name}")
     assert (tmp_path / "ann" / path.name).read_bytes() == data
-    wait_until(lambda: len(bucket.glob(f"ann/*/{path.name}.*")) == 1, LONG, every=0.2)
+    if options and size > 8 << 20:  # SeaweedFS gives its copy another ETag, so the client's object is left to a reaper.
+        wait_until(lambda: len(bucket.glob(f"ann/*/{path.name}.*")) == 1, LONG, every=0.2)
     assert [one.read_bytes() for one in bucket.glob(f"ann/*/{path.name}.*")] == [data]
 
 

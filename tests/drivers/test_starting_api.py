@@ -14,6 +14,7 @@ from tests.support.rig import eventually
 
 async def test_it_holds_rucios_client_until_it_can_serve_and_keeps_the_port(monkeypatch):
     monkeypatch.setattr(kept_port, "give_up", give_up := Mock())
+    monkeypatch.setattr(server, "would_rather_wait", asked := Mock(wraps=server.would_rather_wait))
     [port] = free_ports(1)
     standing_in = asyncio.create_task(server.meanwhile(Mock(config=Mock(listen=f"127.0.0.1:{port}", tls_cert=None))))
     async with aiohttp.ClientSession(f"http://127.0.0.1:{port}") as session:
@@ -23,8 +24,14 @@ async def test_it_holds_rucios_client_until_it_can_serve_and_keeps_the_port(monk
                 async with session.get("/accounts/whoami", headers=headers) as reply:
                     return reply.status
 
+        async def has_arrived():
+            return asked.called
+
         assert await eventually(status) == 503
-        _, waiting = await asyncio.wait([held := asyncio.create_task(status(**{"X-Rucio-Script": "a"}))], timeout=1)
+        asked.reset_mock()
+        held = asyncio.create_task(status(**{"X-Rucio-Script": "a"}))
+        await eventually(has_arrived)
+        _, waiting = await asyncio.wait([held], timeout=1)
         standing_in.cancel()
         assert await held == 503 and waiting
     await asyncio.wait([standing_in])

@@ -28,8 +28,12 @@ def as_for_huge_files(monkeypatch):
 
 
 @STUCK
-async def test_an_upload_gets_another_guard_when_the_nearest_begins_no_copy(grid, fault):
+@pytest.mark.parametrize("guards_sync", [False, True], ids=["two sites are trusted", "by default"])
+async def test_an_upload_gets_another_guard_when_the_nearest_begins_no_copy(grid, fault, guards_sync):
     rig = await grid(B=speaking("dcache"))
+    await rig.set("upload.trust_two_sites", str(not guards_sync).lower())
+    for name in "BC" * guards_sync:
+        await rig.change(name, settling=timedelta())
     await rig.link(("A", "C", {"cost": 10}))
     await rig.change("C", attributes={"continent": "asia"})
     rig.fault("B", fault)
