@@ -46,7 +46,7 @@ No new loss was found in Kestrel.
 | The mix collapsed | A collapse was seen, and not traced | At K = 40, far beyond a cluster sized for two cores, 70% of the calls failed, and the big rule's progress could not be read. They ran out of time and were not refused, since the load asks to wait. Recovery was not tried |
 | No small rule was seen OK after a step to four cells | Not reached | |
 | A process seemed to outlive a rolling restart (`ba022927`) | The change is sound | One that did would have the same id and start, and still fail the test. Read only |
-| `test_dumps_are_collected_from_the_store` and `test_arrears.py` timed out | Not reproduced | The first passed on four fresh clusters. It failed from its third repeat on one cluster, where earlier repeats had removed and written off the same files. The second passed 2 cases. The status after a take-over was not reached |
+| `test_dumps_are_collected_from_the_store` and `test_arrears.py` timed out | Not reproduced | The first passed on five fresh clusters. Repeated on one cluster, it failed at its second or third go. The one failure that was read timed out waiting for exactly one loss. We infer that the earlier goes' losses spoil that count, but did not trace it. The second passed 2 cases. The status after a take-over was not reached |
 | Seed 41001 and others from before 0.3 | Not reached | Their records are gone |
 
 ## Why the quorum lost writes
