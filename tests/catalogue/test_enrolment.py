@@ -194,6 +194,13 @@ async def test_a_quota_set_by_hand_yields_to_an_entrys_change_and_to_no_tokens(r
     assert (await limits_after_call(rig, await offering(rig, "20B", "60B")))["*"] == 60
 
 
+async def test_no_token_swallows_the_change_of_an_entry_that_it_does_not_list(rig):
+    await limits_after_call(rig, await offering(rig, "10B", "50B"))
+    await rig.db.run(lambda tx: limits.set_limits(tx, {("mei", "*"): 99}))
+    both = await offering(rig, "10B", "20B")
+    assert [(await limits_after_call(rig, groups))["*"] for groups in (both[:1], both)] == [99, 20]
+
+
 async def test_after_the_upgrade_a_call_changes_nothing(rig):
     await limits_after_call(rig, both := await offering(rig, "10B", "50B"))
     await sql(rig, "DELETE FROM account_labels WHERE key = 'oidc.offers'")

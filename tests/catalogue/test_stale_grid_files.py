@@ -34,3 +34,12 @@ async def test_the_last_administrator_who_can_sign_in_stays(rig):
     with pytest.raises(UnsupportedOperation, match="nobody could sign in"):
         await retire(rig, "mei", "ada")
     await applying(rig, '[accounts.mei]\nadmin = false\n[accounts.raj]\npassword = "raj-secret"\nadmin = true')
+
+
+async def test_a_member_counts_as_an_administrator_only_at_an_issuer_that_is_trusted(rig):
+    await applying(rig, '[accounts.mei]\npassword = "mei-secret"\nadmin = true')
+    await applying(rig, '[accounts.ops]\nmembers = ["SUB=1, ISS=https://127.0.0.1"]\nadmin = true')
+    with pytest.raises(UnsupportedOperation, match="nobody could sign in"):
+        await applying(rig, "[accounts.mei]\nadmin = false")
+    await rig.set("oidc.issuer", "https://127.0.0.1")
+    await applying(rig, "[accounts.mei]\nadmin = false")

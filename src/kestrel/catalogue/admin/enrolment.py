@@ -97,7 +97,9 @@ async def _of_own_account(tx: Tx, seat: Seat, account: int, groups: Offers, earl
         kept = {where for where, _ in present.items() ^ given.items()} - dict(before.items() ^ quotas.items()).keys()
         quotas = {where: size for where, size in quotas.items() if where not in kept}
         quotas |= {where: size for where, size in given.items() if where in kept}
-    return seat._replace(quotas=quotas, offers=None if earlier == _offers(tx) else _offers(tx))
+    seen = {(one.issuer, one.group): one for one in (_offers(tx) if earlier is None else earlier)}
+    noted = list((seen | {(one.issuer, one.group): one for one in groups}).values())  # The others' changes still wait.
+    return seat._replace(quotas=quotas, offers=None if noted == earlier else noted)
 
 
 async def enrol(tx: Tx, person: Person) -> list[Seat]:

@@ -150,4 +150,5 @@ SELECT m.account FROM identities i JOIN memberships m ON m.identity = i.id WHERE
 -- name: any_administrator
 SELECT EXISTS (
     SELECT FROM accounts a JOIN usable_memberships m ON m.account = a.id JOIN identities i ON i.id = m.identity
-    WHERE NOT m.by_group AND a.admin AND (i.password_hash IS NOT NULL OR issuer_of(i.name) <> ''));
+    WHERE NOT m.by_group AND a.admin AND (i.password_hash IS NOT NULL OR issuer_of(i.name) IN (
+        SELECT 'ISS=' || regexp_split_to_table(value, '\s+') FROM settings WHERE key = 'oidc.issuer')));

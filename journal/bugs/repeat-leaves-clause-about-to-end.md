@@ -1,0 +1,17 @@
+# A repeated `rule add --wait` succeeds though its clause is about to end
+
+**Open.** No fix has been tried.
+
+**Found by** an independent test of the fixes to rules, by a model.
+
+**Harm:** answers wrongly, mildly: by at most an hour.
+
+**Promise:** production.md:57: the repeat "counts its lifetime from now".
+
+**Trigger:** "one copy at B for 40 seconds, one copy at A" is repeated after 25 s. It says that the rule "never ends" and is OK. The copy at B is released about 15 s later.
+
+**Cause:** `catalogue/policy/rules.py:222` uses `ends_before`, which forgives `SAME_END`, and nothing renews a clause. So for a clause of up to an hour the fix does nothing.
+
+**Commit:** b671de12. **613d6dfd:** Yes. Left over by 4a057938. **198365fd:** not run.
+
+**Test.** `tests/known/clauses/repeat-leaves-clause-about-to-end.py`, which is expected to fail.
