@@ -10,6 +10,6 @@
 
 **Cost.** Every machine must be restarted, as the runbook says already.
 
-**Test.** `tests/launcher/test_deployed_cells.py`, its last test.
+**Test.** `tests/launcher/test_deployed_cells.py`, `test_cell_0_serves_before_a_new_cell_is_started_and_each_follows_the_other_to_a_new_host`.
 
 **Tried or weighed.** Refusing in `kestrel deploy`. That cannot know whether a cell has joined, so a mistyped name could never be put right.

@@ -10,6 +10,6 @@
 
 **Cost.** Between the start of that addition and the restart, a restore needs the missing node back, or replaced.
 
-**Test.** `tests/launcher/test_deployed_cells.py`, its last test, and `tests/launcher/test_adding_cells.py`, `test_no_restore_overtakes_the_restart_for_a_second_cell`.
+**Test.** `tests/launcher/test_deployed_cells.py`, `test_cell_0_serves_before_a_new_cell_is_started_and_each_follows_the_other_to_a_new_host`, and `tests/launcher/test_adding_cells.py`, `test_no_restore_overtakes_the_restart_for_a_second_cell`.
 
 **Tried or weighed.** Leaving the new cell out. It could then join the catalogue that is about to be replaced.

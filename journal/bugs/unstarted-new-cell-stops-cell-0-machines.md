@@ -10,4 +10,4 @@
 
 **Cost.** A machine with a new folder still waits, and says that it is for the other cells.
 
-**Test.** `tests/launcher/test_deployed_cells.py`, its last test.
+**Test.** `tests/launcher/test_deployed_cells.py`, `test_cell_0_serves_before_a_new_cell_is_started_and_each_follows_the_other_to_a_new_host`.

@@ -1,6 +1,7 @@
 """Cells in a cluster file, with each machine a folder on a loopback address of its own."""
 
 import shutil
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 
@@ -167,3 +168,35 @@ def test_cell_0_serves_before_a_new_cell_is_started_and_each_follows_the_other_t
     with running(home, [13, 14, 21]) as (*_, api), site.client as api.client:
         names = upload(api, tmp_path, "demo:set", "new", [0, 1])
         assert names_in(api, "demo:set") == dids(names)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("remembers", [True, False], ids=["its disk", "its records too"])
+def test_a_cell_0_that_is_put_back_to_before_cell_1_and_starts_first_is_closed(tmp_path, remembers):
+    def deployed(*teams):
+        rest = '[[machines]]\nhosts = ["127.0.0.21"]\nruns = ["api", "stores"]\n'
+        return write(tmp_path, f'grid = "grid.toml"\ncells = {len(teams)}\n{"".join(teams)}{rest}{tail}', GRID)
+
+    def is_closed():
+        return bool(first.sql("SELECT FROM this_cell WHERE restored_with = '{}'", cell=0))
+
+    tail = RANDOM + some_ports()
+    folder = (home := deployed(team(0, 11))).machine("127.0.0.11")
+    with running(home, [11]) as (first,):
+        first.stop()
+        [disk] = Plan.load(folder).groups(folder)[0].data_folders.values()
+        subprocess.run(["cp", "-a", disk, tmp_path / "snapshot"], check=True)
+        deployed(team(0, 11), team(1, 12))
+        first.start()
+        with running(home, [12]):
+            wait_until(folder.at(1).catalogue_id.exists, 120)
+            assert not is_closed()
+        first.stop()
+        shutil.rmtree(disk)
+        (tmp_path / "snapshot").rename(disk)
+        if not remembers:
+            folder.at(1).catalogue_id.unlink()
+        first.start()
+        assert is_closed() == remembers
+        with running(home, [12]):
+            wait_until(is_closed, 120)

@@ -11,6 +11,7 @@ from kestrel.catalogue.cells import grid_changes, joining, opening
 from kestrel.catalogue.db.connections import CONNECTION_ERRORS
 from kestrel.catalogue.db.database import Database, side_by_side
 from kestrel.catalogue.db.migrate import migrate
+from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.restoring import mending
 from kestrel.client.private_files import write_private
 from kestrel.launcher import belonging, founding
@@ -24,6 +25,7 @@ from kestrel.model.cells import Cell
 _JOINED = "SELECT EXISTS (SELECT FROM cells JOIN this_cell USING (id) WHERE id = $1)"
 _BEGUN = "SELECT id > 0 FROM this_cell"
 _LISTED = "SELECT EXISTS (SELECT FROM cells WHERE id = $1)"
+_LISTS_OTHERS = "SELECT EXISTS (SELECT FROM cells WHERE id > 0)"
 _CLOSED = "SELECT restored_with IS NOT NULL FROM this_cell"
 _EMPTY = "SELECT restored_with = '{}' FROM this_cell"
 _UNMADE = (
@@ -47,10 +49,18 @@ async def awaits_restore(first: Group, group: Group) -> str | None:
     """Why the cell cannot work until then. Its machine starts all the same, since a restore needs its servers."""
     cell = group.cell
     if await says(group, _EMPTY) or (cell and not await says(group, _BEGUN) and await says(first, _LISTED, cell)):
-        return f"Cell {cell} is empty. Restore it with: kestrel restore FOLDER --cell {cell}"
+        return how_to_refill(cell)
     if await says(group, _CLOSED):
         return f"The restore of cell {cell} is not finished. Run `kestrel recover`, or the restore again."
     return None
+
+
+def how_to_refill(cell: int) -> str:
+    return f"Cell {cell} is empty. Restore it with: kestrel restore FOLDER --cell {cell}"
+
+
+async def wait_until_empty(group: Group) -> None:
+    await founding.wait_until(group.url, _EMPTY)
 
 
 def note_if_new(groups: Sequence[Group]) -> None:
@@ -60,20 +70,44 @@ def note_if_new(groups: Sequence[Group]) -> None:
 
 
 async def close_if_new(groups: Sequence[Group]) -> str | None:
-    """A cell 0 that was founded in place of a lost one must not say that the other cells' names do not exist."""
+    """A cell 0 that was founded anew, or put back, must not say that the other cells' names do not exist."""
     if len(groups) < 2 or not groups[0].admin_url:
         return None
-    doubt, replaces = groups[0].directory.may_be_new, False
-    if not await says(groups[0], _LISTED, 1):
-        with suppress(TimeoutError):  # It is older than cell 1, whose machines may not have been started yet.
-            async with asyncio.timeout(None if doubt.exists() else _PATIENCE):
-                replaces = await says(groups[1], _JOINED, 1) and not await says(groups[0], _LISTED, 1)
-    if not replaces:
-        doubt.unlink(missing_ok=True)
+    first, doubt = groups[0], groups[0].directory.may_be_new
+    if await is_alone(first):
+        joined = says(groups[1], _JOINED, 1) if doubt.exists() else _is_known_to_have_joined(groups[1])
+        if await joined and (why := await close_if_alone(first)):
+            return why
+    doubt.unlink(missing_ok=True)
+    return None
+
+
+async def _is_known_to_have_joined(group: Group) -> bool:
+    """Its machines may never have been started. This one records a cell elsewhere only once that has joined."""
+    met = belonging.recorded(group.directory) is not None
+    with suppress(TimeoutError):
+        async with asyncio.timeout(None if met and group.admin_url else _PATIENCE):
+            return await says(group, _JOINED, group.cell)
+    return met
+
+
+async def is_alone(first: Group) -> bool:
+    """Only cell 0's own machines ask, since they know when its founding is over."""
+    return bool(first.admin_url) and not await says(first, _LISTS_OTHERS)
+
+
+async def close_if_alone(first: Group) -> str | None:
+    """For when another cell is known to have joined, which it does only after cell 0 has listed it."""
+    if not await is_alone(first):
         return None
-    with mending.opened(groups[0].url) as db:
-        await db.run(mending.close_for_good)
-    return await awaits_restore(groups[0], groups[0])
+    with mending.opened(first.url) as db:
+        await db.run(_close_if_alone)
+    return await awaits_restore(first, first)
+
+
+async def _close_if_alone(tx: Tx) -> None:
+    if not await tx.value(_LISTS_OTHERS):  # A restore may have replaced the database meanwhile.
+        await mending.close_for_good(tx)
 
 
 async def says(group: Group, question: str, *arguments: object) -> bool:

@@ -19,7 +19,7 @@ from kestrel.launcher.plan import Plan
 from kestrel.launcher.ports import require_free
 from kestrel.launcher.readiness import wait_until_serving
 from kestrel.launcher.roster import Roster, Running
-from kestrel.launcher.supervisor import Supervisor
+from kestrel.launcher.supervisor import Program, Supervisor
 
 log = logging.getLogger(__name__)
 
@@ -87,6 +87,21 @@ class Machine:
         self._awaited = "the other cells"
         if why := await cells.close_if_new(self._groups):
             return self._start_unattended(supervisor, why)
+        tasks = [serving := asyncio.create_task(self._serve(supervisor, others, stores, any(backed_up)))]
+        if plan.cells:  # A cell that answers only now may have cell 0 closed, and a restore needs this machine ready.
+            tasks.append(asyncio.create_task(cells.wait_until_empty(self._groups[0])))
+        try:
+            done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            for task in tasks:
+                task.cancel()
+        for task in done:
+            task.result()
+        if serving not in done:
+            self._start_unattended(supervisor, cells.how_to_refill(0))
+
+    async def _serve(self, supervisor: Supervisor, others: OtherCells, stores: list[Program], backed_up: bool) -> None:
+        plan, directory = self._plan, self._directory
         await others.begin()
         supervisor.start(backing_up.programs(plan, directory))
         supervisor.start(services := programs.services(plan, directory))
@@ -94,7 +109,7 @@ class Machine:
         await wait_until_serving(plan, directory, [program.name for program in stores + services])
         self._awaited = "the catalogue's standbys"
         for first in self._groups[:1]:
-            await first.settle(backed_up=backed_up[0])
+            await first.settle(backed_up=backed_up)
         self._awaited = "the other cells"
         await others.wait_until_ready()
         self._awaited = "the backup"

@@ -41,6 +41,7 @@ class OtherCells:
         self._groups = plan.groups(directory)
         self._started = {group.cell for group in needed_at_start(plan, directory)}
         self._tasks: dict[int, asyncio.Task[None]] = {}  # By cell. That of cell 0 makes room in all.
+        self._was_alone = True  # Cell 0 listed no other at the start. One that answers later may show that it should.
         self._watching: list[asyncio.Task[None]] = []
         self._needed = [group for group in self._groups[1:] if group.cell in self._started and group.admin_url]
 
@@ -53,6 +54,7 @@ class OtherCells:
         """Returns when the API may start, which is once the directory has its cells."""
         if not self._plan.cells:
             return
+        self._was_alone = await cells.is_alone(self._groups[0])
         self._spawn(0, self._make_room)
         if not self._plan.deployed:
             sound = [group for group in self._needed if not await cells.awaits_restore(self._groups[0], group)]
@@ -131,9 +133,11 @@ class OtherCells:
         if group.admin_url and (why := await cells.awaits_restore(self._groups[0], group)):
             log.warning("%s", why)
             await group.prepare(partial(migrate, group.url))
-            self._supervisor.start(backing_up.programs(plan, group.directory))
-            return self._supervisor.start(programs.services(plan, group.directory))
+            return self._start_unattended(group)
         await self._admit(group)
+        if self._was_alone and (why := await cells.close_if_alone(self._groups[0])):
+            log.warning("%s", why)
+            return self._start_unattended(group)
         backed_up = "backup.to" in plan.given_options and await backing_up.declare(plan, group.directory)
         self._supervisor.start(backing_up.programs(plan, group.directory))
         awaiting("its daemons")
@@ -146,6 +150,11 @@ class OtherCells:
         if group.cell in plan.added and not plan.deployed:
             await cells.open_if_new(self._groups[0], group.cell)
         awaiting("")
+
+    def _start_unattended(self, group: Group) -> None:
+        """While a restore is awaited. The processes wait for that by themselves."""
+        for each in backing_up.programs, programs.services:
+            self._supervisor.start(each(self._plan, group.directory))
 
     async def _admit(self, group: Group) -> None:
         first, awaiting = self._groups[0], partial(self._supervisor.note_cell, group.cell)
