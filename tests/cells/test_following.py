@@ -21,6 +21,7 @@ from kestrel.catalogue.people import accounts, scopes
 from kestrel.catalogue.policy import limits, planning, subscriptions
 from kestrel.catalogue.queues import health
 from kestrel.daemons import evaluator, steward
+from kestrel.launcher.cells import _READDRESS
 from kestrel.model.errors import Conflict, InsufficientAccountLimit, ServiceUnavailable, UnsupportedOperation
 from kestrel.model.settings import ERASURE_WINDOW
 from kestrel.model.stores import FreeSpace
@@ -569,3 +570,21 @@ async def test_a_cell_follows_no_grid_that_went_back(cells):
     with pytest.raises(Conflict, match="later grid than cell 0"):
         await following.keep_up(cells[1].db)
     await sql(cells[1], "UPDATE this_cell SET revision = $1", latest)
+
+
+@pytest.mark.parametrize("leaps", [False, True], ids=["by the log", "by a leap"])
+async def test_a_readdressed_cell_takes_no_old_address_from_cell_0(cells, leaps):
+    first, moved = cells[:2]
+    listed = "SELECT array_agg(servers ORDER BY id) FROM cells"
+    old = await value(first, listed)
+    new = [old[0], f"{old[1]},{old[1]}", *old[2:]]
+    births = await first.db.run(
+        lambda tx: tx.value("UPDATE cells SET births = NOT births WHERE id = 1 RETURNING births")
+    )
+    await moved.db.run(lambda tx: tx.value(_READDRESS, 1, new))
+    if leaps:
+        await first.db.run(lambda tx: tx.execute("DELETE FROM grid_changes"))
+    await following.keep_up(moved.db)
+    assert await value(moved, "SELECT births FROM cells WHERE id = 1") is births
+    assert await value(moved, listed) == new
+    await moved.db.run(lambda tx: tx.value(_READDRESS, 2, old))

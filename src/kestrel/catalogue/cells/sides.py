@@ -40,6 +40,7 @@ class Copied:
     copied: Sequence[str]
     moments: Sequence[str] = ()
     local: Sequence[str] = ()
+    once: Sequence[str] = ()
 
     @property
     def export(self) -> str:
@@ -59,7 +60,7 @@ class Copied:
 
     @property
     def update(self) -> str:
-        values = [f"{column} = n.{column}" for column in self.copied] + [
+        values = [f"{column} = n.{column}" for column in self.copied if column not in self.once] + [
             f"{one} = CASE WHEN n.{one} IS NOT DISTINCT FROM o.{one} THEN t.{one} ELSE {_by_our_clock(one)} END"
             for one in self.moments
         ]
