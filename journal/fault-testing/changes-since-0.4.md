@@ -29,7 +29,7 @@ It saw each mended test pass. The other verdicts come from reading alone.
 | `test_conformance.py`, `test_restoring_cells.py`, `test_browser_login.py`, `cli/test_files.py`, `test_typed_sentences.py` | Stricter, by an assertion or by more cases |
 | `--yes`, `scope=none$`, a grant's folders, `lfns2pfns` with an operation or scheme, `.kestrel-mounted`, signatures and mocks | Yes. The set-up follows the interface. `outside/faults.py` changed only a docstring |
 
-## From b5296109 to b70c6d13
+## From b5296109 to 2df4bb40
 
 Another model, which wrote none of them, read these in the same way. Each script or expected failure that left `tests/known` has an ordinary test in its place.
 
@@ -51,7 +51,8 @@ Another model, which wrote none of them, read these in the same way. Each script
 | `test_taking_access_away.py`, `test_broken_standby.py`, `test_quick_uploads.py`, `test_last_release.py`, `test_ways_back_in.py`, the mix's warm-up | Stricter |
 | Two benchmarks set `audit.grace` to 0 s | Yes. They never ended without it |
 | The script of `upgrade-fails-on-spread-rule-drained-from-tape` awaits STUCK, not OK | Right, since the tape's only heir is a disk. It adds `kestrel check` |
-| Mutations, mocks and signatures follow the code | Yes. **The mutations were not run** |
+| The mutation `links-in-all-parts` and its test follow the code | **No: mended.** The test passed under it, since the three links now gave way at another lock. It also demands the gate in each cell, and catches it again |
+| Other mutations, mocks and signatures follow the code | Yes. `repeat-waits-for-a-live-job`, `deadlock-between-cells`, `no-witness-beside-former-marker` and `report-taken-once` were run and caught |
 | `test_set_aside.py` lists two more loops without items | Yes. Both are new, and each is named |
 | `test_keeping_containers.py` is gone | Rightly: its fix was undone, and the bug's script is back |
 

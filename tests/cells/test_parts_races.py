@@ -213,18 +213,21 @@ async def test_links_in_three_cells_close_no_cycle(world, everywhere, foreseen, 
         for other in range(3) if everywhere else ():
             await world.spread(name, other)
     link, met, arrived = collections._link, asyncio.Event(), []
+    held = "SELECT objid FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'advisory' AND classid = $1::int"
 
     async def all_are_here_or_at_the_gate():
         queued = sum([(await takers(world, cell)).count(False) for cell in range(3)])
         return len(arrived) + queued >= 3
 
-    async def together(*arguments):
+    async def together(tx, *arguments):
         arrived.append(True)
         if len(arrived) == 1:
             await eventually(all_are_here_or_at_the_gate)
             met.set()
         await met.wait()
-        await link(*arguments)
+        await link(tx, *arguments)
+        for cell in range(3) if everywhere else ():  # Without the gate, a ring of other waits may part them by luck.
+            assert spreading.NESTING in await (await tx.at(cell)).column(held, Gate.LINKS)
 
     monkeypatch.setattr(collections, "_link", together)
     outcomes = await asyncio.gather(*(world.attach(*pair) for pair in ("ab", "bc", "ca")), return_exceptions=True)
