@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import asynccontextmanager
+from unittest.mock import AsyncMock, patch
 
 import pytest
 
@@ -35,7 +36,8 @@ async def stranded(world, server, work, step="one prepared"):
         back.set()
         [outcome] = await asyncio.gather(crossing, return_exceptions=True)
         assert isinstance(outcome, ServiceUnavailable | None)
-        await settle([rig.db for rig in world.rigs])
+        with patch.object(feed, "pass_stranded", AsyncMock()):  # The feed has yet to hear of the outcome.
+            await settle([rig.db for rig in world.rigs])
 
 
 @pytest.mark.parametrize(("step", "in_the_end"), [("one prepared", []), ("leader committed", ["stranded"])])
@@ -60,11 +62,11 @@ async def test_the_feed_passes_it_and_gives_its_events_once_if_it_commits(world,
         await world.rig(1).db.run(saying("meanwhile"))
         await eventually(lambda: has_told("meanwhile"))
     await world.rig(1).db.run(saying("later"))
-    await eventually(lambda: has_told("later"))
+    await has_told("later")
     async with world.rig(1).running(steward):
-        for word in in_the_end:
+        for word in *in_the_end, "later":
             await eventually(lambda word=word: has_told(word))
-    assert sorted(told) == ["later", "meanwhile", *in_the_end]
+    assert told == ["meanwhile", *in_the_end, "later"]
     at_first, cursor, told[:] = list(told), None, []
     await has_told("")
     assert told == at_first

@@ -22,13 +22,17 @@ CREATE TABLE feed (
     trimmed_id bigint NOT NULL DEFAULT 0
 );
 
--- Prepared branches whose leader is away. The feed stops before each until it is `passed`, and then leaves its events
--- out. They get a later place once it has committed.
-CREATE TABLE stranded (tx xid8 PRIMARY KEY, passed boolean NOT NULL DEFAULT false);
+-- Prepared branches whose leader is away. The feed stops before each one's `place`, where its events go if it commits.
+-- That moves on only past transactions that ended before the branch, so none that came after it is given first.
+CREATE TABLE stranded (
+    tx         xid8 PRIMARY KEY,
+    place      xid8 NOT NULL,
+    next_place xid8 NOT NULL DEFAULT pg_current_xact_id()  -- A transaction of the steward's, which has no events.
+);
 
 -- No event can join the feed before this transaction any more.
 CREATE FUNCTION feed_horizon() RETURNS xid8 LANGUAGE sql STABLE
-RETURN least(pg_snapshot_xmax(pg_current_snapshot()), (SELECT min(tx) FROM stranded WHERE NOT passed), (
+RETURN least(pg_snapshot_xmax(pg_current_snapshot()), (SELECT min(place) FROM stranded), (
     SELECT min(running) FROM pg_snapshot_xip(pg_current_snapshot()) running WHERE running NOT IN (SELECT tx FROM stranded)));
 
 -- Narrow it by (tx, last_id), or use `events_of`.

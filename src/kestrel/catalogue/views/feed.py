@@ -131,7 +131,7 @@ async def head(tx: Tx) -> Cursor:
 
 
 async def pass_stranded(db: Database, branches: Collection[Branch]) -> None:
-    """Has the feed go on without these. The events of earlier ones that have since committed join it at its end."""
+    """Has the feed go a step further without these. The events of those that have committed join it where it stops."""
     if branches:
         await db.run(lambda tx: tx.execute(SQL.strand, list(map(str, branches))))
     if await db.peek(lambda tx: tx.value(SQL.any_stranded)):

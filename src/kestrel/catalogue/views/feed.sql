@@ -17,18 +17,25 @@ ORDER BY e.tx, e.id;
 SELECT epoch, feed_horizon() FROM feed;
 
 -- name: strand
-INSERT INTO stranded SELECT tx FROM pg_snapshot_xip(pg_current_snapshot()) tx
+INSERT INTO stranded SELECT tx, tx FROM pg_snapshot_xip(pg_current_snapshot()) tx
 WHERE tx::xid IN (SELECT transaction FROM pg_prepared_xacts WHERE gid = ANY($1::text[])) ON CONFLICT DO NOTHING;
 
 -- name: any_stranded
-SELECT EXISTS (SELECT FROM stranded WHERE NOT passed OR tx NOT IN (SELECT pg_snapshot_xip(pg_current_snapshot())));
+SELECT EXISTS (SELECT FROM stranded);
 
 -- name: pass_stranded
--- A snapshot that has both the row and its transaction still running proves that no reader has been given its events.
-WITH running AS (SELECT pg_snapshot_xip(pg_current_snapshot())),
-passed AS (UPDATE stranded SET passed = true WHERE NOT passed AND tx IN (TABLE running)),
+-- A snapshot that has both the row and its transaction still running proves that no reader has been given its events,
+-- and that nothing which has ended came after it.
+WITH running (tx) AS (SELECT pg_snapshot_xip(pg_current_snapshot())),
+passed AS (
+    UPDATE stranded SET place = next_place, next_place = DEFAULT
+    WHERE (tx, next_place) IN (  -- So a row that another steward has just changed is left alone.
+        SELECT tx, next_place FROM stranded JOIN running USING (tx)
+        WHERE next_place < ALL(TABLE running EXCEPT SELECT tx FROM stranded))),
 ended AS (DELETE FROM stranded WHERE tx NOT IN (TABLE running) RETURNING *)
-UPDATE event_batches SET tx = pg_current_xact_id() WHERE tx = ANY(ARRAY(SELECT tx FROM ended WHERE passed));
+-- In a backup from another server, the place may lie in this one's future.
+UPDATE event_batches b SET tx = least((SELECT place FROM ended WHERE ended.tx = b.tx), pg_current_xact_id())
+WHERE tx = ANY(ARRAY(SELECT tx FROM ended WHERE place > tx));
 
 -- name: bounds
 SELECT trimmed_tx, trimmed_id FROM feed FOR UPDATE SKIP LOCKED;

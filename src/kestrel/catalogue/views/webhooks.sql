@@ -55,7 +55,7 @@ SELECT * FROM (
     SELECT own.* FROM (
         SELECT tx, last_id FROM event_batches
         WHERE (tx, last_id) > ($2::xid8, $3::bigint) AND (tx, last_id) <= ($4::xid8, $5::bigint)
-            AND ($6::text[] IS NULL OR words ?| $6) AND tx NOT IN (SELECT tx FROM stranded WHERE passed)
+            AND ($6::text[] IS NULL OR words ?| $6) AND tx NOT IN (SELECT tx FROM stranded WHERE place > tx)
             AND pg_visible_in_snapshot(tx, (SELECT added_in FROM webhooks WHERE id = $1)) IS NOT TRUE
         ORDER BY tx, last_id OFFSET 0) b,
     LATERAL (SELECT * FROM events WHERE (tx, last_id) = (b.tx, b.last_id) AND (tx, id) > ($2, $3)
