@@ -1,7 +1,7 @@
 """Work that needs no absent cell does not wait for one."""
 
 import asyncio
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from dataclasses import replace
 from unittest.mock import Mock, patch
 
@@ -177,21 +177,43 @@ async def test_a_limit_that_is_lowered_meanwhile_leaves_all_but_the_absent_cells
     await take(world, "b", 70, 1)
 
 
-async def test_a_store_that_comes_under_a_limit_meanwhile_stops_no_upload(world, postgres_server):
+async def test_a_store_that_comes_under_a_limit_meanwhile_lets_nobody_pass_it(world, postgres_server):
     await history.set_zone(world, "A")
     await world.rigs[0].set_quota("zone=x", 600)
     await lending.anew(world.db)
     await take(world, "far", 580, 2, "B")
     async with silent(postgres_server, world, 2):
         await change_without_cell_2(world, history.set_zone(world, "AB"))
-        await take(world, "a", 10, 1)
+        with pytest.raises(ServiceUnavailable, match="Cell 2"):
+            await take(world, "a", 21, 1)
     await grid_changes.spread(world.db)
     await lending.Lender(world.db).renew_lapsed()
+    await take(world, "b", 10, 1)
     with pytest.raises(InsufficientAccountLimit):
-        await take(world, "b", 11, 1)
+        await take(world, "c", 11, 1)
 
 
-async def test_nor_does_a_capacity_that_is_lowered(world, postgres_server):
+async def test_a_limit_that_is_raised_meanwhile_and_put_back_holds(world, postgres_server):
+    await world.rigs[0].set_quota("*", 600)
+    await lending.anew(world.db)
+    taken = []
+
+    async def attempt(size, cell):
+        with suppress(ServiceUnavailable, InsufficientAccountLimit):
+            await take(world, f"f{size}", size, cell)
+            taken.append(size)
+
+    async with silent(postgres_server, world, 2):
+        await change_without_cell_2(world, world.rigs[0].set_quota("*", 6000))
+        await take(world, "a", 400, 1)
+        await attempt(3000, 1)
+        await change_without_cell_2(world, world.rigs[0].set_quota("*", 600))
+    await grid_changes.spread(world.db)
+    await attempt(50, 2)
+    assert taken in ([3000], [50])
+
+
+async def test_a_capacity_that_is_lowered_meanwhile_stops_no_upload(world, postgres_server):
     await change_grid(world.rigs, "UPDATE stores SET capacity = 6000")
     await lending.anew(world.db)
     async with silent(postgres_server, world, 2):

@@ -79,21 +79,27 @@ async def beyond_reach(tx: Tx, funds: Collection[Fund], others: Iterable[int]) -
     """How much of each may have been drawn outside this cell and those others, by a look without locks."""
     ask = partial(_lent, funds=funds)
     seen = {tx.grid.cell: await ask(tx)} | {cell: await tx.glance(cell, ask) for cell in others}
-    rest = _lent_to_the_rest(seen)
-    return {fund: rest.get(fund.key, fund.whole or 0) for fund in funds}
+    reach = {fund: whole - rest for fund, (whole, rest) in _terms_without_the_rest(seen).items()}
+    return {fund: (fund.whole or 0) - reach.get(fund, 0) for fund in funds}
 
 
-async def _lent(tx: Tx, funds: Iterable[Fund]) -> dict[Key, tuple[int, int]]:
-    """Of the last lending, lapsed or not: the whole, and this cell's part."""
-    return {(row[0], row[1]): (row[2], row[3]) for row in await tx.for_all(SQL.lent, (fund.key for fund in funds))}
+async def _lent(tx: Tx, funds: Collection[Fund]) -> dict[Fund, tuple[int, int]]:
+    """Of the last lending: the whole, and this cell's part. One for other stores bounds nothing, and is left out."""
+    rows = await tx.for_all(SQL.lent, (fund.key for fund in funds))
+    lent = {(row[0], row[1], None if row[2] is None else tuple(row[2])): (row[3], row[4]) for row in rows}
+    return {fund: own for fund in funds if (own := lent.get((*fund.key, fund.stores)))}
 
 
-def _lent_to_the_rest(seen: Mapping[int, Mapping[Key, tuple[int, int]]]) -> dict[Key, int]:
-    """Cell 0 is in every lending, so its whole is the latest. A fund that has never been lent is left out."""
+def _terms_without_the_rest(seen: Mapping[int, Mapping[Fund, tuple[int, int]]]) -> dict[Fund, tuple[int, int]]:
+    """The most that all allowances may add up to, and how much of it the other cells have.
+
+    Cell 0 is in every lending, so its whole is the latest. It cannot grow without the others: their allowances would
+    then not lapse if the fund shrank again.
+    """
     return {
-        key: max(0, whole - sum(own[key][1] for own in seen.values()))
-        for key, (whole, _) in seen[min(seen)].items()
-        if all(key in own for own in seen.values())
+        fund: (min(whole, fund.whole), max(0, whole - sum(own[fund][1] for own in seen.values())))
+        for fund, (whole, _) in seen[min(seen)].items()
+        if fund.whole is not None and all(fund in own for own in seen.values())
     }
 
 
@@ -113,15 +119,14 @@ async def _silent(tx: Tx) -> set[int]:
 async def _lend_provisionally(taken: Balances) -> Balances:
     """Anew, among these cells. What the others were lent counts as spent. Returns the funds that do not allow that."""
     cells = next(iter(taken.values()))
-    rest = _lent_to_the_rest({there.grid.cell: await _lent(there, taken) for there in cells})
-    left = {
-        fund: size
-        for fund, held in taken.items()
-        if fund.whole is not None and fund.key in rest
-        if (size := fund.whole - rest[fund.key] - sum(one.drawn for one in held.values())) >= 0
-    }
-    await _share_out(taken, left, anew=True)
-    return {fund: held for fund, held in taken.items() if fund not in left}
+    terms = _terms_without_the_rest({there.grid.cell: await _lent(there, taken) for there in cells})
+    wanting, lent, left = dict(taken), {}, {}
+    for fund, (whole, rest) in terms.items():
+        if (size := whole - rest - sum(one.drawn for one in taken[fund].values())) >= 0:
+            capped = msgspec.structs.replace(fund, whole=whole)
+            lent[capped], left[capped] = wanting.pop(fund), size
+    await _share_out(lent, left, anew=True)
+    return wanting
 
 
 async def _take(tx: Tx, cells: Iterable[int], payers: Collection[int], funds: Collection[Fund]) -> Balances:

@@ -24,7 +24,7 @@ FROM ROWS FROM (jsonb_to_recordset($1) AS (payer integer, expression text, store
 ORDER BY place;
 
 -- name: lent
-SELECT payer, expression, whole, bytes FROM unnest($1::int[], $2::text[]) asked (payer, expression)
+SELECT payer, expression, stores, whole, bytes FROM unnest($1::int[], $2::text[]) asked (payer, expression)
 JOIN allowances USING (payer, expression) WHERE cells = (SELECT count(*) FROM cells);
 
 -- name: put
