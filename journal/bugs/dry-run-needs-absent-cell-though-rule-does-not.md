@@ -8,4 +8,4 @@
 
 **Cause:** If the rule needs more than its cell's allowance, `confirm_tried` (`catalogue/policy/quotas.py`) asks all cells. A real rule first borrows from cell 0.
 
-**Test:** `tests/known/allowances/dry-run-needs-absent-cell-though-rule-does-not.py`, which is expected to fail.
+**Test:** `tests/known/names/dry-run-needs-absent-cell-though-rule-does-not.py`, which is expected to fail.

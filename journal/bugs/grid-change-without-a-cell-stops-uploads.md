@@ -12,4 +12,4 @@
 
 **Tried and undone:** Doing the same for other stores [let accounts pass their limits](widened-limit-forgets-absent-cells-bytes.md), which is worse than a 503. A full fix needs each cell to record in cell 0 that an account uses a store, before it first does.
 
-**Test:** `tests/known/allowances/grid-change-without-a-cell-stops-uploads.py`, which is expected to fail. `tests/cells/test_absent_cell.py` has the lowered limit and the lowered capacity.
+**Test:** `tests/known/names/grid-change-without-a-cell-stops-uploads.py`, which is expected to fail. `tests/cells/test_absent_cell.py` has the lowered limit and the lowered capacity.
