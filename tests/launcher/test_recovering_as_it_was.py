@@ -36,14 +36,19 @@ def test_no_closing_shuts_files_out_and_a_spare_copy_stays_free(start_cluster, t
 
 def test_a_store_that_is_gone_costs_only_the_files_that_no_other_has(start_cluster, tmp_path):
     cluster = start_cluster(SETTINGS | {"upload.keep": "7d", "upload.guard_stores": ""}, grid=GRID)
+    upload(cluster.client, tmp_path, "demo:old", "moved")
     cluster.cli("backup", tmp_path / "backup")
     (tmp_path / "grid.toml").write_text(f"[stores.LATER]{GRID}")
     cluster.stop()
     cluster.start("--grid", tmp_path / "grid.toml")
     upload(cluster.client, tmp_path, "demo:run", "copied", "alone", to="LATER")
     cluster.cli("rule", "add", "demo:copied", "one copy at A", "--wait")
+    cluster.cli("rule", "add", "demo:moved", "one copy at LATER", "--wait")
     cluster.cli("restore", tmp_path / "backup", "--yes")
+    [listed] = (cluster.store_root("A") / "demo").rglob("moved.*")
+    listed.unlink()
     done = cluster.cli("recover", check=False)
     said = done.stdout + done.stderr
     assert done.returncode and "demo:alone at LATER" in said and "demo:copied" not in said
+    assert "demo:moved at LATER" in said
     assert names_in(cluster, "demo:run") == ["demo:copied"]

@@ -129,11 +129,12 @@ class _Recovery:
             self.result.notes.append(f"Uploads that were cut short, and must be made again: {self._unfinished:,}.")
 
     async def _report_storeless(self) -> None:
-        """Unless their files have come back from other stores."""
+        """Unless their files are shown by other stores. What the backup lists may have been deleted since."""
         for start in range(0, len(self._storeless), newer.PAGE):
-            safe = await newer.accounted_for(self._db, some := self._storeless[start : start + newer.PAGE])
+            listed = await newer.accounted_for(self._db, some := self._storeless[start : start + newer.PAGE])
+            safe = set(compress(listed, await asyncio.gather(*map(self._is_shown, listed.values()))))
             for upload in (upload for upload, path in some if path not in safe):
-                why = f"It has no other copy, and there is no store {upload.store}. Add that store again."
+                why = f"No other store shows it, and there is no store {upload.store}. Add that store again."
                 self.result.failed[f"{upload.did} at {upload.store}"] = why
 
     async def _keep_monotonic(self, restore: Restore, catalogue: Replaced) -> None:
@@ -318,14 +319,17 @@ class _Recovery:
             await self._in_their_cells(pairs, lambda tx, some: replicas.declare_bad(tx, some, why, None))
         return [one for one in refused if one.path in stale]
 
-    async def _note_if_unshown(self, file: File, path: str, store: str) -> None:
-        """The replicas that the backup lists may have been deleted since. The verifier is asked to judge that."""
-        if path in map(file.path, file.replicas) or file.bound_for(path):
-            return
+    async def _is_shown(self, file: File) -> bool:
         for replica in file.available:
             with suppress(StorageError):
                 if not await fault_of(self._context, file, replica):
-                    return
+                    return True
+        return False
+
+    async def _note_if_unshown(self, file: File, path: str, store: str) -> None:
+        """The replicas that the backup lists may have been deleted since. The verifier is asked to judge that."""
+        if path in map(file.path, file.replicas) or file.bound_for(path) or await self._is_shown(file):
+            return
         self._unshown += [(file.id, replica.store) for replica in file.available]
         self.result.notes.append(
             f"No store shows a listed copy of {file.did}, and {path} at {store} was not registered. "
