@@ -67,7 +67,7 @@ class Operated(World):
             _, [[quota]] = await self.call("GET", "/v1/quotas?account=ada")
             await self.call("POST", _LIMIT, {"bytes": max(0, quota["used"] + room)})
         tried, real = [await self.answer(method, path, body | {"dry_run": dry}) for dry in (True, False)]
-        assert _verdict(tried) == _verdict(real), "the dry run"
+        assert _verdict(tried) == _verdict(real), f"{body} got {real}, and its dry run {tried}"
         if room is not None:
             await self.call("POST", _LIMIT, {"bytes": -1})
         return real

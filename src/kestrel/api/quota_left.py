@@ -22,9 +22,13 @@ async def _read(tx: Tx, accounts: list[int]) -> list[Budget | None]:
 _BUDGETS: Merged[int, Budget | None] = Merged(_read, writes=False, reading=PATIENT, pooled_as="budgets", wide=True)
 
 
-async def after_commit(call: Call, plan: Plan, account: int) -> Plan:
-    whole = None if plan.budget.uncounted is None else await _BUDGETS.one(call, account)
-    return replace(plan, budget=whole.copy()) if whole else plan
+async def after_commit(call: Call, plan: Plan, account: int, known: dict[int, Budget | None]) -> Plan:
+    """`known` has what the call has read since its last commit."""
+    if plan.budget.uncounted is None:
+        return plan
+    if account not in known:
+        known[account] = await _BUDGETS.one(call, account)
+    return replace(plan, budget=whole.copy()) if (whole := known[account]) else plan
 
 
 async def before_commit(tx: Tx, plan: Plan, account: int) -> Plan:
