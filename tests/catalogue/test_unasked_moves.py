@@ -196,6 +196,64 @@ async def test_a_tapes_drain_during_a_disks_keeps_the_tape_copy(world, where):
     assert await rest(world) <= {"CU", "DU", "EU"}
 
 
+async def block_and_then_name_heirs(world, order, to):
+    for name in order:
+        await world.rig.db.run(partial(draining.start, name=name, destination=to, move_rules=False, dead=False))
+    await world.rig.db.refresh_grid()
+    await rest(world)
+    for name in order:
+        await drain(world, name, to=to)
+        await rest(world)
+
+
+@GROUPINGS
+@pytest.mark.parametrize(("at", "order", "after"), [("T", "BT", "U"), ("B", "TB", "C")])
+async def test_no_copy_follows_the_heir_of_a_store_of_the_other_medium(world, grouping, at, order, after):
+    rule = await keep(world, "box.set", "B|T", at=at, grouping=grouping)
+    await block_and_then_name_heirs(world, order, "C|U")
+    assert await rest(world) == {after} and (await world.rig.progress(rule)).state == "OK"
+
+
+@GROUPINGS
+async def test_nor_does_it_for_lack_of_quota(world, grouping):
+    await world.rig.set_quota("U", 0)
+    await keep(world, "box.set", "B|T", at="T", grouping=grouping)
+    await drain_both(world.rig, "C|U")
+    for _ in range(2):
+        assert await rest(world) == {"T"}
+    await world.rig.set_quota("U", None)
+    assert await rest(world) == {"U"}
+
+
+@GROUPINGS
+async def test_a_tapes_heirs_take_no_disks_copy_of_old_or_later_data(world, grouping):
+    rig = world.rig
+    await change_store(rig, "E", tape=True)
+    await rig.add_rule("box.set", "B|T", 2, grouping=grouping)
+    await rest(world)
+    await block_and_then_name_heirs(world, "TB", "C|E|U")
+    for name in await join(rig, "later"):
+        world.ids.append((await rig.upload(f"{name}.f", "A", DATA, name)).id)
+    assert await rest(world) <= {"CE", "CU"}
+
+
+@pytest.mark.parametrize("snag", [None, "cached on disk", "no quota"])
+async def test_each_dataset_of_a_stuck_rule_keeps_its_own_medium(world, snag):
+    rig = world.rig
+    await keep(world, "box.set", "B|T", at="T")
+    await change_store(rig, "T", can_write=False)
+    [name, *_] = await join(rig, "later")
+    world.ids.append((await rig.upload("later.f", "A", DATA, name)).id)
+    assert await rest(world) == {"B", "T"}
+    if snag == "cached on disk":
+        await rig.remove_rule(await keep(world, "other", "B", at="B"))
+    await rig.set_quota("U", 0 if snag == "no quota" else None)
+    await block_and_then_name_heirs(world, "BT", "C|U")
+    await rig.set_quota("U", None)
+    await rest(world)
+    assert await world.copies() == [{"U"}] * 6 + [{"C"}]
+
+
 async def test_a_disks_heirs_take_no_later_copy_from_a_tape_that_stays(world):
     await world.rig.add_rule("set", "B|T", 2, grouping=Grouping.NONE)
     await rest(world)

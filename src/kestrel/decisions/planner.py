@@ -311,9 +311,12 @@ def _for_the_whole(refusal: InsufficientAccountLimit, snapshot: Snapshot, placer
 
 def _as_much_as_fits(snapshot: Snapshot, placer: Placer) -> Plan:
     made, groups = None, list(snapshot.groups or ())
+    doubtful = any(map(placer.doubts_medium, snapshot.units))
+    if doubtful and groups:
+        snapshot = replace(snapshot, units=plans.still_at(snapshot.grid.closed, snapshot.units, groups, placer))
     if not (groups and snapshot.in_doubt):
         made = _by_totals(snapshot, placer, anyhow=True)
-        if not (made.shortfall and _worth_counting(snapshot, placer)):
+        if not ((made.shortfall or doubtful) and _worth_counting(snapshot, placer)):
             return made
         if snapshot.groups is None and not snapshot.uncountable:
             raise Lacking(Need.FILES)

@@ -149,6 +149,7 @@ def _arranged(grouping: Grouping, units: list[Unit], groups: list[Group], budget
         groups = [group for group in groups if tuple(group.held) not in settled]
         units = [Unit(key, 0, 0) for key in {group.keys[0] for group in groups}]
     whole = _recounted(whole, [(group, group.held) for group in groups])
+    unmet = None
     if grouping is not Grouping.ALL:
         for arrangement in _tries(units, groups, budget, placer):
             try:
@@ -156,10 +157,13 @@ def _arranged(grouping: Grouping, units: list[Unit], groups: list[Group], budget
             except InsufficientAccountLimit as refusal:
                 if placer.stays and grouping is Grouping.DATASET:
                     raise _refusal_in_place(units, groups, budget, placer) or refusal from None
+                unmet = refusal
                 continue
             made.files, made.bytes, made.counted = whole.files, whole.bytes, whole.counted
             return made
     made = from_totals(Grouping.ALL, [whole], budget, placer)
+    if unmet and not all(placer.heirs_fit(unit, made.stores or ()) for unit in units):
+        raise unmet
     if grouping is not Grouping.ALL:
         made.placements, made.stores = dict.fromkeys((unit.id for unit in units), made.stores or ()), None
     return made
@@ -258,6 +262,17 @@ def as_counted(units: list[Unit], groups: list[Group], copies: int) -> list[Unit
     ]
 
 
+def still_at(closed: Set[int], units: Sequence[Unit], groups: list[Group], placer: Placer) -> list[Unit]:
+    """Those whose medium is in doubt get back the closed stores at which their locks are."""
+    members = _members(groups)
+    return [
+        replace(unit, current={*unit.current, *(closed & _by_store(members[unit.id]).keys())})
+        if placer.doubts_medium(unit)
+        else unit
+        for unit in units
+    ]
+
+
 def _recounted(unit: Unit, members: Sequence[tuple[Group, Iterable[int]]]) -> Unit:
     files, size = sum(group.files for group, _ in members), sum(group.bytes for group, _ in members)
     return replace(unit, files=files, bytes=size, paid=_by_store(members))
@@ -290,7 +305,8 @@ def merged(units: list[Unit]) -> Unit:
     barred = {store for unit in units for store in unit.barred}
     clashed = {store for unit in units for store in unit.clashed}
     kept_off = taken, partial, shared, contested, barred, clashed
-    return Unit(first, files, size, present, current, paid, None, awaited, *kept_off, kin=units[0].kin if units else 0)
+    placed, kin = any(unit.placed for unit in units), units[0].kin if units else 0
+    return Unit(first, files, size, present, current, paid, None, awaited, *kept_off, placed=placed, kin=kin)
 
 
 def pieces_of(

@@ -45,6 +45,7 @@ class _Fit:
         self._usable = {id_ for id_ in placer.taking if budget.room(id_) > 0}
         self._usable -= set(placer.avoid)
         self._allowed, self._left, self._effort = cache(placer.could_hold), budget.copy(), 0
+        self._heirs_fit = placer.heirs_fit
         self.loads = Counter[int]()
         self.chosen: dict[int, frozenset[int]] = {}
         for unit in units:
@@ -59,7 +60,8 @@ class _Fit:
 
     def _may_have(self, unit: Unit, stores: frozenset[int]) -> bool:
         new = stores - self._best[unit.id]
-        return new <= self._usable and new.isdisjoint((*unit.taken, *unit.barred)) and self._allowed(stores)
+        free = new <= self._usable and new.isdisjoint((*unit.taken, *unit.barred))
+        return free and self._allowed(stores) and self._heirs_fit(unit, stores)
 
     def pass_round(self, exact_up_to: int) -> bool:
         chance, self._effort = random.Random(0), EFFORT

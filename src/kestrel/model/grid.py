@@ -142,6 +142,14 @@ class Grid:
         alike = self.of_media(named := self.named_by(str(store.heirs)), like=[store.id])
         return named if alike <= {store.id} and store.id in self.former and not store.tape else alike
 
+    def leads_to_tape(self, store: int) -> bool:
+        """Whether it is a tape, or a removed disk for which a tape may stand."""
+        found, seen = {store}, set[int]()
+        while gone := (found & self.former.keys() & self.heirs.keys()) - seen:
+            seen |= gone
+            found.update(*(self._heirs_of(self.heirs[id_]) for id_ in gone))
+        return not self._ever_tapes.isdisjoint(found)
+
     def of_media(self, stores: Iterable[int], like: Iterable[int]) -> frozenset[int]:
         """The tapes among the stores if one of the others is a tape, and likewise the disks. Removed ones count."""
         media = {id_ in self._ever_tapes for id_ in like}
