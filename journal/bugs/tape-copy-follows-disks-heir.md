@@ -10,7 +10,7 @@
 
 **Cost.** The rule is stuck, and keeps its old copy, until an heir of that medium can take it. A plan in doubt counts its files.
 
-**Left.** The count gives the account's locks, not the rule's, and a large rule is not counted. So a container's rule that is stuck at a disk and a tape, for different datasets, can still take either medium for a dataset that lies at both: if the rule is that large, or if its account locks both copies. This is by reading.
+**Left.** The count gives the account's locks, not the rule's, and a large rule is not counted. So a container's rule that is stuck at a disk and a tape, for different datasets, may still take either medium for a dataset that lies at both: if the rule is that large, or if its account locks both copies. This is by reading: two tries with both copies locked did not show it, and no large rule was tried.
 
 **Not chosen.** Keeping the draining store on the record. The evaluator takes a full record for a rule that has its stores.
 
