@@ -12,15 +12,32 @@ Each tester was a model that wrote none of the code. Each find has its page in [
 | Erasure, clocks and moves | The fixes | 8 | 4 |
 | Catalogue nodes and take-overs | The fixes | 4 | 3 |
 | Markers, paths and tokens | The fixes | 3 | 2 |
+| A record of calls on three cells, with clocks, S3, overload and restores | 613d6dfd | 5 | 1 |
+| Upgrades, restores and machines | 613d6dfd | 4 | 1 |
+| Erasures, drains, imports and dumps | 613d6dfd | 9 | 3 |
+| Uploads and claims | The second fixes | 4 | 3 |
+| Transfers, witnesses and orders | The second fixes | 5 | 2 |
+| Quota and events with a cell away | The second fixes | 5 | 4 |
+| Upgrades, recovery and new addresses | The second fixes | 3 | 2 |
+| Media, payers and groups | The second fixes | 8 | 3 |
 
-No tester has run the fixes of those last 31 finds, nor those to imports, subscriptions, webhooks, dumps, the dashboard and the client.
+No tester has run the fixes of those last 25 finds, nor those to the dashboard, downloads, cache eviction and S3's throttling.
+
+## Three cells against one
+`tests/cells/test_against_one.py` has a second history, with outages of single cells, drains, rebalancing, subscriptions, limits, write-offs and dry runs.
+An outage there stops a cell's clock, and no call is made during it. No rule has a choice that luck makes, and a limit is tight only for one call.
+
+| Code | Seeds | Outcome |
+|---|---|---|
+| 0.4 | 0 to 11 | Seven fail: five on a dry run that differs from its call, one on a change's answer over quota, one on [a rebalance's report](bugs/rebalance-done-after-cells-outage.md), which was new |
+| 2df4bb40 | 100 to 155 | One fails, 143: only the dry run of a rule on a container names an erasure beneath it. See the leads |
 
 ## Runs at c6bd358f, on a busy machine
 | Run | Outcome |
 |---|---|
 | The fault test, one cell, seed 43101, 240 s | Passed, with 146 faults. 6,195 of 64,963 calls were never answered |
 | The fault test, three cells, seed 43103, 240 s | Passed, with 254 faults. 10,714 of 49,293 calls were never answered |
-| The independent record check, one cell, seed 431, with power cuts and old disks | **Failed,** with nothing lost. Four paths were [given out twice](bugs/repeated-upload-gets-its-path-again.md). And one of three jobs that sent the same file at once was told that its sound upload had failed, which is not traced |
+| The independent record check, one cell, seed 431, with power cuts and old disks | **Failed,** with nothing lost. Four paths were [given out twice](bugs/repeated-upload-gets-its-path-again.md). And one of three jobs that sent the same file at once was [told that its sound upload had failed](bugs/second-job-fails-sound-upload-after-outage.md) |
 
 ## Leads
 Each comes from reading, unless it says otherwise. None has a test.
@@ -37,8 +54,19 @@ Each comes from reading, unless it says otherwise. None has a test.
 - At an issuer that gives no `auth_time`, lifting a suspension revives a stolen refresh token. One person with two names at two issuers gets two accounts.
 - At XRootD, a connection that has used any good token can have other paths summed.
 - Rucio's early paths, and uploads whose dataset needs a new part, still claim names without credit.
+- At stores other than XRootD that are set to `--seal move`, a held write is kept out only by the periodic trial.
+- Among a rule's own stores, its medium is only a preference when it must move.
+- A restore of a backup of 0.4 whose part is ahead of its home can lose the repair of an owner's words. It also drops, and lists, a spread dataset's lifetime that 0.4 had put aside.
+- An heir may keep a group's quota after leaving that group, since it looks as if set by hand.
 
 ### Wrong or stuck
+- A rule that is given with `where` is told of erasures beneath its collection only in a dry run. A sentence is always told.
+- Seen once: under overload with 500 callers on the same six files, 34 of 1,864 calls succeeded. That was before [the rings](bugs/crossings-wait-in-rings.md) were ended.
+- Seen: a lone file with four sources whose links all fail is still stuck after two minutes, since each link needs three failures at doubling rests.
+- Seen once: a restore of a backup of 0.4 listed an untouched "delete after" as a change.
+- Seen once: a pause unlists a stop's copy before any witness is checked, so a file whose origin had rotted was lost for 2 s.
+- A webhook that is added in the 2 s before a stranded branch commits may miss its events. A match with over 2,000 characters of metadata outlasts a narrowed filter.
+- Changing `oidc.issuer` can lock out the last administrator.
 - Seen once: after `restore --cell 0`, a person whom a group had enrolled since the backup was refused, and nothing listed that.
 - Seen once: an undo got 422 after 3.9 s, while a cell's node was starting. `commits_promptly` may count its wait against the call.
 - Seen once: an upload of which every file is refused leaves a new dataset with its rule. A download replaces a dangling link without `--overwrite`.
