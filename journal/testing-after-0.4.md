@@ -51,7 +51,7 @@ Each comes from reading, unless it says otherwise. None has a test.
 - `rucio upload` awaits only one unanswered path, so a large edit at tape may pass on another job's. So may a displaced try at a tight store. See also [claims by name](claims-by-name.md).
 - Undo windows run while the daemons are up and no API process is. A rule's answer can miss orders on single files.
 - A restore `--to` a moment reads only the last unseen series, so it may miss revocations if a trial outlived the real cluster.
-- At an issuer that gives no `auth_time`, lifting a suspension revives a stolen refresh token. One person with two names at two issuers gets two accounts.
+- One person with two names at two issuers gets two accounts.
 - At XRootD, a connection that has used any good token can have other paths summed.
 - Rucio's early paths, and uploads whose dataset needs a new part, still claim names without credit.
 - At stores other than XRootD that are set to `--seal move`, a held write is kept out only by the periodic trial.
@@ -66,7 +66,6 @@ Each comes from reading, unless it says otherwise. None has a test.
 - Seen once: a restore of a backup of 0.4 listed an untouched "delete after" as a change.
 - Seen once: a pause unlists a stop's copy before any witness is checked, so a file whose origin had rotted was lost for 2 s.
 - A webhook that is added in the 2 s before a stranded branch commits may miss its events. A match with over 2,000 characters of metadata outlasts a narrowed filter.
-- Changing `oidc.issuer` can lock out the last administrator.
 - Seen once: after `restore --cell 0`, a person whom a group had enrolled since the backup was refused, and nothing listed that.
 - Seen once: an undo got 422 after 3.9 s, while a cell's node was starting. `commits_promptly` may count its wait against the call.
 - Seen once: an upload of which every file is refused leaves a new dataset with its rule. A download replaces a dangling link without `--overwrite`.

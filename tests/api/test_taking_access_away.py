@@ -91,6 +91,11 @@ class Person:
     def set_status(self, account, status):
         self.root.ok("PUT", f"/accounts/{account}", {"status": status})
 
+    def let_in_again(self, account):
+        """Their issuer gives no `auth_time`."""
+        self.set_status(account, "ACTIVE")
+        self.root.ok("DELETE", f"/v1/revocations/{account}")
+
     def leave(self, account, identity):
         self.root.ok("DELETE", f"/accounts/{account}/identities", {"identity": identity})
 
@@ -190,7 +195,7 @@ def test_giving_a_right_back_revives_no_token(root, issuer, taking):
     tokens = person.tokens()
     take(person)
     for account in (person.name, person.group):
-        person.set_status(account, "ACTIVE")
+        person.let_in_again(account)
     person.enrol()
     time.sleep(TAKES)
     assert working(root, tokens) & ended == set()
@@ -350,7 +355,7 @@ def test_joining_another_account_revives_no_issuers_token(root, issuer, taking):
     person = Person(root, issuer)
     old = root.with_token(bearer(issuer, person.name))
     TAKINGS[taking][0](person)
-    person.set_status(person.name, "ACTIVE")
+    person.let_in_again(person.name)
     root.ok("POST", f"/accounts/{person.deputy}/identities", {"identity": person.subject, "authtype": "OIDC"})
     as_deputy = {"X-Rucio-Account": person.deputy}
     assert status_of(old, **as_deputy) == 401

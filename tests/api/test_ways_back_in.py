@@ -89,7 +89,10 @@ def test_a_groups_revocation_reaches_someone_who_has_never_called(root, issuer, 
     assert newcomer.accounts() == {"name"}
 
 
-@pytest.mark.parametrize(("how", "account"), [("revoke", "name"), ("revoke the group", "group")])
+@pytest.mark.parametrize(
+    ("how", "account"),
+    [("revoke", "name"), ("revoke the group", "group"), ("suspend", "name"), ("suspend the group", "group")],
+)
 def test_if_the_issuer_does_not_date_sign_ins_a_revocation_stands_until_it_is_lifted(person, how, account):
     del person.claims["auth_time"]
     revoke, left = REVOCATIONS[how]
@@ -97,10 +100,21 @@ def test_if_the_issuer_does_not_date_sign_ins_a_revocation_stands_until_it_is_li
     earlier, name = person.renewed(), getattr(person, account)
     revoke(person)
     assert person.accounts() == left
-    assert "--undo" in person.ask(name).text
+    assert "--lift" in person.ask(name).text
     person.set_status(name, "ACTIVE")
+    assert person.accounts() == left
+    person.root.ok("DELETE", f"/v1/revocations/{name}")
     assert person.accounts() == {"name", "group"}
     assert earlier("GET", "/accounts/whoami", headers={"X-Rucio-Account": name}).status_code == 401
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="undated-login-returns-with-its-owner")
+def test_entering_a_member_again_revives_no_undated_sign_in(person):
+    del person.claims["auth_time"]
+    assert person.accounts() == {"name", "group"}
+    REVOCATIONS["remove"][0](person)
+    if "group" in person.accounts():
+        pytest.fail("The earlier sign-in works again.")
 
 
 def test_a_removal_from_a_groups_account_stands_until_it_is_lifted(person):

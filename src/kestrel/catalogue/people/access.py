@@ -16,6 +16,7 @@ from kestrel.catalogue.people import accounts, passwords
 from kestrel.model.accounts import Caller, Membership, is_oidc
 from kestrel.model.errors import CannotAuthenticate, InvalidObject, NotFound, UnsupportedOperation
 from kestrel.model.events import Event
+from kestrel.model.settings import OIDC_AUDIENCE, OIDC_SCOPE
 
 SQL = statements_beside(__file__)
 
@@ -45,7 +46,7 @@ class Login(NamedTuple):
                 return (
                     "Earlier sign-ins were revoked here, and this token has no auth_time to tell it from theirs. "
                     "Once they are revoked at the issuer too, an administrator can let you in again: "
-                    "kestrel account suspend ACCOUNT --undo"
+                    "kestrel account revoke ACCOUNT --lift"
                 )
         elif self.sign_ins_revoked and dates.signed_in <= self.sign_ins_revoked.timestamp():
             return "This sign-in was revoked here. A minute after that, sign out at its issuer and sign in again."
@@ -146,8 +147,11 @@ async def revoke_account(tx: Tx, name: str) -> None:
 
 
 async def lift_revocation(tx: Tx, name: str) -> None:
-    """Lets in again those whom `revoke_account` keeps out since their issuer does not date sign-ins."""
-    await tx.execute(SQL.lift, (await accounts.named(tx, name)).id, name)
+    """Lets in again those whom a revocation or a past suspension keeps out, as their issuer dates no sign-in."""
+    if (account := await accounts.named(tx, name)).status != "active":
+        raise UnsupportedOperation(f"{name} is suspended. First: kestrel account suspend {name} --undo")
+    await tx.execute(SQL.lift, account.id, name)
+    tx.events.append(Event("account.changed", detail=f"{name}: its revocation is lifted"))
 
 
 async def revoke_all(tx: Tx) -> None:
@@ -207,13 +211,22 @@ async def _set_first_passwords(tx: Tx, given: Mapping[str, str]) -> None:
 async def keeping_an_administrator(tx: Tx) -> AsyncIterator[None]:
     """Refuses a change after which nobody could sign in to take it back."""
     await accounts.hold(tx)
-    had = await tx.value(SQL.any_administrator)
+    had, demands = await tx.value(SQL.any_administrator, True), await _demands_on_bearers(tx)
     yield
-    if had and not await tx.value(SQL.any_administrator):
+    if had and not await tx.value(SQL.any_administrator, True):
         raise UnsupportedOperation(
             "Then nobody could sign in as an administrator. First give root another member, with a password or at an "
             "issuer: kestrel account member root IDENTITY. Nothing was changed."
         )
+    if had and demands != await _demands_on_bearers(tx) and not await tx.value(SQL.any_administrator, False):
+        raise UnsupportedOperation(
+            "If the issuer's tokens do not meet that, nobody could sign in as an administrator. First give root a "
+            "member with a password: kestrel account member root USERNAME. Nothing was changed."
+        )
+
+
+async def _demands_on_bearers(tx: Tx) -> list[str]:
+    return [await tx.value(SQL.setting, one.key, one.default) for one in (OIDC_AUDIENCE, OIDC_SCOPE)]
 
 
 async def remove_members(tx: Tx, leaving: Sequence[tuple[str, str]]) -> None:

@@ -78,12 +78,12 @@ SELECT revoke_people($1::int[], $2);
 DELETE FROM tokens WHERE account = $1 OR (admins IS NOT NULL AND $1 = ANY(admins));
 
 -- name: lift
--- A person stays out while that of any other account of theirs stands.
+-- A person stays out while that of any other account of theirs stands, and can be lifted.
 UPDATE revocations SET stands = false WHERE stands AND (identity, account) IN (
     SELECT '', $2::text UNION ALL
     SELECT i.name, '' FROM own_accounts o JOIN identities i ON i.id = o.identity WHERE o.account = $1 AND NOT EXISTS (
         SELECT FROM own_accounts other JOIN accounts a ON a.id = other.account JOIN revocations r ON (r.identity, r.account) = ('', a.name)
-        WHERE other.identity = i.id AND other.account <> $1 AND r.stands));
+        WHERE other.identity = i.id AND other.account <> $1 AND a.status = 'active' AND r.stands));
 
 -- name: revoke_lapsed
 SELECT revoke_lapsed_tokens();
@@ -150,5 +150,9 @@ SELECT m.account FROM identities i JOIN memberships m ON m.identity = i.id WHERE
 -- name: any_administrator
 SELECT EXISTS (
     SELECT FROM accounts a JOIN usable_memberships m ON m.account = a.id JOIN identities i ON i.id = m.identity
-    WHERE NOT m.by_group AND a.admin AND (i.password_hash IS NOT NULL OR issuer_of(i.name) IN (
-        SELECT 'ISS=' || regexp_split_to_table(value, '\s+') FROM settings WHERE key = 'oidc.issuer')));
+    WHERE NOT m.by_group AND a.admin AND (i.password_hash IS NOT NULL OR $1 AND issuer_of(i.name) IN (
+        SELECT 'ISS=' || url FROM settings, regexp_split_to_table(value, '\s+') url
+        WHERE key = 'oidc.issuer' AND url LIKE 'https://%')));
+
+-- name: setting
+SELECT coalesce((SELECT value FROM settings WHERE key = $1), $2);

@@ -99,11 +99,20 @@ def suspend(name: str, undo: bool) -> None:
 
 @account.command()
 @click.argument("name", metavar="ACCOUNT")
-def revoke(name: str) -> None:
+@click.option(
+    "--lift",
+    is_flag=True,
+    help="After a revocation or a suspension, let in again those whose OpenID Connect tokens have no auth_time. "
+    "First end their earlier sign-ins at the issuer.",
+)
+def revoke(name: str, lift: bool) -> None:
     """Revoke every token of an account, minted ones too. Its people may sign in again."""
+    if lift:
+        connect().delete(route("v1", "revocations", name))
+        return output.show({"account": name, "revoked": False}, f"Tokens with no auth_time may act as {name} again.")
     connect().delete(route("v1", "tokens", name))
     output.show(
         {"account": name, "revoked": True},
         f"The tokens of {name} are revoked.\nAnyone whose OpenID Connect tokens have no auth_time stays out. "
-        f"Revoke theirs at the issuer, and then: kestrel account suspend {name} --undo",
+        f"Revoke theirs at the issuer, and then: kestrel account revoke {name} --lift",
     )

@@ -1,6 +1,7 @@
 """The grid file, the settings and the catalogue's check."""
 
 import asyncio
+from contextlib import nullcontext
 
 import msgspec
 
@@ -10,9 +11,10 @@ from kestrel.catalogue.admin import apply
 from kestrel.catalogue.cells import checking
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import settings
+from kestrel.catalogue.people import access
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.grid_file import parse_grid_file
-from kestrel.model.settings import SETTINGS, check_setting
+from kestrel.model.settings import OIDC_TRUST, SETTINGS, check_setting
 from kestrel.runner.context import Context
 
 
@@ -61,7 +63,12 @@ async def list_settings(call: Call) -> list[SettingInfo]:
 async def change_settings(call: Call, body: dict[str, str]) -> None:
     for key, text in body.items():
         check_setting(key, text)
-    await call.change_grid(lambda tx: settings.change(tx, body))
+
+    async def work(tx: Tx) -> None:
+        async with access.keeping_an_administrator(tx) if any(one.key in body for one in OIDC_TRUST) else nullcontext():
+            await settings.change(tx, body)
+
+    await call.change_grid(work)
 
 
 class Checked(msgspec.Struct):

@@ -107,15 +107,9 @@ async def add_account(call: Call, account: str, body: NewAccount) -> None:
 
 @route("PUT", "/accounts/{account}", Who.ADMIN)
 async def change_account(call: Call, account: str, body: AccountChange) -> None:
-    """The status ACTIVE also lets in those whom a revocation keeps out, since their issuer gives no `auth_time`."""
+    """The status ACTIVE revives no sign-in. Those whose issuer gives no `auth_time` wait for `/v1/revocations`."""
     fields = msgspec.to_builtins(body) | ({"status": body.status.lower()} if body.status else {})
-
-    async def work(tx: Tx) -> None:
-        await accounts.change(tx, account, **fields)
-        if body.status == "ACTIVE":
-            await access.lift_revocation(tx, account)
-
-    await call.change_grid(_locking_nobody_out(work))
+    await call.change_grid(_locking_nobody_out(lambda tx: accounts.change(tx, account, **fields)))
 
 
 def _locking_nobody_out(work: Work[None]) -> Work[None]:

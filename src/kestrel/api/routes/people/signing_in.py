@@ -112,3 +112,9 @@ async def mint_tokens(call: Call, body: Minting) -> Minted:
 async def revoke_tokens(call: Call, account: str) -> None:
     """Revokes every token of the account and of its own people, and those that it minted. They may sign in again."""
     await call.write(lambda tx: access.revoke_account(tx, account))
+
+
+@route("DELETE", "/v1/revocations/{account}", Who.ADMIN)
+async def lift_revocation(call: Call, account: str) -> None:
+    """Lets in again those whose issuer gives no `auth_time`. First end their old sign-ins at the issuer."""
+    await call.write(lambda tx: access.lift_revocation(tx, account))
