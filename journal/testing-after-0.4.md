@@ -54,7 +54,6 @@ Each comes from reading, unless it says otherwise. None has a test.
 - One person with two names at two issuers gets two accounts.
 - At XRootD, a connection that has used any good token can have other paths summed.
 - Rucio's early paths, and uploads whose dataset needs a new part, still claim names without credit.
-- At stores other than XRootD that are set to `--seal move`, a held write is kept out only by the periodic trial.
 - Among a rule's own stores, its medium is only a preference when it must move.
 - A restore of a backup of 0.4 whose part is ahead of its home can lose the repair of an owner's words. It also drops, and lists, a spread dataset's lifetime that 0.4 had put aside.
 - An heir may keep a group's quota after leaving that group, since it looks as if set by hand.
@@ -68,10 +67,9 @@ Each comes from reading, unless it says otherwise. None has a test.
 - A webhook that is added in the 2 s before a stranded branch commits may miss its events. A match with over 2,000 characters of metadata outlasts a narrowed filter.
 - Seen once: after `restore --cell 0`, a person whom a group had enrolled since the backup was refused, and nothing listed that.
 - Seen once: an undo got 422 after 3.9 s, while a cell's node was starting. `commits_promptly` may count its wait against the call.
-- Seen once: an upload of which every file is refused leaves a new dataset with its rule. A download replaces a dangling link without `--overwrite`.
+- Seen once: an upload of which every file is refused leaves a new dataset with its rule.
 - A second restore of a backup of 0.4 still revokes what nobody revoked. A lowered quota is listed, and not carried over.
 - `rucio upload` of existing files into a new dataset may leave a rule that no "delete after" ends. An undo that brings back only some rules takes all their kept placements.
 - A drain to a disk and a tape does not use the tape while the disk is merely full.
-- A download gives a store up after 12 silences, so one dead pool may hide its healthy ones at every repeat.
 - A subscription that is added while a cell is away may miss datasets made just after its return.
 - Three disks that move to new folders after a take-over are of era 0, and API machines shun them.

@@ -16,7 +16,9 @@
 
 The trial stays as a second guard, since an export with `nolock` has no such table. Only a site that gives up both within the hour is exposed.
 
-**Cost.** One more request for each upload to XRootD, after whose 404 the server closes the connection.
+dCache and StoRM show an open write in each check, by refusing the file or its checksum. EOS and stores of no known kind have no such sign, so they now copy even with `--seal move`.
+
+**Cost.** One more request for each upload to XRootD, after whose 404 the server closes the connection. At those other stores each upload is written twice.
 
 **Test.** `tests/transfers/test_clients_paths.py`, `test_a_held_write_cannot_change_a_file_at_a_store_that_has_changed_since_its_trial`, whose store now states its kind. It failed without the fix. `test_xrootd_shows_a_writer_under_the_name_that_it_opened` in `tests/drivers/test_sealing.py` holds the stand-in to the real server.
 

@@ -115,6 +115,15 @@ def test_overwriting_does_not_spoil_a_link_to_another_of_the_files(cluster, run)
     assert [(run.out / name).read_bytes() for name in (link, target)] == [run.contents[link], run.contents[target]]
 
 
+def test_a_link_whose_target_is_away_is_replaced_only_on_request(cluster, run):
+    cluster.client.upload(run.folder, to="HOME", dataset=run.did)
+    run.out.mkdir()
+    (link := run.out / f"{run.tag}-0").symlink_to("unmounted/file")
+    [reason] = cluster.client.download(run.did, to=run.out).failed.values()
+    assert "--overwrite" in reason and link.is_symlink()
+    assert not cluster.client.download(run.did, to=run.out, overwrite=True).failed and not link.is_symlink()
+
+
 def test_an_upload_waits_for_its_store_to_settle_unless_it_is_told_how_long(cluster, run):
     hasty = cluster.client.upload(run.folder, to="UNSYNCED", dataset=run.did, patience=0)
     assert (len(hasty.pending), hasty.sent) == (12, [])

@@ -5,13 +5,17 @@ import os
 import socket
 import threading
 import time
+import zlib
 from contextlib import suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from types import SimpleNamespace
 
 import pytest
 
 from kestrel.client import Client, Profile, read_rucio_config, route, transport
-from kestrel.client.stores import HASTY, PATIENT, StoreFailure, Stores, sum_up
+from kestrel.client.crew import Crew
+from kestrel.client.download import Download
+from kestrel.client.stores import HASTY, PATIENT, SILENCES, StoreFailure, Stores, sum_up
 from kestrel.launcher.ports import free_ports
 from kestrel.model.errors import (
     CannotAuthenticate,
@@ -21,6 +25,7 @@ from kestrel.model.errors import (
     KestrelError,
     ServiceUnavailable,
 )
+from kestrel.model.names import Did
 
 
 class Scripted(BaseHTTPRequestHandler):
@@ -184,6 +189,21 @@ def test_a_store_that_sends_too_much_or_too_little_is_noticed(server, tmp_path):
         with pytest.raises(StoreFailure) as failure:
             Stores(None).get(f"{server.url}/?authz=secret", file, 10, int, 5)
     assert "secret" not in str(failure.value)
+
+
+pool = server
+
+
+def test_a_dead_data_server_is_given_up_and_hides_no_other(server, pool, tmp_path):
+    moved = f"HTTP/1.1 307 X\r\nLocation: {pool.url}\r\nContent-Length: 0\r\nConnection: close\r\n\r\n".encode()
+    server.script, pool.script = [*[moved] * 20, (200, 7), *[moved] * 40], [b""] * 60
+    files = {
+        Did("t", f"f{n:02}"): SimpleNamespace(bytes=1, adler32=f"{zlib.adler32(b'7'):x}", md5=None) for n in range(21)
+    }
+    listed = [{"did": str(did), "sources": [{"store": "A", "tape": False, "url": server.url}]} for did in files]
+    api = SimpleNamespace(profile=Profile((server.url,)), post=lambda *_: listed)
+    done = Download(api, Crew(1, None), files, tmp_path, where=None, site=None, overwrite=False).run()
+    assert (len(done.fetched), len(done.unanswered), len(pool.seen)) == (1, 20, SILENCES)
 
 
 def test_a_full_local_disk_is_not_blamed_on_the_store(server):

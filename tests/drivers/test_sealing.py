@@ -128,13 +128,13 @@ async def test_a_store_that_serves_an_open_file_may_not_move(driver, standins):
     assert len(written) == len(set(written))
 
 
-def test_no_store_moves_before_its_trial_and_eos_only_by_choice():
+def test_no_store_moves_before_its_trial_and_eos_never():
     store = Store(1, "A", "https://a/", kind=StoreKind.XROOTD)
     assert seal_of(store) is seal_of(replace(store, seal=Seal.MOVE)) is Seal.COPY
     passed = replace(store, moves_safely=True)
     assert (seal_of(passed), seal_of(replace(passed, seal=Seal.COPY))) == (Seal.MOVE, Seal.COPY)
     eos = replace(passed, kind=StoreKind.EOS)
-    assert (seal_of(eos), seal_of(replace(eos, seal=Seal.MOVE))) == (Seal.COPY, Seal.MOVE)
+    assert (seal_of(eos), seal_of(replace(eos, seal=Seal.MOVE))) == (Seal.COPY, Seal.COPY)
 
 
 @pytest.mark.parametrize("how", [{}, {"whole": True}])

@@ -23,6 +23,10 @@ FILES = {name: os.urandom(100_000) for name in ("one", "two")}
 ONE = [{"scope": "demo", "name": "one"}]
 
 
+def secured(url):
+    return url.replace("root:", "roots:", 1)
+
+
 @pytest.fixture(scope="module")
 def door(cluster, tmp_path_factory):
     """The read address of a store that has the dataset, as HOME has."""
@@ -31,7 +35,8 @@ def door(cluster, tmp_path_factory):
     (folder / "up").mkdir()
     for name, data in FILES.items():
         (folder / "up" / name).write_bytes(data)
-    with running_xrootd(folder / "xrootd", cluster.url, identity) as site:
+    with running_xrootd(folder / "xrootd", cluster.url, identity) as site, pytest.MonkeyPatch.context() as patch:
+        patch.setenv("X509_CERT_FILE", str(identity.ca_file))
         door = f"root://{urlsplit(site.store.url).netloc}//data/"
         cluster.cli("store", "add", "XROOTD", "--url", site.store.url, "--kind", "xrootd", "--read-url", door)
         cluster.cli("upload", folder / "up", "--to", "HOME", "--dataset", "demo:run")
@@ -44,13 +49,14 @@ def door(cluster, tmp_path_factory):
 def rucio(cluster, door, tmp_path_factory):
     path = f"{programs()}:{os.environ['PATH']}"
     folder = tmp_path_factory.mktemp("mei")
-    with Rucio(folder, cluster.url, cluster.ca_file, "mei", password="mei-secret", PATH=path) as client:
+    job = {"PATH": path, "X509_CERT_FILE": os.environ["X509_CERT_FILE"]}
+    with Rucio(folder, cluster.url, cluster.ca_file, "mei", password="mei-secret", **job) as client:
         yield client
 
 
 def test_a_signed_url_streams_its_own_file_and_no_other(cluster, door):
     one, two = (cluster.cli("replica", "urls", f"demo:{name}", "--scheme", "root").stdout.strip() for name in FILES)
-    assert one.startswith(door) and [xrdcp(url).stdout for url in (one, two)] == list(FILES.values())
+    assert one.startswith(secured(door)) and [xrdcp(url).stdout for url in (one, two)] == list(FILES.values())
     plain, _, _ = one.partition("?")
     for url in (plain, f"{plain}?{two.partition('?')[2]}"):
         assert b"permission denied" in xrdcp(url).stderr
@@ -69,7 +75,6 @@ def test_a_path_that_no_token_can_name_is_read_through_the_api(cluster, door, tm
     assert ask("GET", url[:-9] + "A" * 9).status_code in (401, 403)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="token-and-bytes-without-tls")
 def test_no_token_is_signed_into_a_url_without_tls(cluster, door):
     url = cluster.cli("replica", "urls", "demo:one", "--scheme", "root").stdout
     assert not (url.startswith("root:") and "authz=" in url)
@@ -98,7 +103,7 @@ def test_the_stock_client_lists_signs_and_downloads_by_root(rucio, door, tmp_pat
     [plain] = rucio.cli("replica", "list", "file", "demo:one", "--protocols", "root", "--pfns").split()
     [file] = rucio.list_replicas(ONE, schemes=["root"], signature_lifetime=600)
     for url in (*file["pfns"], rucio.get_signed_url("XROOTD", "kestrel", "read", plain)):
-        assert url.startswith(f"{plain}?") and xrdcp(url).stdout == FILES["one"]
+        assert url.startswith(f"{secured(plain)}?") and xrdcp(url).stdout == FILES["one"]
     rucio.cli("download", "demo:run", "--protocol", "root", "--dir", tmp_path)
     assert {path.name: path.read_bytes() for path in (tmp_path / "run").iterdir()} == FILES
 
@@ -117,3 +122,10 @@ def test_a_store_gives_up_its_read_addresses(cluster, door):
     assert url.startswith("file:///mnt/home/demo/") and "?" not in url
     cluster.cli("store", "set", "HOME", "--read-url", "")
     assert cluster.json("store", "show", "HOME")["read_urls"] == []
+
+
+def test_a_token_goes_without_tls_only_on_the_operators_word(cluster, door):
+    cluster.cli("store", "set", "XROOTD", "--attribute", "without_tls=true")
+    url = cluster.cli("replica", "urls", "demo:two", "--scheme", "root").stdout.strip()
+    cluster.cli("store", "set", "XROOTD", "--attribute", "without_tls=false")
+    assert url.startswith(door) and xrdcp(url).stdout == FILES["two"]

@@ -41,8 +41,10 @@ async def test_what_is_written_there_after_the_move_is_deleted(grid):
     assert [path.read_bytes() for path in rig.files_at("A")] == [SMALL]
 
 
-async def test_a_held_write_cannot_change_a_file_at_a_store_that_has_changed_since_its_trial(grid):
-    rig = await grid(A=speaking("xrootd-5.9", open_files="served") | {"kind": "xrootd"})
+@pytest.mark.parametrize("kind", ["xrootd", "other"])
+async def test_a_held_write_cannot_change_a_file_at_a_store_that_has_changed_since_its_trial(grid, kind):
+    rig = await grid(A=speaking("xrootd-5.9", open_files="served") | {"kind": kind})
+    await rig.change("A", seal="move")
     (file, upload), closing = await rig.start_upload("f", "A", SMALL), asyncio.Event()
 
     async def chunks():

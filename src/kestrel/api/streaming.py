@@ -48,7 +48,8 @@ def signed_like(url: str, call: Call, store: Store, path: str, seconds: float) -
     plain = read_urls.url_under(roots[0], path)
     if scheme not in read_urls.XROOTD_SCHEMES:
         return plain
-    return f"{plain}?authz=Bearer%20{call.context.signer().token(store, 'read', [path], read_until(call, seconds))}"
+    token = call.context.signer().token(store, "read", [path], read_until(call, seconds))
+    return f"{read_urls.for_tokens(store, plain)}?authz=Bearer%20{token}"
 
 
 def in_schemes(chooser: Chooser, schemes: list[str] | str) -> Chooser:

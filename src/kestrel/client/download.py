@@ -16,7 +16,7 @@ from kestrel.client.crew import Crew, Meter
 from kestrel.client.naming import local_paths
 from kestrel.client.private_files import sync
 from kestrel.client.records import Downloaded, File
-from kestrel.client.stores import HASTY, PATIENT, SILENCES, Facts, StoreFailure, Stores, sum_up
+from kestrel.client.stores import HASTY, PATIENT, SILENCES, DeadServer, Facts, StoreFailure, Stores, sum_up
 from kestrel.client.transport import Transport, route
 from kestrel.model.errors import DataIdentifierNotFound, KestrelError
 from kestrel.model.names import Did
@@ -39,6 +39,7 @@ class Source(msgspec.Struct):
     store: str
     tape: bool
     url: str
+    without_tls: bool = False
 
 
 class Download:
@@ -114,7 +115,9 @@ class Download:
             else:
                 self._result.failed[did] = TAKEN
         except FileNotFoundError:
-            return True
+            if not path.is_symlink():
+                return True
+            self._result.failed[did] = TAKEN
         return False
 
     def _is_there(self, did: Did, path: Path) -> bool:
@@ -171,6 +174,8 @@ class Download:
                 failures.append(f"{source.store} is not answering")
                 self._result.unanswered.add(did)
                 continue
+            if source.without_tls:
+                self._stores.allow_plain(source.url)
             meter = Meter(self._crew)
             patience = PATIENT if source is sources[-1] or did in self._result.failed else HASTY
             try:
@@ -185,7 +190,9 @@ class Download:
                 failures.append(f"{source.store}{'' if failure.status else ' is not answering'}: {failure}")
                 if failure.passing:
                     self._result.unanswered.add(did)
-                if failure.status is None:
+                if isinstance(failure, DeadServer):
+                    self._silences[source.store] = 0
+                elif failure.status is None:
                     self._silences[source.store] += 1
                 elif failure.status in (404, 410):
                     suspects.append((did, source.store))
@@ -211,7 +218,7 @@ class Download:
                     raise _OtherMd5
                 os.fsync(file.fileno())
             with self._naming:
-                if not path.exists() or (self._overwrite and _identity(path) not in self._delivered):
+                if not os.path.lexists(path) or (self._overwrite and _identity(path) not in self._delivered):
                     self._delivered.add(_identity(partial.replace(path)))
                     unless_saved.pop_all()
                     return True

@@ -10,6 +10,7 @@ import ssl
 import threading
 import time
 import zlib
+from collections import Counter
 from collections.abc import Callable, Mapping
 from functools import partial
 from http.client import responses
@@ -19,6 +20,7 @@ from typing import IO, NamedTuple, TypeVar
 import pycurl
 
 from kestrel.model.throttling import TOO_MANY, says_busy
+from kestrel.model.urls import place_of
 
 CHUNK = 1 << 20
 SILENCES = 12  # Requests in a row with no answer, after which a store counts as away.
@@ -58,6 +60,10 @@ class StoreFailure(Exception):
     def passing(self) -> bool:
         """The store, or a proxy before it, is away or too busy."""
         return self.status in (None, 429, 502, 503, 504)
+
+
+class DeadServer(StoreFailure):
+    """The store answered, and the data server that it named did not."""
 
 
 class _Tally:
@@ -149,7 +155,12 @@ class Stores:
         system = ssl.get_default_verify_paths()
         trust = {pycurl.CAINFO: ca_file or system.cafile, pycurl.CAPATH: system.capath}
         self._options = OPTIONS | {option: path for option, path in trust.items() if path}
+        self._plain: set[str] = set()  # Hosts whose redirects to plain http are followed.
+        self._silences: Counter[str] = Counter()  # By data server.
         self._handles: dict[int, pycurl.Curl] = {}  # By thread. Each keeps its connections.
+
+    def allow_plain(self, url: str) -> None:
+        self._plain.add(place_of(url).host)
 
     def put(self, url: str, path: Path, summed: Summed, moved: Moved, part: range | None = None) -> None:
         """Withholds the last bytes if the file has changed, so the store never has a whole file that is not it."""
@@ -201,7 +212,10 @@ class Stores:
                 flush()
             return tally.facts.size <= most
 
-        self._perform(url, {pycurl.HTTPGET: True, pycurl.LOW_SPEED_TIME: patience}, _Exchange(receive, lambda _: b""))
+        options: dict[int, object] = {pycurl.HTTPGET: True, pycurl.LOW_SPEED_TIME: patience}
+        if self._silences:
+            options[pycurl.HEADERFUNCTION] = self._unless_to_dead_server
+        self._perform(url, options, _Exchange(receive, lambda _: b""))
         flush()
         return tally.facts
 
@@ -214,15 +228,37 @@ class Stores:
             handle = self._handles[threading.get_ident()] = pycurl.Curl()
             options = {**self._options, **options}
         request = {pycurl.URL: url, pycurl.WRITEFUNCTION: exchange.write, pycurl.READFUNCTION: exchange.read}
-        for option, value in {**options, **request}.items():
+        for option, value in {**options, **request, **self._redirects_from(url)}.items():
             handle.setopt(option, value)
         try:
             handle.perform()
-        except pycurl.error:
+        except pycurl.error as error:
             if exchange.error:
                 raise exchange.error from None
             if not exchange.declined:
-                raise StoreFailure(handle.errstr() or "the connection broke") from None
+                raise self._failure(handle, url, error.args[0]) from None
+        if self._silences:
+            self._silences.pop(place_of(handle.getinfo(pycurl.EFFECTIVE_URL)).host, None)
         if (status := handle.getinfo(pycurl.RESPONSE_CODE)) not in (200, 201, 204):
             said = f"it answered {status} {responses.get(status, '')}".rstrip()
             raise StoreFailure(said, TOO_MANY if says_busy(status, exchange.beginning) else status)
+
+    def _redirects_from(self, url: str) -> dict[int, int]:
+        plain = url.startswith("http:") or (self._plain and place_of(url).host in self._plain)
+        return {pycurl.REDIR_PROTOCOLS: pycurl.PROTO_HTTPS | (pycurl.PROTO_HTTP if plain else 0)}
+
+    def _unless_to_dead_server(self, header: bytes) -> int:
+        name, _, target = header.decode("latin-1").partition(":")
+        dead = name.lower() == "location" and self._silences[place_of(target.strip()).host] >= SILENCES
+        return 0 if dead else len(header)
+
+    def _failure(self, handle: pycurl.Curl, url: str, code: object) -> StoreFailure:
+        if code == pycurl.E_UNSUPPORTED_PROTOCOL and (status := handle.getinfo(pycurl.RESPONSE_CODE)) // 100 == 3:
+            return StoreFailure("it redirects to a URL without TLS", status)
+        if code == pycurl.E_WRITE_ERROR:
+            return DeadServer("its data server has stopped answering")
+        said, server = handle.errstr() or "the connection broke", place_of(handle.getinfo(pycurl.EFFECTIVE_URL)).host
+        if server == place_of(url).host:
+            return StoreFailure(said)
+        self._silences[server] += 1
+        return DeadServer(said)

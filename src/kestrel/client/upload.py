@@ -187,6 +187,8 @@ class Upload:
         return failures | rejected, contended
 
     def _write(self, did: Did, ticket: Mapping[str, Any], summed: Summed, meter: Meter) -> str | None:
+        if ticket.get("without_tls"):
+            self._stores.allow_plain(ticket["url"])
         try:
             start = 0
             for url, size in ticket.get("parts") or [(ticket["url"], summed.facts.size)]:

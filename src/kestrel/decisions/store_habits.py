@@ -5,6 +5,7 @@ from datetime import timedelta
 from typing import NamedTuple
 
 from kestrel.model.stores import Seal, Store, StoreKind
+from kestrel.model.urls import LOOPBACK, place_of
 
 LARGEST_PART = 5 << 30  # Bytes that S3 takes in one request.
 USUAL_PART, MOST_PARTS = 1 << 30, 10_000  # Of a larger file.
@@ -89,6 +90,13 @@ def habits_of(store: Store) -> Habits:
     return _HABITS[store.kind]
 
 
+def may_go_plain(store: Store) -> bool:
+    """Whether its redirects to plain http are followed."""
+    if not habits_of(store).plain_data_servers:
+        return False
+    return store.without_tls or bool(LOOPBACK.fullmatch(place_of(store.url).host.rpartition(":")[0]))
+
+
 def is_redirector(store: Store) -> bool:
     return store.kind is StoreKind.XROOTD_CLUSTER
 
@@ -112,8 +120,14 @@ def part_sizes(store: Store, size: int) -> list[int]:
 
 def seal_of(store: Store, server: str = "") -> Seal:
     """How an upload is put out of its writer's reach there. No store moves before it has passed the trial for that."""
-    wanted = store.seal or (Seal.MOVE if habits_of(store).move_shuts_out else Seal.COPY)
-    return wanted if store.moves_safely and may_move_at(store, server) else Seal.COPY
+    safe = habits_of(store).move_shuts_out and store.moves_safely and may_move_at(store, server)
+    return (store.seal or Seal.MOVE) if safe else Seal.COPY
+
+
+def move_problem(store: Store) -> str | None:
+    if store.seal is Seal.MOVE and not habits_of(store).move_shuts_out:
+        return "At a store of this kind, nothing shows that a moved file is out of its writer's reach."
+    return store.move_problem
 
 
 def may_move_at(store: Store, server: str) -> bool:
@@ -127,7 +141,7 @@ def is_known_to_move(store: Store) -> bool:
 
 
 def needs_trial(store: Store) -> bool:
-    return not is_known_to_move(store) and (habits_of(store).move_shuts_out or store.seal is Seal.MOVE)
+    return not is_known_to_move(store) and habits_of(store).move_shuts_out
 
 
 def needs_preparing(store: Store) -> bool:

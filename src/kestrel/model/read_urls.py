@@ -57,3 +57,16 @@ def roots_in(store: Store, schemes: Iterable[str], path: str = "") -> list[str]:
 def url_under(root: str, path: str) -> str:
     """XRootD and the file system take a path as it is, and would not decode an escape."""
     return root + (path if scheme_of(root) in (*XROOTD_SCHEMES, "file") else quote(path))
+
+
+def for_tokens(store: Store, url: str) -> str:
+    """The same place in the scheme by which XRootD's client insists on TLS."""
+    scheme = scheme_of(url)
+    return f"{scheme}s{url.removeprefix(scheme)}" if scheme in ("root", "xroot") and not store.without_tls else url
+
+
+def in_use(store: Store) -> list[str]:
+    """Its own addresses, and then those of its signed URLs. Rucio's client needs a protocol for each scheme."""
+    stated = set(map(scheme_of, store.read_urls))
+    signed = (for_tokens(store, url) for url in store.read_urls)
+    return [*store.read_urls, *(url for url in signed if scheme_of(url) not in stated)]

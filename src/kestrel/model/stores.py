@@ -140,6 +140,11 @@ class Store:
         return self.attributes.get("site", self.name)
 
     @property
+    def without_tls(self) -> bool:
+        """The operator trusts the network between it and its users."""
+        return self.attributes.get("without_tls", "").lower() == "true"
+
+    @property
     def abilities(self) -> Abilities:
         return Abilities(self.moves_safely, self.moving_servers, self.move_problem, self.syncs)
 

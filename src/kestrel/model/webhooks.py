@@ -5,10 +5,10 @@ import re
 from dataclasses import dataclass, field
 
 from kestrel.model.errors import InvalidObject
+from kestrel.model.urls import LOOPBACK
 
 SIGNATURE = "X-Kestrel-Signature"
 _URL = re.compile(r"((https?)://([A-Za-z0-9.-]{1,253}|\[[0-9a-fA-F:]{2,39}\])(?::([0-9]{1,5}))?)(/[!-\"$-~]{0,2000})?")
-_LOOPBACK = re.compile(r"localhost|127(\.[0-9]{1,3}){3}|\[::1\]")
 
 
 @dataclass(frozen=True, slots=True)
@@ -35,7 +35,7 @@ def shown_url(url: str) -> str:
 def check_url(url: str) -> None:
     if not (parts := _URL.fullmatch(url)) or not 0 < int(parts[4] or 1) < 65536:
         raise InvalidObject("A webhook's URL is https://HOST[:PORT][/PATH], with no user, password, space or #.")
-    if parts[2] == "http" and not _LOOPBACK.fullmatch(parts[3]):
+    if parts[2] == "http" and not LOOPBACK.fullmatch(parts[3]):
         raise InvalidObject("A webhook needs https. Plain http is allowed only on loopback.")
 
 

@@ -21,6 +21,10 @@ class Unreachable(HttpError):
     """The connection could not be made, or broke."""
 
 
+class Unprotected(Unreachable):
+    """The peer redirects to a URL without TLS."""
+
+
 class Silent(HttpError):
     """The peer did nothing for too long."""
 

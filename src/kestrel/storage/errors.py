@@ -32,6 +32,10 @@ class OffMarker(StorageError):
     """The file was found, but not beside the marker. That is no sign of a loss, however long it lasts."""
 
 
+class WithoutTls(StorageError):
+    """The store offers the file only over plain http. That is no sign of a loss either."""
+
+
 class StillOpen(StorageError):
     """The file is being written. Its kind is BUSY, since that is no fault of the store."""
 

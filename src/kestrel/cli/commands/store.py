@@ -145,7 +145,7 @@ def add(name: str, **entry: object) -> None:
     "--seal",
     type=click.Choice(["move", "copy", "auto"]),
     callback=lambda _, __, how: "" if how == "auto" else how,
-    help="How uploads are put out of their writers' reach. No store moves before it has passed the trial for that.",
+    help="How uploads are put out of their writers' reach. A store moves only if its kind and its trial allow.",
 )
 @click.option("--fresh-sums/--no-fresh-sums", default=None, help="It reads the file for each checksum that it gives.")
 @click.option("--max-inbound", type=int, help="Copies in flight to it.")

@@ -2,7 +2,7 @@
 
 from collections.abc import AsyncGenerator, Mapping
 
-from kestrel.decisions.store_habits import habits_of
+from kestrel.decisions.store_habits import may_go_plain
 from kestrel.model.stores import Store
 from kestrel.net.wire import HttpError
 from kestrel.storage.driver import Served
@@ -21,7 +21,7 @@ async def relay(
     if "," in headers.get("Range", ""):  # The parts would need the store's type of content.
         del headers["Range"]
     try:
-        reply = await session.http.send(method, url, headers, stall, None, habits_of(store).plain_data_servers)
+        reply = await session.http.send(method, url, headers, stall, None, may_go_plain(store))
     except HttpError as error:
         raise no_answer(store, method, url, error) from None
 

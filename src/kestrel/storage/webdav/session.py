@@ -9,15 +9,15 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from kestrel.decisions.store_habits import habits_of
+from kestrel.decisions.store_habits import habits_of, may_go_plain
 from kestrel.decisions.transitions import COPY_TOKEN_LIFE
 from kestrel.model.stores import Store
 from kestrel.model.throttling import TOO_MANY, UNAVAILABLE, says_busy
 from kestrel.net.client import LINE, Body, Http, Reply
 from kestrel.net.clock import clock
-from kestrel.net.wire import HttpError, Silent
+from kestrel.net.wire import HttpError, Silent, Unprotected
 from kestrel.storage.busy import Busy
-from kestrel.storage.errors import Failure, StorageError, TooSmall, failure_of
+from kestrel.storage.errors import Failure, StorageError, TooSmall, WithoutTls, failure_of
 from kestrel.storage.tokens import Operation, Signer, nameable_folder, needs_decoding, scope_root, url_of
 
 TOKEN_LIFE = int(COPY_TOKEN_LIFE.total_seconds())
@@ -235,7 +235,7 @@ class Session:
         not_after: float | None = None,
     ) -> Answer:
         """One request and its answer, which is cut off once it passes `longest` bytes. A busy store is waited for."""
-        give_up, plain = not_after, habits_of(store).plain_data_servers
+        give_up, plain = not_after, may_go_plain(store)
         while True:
             if self.busy.paces:
                 await self.busy.turn(store)
@@ -267,7 +267,7 @@ class Session:
     async def _opened(
         self, lanes: dict[int, _Lane], store: Store, method: str, url: str, headers: Mapping[str, str], timeout: float
     ) -> _Opened:
-        give_up, plain = None, habits_of(store).plain_data_servers
+        give_up, plain = None, may_go_plain(store)
         while True:
             if self.busy.paces:
                 await self.busy.turn(store)
@@ -292,6 +292,8 @@ async def answer_of(reply: Reply) -> Answer:
 
 
 def no_answer(store: Store, method: str, url: str, error: HttpError) -> StorageError:
+    if isinstance(error, Unprotected):
+        return WithoutTls(f"{store.name}: {error} ({method} {url})", store=store.id, kind=Failure.UNREACHABLE)
     kind = Failure.TIMEOUT if isinstance(error, Silent) else Failure.UNREACHABLE
     return StorageError(f"{store.name}: {error} ({method} {url})", store=store.id, kind=kind)
 

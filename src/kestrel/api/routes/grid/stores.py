@@ -130,7 +130,7 @@ def _protocols(store: Store) -> list[Protocol]:
     own = Protocol(
         scheme="https", hostname=url.hostname, port=port, prefix=url.path, impl=IMPLEMENTATION, domains=domains
     )
-    return [own, *(_for_reading(url, priority) for priority, url in enumerate(store.read_urls, start=2))]
+    return [own, *(_for_reading(url, priority) for priority, url in enumerate(read_urls.in_use(store), start=2))]
 
 
 def _for_reading(address: str, priority: int) -> Protocol:
@@ -262,6 +262,8 @@ async def remove_protocol(call: Call, rse: str, scheme: str, hostname: str = "",
             raise NotFound(f"{rse} has no such protocol.")
         if wanted == "https":
             await addresses.take_away(tx, rse)
+        elif scheme not in map(read_urls.scheme_of, store.read_urls):
+            raise UnsupportedOperation(f"The {scheme} protocol of {rse} comes with its {scheme[:-1]} one. Remove that.")
         else:
             await stores.change(tx, rse, read_urls=[u for u in store.read_urls if read_urls.scheme_of(u) != scheme])
 

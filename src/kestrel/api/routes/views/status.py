@@ -14,7 +14,7 @@ from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.views import measures, summing
 from kestrel.decisions.problems import Problem, problems
-from kestrel.decisions.store_habits import seal_of
+from kestrel.decisions.store_habits import move_problem, seal_of
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.grid import Grid
 from kestrel.model.measures import Contents, Measures, Queue, Worker
@@ -102,7 +102,7 @@ def _stores(grid: Grid, contents: Mapping[int, Contents], silent: Sequence[int],
             store.kind,
             store.token_base,
             seal_of(store),
-            store.move_problem,
+            move_problem(store),
             store.sums_afresh,
             store.syncs,
             silent,
