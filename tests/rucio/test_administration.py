@@ -139,7 +139,8 @@ def test_a_protocol_for_reading_comes_and_goes_and_leaves_the_store_on(root):
     root.add_protocol("B", ROOT_DOOR)
     with pytest.raises(RucioError, match="Duplicate"):
         root.add_protocol("B", ROOT_DOOR | {"port": 1095})
-    https, door = root.get_protocols("B")
+    https, door, secured = root.get_protocols("B")
+    assert (door["scheme"], secured["scheme"], secured["port"]) == ("root", "roots", door["port"])
     assert (https["scheme"], door["prefix"]) == ("https", "//data/")
     assert door["domains"]["wan"] == {"read": 2, "write": None, "delete": None}
     assert root.get_protocols("B", operation="write") == [https]
