@@ -30,6 +30,7 @@ from kestrel.standin.spec import TapeSpec
 from kestrel.storage.errors import StorageError
 from kestrel.storage.tape import Locality
 from kestrel.storage.webdav.tape import TapeApi
+from kestrel.verification.tape import LONGEST_WAIT
 from tests.support.old_data import migrate_again
 from tests.support.rig import did, eventually, running_rig
 from tests.support.rule_steps import expire, pass_time, sql
@@ -302,6 +303,25 @@ async def test_the_rescue_of_a_written_off_file_rests_and_is_no_problem(rig, fau
     with pytest.raises(Kept) as rest:
         await Verifier(rig.context).rescue(replace(task, since=file.seen_at - timedelta(days=9)), file.id)
     assert rest.value.delay == WRITTEN_OFF_REST
+
+
+async def test_the_rescue_of_a_written_off_file_does_not_rest_in_the_middle_of_a_recall(rig):
+    verifier = Verifier(rig.context)
+    await rig.upload("f", "T")
+    while not (await step(rig, verifier.confirm_on_tape, "T")).available:
+        await asyncio.sleep(0.1)
+    await declare_bad(rig, "T")
+    assert not await refusal(rig)
+    task = Doubts(rig).task("rescue", "T", file := await rig.file("f"))
+    waits = 0
+    while not (await rig.file("f")).available:
+        try:
+            await verifier.rescue(replace(task, since=file.seen_at - timedelta(days=9)), file.id)
+        except Kept as rest:
+            assert rest.delay <= LONGEST_WAIT
+            waits += 1
+            await asyncio.sleep(rest.delay)
+    assert waits
 
 
 async def is_forgotten(rig):

@@ -13,7 +13,7 @@ from kestrel.decisions.store_kinds import trust_in
 from kestrel.decisions.transitions import buffer_reading_due, goes_to_tape, left_to_settle
 from kestrel.model.files import DISCARDED, File, Replica, ReplicaState
 from kestrel.model.settings import ARCHIVE_DEADLINE, READ_DIRECTLY
-from kestrel.model.tasks import LONGEST_RETRY, Job, Kept, Later, Obstructed, Task, Urgency
+from kestrel.model.tasks import LONGEST_RETRY, Job, Kept, Later, Obstructed, Recalling, Task, Urgency
 from kestrel.model.units import format_duration
 from kestrel.runner.batcher import batched_reads, batched_writes
 from kestrel.runner.context import Context
@@ -283,7 +283,8 @@ class Verifier:
                 doubts.append(doubt)
         draining = self._context.db.grid.stores[task.store].draining
         if remains and file.written_off and not draining:  # Nobody waits for it, so no failure is a problem.
-            raise Kept("It is written off.", delay=_patience(task, file, WRITTEN_OFF_REST))
+            recalls = [doubt.delay for doubt in doubts if isinstance(doubt, Recalling) and doubt.delay]
+            raise Kept("It is written off.", delay=min(recalls, default=_patience(task, file, WRITTEN_OFF_REST)))
         if doubts:
             raise doubts[-1]
         if file.written_off:

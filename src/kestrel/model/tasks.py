@@ -67,5 +67,9 @@ class Kept(Later):
     """Nothing is failing: the work is not wanted yet. Its task forgets the failures that it has had."""
 
 
+class Recalling(Later):
+    """Nothing is failing, but what the tape brings leaves its buffer again unless the task comes back in time."""
+
+
 class Obstructed(Later):
     """Trying again will not help until something changes, so its rule is stuck at once."""

@@ -12,7 +12,7 @@ from kestrel.catalogue.copies import files
 from kestrel.catalogue.queues.stage_requests import Staging
 from kestrel.model.files import File, Replica, ReplicaState
 from kestrel.model.settings import RELOCATE_AFTER
-from kestrel.model.tasks import Later
+from kestrel.model.tasks import Later, Recalling
 from kestrel.runner.batcher import Batcher
 from kestrel.runner.context import Context
 from kestrel.storage.errors import StorageError
@@ -136,7 +136,8 @@ class SingleRecalls:
         quiet = now - max(wanted.since, self._advanced_at[replica.store])
         crowded = min((now - wanted.since) / 4, len(self._wanted) / LOOKS_A_SECOND)
         delay = min(LONGEST_WAIT, max(SHORTEST_WAIT, quiet / 4, crowded))
-        raise Later("Its bytes are being recalled from tape.", delay=None if wanted.failing else delay)
+        why = "Its bytes are being recalled from tape."
+        raise Later(why) if wanted.failing else Recalling(why, delay=delay)
 
     def has_failed(self, replica: Replica) -> bool:
         return (wanted := self._wanted.get(replica.incarnation)) is not None and wanted.has_failed
@@ -167,7 +168,7 @@ class SingleRecalls:
                     company = {key: one for key, one in asking.items() if key not in open_}
                     await self._make(store, [*({incarnation: wanted} | company).values()][:REQUEST_FILES])
         except TimeoutError:
-            raise Later("Its recall from tape waits for its turn.", delay=SHORTEST_WAIT) from None
+            raise Recalling("Its recall from tape waits for its turn.", delay=SHORTEST_WAIT) from None
         finally:
             asking.pop(incarnation, None)
 
