@@ -30,7 +30,7 @@ An outage there stops a cell's clock, and no call is made during it. No rule has
 | Code | Seeds | Outcome |
 |---|---|---|
 | 0.4 | 0 to 11 | Seven fail: five on a dry run that differs from its call, one on a change's answer over quota, one on [a rebalance's report](bugs/rebalance-done-after-cells-outage.md), which was new |
-| 2df4bb40 | 100 to 155 | One fails, 143: only the dry run of a rule on a container names an erasure beneath it. See the leads |
+| 2df4bb40 | 100 to 155 | One fails, 143: only the dry run of a rule on a container [named an erasure beneath it](bugs/rule-not-told-of-erasures-beneath.md) |
 
 ## Runs at c6bd358f, on a busy machine
 | Run | Outcome |
@@ -49,7 +49,7 @@ Each comes from reading, unless it says otherwise. None has a test.
 - A write that never passed its check can still go on a tape's checksum. In one run, a disk copy went on a reading of its witness that another deletion had made.
 - A write between the last look and the DELETE is not seen. Links between stores that name different sites are not sought, nor any for rows of `late_bytes`.
 - `rucio upload` awaits only one unanswered path, so a large edit at tape may pass on another job's. So may a displaced try at a tight store. See also [claims by name](claims-by-name.md).
-- Undo windows run while the daemons are up and no API process is. A rule's answer can miss orders on single files.
+- Undo windows run while the daemons are up and no API process is.
 - A restore `--to` a moment reads only the last unseen series, so it may miss revocations if a trial outlived the real cluster.
 - One person with two names at two issuers gets two accounts.
 - At XRootD, a connection that has used any good token can have other paths summed.
@@ -59,7 +59,6 @@ Each comes from reading, unless it says otherwise. None has a test.
 - An heir may keep a group's quota after leaving that group, since it looks as if set by hand.
 
 ### Wrong or stuck
-- A rule that is given with `where` is told of erasures beneath its collection only in a dry run. A sentence is always told.
 - Seen once: under overload with 500 callers on the same six files, 34 of 1,864 calls succeeded. That was before [the rings](bugs/crossings-wait-in-rings.md) were ended.
 - Seen: a lone file with four sources whose links all fail is still stuck after two minutes, since each link needs three failures at doubling rests.
 - Seen once: a restore of a backup of 0.4 listed an untouched "delete after" as a change.

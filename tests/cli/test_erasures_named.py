@@ -1,6 +1,7 @@
 """Every answer names all that will erase the data."""
 
 import os
+from uuid import uuid4
 
 import pytest
 
@@ -30,6 +31,24 @@ def test_a_rule_is_told_of_the_orders_on_above_and_beneath_its_did(cluster, tmp_
             assert "ERASED" in said and (file if order == "file" else dataset) in said and "stays" not in said
             assert ("ends this rule" in said) == (order == "lifetime" and did == dataset)
     assert "ERASED" in cluster.cli("rule", "add", file, "--where", "LYON_DISK").stdout
+
+
+@pytest.mark.parametrize("erased", ["dataset", "file"])
+def test_a_real_rule_is_told_of_orders_beneath_also_among_many_and_when_repeated_or_changed(cluster, tmp_path, erased):
+    dataset, file = upload(cluster, tmp_path, f"real-{erased}")
+    boxes = [f"real-{erased}-{n}" for n in range(6)]
+    for box in boxes:
+        member = {"scope": "demo", "name": f"real-{erased}"}
+        cluster.client.post(f"/dids/demo/{box}", {"type": "CONTAINER", "dids": [member] * (box != boxes[0])})
+    cluster.cli("erase", did := dataset if erased == "dataset" else file, "--yes")
+    warning = f"{did} is to be ERASED"
+    wishes = [{"did": f"demo:{box}", "where": "LYON_DISK", "id": uuid4().hex} for box in boxes]
+    for _ in range(2):
+        answers = cluster.client.post("/v1/rules", {"rules": wishes})
+        assert [warning in " ".join(one["notes"]) for one in answers] == [False] + [True] * 5
+    assert warning in " ".join(cluster.client.put(f"/v1/rules/{answers[1]['id']}", {"where": "TOKYO_DISK"})["notes"])
+    for _ in range(2):
+        assert warning in cluster.cli("rule", "add", dataset, "--where", "LYON_DISK", "--wait").stdout
 
 
 def test_undoing_held_erasures_names_the_dataset_that_takes_them_anyway(cluster, tmp_path):

@@ -16,6 +16,7 @@ from kestrel.model.units import format_duration
 from kestrel.net.clock import clock
 
 MOST_NAMED = 10
+UNSEARCHED = "It has too many members to check each, and some may be ERASED. See: kestrel erase --list"
 
 
 async def understood(tx: Tx, request: RuleRequest) -> list[str]:
@@ -45,8 +46,10 @@ async def other_orders(tx: Tx, request: RuleRequest) -> list[str]:
     if not (entry := (await dids.find_part(tx, [request.did])).get(request.did)):
         return []
     [threats] = (await forecast.threats(tx, [entry.id])).values()
+    whole = True
     for part in () if entry.kind is DidKind.FILE else await parts.of(tx, entry.id):
-        threats += await forecast.beneath(part, entry.id, MOST_NAMED + 1)
+        below = await forecast.beneath(part, entry.id, MOST_NAMED + 1)
+        threats, whole = threats + below.threats, whole and below.whole
 
     def said(one: forecast.Threat, to_come: bool) -> str:
         own = one.on == entry.id and not request.terms.locked
@@ -58,7 +61,9 @@ async def other_orders(tx: Tx, request: RuleRequest) -> list[str]:
     lasting = (one for one in threats if not one.final and one.order.cause is not Cause.WITH_DATASET)
     lines = [said(one, bool(one.rule) or one.order.serial in to_come) for one in lasting if one.rule != request.uuid]
     lines = list(dict.fromkeys(lines))
-    return lines[:MOST_NAMED] + ["There are more. See: kestrel erase --list"] * (len(lines) > MOST_NAMED)
+    if len(lines) > MOST_NAMED:
+        return [*lines[:MOST_NAMED], "There are more. See: kestrel erase --list"]
+    return lines if whole else [*lines, UNSEARCHED]
 
 
 async def _erasure(tx: Tx, request: RuleRequest, rule: UUID) -> list[str]:

@@ -1,7 +1,8 @@
 """All that will erase a DID, sooner or later. Every answer that speaks of that asks here."""
 
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
+from itertools import islice, product
 from typing import NamedTuple
 from uuid import UUID
 
@@ -14,7 +15,9 @@ from kestrel.model.files import DidKind
 
 SQL = statements_beside(__file__)
 
-SEARCHED = 10_000  # Files beneath a collection, and orders of any DID. The search is whole if either are fewer.
+# Members, and orders of any DID, that are gone through in turn. The search is whole once either are fewer.
+SEARCHED = 10_000, 50_000, 250_000
+JUDGED_AT_ONCE = 500
 
 
 class Threat(NamedTuple):
@@ -56,10 +59,44 @@ async def threats(tx: Tx, ids: Collection[int]) -> dict[int, list[Threat]]:
     return answer
 
 
-async def beneath(tx: Tx, collection: int, most: int) -> list[Threat]:
-    """The orders of some of the DIDs that it has in this cell."""
-    ids = await tx.column(SQL.ordered_beneath, collection, SEARCHED, most)
-    return [one for id_, some in (await threats(tx, ids) if ids else {}).items() for one in some if one.on == id_]
+class Beneath(NamedTuple):
+    threats: list[Threat]
+    whole: bool  # False if there may be others.
+
+
+async def beneath(tx: Tx, collection: int, most: int) -> Beneath:
+    """The orders of the DIDs that it has in this cell. It stops once it has those of `most`."""
+    found, whole = await _search(tx, [collection], SEARCHED)
+    named: dict[int, list[Threat]] = {}
+    ids = sorted(found[collection])
+    for start in range(0, len(ids), JUDGED_AT_ONCE):
+        for id_, some in (await threats(tx, ids[start : start + JUDGED_AT_ONCE])).items():
+            if own := [one for one in some if one.on == id_]:
+                named[id_] = own
+        if len(named) >= most:
+            whole = False
+            break
+    return Beneath([one for own in islice(named.values(), most) for one in own], whole)
+
+
+async def suspects(tx: Tx, ids: Collection[int]) -> set[int]:
+    """A quick look at many DIDs. This cell has no order on, beneath or on a dataset of any that it leaves out."""
+    found, whole = await _search(tx, list(ids), SEARCHED[:1])
+    return {*found, *await tx.column(SQL.ordered_near, list(ids))} if whole else set(ids)
+
+
+async def _search(tx: Tx, ids: list[int], limits: Iterable[int]) -> tuple[dict[int, set[int]], bool]:
+    found: dict[int, set[int]] = defaultdict(set)
+    for limit, statement in product(limits, (SQL.by_members, SQL.by_orders)):
+        whole = True
+        for top, member in await tx.rows(statement, ids, limit):
+            if top is None:
+                whole = False
+            else:
+                found[top].add(member)
+        if whole:
+            return found, True
+    return found, False
 
 
 def in_words(name: str, found: list[Threat]) -> list[str]:

@@ -2,15 +2,31 @@
 SELECT file, dataset, (SELECT scope || ':' || name FROM dids WHERE id = dataset) FROM contents
 WHERE file = ANY($1::bigint[]) AND (SELECT stage FROM erasures WHERE did = dataset) = 'final';
 
--- name: ordered_beneath
-WITH below AS MATERIALIZED (SELECT did FROM beneath($1)),
-files AS MATERIALIZED (
-    SELECT file FROM below, LATERAL (SELECT file FROM contents WHERE dataset = below.did LIMIT $2) own LIMIT $2)
-SELECT did FROM (SELECT did FROM below WHERE did <> $1 UNION ALL TABLE files) member
-WHERE EXISTS (SELECT FROM erasures WHERE did = member.did OFFSET 0)
-    OR EXISTS (SELECT FROM rules WHERE did = member.did AND NOT ended AND erases IS TRUE OFFSET 0)
-UNION ALL
-SELECT did FROM ((SELECT did FROM erasures LIMIT $2) UNION ALL (SELECT did FROM rules WHERE erases AND NOT ended LIMIT $2)) given
-WHERE (SELECT count(*) FROM files) = $2
-    AND EXISTS (SELECT FROM contents WHERE file = given.did AND $1 IN (SELECT ancestor FROM above(ARRAY[dataset])) OFFSET 0)
-LIMIT $3;
+-- name: ordered_near
+-- Those with an order, or in a dataset that has one.
+SELECT id FROM unnest($1::bigint[]) asked (id) WHERE EXISTS (
+    SELECT FROM unnest(asked.id || ARRAY(SELECT dataset FROM contents WHERE file = asked.id)) near (id)
+    WHERE EXISTS (SELECT FROM erasures WHERE did = near.id OFFSET 0)
+        OR EXISTS (SELECT FROM rules WHERE did = near.id AND NOT ended AND erases IS TRUE OFFSET 0));
+
+-- name: by_members
+-- This and the next give collections, each with a DID beneath it that has an order. A row of nulls says that $2 was too few.
+WITH below AS (
+    SELECT top, did FROM unnest($1::bigint[]) top, beneath(top)
+    WHERE coalesce((SELECT min(did) FROM erasures), (SELECT did FROM rules WHERE erases AND NOT ended ORDER BY account, did LIMIT 1)) > 0),
+members AS MATERIALIZED (
+    SELECT top, own.did FROM below,
+        LATERAL (SELECT below.did WHERE below.did <> top UNION ALL (SELECT file FROM contents WHERE dataset = below.did LIMIT $2)) own
+    LIMIT $2)
+SELECT top, did FROM members
+WHERE EXISTS (SELECT FROM erasures WHERE did = members.did OFFSET 0)
+    OR EXISTS (SELECT FROM rules WHERE did = members.did AND NOT ended AND erases IS TRUE OFFSET 0)
+UNION ALL SELECT NULL, NULL FROM members HAVING count(*) = $2;
+
+-- name: by_orders
+WITH given AS MATERIALIZED (
+    SELECT did FROM erasures UNION ALL (SELECT did FROM rules WHERE erases AND NOT ended ORDER BY account, did LIMIT $2) LIMIT $2)
+SELECT ancestor, given.did FROM given,
+    LATERAL (SELECT given.did || ARRAY(SELECT dataset FROM contents WHERE file = given.did) AS near OFFSET 0) own, above(near)
+WHERE ancestor = ANY($1::bigint[]) AND ancestor <> given.did
+UNION ALL SELECT NULL, NULL FROM given HAVING count(*) = $2;

@@ -62,7 +62,8 @@ ENDS_AS_AN_UPLOADS = """It is an upload's, so a "delete after" would end it, and
 class Accepted(NamedTuple):
     uuid: UUID
     plan: Plan | None  # None if this request had been accepted before.
-    threatened: bool = True  # False if there is no order to erase its DID, or a dataset that has it.
+    did: int = 0  # Of a new rule.
+    threatened: bool = True  # False once no order to erase is known to concern its data.
 
 
 class Due(NamedTuple):
@@ -163,8 +164,7 @@ async def add(
     widths = await planning.widths(tx, containers, most := planning.MANY_UNITS if briefly else planning.MOST_UNITS)
     too_wide = {id_ for id_, width in widths.items() if width > most} | spread
     too_many = set() if anyhow else _beyond(widths, too_wide, BRIEFLY_IN_ALL if briefly else MOST_IN_ALL)
-    datasets = tuple(array_text(held[key[1]].datasets if key[1] in held else ()) for key in keys)
-    earlier = Question(tx, list, SQL.earlier, *zip(*keys, strict=True), datasets)
+    earlier = Question(tx, list, SQL.earlier, *zip(*keys, strict=True))
     beneath = planning.units_beneath(tx, {entry.id for entry in targets.values()} - too_wide - too_many)
     allowed = quotas.budgets(tx, (request.account for request in requests))
     # Beside others, the units of containers would cost the catalogue kilobytes each until the last had been read.
@@ -173,7 +173,6 @@ async def add(
     stated = {uuid: rule_ids.Stated(*asked or (None, None)) for key, uuid, asked in found if uuid == key[0]}
     twins = {key[1:]: uuid for key, uuid, _ in found if uuid != key[0]}
     digests = {uuid: asked[1] for _, uuid, asked in found if asked}
-    threatened = {key[1] for key, row in zip(keys, await earlier, strict=True) if row[4]}
     of_uploads = {row[0] for row in await earlier if row[2]}
     live = await get(tx, stated) if stated else {}
     moved = {row[0] for row in await earlier if row[3] and not anyhow} - stated.keys()
@@ -277,7 +276,7 @@ async def add(
         twins[key[1:]], stated[request.uuid] = request.uuid, rule_ids.Stated(target.id, rule_ids.digest(request))
         accepted.append((request, target, plan))
         replaced += [away] if away else []
-        outcomes.append(Accepted(request.uuid, plan, target.id in threatened))
+        outcomes.append(Accepted(request.uuid, plan, target.id))
     if dry_run:
         await quotas.confirm_tried(tx, ((request.account, plan) for request, _, plan in accepted))
     elif accepted:

@@ -2,12 +2,8 @@
 -- For each request, the rule that it repeats or duplicates. The sum keeps the plan off the index of accounts, with
 -- which each request would read all the rules of its account.
 SELECT found.uuid, (SELECT (did, digest) FROM stated_rules WHERE uuid = found.uuid),
-    (SELECT by_upload FROM rules WHERE uuid = found.uuid), (SELECT moves IS NOT NULL FROM rules WHERE uuid = found.uuid),
-    EXISTS (SELECT FROM unnest(new.did || new.datasets::bigint[]) near (id)
-            WHERE EXISTS (SELECT FROM erasures WHERE did = near.id OFFSET 0)
-                OR EXISTS (SELECT FROM rules WHERE did = near.id AND NOT ended AND erases IS TRUE OFFSET 0))
-FROM unnest($1::uuid[], $2::bigint[], $3::int[], $4::text[], $5::text[])
-    WITH ORDINALITY new (uuid, did, account, clauses, datasets, n),
+    (SELECT by_upload FROM rules WHERE uuid = found.uuid), (SELECT moves IS NOT NULL FROM rules WHERE uuid = found.uuid)
+FROM unnest($1::uuid[], $2::bigint[], $3::int[], $4::text[]) WITH ORDINALITY new (uuid, did, account, clauses, n),
     LATERAL (SELECT coalesce(
         (SELECT uuid FROM stated_rules WHERE uuid = new.uuid),
         (SELECT uuid FROM rules WHERE uuid = new.uuid),

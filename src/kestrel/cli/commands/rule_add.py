@@ -7,7 +7,7 @@ from typing import Any, cast
 import click
 import msgspec
 
-from kestrel.cli import connect, output
+from kestrel.cli import connect, output, threats
 from kestrel.cli.arguments import DID, DURATION_TEXT, confirm, sentence_argument, will_ask, yes_option
 from kestrel.cli.commands.rule import SHORT_ID, rule, timeout_option, wait_and_show
 from kestrel.client import route
@@ -110,7 +110,7 @@ def add(did: Did, sentence: str | None, wait: bool, timeout: timedelta | None, y
             connect().put(route("v1", "rules", earlier.id), {"lifetime": f"{math.ceil(lifetime.total_seconds())}s"})
             earlier = connect().rule(earlier.id)
         ends = f"ends {output.when(earlier.expires_at)}" if earlier.expires_at else "never ends"
-        nothing_new = Placement(earlier.id, [], 0, 0, 0)
+        nothing_new = Placement(earlier.id, [], 0, 0, 0, notes=threats.to_be_erased(did, beneath=True))
         report(nothing_new, f"Rule {earlier.id} was stated so before, and {ends}.", False, wait, timeout)
         return
     if options["dry_run"]:

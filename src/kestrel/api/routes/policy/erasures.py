@@ -69,7 +69,7 @@ async def list_erasures(call: Call, query: ErasureFilter) -> AsyncIterator[list[
         ids = await rule_cells.about(call, parse_did(query.did), lambda tx, entry: erasures.concerning(tx, entry.id))
         if query.beneath:
             found = await parts.read_each(call.context.db, ids[:1], lambda tx, own: forecast.beneath(tx, own[0], PAGE))
-            ids += [threat.on for some in found for threat in some]
+            ids += [threat.on for some in found for threat in some.threats]
         by_home = homes.by_cell({id_: home_of(id_) for id_ in ids}).items()
         yield [one for cell, own in by_home for one in await call.read(partial(erasures.of, ids=own), at=cell)]
         return

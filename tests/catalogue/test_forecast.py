@@ -1,0 +1,35 @@
+"""The search for orders beneath a collection finds all, or says that it may not have."""
+
+import pytest
+
+from kestrel.api.rule_wording import other_orders
+from kestrel.catalogue.erasure import forecast
+from tests.support.orders import erase
+
+
+async def said(rig):
+    return " ".join(await rig.db.read(lambda tx: other_orders(tx, rig.request("set", "A"))))
+
+
+@pytest.mark.parametrize(("searched", "words"), [((2, 4), "t:f4 is to be ERASED"), ((2,), "some may be ERASED")])
+async def test_an_order_on_one_of_many_files_is_not_lost_among_many_orders(rig, monkeypatch, searched, words):
+    monkeypatch.setattr(forecast, "SEARCHED", searched)
+    for name in "other", "another":
+        await rig.create(name)
+        await erase(rig, name, rig.author)
+    await rig.create("set")
+    for n in range(5):
+        await rig.upload(f"f{n}", "A", dataset="set")
+    await erase(rig, "f4", rig.author)
+    assert words in await said(rig)
+
+
+async def test_orders_that_have_lost_their_force_hide_none_that_has_it(rig):
+    await rig.create("set")
+    for name in (names := [f"f{n}" for n in range(12)]):
+        await rig.upload(name, "A")
+        await erase(rig, name, rig.author)
+    await rig.attach("set", *names)
+    await rig.upload("last", "A", dataset="set")
+    await erase(rig, "last", rig.author)
+    assert (await said(rig)).count("is to be ERASED") == 1
