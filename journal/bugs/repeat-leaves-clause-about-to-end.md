@@ -1,7 +1,5 @@
 # A repeated `rule add --wait` succeeds though its clause is about to end
 
-**Open.** No fix has been tried.
-
 **Found by** an independent test of the fixes to rules, by a model.
 
 **Harm:** answers wrongly, mildly: by at most an hour.
@@ -14,4 +12,9 @@
 
 **Commit:** b671de12. **613d6dfd:** Yes. Left over by 4a057938. **198365fd:** not run.
 
-**Test.** `tests/known/clauses/repeat-leaves-clause-about-to-end.py`, which is expected to fail.
+**Fix.** The command sends its sentence as `renew`, which moves each clause's end and the rule's in one statement, and never to an earlier time. So a late repeat is no longer refused.
+It still is if a clause now ends that the sentence wants for ever. Stating the sentence anew would have cut an end that the owner had put off, and revived a cancelled "delete after".
+
+**Cost.** One more field in `PUT /v1/rules/{id}`.
+
+**Test.** `tests/cli/test_commands.py`: `test_a_repeated_sentence_renews_each_clause_and_cuts_none`.

@@ -44,6 +44,19 @@ def test_waiting_in_vain_says_try_again(cluster, uploaded):
     assert cluster.json("rule", "wait", json.loads(result.stdout)["id"])["state"] == "OK"
 
 
+@pytest.mark.parametrize(("left", "minutes"), [("5 minutes", 40), ("90 minutes", 90)])
+def test_a_repeated_sentence_renews_each_clause_and_cuts_none(cluster, uploaded, left, minutes):
+    cluster.cli("dataset", "create", did := f"{uploaded.did}.clauses{minutes}")
+    sentence = "one copy at TOKYO_DISK for {}, one copy at LYON_DISK"
+    rule = cluster.json(*(wish := ("rule", "add", did, sentence.format("40 minutes"), "--wait")))["id"]
+    cluster.client.put(f"/v1/rules/{rule}", {"sentence": sentence.format(left)})
+    assert cluster.json(*wish)["id"] == rule
+    shown = cluster.client.get(f"/rules/{rule}")
+    [end] = re.findall(r"until (\S+ \d\d:\d\d)", shown["wish"])
+    lasts = datetime.fromisoformat(end).replace(tzinfo=UTC) - datetime.now(UTC)
+    assert minutes - 3 < lasts / timedelta(minutes=1) < minutes + 1 and not shown["expires_at"]
+
+
 def test_a_repeated_rule_lasts_as_long_as_the_repeat_asks_and_is_never_cut(cluster, uploaded):
     cluster.cli("dataset", "create", did := f"{uploaded.did}.input")
     wish = ("rule", "add", did, "--where", "LYON_DISK", "--lifetime", "14d", "--wait")

@@ -280,11 +280,14 @@ class Rule:
         ends = (f" until {timeline.to_wall(end):%F %R} UTC" if end else "" for end in self.clause_ends or repeat(None))
         return ", ".join(clause.wish + end for clause, end in zip(self.terms.clauses, ends, strict=False))
 
-    def ends_before(self, request: RuleRequest, now: datetime) -> bool:
-        """Whether some clause ends sooner than it would in this request for the same ones."""
+    def ends_beside(self, request: RuleRequest) -> list[tuple[datetime | None, timedelta | None]]:
+        """Each clause's end, with its lifetime in this request for the same ones."""
         ends = [end or self.expires_at for end in self.clause_ends or [None] * len(self.terms.clauses)]
         wanted = [own or request.lifetime for own in request.clause_lifetimes or [None] * len(ends)]
-        return any(end and (own is None or end + SAME_END < now + own) for end, own in zip(ends, wanted, strict=True))
+        return list(zip(ends, wanted, strict=True))
+
+    def ends_before(self, request: RuleRequest, now: datetime) -> bool:
+        return any(end and (own is None or end + SAME_END < now + own) for end, own in self.ends_beside(request))
 
     def stands_in_for(self, request: RuleRequest, now: datetime) -> bool:
         """Whether it keeps the copies as surely as this request for the same clauses would.

@@ -46,6 +46,7 @@ from kestrel.model.files import LIVE, DidKind, File, ReplicaState
 from kestrel.model.grid import Grid
 from kestrel.model.names import Did
 from kestrel.model.rules import Clause, ClauseLifetimes, Grouping, Moves, Rule, RuleRequest, Terms
+from kestrel.model.sentences import Sentence
 from kestrel.model.units import lifetime_of
 from kestrel.net.clock import clock
 
@@ -217,10 +218,12 @@ async def add(
                 if twin in of_uploads and not request.by_upload:
                     # One on a file may be the caller's own, stated while the bytes were on their way.
                     message, repeated = f"{message} {ENDS_AS_AN_UPLOADS}", repeated and target.kind is DidKind.FILE
-                if repeated and request.clause_lifetimes and (old := (await get(tx, [twin])).get(twin)):
-                    repeated = not old.ends_before(request, await tx.now())  # A new lifetime would not reach them.
                 lasts = request.lifetime if repeated and request.wall_ahead is None else None
                 more = {"lifetime": lasts.total_seconds()} if lasts else {}
+                old = (await get(tx, [twin])).get(twin) if repeated and len(request.terms.clauses) > 1 else None
+                if old and (old.clause_ends or request.clause_lifetimes):
+                    repeated = all(wanted or not end for end, wanted in old.ends_beside(request))
+                    more["renew"] = True
                 raise DuplicateRule(message, rule=twin.hex, same_request=repeated, **more)
             if key[1:3] in put_off:
                 raise Lengthy("A rule before it has yet to be planned.")
@@ -479,6 +482,16 @@ async def note_dates(tx: Tx, wall_ahead: Mapping[int, timedelta | None]) -> None
 async def set_clause_lifetimes(tx: Tx, id_: int, lifetimes: ClauseLifetimes) -> None:
     """For a taken rule. They are counted from now."""
     await tx.execute(SQL.set_clause_ends, id_, lifetimes)
+
+
+async def renew(tx: Tx, rule: Rule, sentence: Sentence, actor: str | None) -> None:
+    """For a taken rule: each clause lasts at least as long from now as the sentence says."""
+    if [one.words for one in sentence.clauses] != [one.words for one in rule.terms.clauses]:
+        raise UnsupportedOperation(f"Rule {rule.uuid.hex} has other clauses by now: {rule.terms.wish}. State it again.")
+    check_lifetime(sentence.lifetime)
+    await put_off(tx, await time_lost(tx, [rule.id]))
+    await tx.execute(SQL.renew, rule.id, sentence.lifetime, sentence.clause_lifetimes)
+    tx.events.append(Event("rule.changed", rule.did, rule.uuid, detail="its lifetimes count from now", actor=actor))
 
 
 async def remove(tx: Tx, uuid: UUID, author: Author, *, purge: bool | None = None) -> None:

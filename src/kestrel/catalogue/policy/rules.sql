@@ -92,6 +92,14 @@ UPDATE rules SET clause_ends = (
     SELECT array_agg(catalogue_now() + lifetime ORDER BY n) FROM unnest($2::interval[]) WITH ORDINALITY given (lifetime, n))
 WHERE id = $1;
 
+-- name: renew
+UPDATE rules SET updated_at = catalogue_now(),
+    expires_at = expires_at + greatest('0', catalogue_now() + $2::interval - expires_at),
+    clause_ends = (
+        SELECT array_agg(due + greatest('0', catalogue_now() + coalesce(($3::interval[])[n], $2) - due) ORDER BY n)
+        FROM unnest(clause_ends) WITH ORDINALITY ends (due, n))
+WHERE id = $1;
+
 -- name: note_dates
 UPDATE rules r SET wall_ahead = new.ahead FROM unnest($1::bigint[], $2::interval[]) new (id, ahead) WHERE r.id = new.id;
 

@@ -105,7 +105,10 @@ def add(did: Did, sentence: str | None, wait: bool, timeout: timedelta | None, y
         # A wait that ran out has exit code 75, which asks for the same command again.
         earlier = connect().rule(str(twin.details["rule"]))
         lifetime = timedelta(seconds=cast(float, twin.details.get("lifetime", 0)))
-        if lifetime and earlier.expires_at and earlier.expires_at < datetime.now(UTC) + lifetime:
+        if twin.details.get("renew"):
+            connect().put(route("v1", "rules", earlier.id), {"renew": sentence})
+            earlier = connect().rule(earlier.id)
+        elif lifetime and earlier.expires_at and earlier.expires_at < datetime.now(UTC) + lifetime:
             # This may be a later job, which counts on the whole lifetime.
             connect().put(route("v1", "rules", earlier.id), {"lifetime": f"{math.ceil(lifetime.total_seconds())}s"})
             earlier = connect().rule(earlier.id)
