@@ -49,7 +49,6 @@ Each comes from reading, unless it says otherwise. None has a test.
 - A write that never passed its check can still go on a tape's checksum. In one run, a disk copy went on a reading of its witness that another deletion had made.
 - A write between the last look and the DELETE is not seen. Links between stores that name different sites are not sought, nor any for rows of `late_bytes`.
 - `rucio upload` awaits only one unanswered path, so a large edit at tape may pass on another job's. So may a displaced try at a tight store. See also [claims by name](claims-by-name.md).
-- Undo windows run while the daemons are up and no API process is.
 - A restore `--to` a moment reads only the last unseen series, so it may miss revocations if a trial outlived the real cluster.
 - One person with two names at two issuers gets two accounts.
 - At XRootD, a connection that has used any good token can have other paths summed.

@@ -9,7 +9,7 @@ from kestrel.catalogue.lifecycle import collections
 from kestrel.catalogue.people import scopes
 from kestrel.model.files import DidKind
 from kestrel.model.names import Did
-from tests.support.orders import DAY, attach_as, erase, give_lifetime, second_account, under_way
+from tests.support.orders import DAY, attach_as, erase, give_lifetime, second_account, under_way, without_an_api
 from tests.support.rig import did, only
 from tests.support.rule_steps import END_WINDOWS, add_as, expire, new_account, pass_time, retire, sql
 
@@ -153,3 +153,20 @@ async def test_a_fast_clock_begins_no_erasure(rig, order):
     await rig.advance(timedelta(days=26))
     await expire(rig)
     assert await sql(rig, "SELECT stage::text FROM erasures") == [("window",)]
+
+
+@pytest.mark.parametrize("wait", ["window", "rule"])
+async def test_time_without_an_api_process_does_not_count(rig, wait):
+    async def lasts():
+        await expire(rig)
+        return bool(await sql(rig, "SELECT FROM erasures UNION ALL SELECT FROM rules WHERE NOT ended"))
+
+    await rig.upload("f", "A")
+    await (erase(rig, "f", rig.author) if wait == "window" else rig.add_rule("f", "A", lifetime=3 * DAY * 60))
+    async with without_an_api(rig):
+        await rig.advance(timedelta(days=4))
+        assert await lasts()
+    await rig.advance(timedelta(days=3, minutes=-10))
+    assert await lasts()
+    await rig.advance(timedelta(minutes=20))
+    assert not await lasts()

@@ -14,6 +14,7 @@ from kestrel.daemons import reaper
 from kestrel.model.rules import Clause
 from tests.cells.spread import FILES
 from tests.support.cells import away, change_grid
+from tests.support.orders import without_an_api
 from tests.support.rig import did
 from tests.support.rule_steps import expire, sql
 
@@ -171,3 +172,17 @@ async def test_time_that_was_lost_is_still_owed_after_a_change(spread, postgres_
         await spread.set_lifetime(uuid, 10 * WAIT.total_seconds())
     await hearing.listen(spread.rig(1).db)
     await lasts(spread, f"{waiting} AND NOT ended", WAIT)
+
+
+@pytest.mark.parametrize("heard", [True, False])
+async def test_time_without_an_api_process_counts_in_no_cell(spread, heard):
+    waiting, home = await window(spread), spread.rig(1)
+    await hearing.listen(home.db)
+    async with without_an_api(spread.rig(0)):
+        await spread.advance(WAIT + HOUR)
+        if heard:
+            await hearing.listen(home.db)
+        await expire(home)
+    await expire(home)
+    await hearing.listen(home.db)
+    await lasts(spread, waiting, WAIT)

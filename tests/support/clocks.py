@@ -16,6 +16,9 @@ def advancing(by):
         UPDATE clock SET moment = catalogue_clock() + {step}, reading = wall_clock();
         INSERT INTO clock_gaps (moment, wall) SELECT moment, reading FROM clock;
         UPDATE workers SET seen_at = seen_at + {step};
+        IF (SELECT to_jsonb(clock) ? 'attended_until' FROM clock) THEN  -- Earlier releases lack it.
+            UPDATE clock SET attended_until = attended_until + {step};
+        END IF;
     END $$"""
 
 

@@ -1,7 +1,9 @@
 """Steps on a rig that the tests of orders to erase and of their windows share."""
 
 import zlib
+from contextlib import asynccontextmanager
 from datetime import timedelta
+from unittest.mock import patch
 
 from kestrel.catalogue.cells import grid_changes
 from kestrel.catalogue.erasure import erasures
@@ -9,9 +11,10 @@ from kestrel.catalogue.lifecycle import collections, uploads
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.people import scopes
+from kestrel.catalogue.queues import workers
 from kestrel.daemons import reaper
 from tests.support.rig import did, only
-from tests.support.rule_steps import expire, new_account, pass_time
+from tests.support.rule_steps import expire, new_account, pass_time, sql
 
 DAY = 24 * 60
 
@@ -59,3 +62,21 @@ async def upload_as(rig, author, name):
 
 async def attach_as(rig, author, parent, child):
     only(await rig.db.run(lambda tx: collections.attach(tx, [collections.Attachment(parent, [child], author)])))
+
+
+@asynccontextmanager
+async def without_an_api(rig):
+    """An API process dies, and another starts afterwards and stays. Time that the rig advances passes without one."""
+
+    async def beat():
+        await rig.db.run(lambda tx: workers.beat(tx, 1, "api", "here", 1, {}, own=False))
+
+    async def advance(by, with_one=rig.advance):
+        await with_one(by)
+        await sql(rig, "UPDATE clock SET attended_until = attended_until - $1::interval", by)
+
+    await beat()
+    with patch.object(rig, "advance", advance):
+        yield
+    await beat()
+    await sql(rig, "UPDATE clock SET attended_until = attended_until + interval '1 hour'")

@@ -514,14 +514,14 @@ async def really_due(tx: Tx, taken: Sequence[asyncpg.Record]) -> Due:
     """Of rules with an end that has come by this cell's clock. Those that have lost time to another's are put off."""
     reached = await hearing.in_reach(tx, {row["did"] for row in taken})
     ids = [row["id"] for row in taken if row["did"] in reached]
-    early = dict(map(tuple, await tx.rows(SQL.early, ids))) if ids and tx.grid.cells else {}
+    early = dict(map(tuple, await tx.rows(SQL.early, ids))) if ids else {}
     await put_off(tx, early)
     return Due([id_ for id_ in ids if id_ not in early], len(early))
 
 
 async def time_lost(tx: Tx, ids: list[int]) -> dict[int, timedelta]:
-    """For those whose ends have yet to allow for another cell's outage."""
-    return dict(map(tuple, await tx.rows(SQL.time_lost, ids))) if tx.grid.cells else {}
+    """For those whose ends have yet to allow for an outage of another cell, or of the API."""
+    return dict(map(tuple, await tx.rows(SQL.time_lost, ids)))
 
 
 async def put_off(tx: Tx, lost: Mapping[int, timedelta]) -> None:
