@@ -1,7 +1,5 @@
 # Any account can hold up another's erasure for ever with a monotonic container, and the owner pays
 
-**Open.** Billing the container's account was built, and undone: [the owner could then bill it any amount](owner-loads-uploads-onto-containers-account.md), which is worse. What is left to try is to let only a collection's owner put it into a monotonic container.
-
 **Found by** an independent test of the manual, by a model.
 
 **Harm:** broken promise.
@@ -22,4 +20,11 @@ tells her so, and the empty dataset then still waits.
 
 **Repeated:** 2 of 2, and once by hand on three cells. The control (a plain container) passed.
 
-**Test.** `tests/known/users/strangers-container-keeps-data-at-owners-cost.py`, which is expected to fail.
+**Fix.** Only someone who may erase a collection may attach it to a monotonic container, or make a container monotonic that has it. Others get 403, and nothing changes.
+
+**Cost.** A production account needs an administrator, or a plain container, for others' datasets. What 0.4 let strangers attach stays held until an administrator erases their container.
+
+**Tried.** Billing the container's account was built, and undone: [the owner could then bill it any amount](owner-loads-uploads-onto-containers-account.md).
+Letting a stranger's container hold nothing was not built. An upgrade would then erase data that 0.4 had promised to keep, and a monotonic container could shrink.
+
+**Test.** `tests/catalogue/test_orders.py`: `test_only_those_who_may_erase_a_collection_may_hold_it_in_a_monotonic_container`.

@@ -7,7 +7,7 @@ import os
 import random
 import zlib
 from collections import Counter
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from dataclasses import replace
 from datetime import timedelta
 
@@ -117,7 +117,11 @@ class History:
             return
         author = self.author(account := self.someone(self.model.owners(parent)))
         request = collections.Attachment(self.dids[parent], [self.dids[child]], author)
-        only(await self.run(lambda tx: collections.attach(tx, [request])))
+        outcomes = await self.run(lambda tx: collections.attach(tx, [request]))
+        if self.model.things[parent].monotonic and self.may_not_hold(account, child):
+            assert isinstance(outcomes[0], AccessDenied)
+            return
+        only(outcomes)
         self.model.attach(child, parent, account)
 
     async def detach(self, child=None):
@@ -137,9 +141,15 @@ class History:
 
     async def make_monotonic(self):
         name = self.thing("dataset", "container")
-        author = self.author(self.someone(self.model.owners(name)))
-        await self.run(lambda tx: collections.set_status(tx, self.dids[name], author, monotonic=True))
-        self.model.things[name].monotonic = True
+        author = self.author(account := self.someone(self.model.owners(name)))
+        members = (child for child, thing in self.model.things.items() if name in thing.parents)
+        with pytest.raises(AccessDenied) if any(self.may_not_hold(account, one) for one in members) else nullcontext():
+            await self.run(lambda tx: collections.set_status(tx, self.dids[name], author, monotonic=True))
+            self.model.things[name].monotonic = True
+
+    def may_not_hold(self, account, name):
+        """In something monotonic."""
+        return self.model.things[name].kind != "file" and account not in self.model.owners(name) | self.model.admins
 
     async def add_rule(self):
         name, chance = self.thing(), self.chance

@@ -1,5 +1,7 @@
 """An order to erase has force only while whoever gave it has the right, and every other end of a file asks as much."""
 
+from contextlib import nullcontext
+
 import pytest
 
 from kestrel.catalogue.erasure import erasing, erasures, held
@@ -335,3 +337,19 @@ class TestAnUploadThatNeverArrives:
         named = "SELECT detail FROM events e JOIN dids d ON d.id = did WHERE (name, e.kind) = ('set', 'file.abandoned')"
         assert await sql(rig, named) == [("t:killed never arrived",)]
         await self.close(rig)
+
+
+@pytest.mark.parametrize("admin", [False, True])
+@pytest.mark.parametrize("order", [1, -1], ids=["attached last", "made monotonic last"])
+async def test_only_those_who_may_erase_a_collection_may_hold_it_in_a_monotonic_container(rig, bob, order, admin):
+    box, author = Did("bob", "inputs"), bob._replace(admin=admin)
+    await rig.create("run")
+    await rig.db.run(lambda tx: collections.create(tx, box, DidKind.CONTAINER, bob))
+    first, last = [
+        lambda: rig.db.run(lambda tx: collections.set_status(tx, box, author, monotonic=True)),
+        lambda: attach_as(rig, author, box, did("run")),
+    ][::order]
+    await first()
+    with nullcontext() if admin else pytest.raises(AccessDenied, match="t:run could never be erased"):
+        await last()
+    assert bool((await erase(rig, "run", rig.author)).waits_for) == admin

@@ -12,6 +12,7 @@ from kestrel.catalogue.names.dids import Author, Entries, Entry
 from kestrel.catalogue.parts import spreading
 from kestrel.catalogue.policy import keepers, pending, progress, rules, windows
 from kestrel.model.errors import (
+    AccessDenied,
     DataIdentifierAlreadyExists,
     DataIdentifierNotFound,
     DuplicateContent,
@@ -89,25 +90,35 @@ async def set_status(tx: Tx, did: Did, author: Author, *, open: bool | None = No
         raise UnsupportedOperation(f"{did} is a file, so it is neither open nor closed.")
     if open and not entry.open and not author.admin:
         raise UnsupportedOperation(f"{did} is closed, and only an administrator may open it again.")
-    if open is False and entry.open and (unfinished := await _unfinished(tx, entry.id)):
+    if open is False and entry.open and (unfinished := await _in_all_parts(tx, SQL.unfinished, entry.id)):
         # Such a file leaves its datasets if it never arrives, and a closed dataset would seem whole without it.
         raise UnsupportedOperation(
             f"{did} cannot be closed while {len(unfinished):,} of its files have not arrived, such as {unfinished[0]}. "
             "Finish or repeat their uploads, or detach them."
         )
+    if monotonic and not entry.monotonic and entry.kind is DidKind.CONTAINER and not author.admin:
+        for name in await _in_all_parts(tx, SQL.child_of_others, entry.id, author.account):
+            raise _would_hold(did, name)
     await tx.execute(SQL.set_status, entry.id, open, monotonic)
     if open is not None and open != entry.open:
         tx.events.append(Event(f"{entry.kind}.{'opened' if open else 'closed'}", entry.id, actor=author.person))
         tx.wakes.add(progress.QUEUE)
 
 
-async def _unfinished(tx: Tx, id_: int) -> list[str]:
-    """In all its parts. No upload then starts in any until the transaction ends."""
+def _would_hold(container: Did, member: Did | str) -> AccessDenied:
+    return AccessDenied(
+        f"In a monotonic container, {member} could never be erased, and its owner would go on paying for it. So only "
+        f"that owner or an administrator may have it in one. Nothing was changed in {container}."
+    )
+
+
+async def _in_all_parts(tx: Tx, statement: str, id_: int, *more: object) -> list[str]:
+    """Some of a gated collection's members. Nothing then joins any part until the transaction ends."""
     found = []
     for part in await parts.of(tx, id_):
         if part is not tx:
             await part.lock_alone(Gate.COLLECTION, [id_])
-        found += await part.column(SQL.unfinished, id_)
+        found += await part.column(statement, id_, *more)
     return found
 
 
@@ -249,5 +260,7 @@ async def _link(tx: Tx, container: Entry, members: list[Entry], request: Attachm
             raise DuplicateContent(f"{member.did} is already in {container.did}. Nothing was attached.")
     if new := [member.id for member in members if member.id not in linked]:
         check_open(container)
+        if container.monotonic and (others := set(new) - _own(members, request.author)):
+            raise _would_hold(container.did, next(one.did for one in members if one.id in others))
         await tx.execute(SQL.link, container.id, new)
         await pending.add_walks(tx, map(pending.Walk, new))

@@ -22,6 +22,10 @@ UPDATE collections SET open = coalesce($2, open), monotonic = monotonic OR $3 WH
 -- name: ancestors
 SELECT ancestor FROM above(ARRAY[$1::bigint]);
 
+-- name: child_of_others
+SELECT (SELECT scope || ':' || name FROM dids WHERE id = child) FROM links
+WHERE parent = $1 AND $2::int NOT IN (SELECT owners(child)) LIMIT 1;
+
 -- name: linked
 SELECT child FROM links WHERE parent = $1 AND child = ANY($2::bigint[]);
 
