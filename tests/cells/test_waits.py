@@ -180,6 +180,7 @@ async def test_time_without_an_api_process_counts_in_no_cell(spread, heard):
     await hearing.listen(home.db)
     async with without_an_api(spread.rig(0)):
         await spread.advance(WAIT + HOUR)
+        await sql(home, "UPDATE hearings SET uncounted = uncounted - $1::interval", WAIT + HOUR)  # As if days passed.
         if heard:
             await hearing.listen(home.db)
         await expire(home)
