@@ -10,6 +10,6 @@ Even a sentence could miss one, and say that it "erases nothing".
 **Fix.** `forecast.suspects` is the one quick look, for all rules of a transaction and in all their parts. The search goes through members and orders in turn, with growing limits, until either is whole.
 It judges candidates until it has enough. If both pass 250,000 in one cell, a rule's answer says that it could not check all. `kestrel rule remove` does not say that.
 
-**Cost.** Two more statements in a transaction that states rules by Kestrel's own route. They read up to 10,000 members and as many orders, and no member while the cell has no order.
+**Cost.** One more statement in a transaction that states rules by Kestrel's own route. If the cell has any order, two or three more read up to 10,000 members and as many orders.
 
 **Tests.** `tests/catalogue/test_forecast.py`, and `tests/cli/test_erasures_named.py`: `test_a_real_rule_is_told_of_orders_beneath_also_among_many_and_when_repeated_or_changed`.

@@ -66,6 +66,8 @@ class Beneath(NamedTuple):
 
 async def beneath(tx: Tx, collection: int, most: int) -> Beneath:
     """The orders of the DIDs that it has in this cell. It stops once it has those of `most`."""
+    if not await tx.value(SQL.any_order):
+        return Beneath([], True)
     found, whole = await _search(tx, [collection], SEARCHED)
     named: dict[int, list[Threat]] = {}
     ids = sorted(found[collection])
@@ -81,6 +83,8 @@ async def beneath(tx: Tx, collection: int, most: int) -> Beneath:
 
 async def suspects(tx: Tx, ids: Collection[int]) -> set[int]:
     """A quick look at many DIDs. This cell has no order on, beneath or on a dataset of any that it leaves out."""
+    if not await tx.value(SQL.any_order):
+        return set()
     found, whole = await _search(tx, list(ids), SEARCHED[:1])
     return {*found, *await tx.column(SQL.ordered_near, list(ids))} if whole else set(ids)
 

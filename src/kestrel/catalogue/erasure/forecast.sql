@@ -2,6 +2,9 @@
 SELECT file, dataset, (SELECT scope || ':' || name FROM dids WHERE id = dataset) FROM contents
 WHERE file = ANY($1::bigint[]) AND (SELECT stage FROM erasures WHERE did = dataset) = 'final';
 
+-- name: any_order
+SELECT coalesce((SELECT min(did) FROM erasures), (SELECT did FROM rules WHERE erases AND NOT ended ORDER BY account, did LIMIT 1));
+
 -- name: ordered_near
 -- Those with an order, or in a dataset that has one.
 SELECT id FROM unnest($1::bigint[]) asked (id) WHERE EXISTS (
@@ -11,9 +14,7 @@ SELECT id FROM unnest($1::bigint[]) asked (id) WHERE EXISTS (
 
 -- name: by_members
 -- This and the next give collections, each with a DID beneath it that has an order. A row of nulls says that $2 was too few.
-WITH below AS (
-    SELECT top, did FROM unnest($1::bigint[]) top, beneath(top)
-    WHERE coalesce((SELECT min(did) FROM erasures), (SELECT did FROM rules WHERE erases AND NOT ended ORDER BY account, did LIMIT 1)) > 0),
+WITH below AS (SELECT top, did FROM unnest($1::bigint[]) top, beneath(top)),
 members AS MATERIALIZED (
     SELECT top, own.did FROM below,
         LATERAL (SELECT below.did WHERE below.did <> top UNION ALL (SELECT file FROM contents WHERE dataset = below.did LIMIT $2)) own
