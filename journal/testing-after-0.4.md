@@ -62,12 +62,10 @@ Each comes from reading, unless it says otherwise. None has a test.
 - Seen: a lone file with four sources whose links all fail is still stuck after two minutes, since each link needs three failures at doubling rests.
 - Seen once: a restore of a backup of 0.4 listed an untouched "delete after" as a change.
 - Seen once: a pause unlists a stop's copy before any witness is checked, so a file whose origin had rotted was lost for 2 s.
-- A webhook that is added in the 2 s before a stranded branch commits may miss its events. A match with over 2,000 characters of metadata outlasts a narrowed filter.
 - Seen once: after `restore --cell 0`, a person whom a group had enrolled since the backup was refused, and nothing listed that.
 - Seen once: an undo got 422 after 3.9 s, while a cell's node was starting. `commits_promptly` may count its wait against the call.
 - Seen once: an upload of which every file is refused leaves a new dataset with its rule.
 - A second restore of a backup of 0.4 still revokes what nobody revoked. A lowered quota is listed, and not carried over.
 - `rucio upload` of existing files into a new dataset may leave a rule that no "delete after" ends. An undo that brings back only some rules takes all their kept placements.
 - A drain to a disk and a tape does not use the tape while the disk is merely full.
-- A subscription that is added while a cell is away may miss datasets made just after its return.
 - Three disks that move to new folders after a take-over are of era 0, and API machines shun them.

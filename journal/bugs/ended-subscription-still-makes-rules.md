@@ -6,8 +6,10 @@
 
 **Cause.** [Another fix](subscription-expires-early-in-other-cells.md) bred it: other cells believe an end only once cell 0's expirer has confirmed it. That fix stays, since a missing rule is worse than a spare one.
 
-**Fix.** A lifetime of 0 is confirmed in the same change. **Still open** for an end that comes with time: for a second, or while cell 0's expirer is away. Putting such matches off until cell 0's word has not been tried.
+**Fix.** A lifetime of 0 is confirmed in the same change, and so is an end that has passed when the subscription is renewed.
+For any other end, a cell asks cell 0 before it matches a batch or makes its rules. If cell 0 does not answer, matches after the cell's own copy of the end wait, and say why.
 
-**Cost.** None.
+**Cost.** One read of cell 0 for each batch, while a subscription has a lifetime. A match that waited is tried again up to 9 minutes after cell 0 is back.
+If the subscription had ended, that match goes on waiting, and a renewal serves it. A cell that was itself down, and then cannot reach cell 0, has a later copy of the end and goes by that.
 
-**Test.** `tests/cells/test_clocks_apart.py`, `test_a_subscription_that_is_ended_makes_no_more_rules_in_any_cell`. The test after it is expected to fail.
+**Test.** `tests/cells/test_clocks_apart.py`, `test_a_subscription_that_is_ended_makes_no_more_rules_in_any_cell` and the four after it. They failed without the fixes.

@@ -6,8 +6,10 @@
 
 **Cause.** [A match was final](../decide-once.md), since judging its metadata again had lost rules.
 
-**Fix.** A waiting match keeps the collection's whole metadata from each time that it matched (migration 1487). A new filter drops it if it takes none of those states, nor the present one. The notes that had lost rules kept only some keys and values, and took what was missing for a mismatch. Here a record that is not whole is NULL, and the match then stands.
+**Fix.** While a match waits, the collection's whole metadata from each time that it matched is kept in `matched_states` (migration 1660), once for all subscriptions. A new filter drops the match if it takes none of those states, nor the present one. The notes that had lost rules kept only some keys and values, and took what was missing for a mismatch. Here a match whose record is not whole stands.
 
-**Cost.** One more statement for each batch of matches, and up to 2 kB in a match's row for each state. A match still stands if its metadata is longer, had over 20 states, or matched under 0.4. The spare rules and waits after an upgrade from 0.2, which that page describes, have no exact answer.
+**Tried first.** The states were in each match's row (migration 1487). That needed limits of 2,000 characters and 20 states, beyond which the bug remained.
 
-**Test.** `tests/catalogue/test_nothing_missed.py`: `test_a_new_filter_drops_a_waiting_match_only_if_it_would_never_have_taken_it`, and the next.
+**Cost.** Two more statements for each batch of matches. Each change of metadata under a waiting match keeps a copy, until up to ten minutes after it is served. A match still stands if it was made under 0.4, which kept nothing, or if its metadata changed in the instant between judging and keeping it. The spare rules and waits after an upgrade from 0.2, which that page describes, have no exact answer.
+
+**Test.** `tests/catalogue/test_nothing_missed.py`: `test_a_new_filter_drops_a_waiting_match_only_if_it_would_never_have_taken_it`, and the next three.

@@ -8,6 +8,6 @@
 
 **Fix.** Cell 0's expirer marks the subscription as expired, which is a change to the grid. Other cells know of no end until then (`known_end`).
 
-**Cost.** Another cell can give rules to data of the few seconds after the end, or for as long as cell 0 has no expirer.
+**Cost.** Other cells then gave rules [after the end](ended-subscription-still-makes-rules.md), until that was fixed too.
 
 **Test.** `tests/cells/test_clocks_apart.py`: `test_a_subscription_lasts_until_cell_0_has_reached_its_end`, and the next for the other direction.

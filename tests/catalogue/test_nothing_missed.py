@@ -251,12 +251,36 @@ async def test_a_waiting_match_stands_if_its_metadata_is_not_all_on_record(rig, 
     await describe(rig, stage="golden", note="x" * (1990 if why == "long" else 1))
     await ruled(rig)
     if why == "upgraded":
-        await sql(rig, "UPDATE matches SET seen = NULL")
+        await sql(rig, "UPDATE matches SET on_record = false")
     for n in range(22 if why == "often changed" else 1):
         await describe(rig, stage="valid", note=str(n))
         await ruled(rig)
     await update(rig, filter={"stage": "golden"})
     assert await with_quota(rig) == ["B"]
+
+
+@pytest.mark.parametrize(("length", "changes"), [(1990, 1), (1, 22)], ids=["long", "often changed"])
+async def test_a_new_filter_drops_a_waiting_match_however_much_metadata_it_has_had(rig, length, changes):
+    await waiting_for_quota(rig, filter={"stage": ["valid", "golden"]})
+    for n in range(changes):
+        await describe(rig, stage="valid", note=str(n) * length)
+        await ruled(rig)
+    await update(rig, filter={"stage": "golden"})
+    assert await with_quota(rig) == []
+
+
+async def test_metadata_is_kept_for_as_long_as_its_match_waits(rig):
+    await waiting_for_quota(rig, filter={"stage": ["valid", "golden"]})
+    for stage in ("golden", "valid"):
+        await describe(rig, stage=stage)
+        await ruled(rig)
+    await update(rig, filter={"stage": "golden"})
+    await rig.db.run(matching.forget_states)
+    assert await with_quota(rig) == ["B"]
+    await rig.db.run(matching.forget_states)
+    await describe(rig, stage="golden")
+    await ruled(rig)
+    assert await sql(rig, "SELECT did FROM matched_states") == []
 
 
 async def test_a_waiting_match_stands_if_the_new_filter_took_it_while_it_rested(rig):

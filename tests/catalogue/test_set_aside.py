@@ -39,6 +39,7 @@ WITHOUT_ITEMS = {
     "by_store.fold": "one statement, whose rows must go in order",
     "following.end_if_unused": "one statement",
     "expirer.trim_events": "one statement",
+    "matching.forget_states": "one statement",
     "expirer.trim_tries": "one statement",
     "expirer.trim_findings": "statements that only delete",
     "auditor._follow_up_losses": "one statement a page",

@@ -1,5 +1,6 @@
 """What came before means the same in every cell, and so does a date, however far their clocks have drifted apart."""
 
+import asyncio
 from datetime import UTC, datetime, timedelta
 from functools import partial
 
@@ -14,6 +15,7 @@ from kestrel.model.rules import Grouping
 from kestrel.model.subscriptions import Template
 from kestrel.net.clock import clock
 from tests.catalogue.test_subscriptions import ruled
+from tests.cells.test_absent_cell import silent
 from tests.support.cells import change_grid, running_cells
 from tests.support.old_data import migrate_again
 from tests.support.rule_steps import sql
@@ -181,8 +183,53 @@ async def test_a_subscription_that_is_ended_makes_no_more_rules_in_any_cell(worl
     assert not await new_data_goes_to(world)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="ended-subscription-still-makes-rules")
 async def test_nor_does_one_whose_time_is_up_before_cell_0_has_said_so(world):
     await subscribe(world, "one copy at A", lifetime=HOUR)
     await world.advance(2 * HOUR)
     assert not await new_data_goes_to(world)
+    await change_grid(world.rigs, updating(lifetime=HOUR))
+    await world.advance(HOUR / 2)
+    assert not await ruled(world.rig(1))
+
+
+async def test_nor_in_a_cell_whose_own_clock_has_yet_to_reach_the_end(world):
+    await subscribe(world, "one copy at A", lifetime=HOUR / 2)
+    await outage(world, 1)
+    assert not await new_data_goes_to(world)
+
+
+async def test_a_renewal_takes_nothing_that_came_after_an_end_which_no_daemon_saw(world):
+    await subscribe(world, "one copy at A", lifetime=HOUR)
+    await world.advance(2 * HOUR)
+    await world.create("raw", cell=1)
+    await change_grid(world.rigs, updating(lifetime=HOUR))
+    assert not await ruled(world.rig(1))
+    assert await new_data_goes_to(world, "raw2") == {"A"}
+
+
+@pytest.mark.parametrize("ended", [True, False], ids=["cut off", "down"])
+async def test_without_cell_0_a_match_after_the_likely_end_waits_for_its_word(world, postgres_server, ended):
+    await subscribe(world, "one copy at A", lifetime=HOUR / 2)
+    await world.create("raw1", cell=1)
+    async with silent(postgres_server, world, 0):
+        assert set(await ruled(world.rig(1))) == {"raw1"}
+    await (world.advance(HOUR) if ended else outage(world, 0))
+    await world.create("raw2", cell=1)
+    async with silent(postgres_server, world, 0):
+        assert set(await ruled(world.rig(1))) == {"raw1"}
+    await world.advance(HOUR / 60)
+    assert ("raw2" in await ruled(world.rig(1))) != ended
+
+
+@pytest.mark.parametrize("change", ["added", "switched on"])
+async def test_a_cell_that_has_missed_a_subscription_takes_no_collection_until_it_has_that(world, change):
+    fields = {"filter": {"pattern": "raw"}, "rules": [Template("one copy at A")]}
+    if change == "added":
+        await world.db.run(lambda tx: subscriptions.add(tx, 1, "raw", **fields))
+    else:
+        await subscribe(world, "one copy at A", active=False)
+        await world.db.run(updating(active=True))
+    await asyncio.wait([making := asyncio.create_task(world.create("raw", cell=1))], timeout=0.5)
+    await following.keep_up(world.rig(1).db)
+    await making
+    assert set(await ruled(world.rig(1))) == {"raw"}

@@ -6,13 +6,15 @@ from unittest.mock import AsyncMock, patch
 
 import pytest
 
-from kestrel.catalogue.views import feed
+from kestrel.catalogue.cells import following
+from kestrel.catalogue.views import feed, webhooks
 from kestrel.daemons import steward
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.events import Event
 from tests.support.cells import away
 from tests.support.crossings import after, settle
 from tests.support.rig import eventually
+from tests.support.rule_steps import sql
 
 
 @asynccontextmanager
@@ -70,6 +72,26 @@ async def test_the_feed_passes_it_and_gives_its_events_once_if_it_commits(world,
     at_first, cursor, told[:] = list(told), None, []
     await has_told("")
     assert told == at_first
+
+
+async def test_a_webhook_that_is_added_just_before_it_commits_gets_its_events(world, postgres_server):
+    db = world.rig(1).db
+
+    async def work(tx):
+        (await tx.at(1)).events.append(Event("store.changed", detail="stranded"))
+
+    async with stranded(world, postgres_server, world.rig(2).db.run(work), "leader committed"):
+        await eventually(lambda: sql(world.rig(1), "SELECT true FROM stranded WHERE place > tx"))
+        id_ = await world.db.run(lambda tx: webhooks.add(tx, "https://127.0.0.1:1/", ["store"], "s" * 32))
+        await following.keep_up(db)
+    await feed.pass_stranded(db, [])
+    await sql(world.rig(1), "UPDATE webhooks SET sender = 1")
+
+    async def is_due():
+        stretch = await db.read(lambda tx: webhooks.next_stretch(tx, id_, 1))
+        return stretch and [event.detail for _, event in stretch.events] == ["stranded"]
+
+    await eventually(is_due)
 
 
 async def test_other_containers_take_datasets_meanwhile(world, postgres_server):

@@ -172,4 +172,5 @@ async def main(context: Context) -> None:
         poll(FullStores(db).leave, every=2),
         poll(partial(follow_stores, db), every=0.5),
         poll(partial(apply_subscriptions, db), every=0.5),
+        poll(partial(db.run, matching.forget_states, long=True), every=600),
     )

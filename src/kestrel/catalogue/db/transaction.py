@@ -116,6 +116,7 @@ class Tx:
         self.added: dict[int, int] = defaultdict(int)  # By account, bytes charged or reserved. Refunds do not count.
         self.crossing: Across | None = None  # Set for the transactions of a catalogue that has several cells.
         self.claimed: dict[Name, int] = {}  # What the directory has answered for this work: see `claims`.
+        self.knows_subscriptions = False  # See `hearing.require_subscriptions`.
         self._deferred: dict[str, list[tuple[object, ...]]] = {}
 
     @cached_property

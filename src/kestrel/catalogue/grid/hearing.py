@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
-from kestrel.catalogue.db.transaction import Away, Glance, Tx, side_by_side
+from kestrel.catalogue.db.transaction import Away, Glance, Retry, Tx, side_by_side
 from kestrel.model.errors import KestrelError
 
 SQL = statements_beside(__file__)
@@ -55,6 +55,15 @@ async def listen(db: Database) -> None:
 async def is_current(tx: Tx) -> bool:
     """Whether this cell is sure to know of every pause of deletion and every suspension."""
     return not tx.grid.cell or _is_known(tx, await _ask(tx.glance, 0))
+
+
+async def require_subscriptions(tx: Tx) -> None:
+    """Before a collection is offered to them. A cell that was away may take calls before it has their changes."""
+    if tx.grid.cell and not tx.knows_subscriptions:
+        with suppress(Away, KestrelError):
+            if await tx.glance(0, lambda first: first.value(SQL.subscriptions_changed, tx.grid.revision)):
+                raise Retry("it has yet to get a change to the subscriptions")
+        tx.knows_subscriptions = True
 
 
 async def in_reach(tx: Tx, dids: Collection[int]) -> set[int]:

@@ -24,3 +24,8 @@ SELECT cell, away, uncounted, needing FROM (
     SELECT cell, array_agg(did) AS needing FROM unnest($2::int[]) cell, unnest($1::bigint[]) did
     WHERE needs_cell(did, cell) GROUP BY cell) needed
 LEFT JOIN hearings USING (cell);
+
+-- name: subscriptions_changed
+-- By a person, after the revision $1.
+SELECT EXISTS (SELECT FROM grid_changes WHERE revision > $1 AND relation = 'subscriptions'
+                   AND becomes -> 'updated_at' IS DISTINCT FROM was -> 'updated_at');

@@ -7,6 +7,7 @@ from typing import NamedTuple
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
+from kestrel.catalogue.grid import hearing
 from kestrel.catalogue.names import claims, dids, parts
 from kestrel.catalogue.names.dids import Author, Entries, Entry
 from kestrel.catalogue.parts import spreading
@@ -64,6 +65,7 @@ async def create_each(tx: Tx, wanted: Sequence[NewCollection]) -> list[int | Kes
         for did, kind, author, monotonic, described, offered in map(wanted.__getitem__, first.values())
     )
     await claims.require(tx, first)
+    await hearing.require_subscriptions(tx)
     for id_, *name in await tx.for_all(SQL.create, rows):
         outcomes[index := first[Did(*name)]] = id_
         tx.events.append(Event(f"{wanted[index].kind}.created", id_, actor=wanted[index].author.person))

@@ -9,6 +9,7 @@ from typing import Any
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
+from kestrel.catalogue.grid import hearing
 from kestrel.catalogue.names import parts
 from kestrel.catalogue.names.dids import Author, Entry
 from kestrel.model.errors import KeyNotFound, RequestTooLarge
@@ -80,7 +81,7 @@ async def put(tx: Tx, entry: Entry, values: Mapping[str, object], author: Author
         await tx.execute(SQL.remove, entry.id, removed)
     if (after := await tx.value(SQL.count, entry.id)) > before:
         check_count(after)
-    await tx.execute(SQL.offer, entry.id, False)
+    await _offer(tx, entry.id, anew=False)
     tx.events.append(_change(entry.id, {key: value for _, key, value in rows}, author))
 
 
@@ -105,4 +106,9 @@ async def remove(tx: Tx, entry: Entry, key: str, author: Author) -> None:
 async def offer_anew(tx: Tx, entry: Entry, author: Author) -> None:
     """Subscriptions treat the collection as if it had just been made."""
     entry.check_author(author)
-    await tx.execute(SQL.offer, entry.id, True)
+    await _offer(tx, entry.id, anew=True)
+
+
+async def _offer(tx: Tx, id_: int, *, anew: bool) -> None:
+    if await tx.value(SQL.offer, id_, anew):
+        await hearing.require_subscriptions(tx)

@@ -17,7 +17,8 @@ SELECT count(*) FROM metadata WHERE did = $1;
 
 -- name: offer
 INSERT INTO unmatched (did, anew, metadata)
-SELECT id, $2, (SELECT coalesce(jsonb_object_agg(key, value), '{}') FROM metadata WHERE did = $1) FROM collections WHERE id = $1;
+SELECT id, $2, (SELECT coalesce(jsonb_object_agg(key, value), '{}') FROM metadata WHERE did = $1) FROM collections WHERE id = $1
+RETURNING true;
 
 -- name: in_use
 SELECT wanted FROM unnest($1::text[]) wanted, LATERAL (SELECT FROM metadata WHERE key = wanted ORDER BY text LIMIT 1) m;

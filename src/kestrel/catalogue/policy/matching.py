@@ -12,12 +12,11 @@ Where that metadata is not all on record, it goes only by what cannot have chang
 import asyncio
 import json
 import time
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import AsyncIterator, Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
 from datetime import datetime
 from functools import cache, lru_cache
-from typing import Any
 
 from kestrel.catalogue.db.statements import array_text, statements_beside
 from kestrel.catalogue.db.transaction import Tx
@@ -38,7 +37,6 @@ MOST_MATCHES = 10_000  # After so many, a transaction takes no further collectio
 MATCHING_TIME = 2.0  # Seconds, after which it takes none either.
 VALUES_AT_ONCE = 200  # Of metadata. As the catalogue spells numbers, one can have 100 kB.
 APPLIED_AT_ONCE = 50
-LONGEST_SEEN = 2000  # Characters of metadata, that a match keeps from one offer.
 # Seconds by which a match stands back in the queue, so that one that comes alone passes a crowd. Neither is a wait.
 STAGGER = 0.05  # For each that came with it. It is well above what a match takes to serve.
 EXISTING_BEHIND = 600.0
@@ -63,8 +61,8 @@ def _matcher(filters: Iterable[tuple[int, str]]) -> Matcher:
 _matcher_of_all = lru_cache(maxsize=1)(_matcher)
 
 
-def _matcher_of(wanted: Mapping[str, object]) -> Matcher:
-    return _matcher([(0, json.dumps(wanted))])
+def _matcher_of(id_: int, wanted: Mapping[str, object]) -> Matcher:
+    return _matcher([(id_, json.dumps(wanted))])
 
 
 async def match_new(tx: Tx, share: Share = WHOLE) -> bool:
@@ -73,9 +71,10 @@ async def match_new(tx: Tx, share: Share = WHOLE) -> bool:
     since = {row["id"]: row["since"] for row in offered}
     anew = {row["did"] for row in offered if row["anew"]}
     live = {row["id"]: row for row in await tx.rows(SQL.filters, min(since.values()))}
+    ended = await subscriptions.ended_unheard(tx, live.values()) or {}
 
     def was_live(id_: int, then: datetime) -> bool:
-        end = live[id_]["expires_at"]
+        end = ended.get(id_, live[id_]["ends"])
         active = live[id_]["active"] or ((until := live[id_]["active_until"]) and then <= until)
         return bool(active) and (not end or then <= end)
 
@@ -96,15 +95,16 @@ async def match_new(tx: Tx, share: Share = WHOLE) -> bool:
         if len(matches) >= MOST_MATCHES:
             break
     ahead: Counter[tuple[int, str]] = Counter()  # By the subscription's account and the collection's.
-    rows, seen = [], await _seen(tx, matcher, matches, found, passed)
+    rows = []
     for id_, did in sorted(matches, key=lambda match: (live[match[0]]["priority"], match[1])):
         crowd = live[id_]["account"], found[did].account
-        rows.append((id_, did, ahead[crowd] * STAGGER, live[id_]["filter_version"], seen.get((id_, did))))
+        rows.append((id_, did, ahead[crowd] * STAGGER, live[id_]["filter_version"]))
         ahead[crowd] += 1
     await tx.for_all(SQL.match, sorted(rows))
     if again := [row for row in rows if row[1] in anew]:  # Only now, since `match` locks the rows in order.
         await tx.for_all(SQL.begin_anew, (row[:3] for row in again))
         await tx.for_all(SQL.match, again)
+    await _keep_states(tx, matcher, matches, found, passed)
     await tx.execute(SQL.pass_offered, passed)
     return len(passed) < len(offered) or len(offered) == MATCHED_AT_ONCE
 
@@ -119,16 +119,15 @@ async def match_existing(tx: Tx, share: Share = WHOLE) -> bool:
     else:
         page = await tx.column(SQL.collections_from, row["next_did"], MATCHED_AT_ONCE, tx.grid.cell)
         ids = [did for did, _ in await share.take_from(tx, [(did, row["id"]) for did in page])]
-    matcher, matched, seen = _matcher_of(subscription.filter), dict[int, Candidate](), 0
+    matcher, matched, seen = _matcher_of(row["id"], subscription.filter), dict[int, Candidate](), 0
     async for (did, _), states in _candidates(tx, [(id_, None) for id_ in ids], matcher):
         seen += 1
         if any(map(matcher.matching, states)):
             matched[did] = states[0]
     digests = [reading.digest for reading in subscription.readings]
     await tx.execute(SQL.reopen, row["id"], list(matched), digests, EXISTING_BEHIND)
-    noted = await _seen(tx, matcher, {(0, did) for did in matched}, matched, [])
-    rows = [(row["id"], did, EXISTING_BEHIND, row["filter_version"], noted.get((0, did))) for did in matched]
-    await tx.for_all(SQL.match, rows)
+    await tx.for_all(SQL.match, ((row["id"], did, EXISTING_BEHIND, row["filter_version"]) for did in matched))
+    await _keep_states(tx, matcher, {(row["id"], did) for did in matched}, matched, [])
     if not share.alone:
         next_page = page[-1] + 1 if len(page) == MATCHED_AT_ONCE else None
         await tx.execute(SQL.advance, row["id"], ids[seen] if seen < len(ids) else next_page)
@@ -153,28 +152,28 @@ async def _candidates(
             return
 
 
-async def _seen(
+async def _keep_states(
     tx: Tx, matcher: Matcher, matches: Collection[Match], found: Mapping[int, Candidate], offers: list[int | None]
-) -> dict[Match, str]:
-    """For `matches.seen`. It leaves out those whose metadata is long, or has changed since it was judged."""
-    states = defaultdict(list)
-    dids = list({did for _, did in matches})
-    for did, *state in await tx.rows(SQL.whole_metadata, dids, offers, LONGEST_SEEN) if dids else ():
-        states[did].append(state)
-    seen: dict[Match, str] = {}
-    async for did, own in tx.paced(states.items()):
-        if all(text for _, text in own) and len(whole := ",".join(text for _, text in own)) <= LONGEST_SEEN:
-            for values, _ in own:
-                seen |= {(id_, did): f"[{whole}]" for id_ in matcher.matching(_with(found[did], values))}
-    return seen
+) -> None:
+    """For those that wait. One that none of the kept states fits was judged on metadata that has changed since."""
+    if not (unexplained := {(id_, did) for id_, did in await tx.for_all(SQL.waiting, matches)}):
+        return
+    states = await tx.rows(SQL.keep_states, *zip(*unexplained, strict=True), offers, list(matcher.metadata_keys))
+    async for did, values in tx.paced(states):
+        unexplained -= {(id_, did) for id_ in matcher.matching(_with(found[did], values))}
+    await tx.for_all(SQL.not_on_record, sorted(unexplained))
+
+
+async def forget_states(tx: Tx) -> None:
+    await tx.execute(SQL.forget_states)
 
 
 def _with(candidate: Candidate, values: object) -> Candidate:
     return Candidate._make((*candidate[:-1], values))
 
 
-async def _left_out(tx: Tx, live: Mapping[int, Subscription], stale: Mapping[Match, list[Any] | None]) -> set[Match]:
-    """Of matches by earlier filters, each with what it has `seen`. An owner counts only if it is still the first."""
+async def _left_out(tx: Tx, live: Mapping[int, Subscription], stale: Mapping[Match, bool]) -> set[Match]:
+    """Of matches by earlier filters, each with its `on_record`. An owner counts only if it is still the first."""
     if not (ids := [did for _, did in stale]):
         return set()
     found = {row["id"]: Candidate._make((*row, {})) for row in await tx.rows(SQL.candidates, ids)}
@@ -183,16 +182,25 @@ async def _left_out(tx: Tx, live: Mapping[int, Subscription], stale: Mapping[Mat
     @cache
     def matcher(id_: int, *, by_owner: bool, by_metadata: bool) -> Matcher:
         keys = (key for key in live[id_].filter if (by_owner if key == "account" else by_metadata or key in OWN_KEYS))
-        return _matcher_of({key: live[id_].filter[key] for key in keys})
+        return _matcher_of(id_, {key: live[id_].filter[key] for key in keys})
 
-    now = {did: values for did, values, _ in await tx.rows(SQL.whole_metadata, ids, [], LONGEST_SEEN)}
+    async def stands(id_: int, did: int) -> bool:
+        judge = matcher(id_, by_owner=did not in inherited, by_metadata=stale[id_, did])
+        states = await tx.column(SQL.states, id_, did, list(judge.metadata_keys)) if judge.metadata_keys else [{}]
+        return any([judge.matching(_with(found[did], one)) async for one in tx.paced(states)])
 
-    def stands(id_: int, did: int, seen: list[Any] | None) -> bool:
-        states = [*seen, now[did]] if seen and now[did] is not None else []
-        judge = matcher(id_, by_owner=did not in inherited, by_metadata=bool(states))
-        return any(judge.matching(_with(found[did], values)) for values in states or [{}])
+    return {match for match in stale if match[1] in found and not await stands(*match)}
 
-    return {match for match, seen in stale.items() if match[1] in found and not stands(*match, seen)}
+
+async def _live(tx: Tx, ids: set[int]) -> tuple[dict[int, Subscription], dict[int, str]]:
+    """Those that make rules now, and why each of the others does not."""
+    rows = await tx.rows(SQL.live, list(ids))
+    why = dict.fromkeys(ids, "The subscription is inactive or has expired.")
+    if (ended := await subscriptions.ended_unheard(tx, rows)) is None:
+        now = await tx.now()
+        ended = {row["id"]: row["expires_at"] for row in rows if row["expires_at"] and row["expires_at"] <= now}
+        why |= dict.fromkeys(ended, "The subscription may have expired. Only cell 0 knows, and it is not answering.")
+    return {row["id"]: subscriptions.from_row(row) for row in rows if row["id"] not in ended}, why
 
 
 async def make_rules(tx: Tx, share: Share = WHOLE) -> bool:
@@ -200,7 +208,7 @@ async def make_rules(tx: Tx, share: Share = WHOLE) -> bool:
     taken = await share.take(tx, SQL.take_due, APPLIED_AT_ONCE, width=2)
     if not (due := [(id_, did, *rest) for did, id_, *rest in taken]):
         return False
-    live = {row["id"]: subscriptions.from_row(row) for row in await tx.rows(SQL.live, list({row[0] for row in due}))}
+    live, why_not = await _live(tx, {row[0] for row in due})
     dropped = await _left_out(
         tx, live, {row[:2]: row[-1] for row in due if row[0] in live and row[-2] != live[row[0]].filter_version}
     )
@@ -210,7 +218,7 @@ async def make_rules(tx: Tx, share: Share = WHOLE) -> bool:
     def meaning(id_: int, position: int) -> tuple[Terms, Sentence]:
         return live[id_].meaning(position, tx.grid, now)
 
-    errors = {(row[0], row[1]): "The subscription is inactive or has expired." for row in due if row[0] not in live}
+    errors = {(row[0], row[1]): why_not[row[0]] for row in due if row[0] not in live}
     made = {(row[0], row[1]): set[int](row[-1]) for row in due}
     requests: list[tuple[Match, int, RuleRequest]] = []
     served = sorted(

@@ -3,7 +3,7 @@ SELECT EXISTS (SELECT FROM unmatched) OR EXISTS (SELECT FROM matches WHERE due <
     OR EXISTS (SELECT FROM live_subscriptions WHERE next_did IS NOT NULL);
 
 -- name: filters
-SELECT id, filter::text, filter_version, first_did, account, priority, active, active_until, ends AS expires_at, passed_over
+SELECT id, filter::text, filter_version, first_did, account, priority, active, active_until, ends, expires_at, expired, passed_over
 FROM subscriptions, known_end(expires_at, expired) ends WHERE (active OR active_until >= $1) AND coalesce(ends >= $1, true)
 ORDER BY id;
 
@@ -32,21 +32,42 @@ WHERE (matches.subscription, matches.did) = (new.subscription, new.did);
 
 -- name: match
 -- One that waits keeps its place, and one that is served stays so.
-INSERT INTO matches AS m (subscription, did, turn, filter_version, seen)
-SELECT subscription, did, catalogue_now() + make_interval(secs => behind), filter_version, seen::jsonb
-FROM unnest($1::bigint[], $2::bigint[], $3::float8[], $4::int[], $5::text[]) new (subscription, did, behind, filter_version, seen)
+INSERT INTO matches AS m (subscription, did, turn, filter_version)
+SELECT subscription, did, catalogue_now() + make_interval(secs => behind), filter_version
+FROM unnest($1::bigint[], $2::bigint[], $3::float8[], $4::int[]) new (subscription, did, behind, filter_version)
 ON CONFLICT (subscription, did) DO UPDATE
 SET due = coalesce(m.due, catalogue_now()), turn = CASE WHEN m.due IS NULL THEN excluded.turn ELSE m.turn END, dropped = false,
-    filter_version = CASE WHEN m.dropped THEN excluded.filter_version ELSE greatest(m.filter_version, excluded.filter_version) END,
-    seen = (SELECT jsonb_agg(DISTINCT one) FROM jsonb_array_elements(m.seen || excluded.seen) one HAVING count(DISTINCT one) <= 20)
+    filter_version = CASE WHEN m.dropped THEN excluded.filter_version ELSE greatest(m.filter_version, excluded.filter_version) END
 WHERE m.dropped OR m.due IS NOT NULL;
 
--- name: whole_metadata
--- Of the collections $1, as it is and as it was in the offers $2. NULL if it is longer than $3.
-SELECT did, short, short::text FROM (
-    SELECT did, metadata FROM unmatched WHERE id = ANY($2::bigint[]) AND did + 0 = ANY($1::bigint[]) AND metadata IS NOT NULL
-    UNION SELECT id, (SELECT coalesce(jsonb_object_agg(key, value), '{}') FROM metadata WHERE did = id) FROM unnest($1) id
-) found (did, state), LATERAL (SELECT CASE WHEN length(state::text) <= $3 THEN state END) kept (short);
+-- name: waiting
+SELECT subscription, did FROM unnest($1::bigint[], $2::bigint[]) one (subscription, did)
+WHERE (SELECT due FROM matches m WHERE (m.subscription, m.did) = (one.subscription, one.did)) IS NOT NULL;
+
+-- name: keep_states
+-- Of the matches $1 and $2: the metadata as it is, and as it was in the offers $3. Returns the keys $4 of each.
+WITH matched AS (
+    SELECT did, array_agg(subscription) AS subscriptions FROM unnest($1::bigint[], $2::bigint[]) one (subscription, did) GROUP BY did)
+INSERT INTO matched_states (did, subscriptions, metadata)
+SELECT did, subscriptions, state FROM matched JOIN (
+    SELECT did, metadata FROM unmatched WHERE id = ANY($3::bigint[]) AND did + 0 = ANY($2) AND metadata IS NOT NULL
+    UNION SELECT did, (SELECT coalesce(jsonb_object_agg(key, value), '{}') FROM metadata WHERE did = matched.did) FROM matched
+) found (did, state) USING (did)
+RETURNING did, (SELECT coalesce(jsonb_object_agg(key, value), '{}') FROM jsonb_each(metadata) WHERE key = ANY($4::text[]));
+
+-- name: not_on_record
+UPDATE matches m SET on_record = false FROM unnest($1::bigint[], $2::bigint[]) one (subscription, did)
+WHERE (m.subscription, m.did) = (one.subscription, one.did);
+
+-- name: states
+-- The keys $3 of a match's collection, as they are and as they were whenever it matched.
+SELECT coalesce(jsonb_object_agg(key, value), '{}') FROM metadata WHERE did = $2 AND key || '' = ANY($3::text[])
+UNION SELECT (SELECT coalesce(jsonb_object_agg(key, value), '{}') FROM jsonb_each(metadata) WHERE key = ANY($3))
+FROM matched_states WHERE did = $2 AND $1 = ANY(subscriptions);
+
+-- name: forget_states
+DELETE FROM matched_states s WHERE NOT EXISTS (
+    SELECT FROM matches m WHERE m.subscription = ANY(s.subscriptions) AND m.did = s.did AND due IS NOT NULL);
 
 -- name: reopen
 UPDATE matches SET due = coalesce(due, catalogue_now()), turn = catalogue_now() + make_interval(secs => $4)
@@ -70,14 +91,14 @@ UPDATE subscriptions SET next_did = $2 WHERE id = $1;
 
 -- name: take_due
 -- The sum keeps the plan off the index of `due`, with which each batch would sort the whole queue.
-SELECT m.did, m.subscription, d.scope, d.name, m.made, m.filter_version, m.seen
+SELECT m.did, m.subscription, d.scope, d.name, m.made, m.filter_version, m.on_record
 FROM (SELECT * FROM matches WHERE due IS NOT NULL AND due + '0' <= catalogue_now() AND in_share(ARRAY[did, subscription], $2, $3)
       ORDER BY turn LIMIT $1 FOR UPDATE SKIP LOCKED) m
 JOIN dids d ON d.id = m.did;
 
 -- name: conclude
 UPDATE matches m SET attempts = attempts + 1, error = new.error, made = new.made::bigint[], dropped = new.dropped,
-    seen = CASE WHEN new.error IS NOT NULL THEN seen END,
+    on_record = on_record OR new.error IS NULL,
     due = CASE WHEN new.error IS NOT NULL THEN catalogue_now() + make_interval(secs => 2 ^ least(attempts, 9)) END,
     turn = catalogue_now() + make_interval(secs => 2 ^ least(attempts, 9))
 FROM unnest($1::bigint[], $2::bigint[], $3::text[], $4::text[], $5::boolean[]) new (subscription, did, error, made, dropped)

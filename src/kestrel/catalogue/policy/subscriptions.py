@@ -1,7 +1,8 @@
 """Keeps subscriptions. `matching` applies them."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
 from dataclasses import replace
 from datetime import datetime, timedelta
 from functools import partial
@@ -12,7 +13,7 @@ import asyncpg
 import msgspec
 
 from kestrel.catalogue.db.statements import statements_beside
-from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.db.transaction import Away, Tx
 from kestrel.catalogue.names import metadata
 from kestrel.catalogue.policy import rules
 from kestrel.model.errors import (
@@ -145,6 +146,8 @@ async def change(
         raise InvalidObject("A subscription's text may not hold a NUL.")
     timing = None if lifetime is False else lifetime, start
     await tx.execute(SQL.pass_over, new.id)
+    if tx.grid.cells:  # So that the other cells pass over the same.
+        await tx.execute(SQL.expire, new.id)
     await tx.execute(
         SQL.change, new.id, *texts[:2], new.comment, new.priority, new.active, *timing, texts[2], lifetime is False
     )
@@ -196,8 +199,26 @@ async def any_expired(tx: Tx) -> bool:
 
 
 async def expire(tx: Tx) -> None:
-    """In cell 0, by whose clock the ends are shown. The other cells go on until they have its word."""
-    await tx.execute(SQL.expire)
+    """In cell 0, by whose clock the ends are shown. The other cells need not ask for those any more."""
+    await tx.execute(SQL.expire, None)
+
+
+async def ended_unheard(tx: Tx, rows: Iterable[asyncpg.Record]) -> dict[int, datetime] | None:
+    """Those whose end has come in cell 0, though the grid does not say so yet. None if cell 0 does not answer.
+
+    Each has the latest moment, by this cell's clock, at which that can have been.
+    """
+    if not (ends := {row["id"]: row["expires_at"] for row in rows if _awaits_end(tx, row)}):
+        return {}
+    with suppress(Away, KestrelError):
+        ages = await tx.glance(0, lambda first: first.rows(SQL.ended, list(ends)))
+        now = await tx.now()
+        return {id_: tx.grid.timeline.before(now, age) for id_, age in ages}
+    return None
+
+
+def _awaits_end(tx: Tx, row: asyncpg.Record) -> bool:
+    return bool(tx.grid.cell and row["expires_at"] and not row["expired"])
 
 
 async def remove(tx: Tx, subscription: Subscription) -> None:

@@ -40,7 +40,10 @@ SELECT EXISTS (SELECT FROM subscriptions WHERE expires_at <= catalogue_now() AND
 -- name: expire
 -- A moment is put into the other cells' clocks only when it changes.
 UPDATE subscriptions SET expired = true, expires_at = expires_at - interval '1 microsecond'
-WHERE expires_at <= catalogue_now() AND expired IS NULL;
+WHERE expires_at <= catalogue_now() AND expired IS NULL AND id = coalesce($1, id);
+
+-- name: ended
+SELECT id, catalogue_now() - expires_at FROM subscriptions WHERE id = ANY($1::bigint[]) AND expires_at <= catalogue_now();
 
 -- name: remove
 DELETE FROM subscriptions WHERE id = $1;

@@ -205,12 +205,20 @@ CREATE TABLE matches (
     turn           timestamptz NOT NULL DEFAULT catalogue_now(),
     filter_version integer NOT NULL DEFAULT 0,
     dropped        boolean NOT NULL DEFAULT false,  -- A new filter left it out while it waited.
-    -- While it waits: the collection's whole metadata, each time that it matched. NULL if some of that is unknown.
-    seen           jsonb DEFAULT '[]',
+    on_record      boolean NOT NULL DEFAULT true,  -- `matched_states` has each time that it matched during this wait.
     PRIMARY KEY (subscription, did)
 );
 CREATE INDEX matches_due ON matches (due) WHERE due IS NOT NULL;
 CREATE INDEX matches_turn ON matches (turn) WHERE due IS NOT NULL;
+
+-- A collection's whole metadata at a time when it matched those subscriptions. It stays while one of the matches waits.
+CREATE TABLE matched_states (
+    id            bigint GENERATED ALWAYS AS IDENTITY,
+    did           bigint NOT NULL,
+    subscriptions bigint[] NOT NULL,
+    metadata      jsonb NOT NULL,
+    PRIMARY KEY (did, id)
+);
 
 -- Files whose keeper may have changed.
 CREATE TABLE keeper_doubts (

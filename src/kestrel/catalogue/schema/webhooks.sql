@@ -1,3 +1,13 @@
+-- The present snapshot, in which the places of stranded branches count as running: their events have yet to come.
+CREATE FUNCTION feed_snapshot() RETURNS pg_snapshot LANGUAGE sql STABLE
+RETURN (
+    SELECT format('%s:%s:%s', pg_snapshot_xmin(present), pg_snapshot_xmax(present), array_to_string(ARRAY(
+        SELECT pg_snapshot_xip(present)
+        UNION SELECT ahead FROM stranded, unnest(ARRAY[place, next_place]) ahead
+        WHERE pg_visible_in_snapshot(ahead, present) AND NOT pg_visible_in_snapshot(tx, present) AND ahead > tx
+        ORDER BY 1), ','))::pg_snapshot
+    FROM pg_current_snapshot() present);
+
 -- Receivers of the feed's events. Each cell sends its own, so its place goes back together with them in a restore.
 CREATE TABLE webhooks (
     id            text PRIMARY KEY,
@@ -9,7 +19,7 @@ CREATE TABLE webhooks (
     after_tx      xid8 NOT NULL DEFAULT pg_snapshot_xmin(pg_current_snapshot()),
     after_id      bigint NOT NULL DEFAULT 0,
     -- What had committed when it was added is not sent.
-    added_in      pg_snapshot DEFAULT pg_current_snapshot(),
+    added_in      pg_snapshot DEFAULT feed_snapshot(),
     sender        bigint,  -- A worker. This only spares the receiver repeats: no promise rests on it.
     due           timestamptz NOT NULL DEFAULT '-infinity',
     failures      integer NOT NULL DEFAULT 0,  -- In a row.
