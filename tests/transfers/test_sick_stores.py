@@ -267,7 +267,7 @@ async def test_a_long_copy_on_a_slow_link_outlasts_every_timeout_and_trips_nothi
 
 
 @pytest.fixture
-async def two_sources(start, monkeypatch):
+async def two_sources(start, monkeypatch, request):
     """A and B have the dataset "set", and A is known to be the faster. A store that is slow still answers at once."""
     monkeypatch.setattr(standins, "PRELUDE", "import kestrel.standin.front as f; f.SLOW_DELAY = 0")
     rig = await start(B={"delay": 0.5})
@@ -275,19 +275,21 @@ async def two_sources(start, monkeypatch):
     await rig.fill("at-a", "A", 1, size=4_000_000)
     await rig.fill("at-b", "B", 1)
 
-    def as_if_idle(links, copy, done, now, *, whole, credit=Links.credit):
-        """One copy is all that is known of each link, and a busy machine could stretch either by seconds."""
-        copy.since = copy.lane.heard_at = now - (0.05 if copy.lane.source == rig.store("A").id else 0.5)
+    def timed(links, copy, done, now, *, whole, credit=Links.credit):
+        """One copy is all that is known of each link. B's takes the seconds of the parameter, if there is one."""
+        if seconds := 0.05 if copy.lane.source == rig.store("A").id else getattr(request, "param", None):
+            copy.since = copy.lane.heard_at = now - seconds
         credit(links, copy, done, now, whole=whole)
 
     async with rig.running():
         await rig.place("set", "B", "A")
         with monkeypatch.context() as measuring:
-            measuring.setattr(Links, "credit", as_if_idle)
+            measuring.setattr(Links, "credit", timed)
             await asyncio.gather(rig.place("at-a", "C"), rig.place("at-b", "C"))
         yield rig
 
 
+@pytest.mark.parametrize("two_sources", [None, 5], ids=["as measured", "after a slow first copy"], indirect=True)
 async def test_a_copy_leaves_a_source_that_crawls_and_answers_promptly(two_sources, monkeypatch):
     monkeypatch.setattr(
         "kestrel.decisions.pacing.MEASURED", 0.1

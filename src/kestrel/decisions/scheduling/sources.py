@@ -14,6 +14,7 @@ FIRST_JUDGED = 4.0  # Seconds after which a copy may leave a slow source. Stores
 MOST_FORFEITED = 0.25  # Of its bytes, by doing so. The destination may be what is slow, and then nothing is gained.
 GUESS = 2  # Times as slow as its destination's quickest link: one that has not been measured.
 BLIND_AFTER = 600.0  # Seconds left, beyond which a copy tries a dearer source that has not been measured.
+MODEST_RATE = 1e6  # Bytes a second. A link is taken to carry that much until its rate is known.
 UNMEASURED = 1e9  # Ranks after every measured pace, but before a lane that is failing.
 
 
@@ -56,14 +57,21 @@ def judge(links: Links, copy: Copy, now: float) -> None:
     copy.judged_at_age, left = age, age * copy.owed / copy.done
     for source in copy.other_sources:
         rival = links.lane(source, flow, now)
-        by_rate = rival.meter.time_for(size) if rival.meter.is_telling else None
-        afresh = max(links.pace(rival, now) * cost_of(size), by_rate or 0.0)
+        afresh = _time_afresh(links, rival, size, now)
         # The rival may have been measured while it had both stores to itself.
         rounds = max(rival.inlet.booked.total, rival.outlet.booked.total) + flow.length / rival.window.limit
         untried = not afresh and left > BLIND_AFTER and source in flow.route.dearer
         if (untried or (afresh and not pacing.worth_using(left, afresh, rounds))) and not links.closed_port(rival, now):
             copy.outpaced, copy.lane.pace = True, (age + left) / cost_of(size)
             return
+
+
+def _time_afresh(links: Links, lane: Lane, size: int, now: float) -> float:
+    """Zero if it has not been measured. Tiny files show only a link's delay, which a large one pays just once."""
+    pace = links.pace(lane, now)
+    if lane.meter.is_telling:
+        return max(pace * cost_of(size), lane.meter.time_for(size) or 0.0)
+    return min(pace * cost_of(size), pace + size / MODEST_RATE)
 
 
 def _sooner(links: Links, lane: Lane, rivals: list[Lane], flow: Flow, size: float, now: float) -> Lane | None:
