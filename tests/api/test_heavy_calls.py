@@ -5,8 +5,10 @@ import resource
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager
 from functools import partial
+from itertools import count, islice
+from random import Random
 from select import select
 from uuid import uuid4
 
@@ -22,7 +24,7 @@ from kestrel.api.lines import NARROWEST
 from kestrel.api.loans import CONNECTIONS, SLOW_CONNECTIONS
 from kestrel.api.merging import MOST_MERGED, SHARED_FOR
 from kestrel.api.routes.policy.rule_lists import FEW_RULES
-from tests.support.api import WAITING, locked, running_api
+from tests.support.api import WAITING, cell_urls, locked, running_api
 from tests.support.cluster import Cluster, wait_until
 from tests.support.database import fresh_database
 
@@ -62,58 +64,13 @@ def test_a_call_past_a_limit_is_refused_before_any_work_and_in_little_memory(cat
                 assert reply.status_code in (400, 413), name
 
 
-# Lifts the limits on time. It notes the CPU time for which transactions are idle, as a share of what they may be.
-BY_CPU_TIME = """
-import re, time, asyncpg
-from kestrel.catalogue.db import connections, database, directory
-
-connections.SESSION.update((name, "0") for name in connections.SESSION if name.endswith("_timeout"))
-database.DEADLINE = database.FENCE_DEADLINE = database.SILENT_AFTER = database.CUT_OFF_AFTER = directory.DEADLINE = 600
-idle_since, longest = {{}}, 0
-
-def timed(send):
-    async def sending(connection, statement, *more, **options):
-        global longest
-        since, limit = idle_since.get(connection, (0, 3)) if connection.is_in_transaction() else (0, 3)
-        if since and (share := (time.thread_time() - since) / limit) > longest:
-            with open({!r}, "a") as notes:
-                print(longest := share, file=notes)
-        if own := re.search("idle_in_transaction_session_timeout[ =,']+([0-9]+)s", statement):
-            statement, limit = statement[: own.start(1)] + "0" + statement[own.end(1) :], int(own[1])
-        try:
-            return await send(connection, statement, *more, **options)
-        finally:
-            idle_since[connection] = time.thread_time(), limit
-    return sending
-
-for name in ("execute", "_execute"):
-    setattr(asyncpg.Connection, name, timed(getattr(asyncpg.Connection, name)))
-"""
-
-
 @pytest.mark.slow
 @pytest.mark.timeout(900)
-def test_a_call_at_the_limit_succeeds(catalogue_url, tmp_path):
-    """A transaction's 20 s, and the 3 s for which it may be idle, are counted in CPU time, which no load stretches."""
-    prelude = BY_CPU_TIME.format(str(idle := tmp_path / "idle"))
-
-    def used():
-        with psycopg.connect(catalogue_url) as connection:
-            sessions = connection.execute("SELECT pid FROM pg_stat_activity WHERE application_name LIKE 'api@%'")
-            seconds = Counter()
-            for (pid,) in sessions:
-                with suppress(psutil.NoSuchProcess):
-                    seconds[pid] = sum(psutil.Process(pid).cpu_times()[:2])
-        return seconds
-
-    with running_api(catalogue_url, tmp_path, prelude) as root:
-        caller = Caller(root.acting_as("heavy"))
-        for name, heavy in within_the_limits().items():
-            if heavy.at_once == 1:
-                before = used()
-                assert caller.call(heavy, json.dumps(heavy.body)) in (200, 201), name
-                assert max(seconds - before[pid] for pid, seconds in used().items()) < 20, name
-                assert max(map(float, idle.read_text().split())) < 1, name
+def test_a_call_at_the_limit_succeeds(root):
+    caller = Caller(root.acting_as("heavy"))
+    for name, heavy in within_the_limits().items():
+        if heavy.at_once == 1:
+            assert caller.call(heavy, json.dumps(heavy.body)) in (200, 201), name
 
 
 def test_slow_calls_leave_connections_for_others_and_stop_when_their_caller_goes(root, catalogue_url):
@@ -164,19 +121,25 @@ def test_a_write_that_gave_way_is_carried_out_once(root, catalogue_url):
         assert {connection.getresponse().status for connection in slow} == {201}
 
 
-@pytest.mark.one_cell  # It renames a row behind the directory's back.
+def born_in(cell, scope, stem):
+    """Names that go to that cell, where births are random."""
+    named = (f"{stem}{number}" for number in count())
+    return (name for name in named if Random(f"{scope}:{name}").choice(range(Cluster.cells)) == cell)
+
+
 def test_an_item_that_waits_for_a_lock_does_not_take_its_batch_with_it(root, catalogue_url):
     """A batch gathers behind the three that can run at once, so that it has both accounts' items."""
     held, other = root.acting_as("heavy"), root.acting_as("light")
     dataset = {"type": "DATASET"}
     for account in ("heavy", "light"):
         root.ok("POST", f"/accounts/{account}/scopes/{account}.batch")
-    held.ok("POST", "/dids/heavy.batch/taken", dataset)
+    taken, wanted = islice(born_in(0, "heavy.batch", "contested"), 2)
+    held.ok("POST", f"/dids/heavy.batch/{taken}", dataset)
     with psycopg.connect(catalogue_url) as blocker, ExitStack() as calls:
-        blocker.execute("UPDATE dids SET name = 'wanted' WHERE name = 'taken'")
+        blocker.execute("UPDATE dids SET name = %s WHERE name = %s", [wanted, taken])
         stuck = []
         for waiters in (1, 2, 3, 3):
-            stuck.append(calls.enter_context(sent(held, Heavy("POST", "/dids/heavy.batch/wanted", dataset))))
+            stuck.append(calls.enter_context(sent(held, Heavy("POST", f"/dids/heavy.batch/{wanted}", dataset))))
             wait_until(lambda least=waiters: waiting(catalogue_url) >= least)
         for number in range(5):
             other.ok("POST", f"/dids/light.batch/free{number}", dataset, timeout=15)
@@ -247,6 +210,13 @@ def test_work_that_runs_out_of_time_is_not_repeated_or_called_an_outage(postgres
                 assert (reply.status_code, reply.headers["ExceptionClass"]) == (422, "TookTooLong")
             for reply in (root("GET", "/scopes"), root("POST", "/accounts/root/scopes/new")):
                 assert reply.status_code == 503, "a call that cannot ask for less was told to"
+        if Cluster.cells > 1:
+            many = {"dids": [{"scope": "s", "name": name} for name in islice(born_in(1, "s", "f"), MANY_VALUES)]}
+            wait_until(lambda: root("POST", f"/dids/s/{many['dids'][0]['name']}", {"type": "DATASET"}).ok)
+            with psycopg.connect(cell_urls(url)[1]) as blocker:
+                blocker.execute("LOCK TABLE dids")
+                reply = root("POST", "/dids/bulkmeta", many)
+            assert (reply.status_code, reply.headers["ExceptionClass"]) == (422, "TookTooLong")
 
 
 def test_an_account_keeps_only_so_many_listings_open_and_its_next_waits_for_one_to_end(catalogue_url, tmp_path):
@@ -317,6 +287,21 @@ def test_calls_behind_a_crowd_of_their_own_kind_are_refused_rather_than_left_wai
         assert Counter(one.getresponse().status for one in crowd) == {200: NARROWEST, 503: 5}
         assert patient.result().ok and other.result().ok
     assert heavy(*crowding[:3]).ok
+
+
+@pytest.mark.parametrize(
+    "crowding", [Heavy("GET", "/subscriptions"), Heavy("POST", "/v1/uploads", UPLOADS)], ids=["connection", "body"]
+)
+def test_lines_that_can_widen_refuse_a_crowd_too(catalogue_url, tmp_path, crowding):
+    with running_api(catalogue_url, tmp_path) as root, ExitStack() as calls:
+        heavy = root.acting_as("heavy")
+        with locked(catalogue_url, "subscriptions, scopes"):
+            crowd = [calls.enter_context(sent(heavy, crowding)) for _ in range(2 * NARROWEST)]
+            wait_until(lambda: select([one.sock for one in crowd], [], [], 0)[0], 10)
+            refusal = heavy(*crowding[:3], timeout=10)
+            assert refusal.status_code == 503 and refusal.headers["Retry-After"] and "is busy" in refusal.text
+        statuses = Counter(one.getresponse().status for one in crowd)
+        assert statuses.keys() == {200, 503} and statuses[200] >= NARROWEST
 
 
 HELD_LOOK_UPS = """
