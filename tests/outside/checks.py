@@ -105,7 +105,7 @@ def audits(f):
 
 
 def pauses(f):
-    """A copy that saves an upload goes on, and so does one of a file that has lost a replica."""
+    """The one copy that saves an upload goes on, and so does one of a file that has lost a replica."""
     settling = {entry.store for entry in f.all["settles"]}
     resumed = {call.rule: call.began for call in f.all["resume"]}
     for call in f.done["pause"]:
@@ -116,7 +116,8 @@ def pauses(f):
             saved = f.confirmed.get(did, inf) if any(c.store in settling for c in f.copies[did]) else 0
             harmed = min((c.damaged for c in f.held(did, 0, inf)), default=inf)
             early = [c for c in f.copies[did] if c.store in rule.stores and saved < c.since < min(end, harmed)]
-            yield "A paused rule begins no copy", not early, (early, rule)
+            saving = {c.store for c in f.copies[did] if c.store in rule.stores and c.since < min(end, harmed)}
+            yield "A paused rule begins no copy", not early and len(saving) < 2, (early or saving, did, rule)
 
 
 def quota(f):

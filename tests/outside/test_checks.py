@@ -135,3 +135,10 @@ def test_a_breach_is_found(promise, name, change):
 
 def test_an_empty_record_does_not_pass():
     assert judged({})["The run reaches its end"][1]
+
+
+@pytest.mark.parametrize("passed", ["B", "BC"])
+def test_only_one_copy_passes_a_pause_to_save_an_upload(passed):
+    wide = {"far": GOOD["far"] | {"stores": ["B", "C"], "copies": 2}, "settles": entry("settles", 0, store="A")}
+    _, breaches = judged(GOOD | wide | {s: at_store("stored", 11.5, s) for s in passed})["A paused rule begins no copy"]
+    assert bool(breaches) == (len(passed) > 1)

@@ -26,7 +26,8 @@ class Users:
         kind = random.choice(["pool", "pool", "hop", "pause", "quota"])
         rules = [self._add_rule(name, [home])]
         if kind == "pause":
-            rules.append(self._add_rule(name, ["P3"]))
+            stores = random.choice([["P3"], ["P2", "P3"]])  # Only one of two copies may pass, to save an upload.
+            rules.append(self._add_rule(name, stores, len(stores)))
             self.call("pause", "PUT", f"/v1/rules/{rules[1]}", {"paused": True}, rule=rules[1])
         for _ in range(2):
             self._upload(name, home)
