@@ -16,6 +16,7 @@ from tests.faults.terms import ERASURE_WINDOW
 
 LONGEST_WAIT = 90  # The census outwaits a clock that was this many seconds ahead.
 TIMERS = 40  # Seconds after a call in which Kestrel may still begin a wait for it.
+LOST_TO_A_JUMP = 10  # Seconds of a wait, by docs/clocks.md. A slow clock jumps ahead when it is put right.
 SKEW_LINGERS = 2  # Seconds by which a clock may be put right later than planned.
 THE_END = Call("", "", {}, 1e18)  # Stands for the look at the disks, or at a whole feed.
 
@@ -212,15 +213,15 @@ class History:
             for ancestor, since, until in self.above(parent):
                 yield ancestor, max(since, link.since), min(until, link.until)
 
-    def clock_error(self, start, end):
-        """The most by which the catalogue's clocks were wrong in that time."""
+    def clock_error(self, start, end, each=NEVER):
+        """The most by which the catalogue's clocks were wrong in that time, if no fault counts for over `each`."""
         wrong = [f for f in self.skews if f.began <= end and f.began + f.seconds + SKEW_LINGERS >= start]
-        return sum(abs(fault.detail) for fault in wrong)
+        return sum(min(abs(fault.detail), each) for fault in wrong)
 
     def soonest(self, start, seconds):
         """When a wait of Kestrel's may end at the earliest, given the catalogue's clocks that were wrong meanwhile."""
         end = start + seconds
-        return max(start, end - self.clock_error(start, end)) - self.slack
+        return max(start, end - self.clock_error(start, end, LOST_TO_A_JUMP)) - self.slack
 
     def clock_was_wrong(self, call):
         return any(f.began <= call.answered and f.began + f.seconds + SKEW_LINGERS >= call.sent for f in self.skews)

@@ -98,9 +98,9 @@ def earlier_upload(status):
     return [put, at_store(-3, "put", "A", path), at_store(-2, "delete", "A", path)]
 
 
-def started_early(part):
-    """A clock jumps ahead just after the start of that earlier upload."""
-    started = call(-10, "upload", [{"error": None, "url": "run/0/f.1-early"}], **STORY[0].about)
+def started_early(part, at=-25):
+    """A clock jumps ahead after the start of that earlier upload."""
+    started = call(at, "upload", [{"error": None, "url": "run/0/f.1-early"}], **STORY[0].about)
     return [started, Fault("skew", part, "host", -9, 2, 7200), *earlier_upload(status=201)]
 
 
@@ -297,7 +297,7 @@ def breaches(extra):
         [*misread_unanswered(), uploaded_in_the_feed(-1)],
         [Call("lost", "remove rule", {"rule": "r"}, 8), at_store(9, "delete", "B")],
         [*ERASURE, at_store(9 + ERASURE_WINDOW, "delete", "B")],
-        [*SHORT_RULE, Fault("skew", "catalogue machine", "host", 14, 2, 90)],
+        [*SHORT_RULE[:-1], at_store(21, "delete", "B"), Fault("skew", "catalogue machine", "host", 14, 2, 90)],
         [dump(1), dump(1 + GRACE), at_store(2 + 2 * GRACE, "delete", "A", DARK)],
         [rule(8, "s", "A", account="tight0")],
         [rule(0, "s", "A"), listing(8, "A")],
@@ -362,6 +362,9 @@ def test_what_the_promises_allow_is_no_breach(extra):
         ("P1", [Call("put", "put", {"file": "f", "store": "A", "path": PATHS["A"]}, 0.5, 1, 201)]),  # It is listed.
         ("P4", earlier_upload(status=201)),
         ("P4", started_early("service machine")),
+        ("P4", started_early("catalogue machine", at=-10)),
+        ("P4", [*SHORT_RULE, Fault("skew", "catalogue machine", "host", 14, 2, 90)]),
+        ("P4", [*SHORT_RULE[:-1], at_store(21, "delete", "B"), Fault("skew", "service machine", "host", 14, 2, 90)]),
         ("P4", misread()),
         ("P4", misread("pending", "failed")),
         ("P4", misread("failed", fault="slow")),
