@@ -11,12 +11,13 @@ from pathlib import Path
 import click
 
 from tests.faults import clocks, floods, machine, report, schedule
+from tests.faults.cases import CASES
 from tests.faults.checker import judge
 from tests.faults.deployment import read_layout, store_names, write_cluster_file
 from tests.faults.history import History
 from tests.faults.inflict import Inflicter
 from tests.faults.layout import RUNS, groups_of
-from tests.faults.local import named_if_it_fails, run_here, whereabouts
+from tests.faults.local import CASE_LOAD, named_if_it_fails, run_case, run_here, whereabouts
 from tests.faults.record import Fault, Recorder, read_record
 from tests.support.cluster import Cluster
 
@@ -80,6 +81,23 @@ def run(folder, **options):
     shutil.rmtree(folder / "home")
 
 
+@main.command("case")
+@click.argument("name", type=click.Choice(list(CASES)))
+@click.argument("folder", type=PATH)
+@click.option("--seed", default="1", help="Of the load. The faults are always the same.")
+@click.option("-k", default=CASE_LOAD)
+def case_command(name, folder, **options):
+    """Like `run`, with one of the staged faults of cases/ in place of the drawn ones."""
+    with named_if_it_fails(folder):
+        try:
+            run_case(folder, name, **options)
+        finally:  # Lost writes can break a run off, and its record then says why.
+            sound = _judge(folder / "record", 0, False, CASES[name])
+    if not sound:
+        sys.exit(whereabouts(folder))
+    shutil.rmtree(folder / "home")
+
+
 @main.command()
 @click.argument("folder", type=PATH)
 @click.option("--catalogue", required=True, help="Three hosts, with commas between.")
@@ -103,6 +121,7 @@ def describe(folder, cells, settings, timed, **groups):
 @click.option("--system-clock", is_flag=True, help="Skew sets this machine's real clock.")
 @click.option("--wide/--narrow", default=False, help=WIDE)
 @click.option("--bucket", is_flag=True, hidden=True)
+@click.option("--case", hidden=True, callback=lambda _, __, name: name and CASES[name])
 def play(
     folder,
     record,
@@ -120,6 +139,7 @@ def play(
     system_clock,
     wide,
     bucket,
+    case,
 ):
     """On every machine: its faults and, at a site, its users. Run it again after a power loss."""
     here, layout = Cluster(folder), read_layout(cluster)
@@ -129,12 +149,15 @@ def play(
     faults = faults if timed else schedule.with_long_absences(faults, seed, layout, seconds, without)
     faults = schedule.ending_with_a_lost_site(faults, seed, layout, seconds) if lost_site else faults
     faults = faults if lost_cell is None else schedule.ending_with_a_lost_cell(faults, layout, seconds, lost_cell)
+    faults = case.faults(layout) if case else faults
     set_clock = clocks.system_clock(record) if system_clock else clocks.file_clock(os.environ.get("SKEWED_CLOCK"))
     until = start + seconds + CALM_SECONDS
     terms = {"timed": timed, "without": without, "bucket": bucket, "signs_in_again": lost_cell == 0}
     users = machine.start_users(here, layout, client, record, k=k, seed=seed, until=until, **terms)
     if floods.FLOOD not in without and (store := store_names(layout)[0]) in here.stores:
         users.append(floods.start(store, client, record, seed=seed, began=start, seconds=seconds))
+    if case and case.story and here.stores:
+        users.append(machine.start_story(case.story, here, layout, client, record, seed=seed, start=start))
     Inflicter(here, layout, Recorder(record, "faults"), set_clock).run(faults, start, timed=timed)
     for process in users:
         process.join()
@@ -178,13 +201,15 @@ def judge_command(record, slack, timed):
     sys.exit(0 if _judge(record, slack, timed) else 1)
 
 
-def _judge(record, slack, timed):
+def _judge(record, slack, timed, case=None):
     gc.disable()  # Millions of objects and no garbage: collecting would take most of the time.
     history = History(read_record(record), slack)
     report.print_verdict(history, verdict := judge(history))
     if timed:
         report.print_costs(history)
-    return not verdict.breaches and bool(history.calls["check"])
+    if unreached := case and case.unreached(history, verdict):
+        print(f"\nThe case did not come about. Its record lacks: {'; '.join(unreached)}")
+    return not (verdict.breaches or unreached) and bool(history.calls["check"])
 
 
 main()

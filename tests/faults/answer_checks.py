@@ -7,8 +7,9 @@ from statistics import median
 
 from tests.faults.bystanders import other_cells_work_on
 from tests.faults.lost_cell import Loss
+from tests.faults.needs import Needs
 from tests.faults.record import NEVER
-from tests.faults.schedule import MENUS, OF_CELLS, SICK, WIDE
+from tests.faults.schedule import CELL_KILLED, MENUS, OF_CELLS, SICK, WIDE
 from tests.faults.session import LATE, PATIENCE_SECONDS, TRY_SECONDS, UNNUMBERED
 
 WRITES = ("upload", "add rule", "create")
@@ -26,9 +27,13 @@ def _client(call):
 def no_call_is_passed_over(h):
     """To be given up after a minute is a breach if, in half of those seconds, the client's writes met no delay.
 
-    A second does not count if the call was refused in it for a cell that was then lost, since the others work on.
+    A second does not count if the call was refused in it for a cell that it may need, and that was lost or kept down
+    for all of a minute. The others work on meanwhile.
     """
-    prompt, loss = defaultdict(dict), Loss.of(h)
+    gone = [(loss.cell, loss.began, loss.restored)] if (loss := Loss.of(h)) else []
+    for fault in (fault for fault in h.faults if fault.kind == CELL_KILLED and fault.seconds > PATIENCE_SECONDS):
+        gone.append((fault.cell, fault.began, fault.began + fault.seconds))
+    prompt, needs = defaultdict(dict), gone and Needs(h)
     for call in (call for op in WRITES for call in h.calls[op]):
         seconds, second = prompt[_client(call)], int(call.sent)
         seconds[second] = seconds.get(second, True) and call.answered - call.sent < TRY_SECONDS
@@ -36,8 +41,8 @@ def no_call_is_passed_over(h):
     for call in (call for calls in h.calls.values() for call in calls if call.failed_tries):
         seconds = served.get(_client(call), []) if call.given_up < NEVER else []
         meanwhile = {*seconds[bisect(seconds, call.sent) : bisect(seconds, call.given_up)]}
-        if loss:
-            meanwhile -= {at for at, cell in call.blamed if cell == loss.cell and loss.began <= at <= loss.restored}
+        for away, start, end in (each for each in gone if meanwhile and not needs.rule_out(call, each[0])):
+            meanwhile -= {at for at, cell in call.blamed if cell == away and start <= at <= end}
         yield "Calls are answered while others are", len(meanwhile) >= PASSED_OVER_SECONDS and f"{call}"
 
 

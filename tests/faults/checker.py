@@ -11,6 +11,7 @@ from itertools import combinations
 from tests.faults import (
     answer_checks,
     bystanders,
+    cases,
     further_checks,
     leaving_checks,
     lost_cell,
@@ -398,6 +399,7 @@ CHECKS = [
     *further_checks.CHECKS,
     *leaving_checks.CHECKS,
     *side_checks.CHECKS,
+    *cases.CHECKS,
     answer_checks.late_tries_are_refused,
     bystanders.refusals_name_a_cell_that_is_needed,
     *operator_stories.CHECKS,

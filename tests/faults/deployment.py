@@ -22,8 +22,8 @@ def _store(number, name, timed):
     return "\n".join((lines[:3] if timed else lines) + archiving)
 
 
-def write_cluster_file(folder, layout, settings, ports, *, timed):
-    grid = [_store(number, name, timed) for number, name in enumerate([*store_names(layout), DRAINED])]
+def write_cluster_file(folder, layout, settings, ports, *, timed, more_stores=()):
+    grid = [_store(number, name, timed) for number, name in enumerate([*store_names(layout), DRAINED, *more_stores])]
     grid += [f'[accounts.{OWNER}]\nscopes = ["{SCOPE}"]\nquotas = {{ "*" = "1PB" }}']
     grid += [f'[accounts.{FRIEND}]\nquotas = {{ "*" = "1PB" }}']
     grid += [f'[accounts.{name}]\nquotas = {{ "*" = "{TIGHT_QUOTA}B" }}' for name in TIGHT]

@@ -5,6 +5,7 @@ import os
 import signal
 import time
 from contextlib import contextmanager, suppress
+from functools import partial
 
 import psutil
 
@@ -13,11 +14,14 @@ from kestrel.launcher.ha.node import NODE_NAMES
 from kestrel.launcher.plan import Plan
 from kestrel.launcher.roster import Roster, find_postmaster
 from tests.faults import network, power, sickness
+from tests.faults.cases import SCRIPTS
+from tests.faults.cases.stage import Stage
 from tests.faults.layout import RUNS, all_hosts, cells_of, daemons_of, machines_of, nodes_of
 from tests.faults.record import Fault, Rejoined
 from tests.faults.schedule import (
     APART,
     BARE,
+    BUSY,
     CELL_CUT_OFF,
     CELL_KILLED,
     CELL_LOST,
@@ -91,7 +95,7 @@ class Inflicter:
                 continue
             if fault.host == "standby" and self._node != getattr(self._redundant(), "synchronous", None):
                 continue
-            if prepared := self._prepare(fault, rows):
+            if prepared := self._prepare(fault, rows, zero):
                 action, detail = prepared
                 began = time.monotonic()
                 seconds = max(zero + fault.at + fault.seconds - began, 0.5)
@@ -111,7 +115,7 @@ class Inflicter:
         for store in self._machine.stores:
             self._machine.fault(store, "ok")
 
-    def _prepare(self, fault, rows):
+    def _prepare(self, fault, rows, zero):
         """A context in which the fault is in force, and its detail for the record."""
 
         def pick(items):
@@ -125,6 +129,8 @@ class Inflicter:
         layout["services"] = [host for cell in cells_of(layout) for host in daemons_of(self._layout, cell)]
         catalogue, services, lookups, stores = ([h for h in layout[group] if h != self._host] for group in RUNS)
         everyone = [host for host in all_hosts(self._layout) if host != self._host]
+        if fault.kind in SCRIPTS:
+            return self._staged(fault, zero, everyone), self._node
         if fault.kind == STALE:
             return self._unsupervised(catalogue), catalogue
         if fault.kind in (*CUTS, SPLIT):
@@ -165,7 +171,7 @@ class Inflicter:
                 return None
             title = pick(sorted(children))
             return _signalled_child(fault.kind, children[title]), title
-        if fault.kind in (*STORE_MODES, BARE):
+        if fault.kind in (*STORE_MODES, BARE, BUSY):
             store = pick(self._machine.stores)
             return self._machine.faulty(store, "down" if fault.kind == "refuse" else fault.kind), store
         whole = {"catalogue machine": _OF_A_NODE, "service machine": [*_OF_THE_API, *DAEMONS, "steward"]}
@@ -213,6 +219,15 @@ class Inflicter:
             with suppress(ProcessLookupError):
                 fast = row["role"] == "catalogue" and kind == "restart"
                 os.kill(row["pid"], signal.SIGINT if fast else signal.SIGTERM)
+        yield
+
+    @contextmanager
+    def _staged(self, fault, zero, peers):
+        def mark(step):
+            self._recorder.write(Fault(step, fault.part, self._host, time.time(), 0, self._node))
+
+        without_power = partial(self._without_power, peers)
+        SCRIPTS[fault.kind](Stage(self._machine, self._node, zero + fault.at, self._redundant, without_power, mark))
         yield
 
     @contextmanager

@@ -18,12 +18,15 @@ from kestrel.launcher.deployment import deploy
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.ports import free_ports
 from tests.faults import bucket, clocks, network, power, restoring
+from tests.faults.cases import CASES
 from tests.faults.deployment import store_names, write_cluster_file
 from tests.faults.layout import all_hosts, daemons_of, nodes_of, on_network
 from tests.faults.record import Directories, Recorder
 from tests.faults.schedule import CELL_CUTS, CUTS, LOST_CELL_SECONDS, OVERLOAD, POWER, SICK_CUTS, SICK_DISKS, SPLITS
 from tests.faults.terms import BUCKET, DRAINED
 from tests.support.nodes import STEADY_ROLES
+
+CASE_LOAD = 0.2
 
 
 class FaultsLeftOut(UserWarning):
@@ -68,6 +71,13 @@ def whereabouts(folder):
     )
 
 
+def run_case(folder, name, *, seed="1", k=CASE_LOAD):
+    case, drawn = CASES[name], ["catalogue", "services", "stores"]
+    settings = case.settings | ({"backup.to": Path(folder).resolve() / "backup"} if case.backed_up else {})
+    terms = {"seconds": case.seconds, "cells": case.cells, "settings": settings, "without": [*drawn, "s3"]}
+    return run_here(folder, seed=seed, k=k, case=name, **terms)
+
+
 def run_here(
     folder,
     *,
@@ -85,6 +95,7 @@ def run_here(
     wide=False,
     patience=240,
     plant=None,
+    case=None,
 ):
     """Leaves the record in folder/record. Partitions and power losses need root, and clock skew a C compiler."""
     folder, isolated, skewed = Path(folder).resolve(), network.available(), shutil.which("cc")
@@ -97,7 +108,8 @@ def run_here(
     restores = wide and not timed and "restore" not in without and lost_cell is None
     settings = ({"backup.to": folder / "backup"} if restores or lost_cell is not None else {}) | (settings or {})
     settings = (STEADY_ROLES if lost_site else {}) | settings  # Three machines must agree on who survives.
-    cluster_file, s3 = write_cluster_file(folder, layout, settings, ports, timed=timed), not (timed or "s3" in without)
+    more_stores, s3 = CASES[case].stores if case else (), not (timed or "s3" in without)
+    cluster_file = write_cluster_file(folder, layout, settings, ports, timed=timed, more_stores=more_stores)
     s3_at = layout["stores"][0], *free_ports(1)
     with (folder / "grid.toml").open("a") as grid:
         grid.write(bucket.grid_entry(*s3_at) * s3)
@@ -166,7 +178,7 @@ def run_here(
             everywhere(hosts, lambda _, root: [*up, root], environment)
             options = [f"--start={(start := time.time() + 8)}", f"--seconds={seconds}", f"--seed={seed}", f"-k{k}"]
             options += ["--sick"] * sick + ["--wide"] * wide + ["--lost-site"] * lost_site + ["--bucket"] * s3
-            options += [f"--without={each}" for each in without] + ["--timed"] * timed
+            options += [f"--without={each}" for each in without] + ["--timed"] * timed + [f"--case={case}"] * bool(case)
             try:
                 if lost_cell is None:
                     step("play", hosts, *options)

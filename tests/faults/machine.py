@@ -68,6 +68,19 @@ def start_users(machine, layout, config_file, record, *, k, seed, until, timed, 
     return processes
 
 
+def start_story(story, machine, layout, config_file, record, *, seed, start):
+    """Returns the process that tells a case's story at this site."""
+    roots = {store: machine.directory.store_root(store) for store in machine.stores}
+    rng = random.Random(f"{seed}/{min(roots)}/case")
+
+    async def tell(user):
+        await story(user, rng, store_names(layout), roots, large_files=False).tell(start)
+
+    process = multiprocessing.get_context("fork").Process(target=_as_user, args=[config_file, record, tell])
+    process.start()
+    return process
+
+
 def census(config_file, record, patience, lost_cell):
     lines = read_record(record, "users")
     _as_user(config_file, record, lambda user: take_census(user, lines, patience, lost_cell=lost_cell))

@@ -22,6 +22,7 @@ SHUTDOWN = "shut down"  # SIGTERM for the supervisor, or for every process at on
 OUTSIDE = [*CUTS, *SPLITS, *POWER, *SICK_CUTS, SHUTDOWN]  # A machine can do these to itself only in a local run.
 STORE_MODES = ["refuse", "hang", "slow", "corrupt", "unmounted"]
 BARE = "bare"  # Unlike `unmounted`, its mount point takes writes.
+BUSY = "busy"  # It answers 429 to everything. Only a case has it.
 CHILDREN = ["checkpointer", "walwriter", "walsender", "walreceiver", "startup", "background writer", "kestrel"]
 SKEWS = [-7200, -90, -5, 5, 90, 7200]
 

@@ -220,3 +220,12 @@ def test_a_replica_that_outlives_its_dataset_must_be_listed_by_name(path, breach
     census = [listing(200, path, op="after the loss"), call("check", 201, {"breaches": []})]
     lines = [*lost(2), *upload(2, 11), listing(12, path_in(2)), *census]
     assert ("An unlisted replica is gone from its store" in judge(History(lines)).breaches) == breach
+
+
+@pytest.mark.parametrize(("home", "breach"), [(2, False), (1, True)])
+def test_a_refusal_that_names_the_lost_cell_is_no_excuse_for_a_file_of_another(home, breach):
+    fault, restore, _ = lost(2)
+    put = Call("put", "put", {"file": "g", "store": "A", "path": f"run/0/g.{home << 48:x}-a"}, 1, 2, 201)
+    refused = replace(unanswered("look up"), about={"dids": ["g"]}, blamed=[(100 + second, 2) for second in range(60)])
+    lines = [fault, replace(restore, answered=160), put, refused, *served(range(60))]
+    assert ("Calls are answered while others are" in judge(History(lines)).breaches) == breach
