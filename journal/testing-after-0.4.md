@@ -46,9 +46,7 @@ Each comes from reading, unless it says otherwise. None has a test.
 - Nodes compare positions in the WAL, not contents. A snapshot that was once started by hand can pass, or seem ahead. A disk that is swapped in the second before Patroni starts is not checked.
 - A node has 2 s to give its WAL's end. On a slow disk, one that is ahead may pass for down during a take-over. With cells, one cell's objection is dropped if another is taken over.
 - After a take-over, commits rest on one disk until the first replacement has joined.
-- A write that never passed its check can still go on a tape's checksum. In one run, a disk copy went on a reading of its witness that another deletion had made.
-- A write between the last look and the DELETE is not seen. Links between stores that name different sites are not sought, nor any for rows of `late_bytes`.
-- `rucio upload` awaits only one unanswered path, so a large edit at tape may pass on another job's. So may a displaced try at a tight store. See also [claims by name](claims-by-name.md).
+- A write between the last look and the DELETE is not seen. Links between stores that name different sites are not sought.
 - A restore `--to` a moment reads only the last unseen series, so it may miss revocations if a trial outlived the real cluster.
 - One person with two names at two issuers gets two accounts.
 - At XRootD, a connection that has used any good token can have other paths summed.

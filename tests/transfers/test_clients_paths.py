@@ -41,6 +41,19 @@ async def test_what_is_written_there_after_the_move_is_deleted(grid):
     assert [path.read_bytes() for path in rig.files_at("A")] == [SMALL]
 
 
+async def test_what_is_written_there_is_not_deleted_from_under_a_registered_link(grid):
+    rig = await grid()
+    late = rig.sites["A"].plant(await path_of_a_finished_upload(rig), b"other")
+    (link := rig.sites["A"].root / "link").symlink_to(late)
+    await Audit(rig).register("g", "A", "link", b"other")
+    await rig.advance(timedelta(minutes=61))
+    await sweep(rig.context)
+    assert len((await rig.file("f")).replicas) == 2
+    async with rig.running(reaper):
+        await rig.until("SELECT count(*) = 0 FROM replicas WHERE state = 'deleting'")
+    assert link.read_bytes() == b"other"
+
+
 @pytest.mark.parametrize("kind", ["xrootd", "other"])
 async def test_a_held_write_cannot_change_a_file_at_a_store_that_has_changed_since_its_trial(grid, kind):
     rig = await grid(A=speaking("xrootd-5.9", open_files="served") | {"kind": kind})

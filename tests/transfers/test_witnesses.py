@@ -7,10 +7,12 @@ from itertools import cycle
 
 import pytest
 
+from kestrel.catalogue.copies import files
 from kestrel.catalogue.queues import scratch_loans
 from kestrel.daemons import evaluator, mover, reaper, verifier
-from kestrel.decisions import dooming, pacing
+from kestrel.decisions import dooming, pacing, transitions
 from kestrel.decisions.scheduling.links import Links
+from kestrel.model.files import ReplicaState
 from kestrel.model.grid import Grid
 from kestrel.model.stores import Store
 from kestrel.model.tasks import Later
@@ -71,6 +73,25 @@ async def test_the_last_copy_on_disk_costs_one_recall_unless_the_site_vouches(st
         await rig.until_true(lambda: not rig.files_at("A"))
         await rig.until("SELECT count(*) = 0 FROM stage_requests")
     assert len(stagings) == recalls
+
+
+@pytest.mark.parametrize("whole", [True, False])
+async def test_an_unchecked_write_goes_on_a_tapes_checksum_only_if_it_is_wrong(start, stagings, whole):  # noqa: F811
+    rig = await start(T=TAPE)
+    async with rig.running():
+        [path] = await archive(rig, "set", 1)
+    file, good = await rig.file("set-0"), (taped := rig.sites["T"].root / path).read_bytes()
+    rot(taped)
+
+    async def leave(tx):
+        async with files.hold(tx, [file.id]) as held:
+            return transitions.begin(held[file.id], rig.store("A").id, ReplicaState.LEFTOVER)
+
+    left = rig.sites["A"].plant(file.path(await rig.db.run(leave)), good if whole else good[:-1])
+    stagings.clear()
+    async with rig.running(reaper):
+        await rig.until("SELECT EXISTS (SELECT FROM tasks WHERE job = 'probe') OR (SELECT count(*) FROM replicas) = 1")
+    assert left.exists() == bool(stagings) == whole
 
 
 async def test_a_move_to_tape_reads_what_the_tape_has(start):

@@ -43,6 +43,16 @@ def begin(
     )
 
 
+def replaced(file: File, store: Store, client: int, final: int, server: str) -> Replica | None:
+    """An attempt that gave way to a repeat, as it would be again. None if it is open, or the repeat has failed."""
+    others = [*open_at(file, store.id), *file.verified(store.id)]
+    taken = {one.incarnation for one in file.replicas if one.incarnation == final or one in others}
+    if file.state not in LIVE or not others or taken & {client, final}:
+        return None
+    attempt = Attempt(Stage.OPEN, client, final, seal_of(store, server), server, by_name=True)
+    return Replica(client, store.id, ReplicaState.UPLOADING, keep_until=file.seen_at + HOLD, attempt=attempt)
+
+
 def record_of(upload: Replica) -> Attempt:
     assert upload.attempt
     return upload.attempt

@@ -5,6 +5,7 @@ another name for them. A path that Kestrel made is its own proof of the first, s
 """
 
 import asyncio
+from collections.abc import Mapping
 from contextlib import suppress
 from enum import Enum, auto
 from functools import partial
@@ -17,6 +18,7 @@ from kestrel.catalogue.copies.twins import Doomed
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.decisions.store_kinds import may_link_into, trust_in
+from kestrel.model.attempts import Stage
 from kestrel.model.files import File, Replica
 from kestrel.model.markers import is_marker
 from kestrel.model.stores import Store
@@ -61,6 +63,7 @@ class LastLook:
         if any(map(file.was_adopted, file.replicas)):
             await self._require_twins_in_reach(doomed)
         if not file.was_adopted(replica):
+            doomed = await self._as_written(doomed) if replica.signed and replica.stage is not Stage.SPARE else doomed
             return Judged(doomed, ours=True, open_to_client=replica.verified_at is None), None
         seen, unseen = await self._describe(doomed), Judged(doomed, ours=False)
         if seen and seen.bytes != file.bytes:
@@ -97,6 +100,12 @@ class LastLook:
     async def shared(self, doomed: Doomed) -> str | None:
         """What `delete` would say of its twins, for a caller that must know before it commits."""
         return await self._shared(doomed, await self._twins(doomed))
+
+    async def _as_written(self, doomed: Doomed) -> Doomed:
+        """A client may have put any bytes at its path, and a link to them would be registered with that content."""
+        near = _near_adoptions_in(self._context.db.grid.stores, [doomed.store])[0]
+        seen = await self._describe(doomed) if near else None
+        return doomed._replace(bytes=seen.bytes, adler32=None) if seen and seen.bytes else doomed
 
     async def _require_twins_in_reach(self, doomed: Doomed) -> None:
         """Or the copy would be unlisted, and its witness read again and again, while `delete` cannot go on."""
@@ -151,7 +160,10 @@ class LastLook:
 
 
 async def _near_adoptions(tx: Tx, ids: list[int]) -> list[bool]:
-    stores = tx.grid.stores
+    return _near_adoptions_in(tx.grid.stores, ids)
+
+
+def _near_adoptions_in(stores: Mapping[int, Store], ids: list[int]) -> list[bool]:
     adopting = [store for store in stores.values() if store.adopts is not False]
     near = {id_: id_ not in stores or any(may_link_into(stores[id_], one) for one in adopting) for id_ in set(ids)}
     return [near[id_] for id_ in ids]

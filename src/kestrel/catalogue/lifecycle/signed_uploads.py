@@ -12,9 +12,9 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import orders
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.policy import windows
-from kestrel.decisions import claiming
+from kestrel.decisions import claiming, uploading
 from kestrel.decisions.claiming import Outcome, Signed
-from kestrel.decisions.uploading import deadline
+from kestrel.decisions.uploading import deadline, record_of
 from kestrel.model.files import DISCARDED, DidState, File, Replica
 from kestrel.model.names import Did
 
@@ -28,7 +28,8 @@ async def note(tx: Tx, file: File, replica: Replica, account: int, writer: str |
     """False if that path has been signed before."""
     await tx.execute(SQL.forget_expired)
     path = file.id, replica.incarnation, replica.store, str(file.did), deadline(file, replica)
-    new = await tx.value(SQL.note, *path, account, list(file.datasets), KEPT, not file.available, writer)
+    sealing = record_of(replica).final, record_of(replica).server
+    new = await tx.value(SQL.note, *path, account, list(file.datasets), KEPT, not file.available, writer, *sealing)
     if file.state is DidState.REGISTERED:  # As for any upload of a known file. Its claim will hold the file.
         windows.note_wanted(tx, [file.id])
         windows.note_release(tx, [file.id])
@@ -43,6 +44,21 @@ async def at(tx: Tx, did: Did, store: int, account: int | None = None) -> list[S
     """In the order of their signing. Some may be of an earlier file of that name."""
     found = (Signed(*row) for row in await tx.rows(SQL.at, str(did), store, KEPT))
     return sorted((one for one in found if account in (None, one.account)), key=attrgetter("at"))
+
+
+async def replaced(tx: Tx, file: File, store: int, incarnation: int) -> Replica | None:
+    """The attempt at that path, if a repeat took its place before it was checked."""
+    row = await tx.row(SQL.unchecked, file.id, incarnation)
+    return uploading.replaced(file, tx.grid.stores[store], incarnation, *row) if row else None
+
+
+async def reopen(tx: Tx, id_: int, store: int, incarnation: int) -> File | None:
+    """For a replaced attempt whose job has written it all the same. Its bytes lie there, so it asks for no room."""
+    async with files.hold(tx, [id_]) as held:
+        if (file := held.get(id_)) and (upload := await replaced(tx, file, store, incarnation)):
+            file.forget(upload)  # The sweeper may have found it.
+            file.replicas += (upload,)
+    return file
 
 
 async def answer(tx: Tx, did: Did, store: int, account: int, marks: list[str], saved: int | None = None) -> bool:

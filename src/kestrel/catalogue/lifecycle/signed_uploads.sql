@@ -1,6 +1,6 @@
 -- name: note
-INSERT INTO signed_uploads (file, incarnation, store, did, deadline, account, datasets, expires_at, unlisted, writer)
-VALUES ($1, $2, $3, $4, $5, $6, $7, catalogue_now() + $8::interval, $9, $10) ON CONFLICT DO NOTHING RETURNING true;
+INSERT INTO signed_uploads (file, incarnation, store, did, deadline, account, datasets, expires_at, unlisted, writer, final, server)
+VALUES ($1, $2, $3, $4, $5, $6, $7, catalogue_now() + $8::interval, $9, $10, $11, $12) ON CONFLICT DO NOTHING RETURNING true;
 
 -- name: note_outcome
 UPDATE signed_uploads s SET outcome = new.outcome
@@ -10,6 +10,9 @@ WHERE (s.file, s.incarnation) = (new.file, new.incarnation) AND s.file = ANY($1)
 -- name: note_answered
 UPDATE signed_uploads s SET answered = true FROM unnest($1::bigint[], $2::bigint[]) new (file, incarnation)
 WHERE (s.file, s.incarnation) = (new.file, new.incarnation) AND s.file = ANY($1);
+
+-- name: unchecked
+SELECT final, server FROM signed_uploads WHERE (file, incarnation) = ($1, $2) AND outcome IS NULL AND final IS NOT NULL;
 
 -- name: unclaimed
 SELECT store FROM signed_uploads WHERE file = $1 AND account = $2 AND NOT answered AND deadline > catalogue_now()

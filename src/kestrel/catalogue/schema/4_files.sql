@@ -181,6 +181,8 @@ CREATE TABLE signed_uploads (
     outcome     text,  -- Of its check. See `decisions/claiming.py`.
     answered    boolean NOT NULL DEFAULT false,
     writer      text,  -- The mark of the job that was given it, if that is known.
+    final       bigint,  -- These two are its attempt's, which a repeat may replace.
+    server      text,
     PRIMARY KEY (file, incarnation)
 );
 CREATE INDEX signed_uploads_name ON signed_uploads (did, store);
