@@ -18,5 +18,5 @@ An attempt is *held* for 6 s after its start, and after each `finish` with `send
 and after a suspension asks before it writes on. Only attempts at a store that may soon be short of room are held, so most uploads make no further call.
 
 ## What it costs
-At such a store, a repeat after a failed PUT or a kill waits up to 7 s. Rucio's client, and a program that does not renew, can still be replaced while alive. Their bytes then lie unbooked until the sweeper's next look, as
-[any that a URL lets through](upload-attempts.md#what-no-server-can-mend), and they must send the file again.
+At such a store, a repeat after a failed PUT or a kill waits up to 7 s. A program that does not renew can still be replaced while alive. Its bytes then lie unbooked until the sweeper's next look, as
+[any that a URL lets through](upload-attempts.md#what-no-server-can-mend), and it must send the file again. A claim by Rucio's client [opens its path again](bugs/replaced-rucio-job-is-refused.md).

@@ -62,7 +62,6 @@ Each comes from reading, unless it says otherwise. None has a test.
 - Seen once: a pause unlists a stop's copy before any witness is checked, so a file whose origin had rotted was lost for 2 s.
 - Seen once: after `restore --cell 0`, a person whom a group had enrolled since the backup was refused, and nothing listed that.
 - Seen once: an undo got 422 after 3.9 s, while a cell's node was starting. `commits_promptly` may count its wait against the call.
-- Seen once: an upload of which every file is refused leaves a new dataset with its rule.
 - A second restore of a backup of 0.4 still revokes what nobody revoked. A lowered quota is listed, and not carried over.
 - `rucio upload` of existing files into a new dataset may leave a rule that no "delete after" ends. An undo that brings back only some rules takes all their kept placements.
 - A drain to a disk and a tape does not use the tape while the disk is merely full.

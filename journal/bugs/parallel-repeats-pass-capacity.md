@@ -10,4 +10,10 @@
 
 **Cost.** At a store that may run short of room, a call for each batch every 1.5 s.
 
+Rucio's client renews nothing, but writes as soon as it has its URL. So its path is held for 6 s from then (`test_a_job_that_has_just_got_its_url_is_not_replaced`).
+
+**Open.** The client of 0.4 takes a batch of URLs and says nothing until it has written them. A paused job is as silent, and so is one of Rucio's at S3, which shows no part before its end.
+To Kestrel they look like a job that died, and no URL can be revoked. Holding their room for the URL's life would [lock reruns out](retried-upload-takes-room-thrice.md) again.
+`test_no_more_urls_can_be_written_than_a_store_has_room_for` is expected to fail.
+
 **Test.** `tests/scenarios/test_parallel_uploads.py`, which failed without the fix, and `test_a_try_is_replaced_only_once_its_job_has_gone_silent` in `tests/transfers/test_upload_copies.py`.

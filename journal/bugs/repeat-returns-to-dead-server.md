@@ -14,3 +14,4 @@ A claim asked the redirector for the missing file, which takes 5 s to deny one, 
 **Cost:** If the store has no room for a second path, the repeat [takes the first one's](../held-attempts.md). Bytes at that path are unbooked until their server is back.
 
 **Test:** `tests/scenarios/test_xrootd_upload_faults.py`. Without the fix both clients' repeats failed, and the claim was answered `pending`.
+`test_a_repeat_with_no_room_of_its_own_takes_that_of_a_try_at_a_dead_server` has the full store.

@@ -1,19 +1,18 @@
-# A saved upload stays listed at the store that lost it
-
-**Fixed where the outage is seen. The rest is open.**
+# A saved upload stayed listed at the store that lost it
 
 **Found by** an independent test, by a model.
 
-**How it shows.** After a power cut, an upload that a guard copy saved stays listed at the store that lost it until its settling ends. Readers get 404 there.
+**How it showed.** After a power cut, an upload that a guard copy had saved stayed listed at the store that lost it until its settling ended. Readers got 404 there.
 
-**Cause.** Both copies are listed once the file is saved, and the first is looked at again only when it has settled. A rule's copy is listed unsettled too, and waited for the scrubber or an audit.
+**Cause.** Both copies are listed once the file is saved, and the first was looked at again only when it had settled. A rule's copy is listed unsettled too, and waited for the scrubber or an audit.
 
-**Fix.** When a disk that does not sync comes back from being down, the verifier checks every replica that was listed there within a settling time of the outage (`verification/returns.py`). Idle stores are pinged about every 10 s.
+**Fix.** When a disk that does not sync comes back from being down, the verifier checks every replica that was listed there within a settling time of the outage (`verification/returns.py`).
+For cuts that show as no outage, it asks every 5 s for the size of up to 20 unsettled replicas. One that is missing or short starts the same checks (`verification/unseen_cuts.py`).
 
-**Cost.** One check for each such replica, after any outage.
+**Cost.** One check for each such replica after a cut. Otherwise one read and at most 20 requests in 5 s, for each verifier.
 
-**What is left.** A cut that no verifier sees as an outage: of one data server in a cluster, or of Kestrel's own machines too. And bytes that are spoilt behind a cached checksum, since nothing is read.
+**What it does not see.** With thousands of unsettled replicas it is a sample, and can miss a small loss. Nor does it read bytes. Those are found like any other lost replica.
 
-**Weighed, and not built.** Listing the first copy only when it has settled would make each upload's rule wait ten minutes. Polling each unsettled replica would multiply an upload's calls to its store.
+**Weighed, and not built.** Listing the first copy only when it has settled would make each upload's rule wait ten minutes.
 
-**Test.** `tests/transfers/test_returning_stores.py`. For what is left, `test_an_upload_is_not_listed_at_the_store_that_lost_it_in_a_power_cut` in `tests/known/test_stores_and_copies.py` is expected to fail.
+**Test.** `tests/transfers/test_returning_stores.py`.

@@ -15,6 +15,7 @@ from kestrel.model.errors import Duplicate, InsufficientTargetRSEs, UnsupportedO
 from kestrel.model.rules import Grouping
 from kestrel.model.tasks import Later, Task
 from kestrel.standin.faults import set_fault
+from kestrel.storage.errors import Failure, StorageError
 from kestrel.verification import markers, nesting, overlaps
 from tests.support.rig import eventually
 from tests.support.rule_steps import change_store, locked_at, sql
@@ -364,6 +365,43 @@ async def test_the_search_comes_back_to_a_folder_that_was_empty(rig, monkeypatch
         if turn == 3:
             alias(rig, "B", rig.sites["A"].root / "groups/disk")
         await search.step()
+    assert await one_place(rig)
+
+
+@pytest.mark.parametrize("hindrance", ["deep", "unmounted", "failing"])
+async def test_the_search_passes_over_nothing(rig, monkeypatch, hindrance):
+    monkeypatch.setattr(overlaps, "RETRY", 0)
+    await sql(rig, "UPDATE stores SET attributes = '{}'")
+    await rig.db.refresh_grid()
+    way = "/".join(f"level{n}" for n in range(20 if hindrance == "deep" else 2))
+    alias(rig, "B", inner := rig.sites["A"].root / way)
+    search, marker, list_folder = (
+        nesting.Search(rig.context),
+        inner / rig.store("B").marker,
+        rig.context.driver.list_folder,
+    )
+
+    async def failing(store, folder):
+        if folder == "level0/" and hindrance == "failing":
+            raise StorageError("its disk is away", store=store.id, kind=Failure.OTHER)
+        return await list_folder(store, folder)
+
+    if hindrance == "unmounted":
+        marker.rmdir()
+    with monkeypatch.context() as patch:
+        patch.setattr(rig.context.driver, "list_folder", failing)
+        await search.step()
+    marker.mkdir(exist_ok=True)
+    for _ in range(2):
+        await search.step()
+    assert await one_place(rig)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="k30-deeply-nested-store-counts-twice")
+async def test_two_stores_are_not_two_places_before_the_search_has_ended(rig, monkeypatch):
+    monkeypatch.setattr(nesting, "BUDGET", 1)
+    alias(rig, "B", rig.sites["A"].root / "groups/2024/disk")
+    await nesting.Search(rig.context).step()
     assert await one_place(rig)
 
 

@@ -124,6 +124,14 @@ def test_a_link_whose_target_is_away_is_replaced_only_on_request(cluster, run):
     assert not cluster.client.download(run.did, to=run.out, overwrite=True).failed and not link.is_symlink()
 
 
+def test_an_upload_of_which_every_file_is_refused_leaves_no_rule(cluster, run):
+    cluster.client.upload(path := run.folder / f"{run.tag}-0", to="HOME", dataset=run.did)
+    path.write_bytes(b"another content")
+    assert cluster.client.upload(path, to="HOME", dataset=(new := f"{run.did}-new")).names_taken
+    assert not [*cluster.client.rules(new)]
+    assert cluster.client.upload(path, to="HOME", dataset=run.did).names_taken and [*cluster.client.rules(run.did)]
+
+
 def test_an_upload_waits_for_its_store_to_settle_unless_it_is_told_how_long(cluster, run):
     hasty = cluster.client.upload(run.folder, to="UNSYNCED", dataset=run.did, patience=0)
     assert (len(hasty.pending), hasty.sent) == (12, [])

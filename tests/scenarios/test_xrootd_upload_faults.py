@@ -159,6 +159,22 @@ def test_a_repeat_leaves_a_data_server_that_died_in_mid_upload(cluster, rucio, s
     assert_kept(cluster, rucio, path)
 
 
+def test_a_repeat_with_no_room_of_its_own_takes_that_of_a_try_at_a_dead_server(cluster, servers, tmp_path):
+    job = Job(cluster, path := new_file(tmp_path))
+    server = job.begin(servers)
+    cluster.cli("store", "set", "CLUSTER", "--capacity", "4MB")
+    server.stop()
+    job.die()
+    try:
+        repeat = wait_until(
+            lambda: (one := Job(cluster, path)).url.port not in (None, job.url.port) and one, 40, every=1
+        )
+        assert repeat.put() and repeat.claim() != "failed"
+    finally:
+        cluster.cli("store", "set", "CLUSTER", "--capacity", "300MB")
+        server.rejoin(cluster)
+
+
 def test_a_write_whose_data_server_dies_before_the_claim_is_confirmed_on_its_return(cluster, rucio, servers, tmp_path):
     job = Job(cluster, path := new_file(tmp_path))
     server = job.begin(servers)

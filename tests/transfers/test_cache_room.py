@@ -388,9 +388,22 @@ async def test_a_cache_is_emptied_again_only_once_it_has_held_as_much_as_the_fil
     for hours in 13, 26:
         later = Mock(monotonic=lambda hours=hours: time.monotonic() + hours * 3600)
         monkeypatch.setattr("kestrel.daemons.mover.room.time", later)
+        await rig.advance(timedelta(hours=13))
         await room.forget()
         await room.refused(ticket, 1, size)
     assert await rig.value(EVICTED) == evicted
+
+
+async def test_no_other_mover_empties_it_again(start):
+    rig = await start()
+    await rig.change("B", cache=True)
+    await rig.fill("locked", "A", 1)
+    async with rig.running(evaluator, mover):
+        await rig.place("locked", "A", "B")
+        await Room(rig.context).refused(refusal_at_b(rig), 1, 10_000)
+        await cache(rig, "later", "A", 2)
+    await Room(rig.context).refused(refusal_at_b(rig), 1, 10_000)
+    assert await rig.value(EVICTED) == 0
 
 
 async def test_a_larger_dataset_leaves_the_file_that_it_shares_with_a_smaller(start):

@@ -4,6 +4,7 @@ from functools import partial
 
 from kestrel.catalogue.queues import health
 from kestrel.daemons import mover, verifier
+from kestrel.verification import unseen_cuts
 from kestrel.verification.returns import Returns
 from tests.support.rig import eventually
 from tests.transfers import test_saving
@@ -30,3 +31,18 @@ async def test_what_a_store_has_lost_in_its_outage_is_unlisted_on_its_return(gri
         await returns.step()
     async with rig.running(verifier):
         await eventually(partial(is_at, "B"))
+
+
+async def test_it_is_unlisted_also_if_the_cut_was_too_short_to_show(grid, monkeypatch):
+    monkeypatch.setattr(unseen_cuts, "EVERY", 0.2)
+    rig = await grid()
+    await rig.set("upload.guard_stores", "B")
+    await claimed(rig)
+
+    async def is_true_to_storage():
+        return await holders(rig) == set(rig.on_disk("f"))
+
+    async with rig.running():
+        await eventually(partial(holders, rig))
+        cut(rig, "A", "missing")
+        await eventually(is_true_to_storage)

@@ -367,6 +367,15 @@ async def test_a_try_is_replaced_only_once_its_job_has_gone_silent(start, monkey
     assert only(await tickets_for(rig)).url and not (await rig.file("f")).still(first)
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="parallel-repeats-pass-capacity")
+async def test_no_more_urls_can_be_written_than_a_store_has_room_for(start):
+    rig = await start()
+    await rig.change("A", capacity=10)
+    first = only(await tickets_for(rig))
+    await rig.advance(timedelta(minutes=1))
+    assert not (first.url and only(await tickets_for(rig)).url)
+
+
 async def test_a_live_job_holds_up_no_other_while_there_is_room_for_both(start, monkeypatch):
     monkeypatch.setattr(upload_places, "HOLD", timedelta())
     monkeypatch.setattr("kestrel.decisions.uploading.HOLD", timedelta(minutes=10))

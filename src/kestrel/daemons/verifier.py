@@ -22,7 +22,7 @@ from kestrel.runner.worker import Worker, looker
 from kestrel.storage.driver import Facts
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.tape import Locality
-from kestrel.verification import early_bytes
+from kestrel.verification import early_bytes, unseen_cuts
 from kestrel.verification.abilities import Trials
 from kestrel.verification.checks import MISSING, fault_in, fault_of, size_of, worth_reading
 from kestrel.verification.looks import Looks
@@ -399,6 +399,7 @@ async def main(context: Context) -> None:
         context.repeat(partial(early_bytes.measure, context), every=2, dozes=True),
         _look_after_stores(context),
         context.repeat(Returns(context).step, every=0.5),
+        context.repeat(unseen_cuts.UnseenCuts(context).step, every=unseen_cuts.EVERY),
         context.repeat(SpaceWatch(context).step, every=1),
         context.repeat(partial(context.db.run, scrubbing.step), every=2),
     )

@@ -1,9 +1,13 @@
 """Finds a store that is a folder of another, where nothing in its URL leads to that folder."""
 
+import asyncio
 import re
 import time
 from collections import deque
-from collections.abc import Collection
+from collections.abc import Collection, Container, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from kestrel.catalogue.people import scopes
 from kestrel.decisions.store_habits import is_redirector
@@ -15,51 +19,117 @@ from kestrel.verification.overlaps import Survey
 # What one minute's search of a store may cost, in listings. A site's own tree can have millions of folders.
 BUDGET = 500
 AT_A_CLUSTER, OF_A_FAILURE, ENTRIES_A_LISTING = 5, 100, 200
-WIDEST, DEEPEST = 10_000, 16  # With more folders in hand, it goes down first. Links can make a tree endless.
+WIDEST = 10_000  # With more folders in hand, it goes down first.
+SUSPECT_DEPTH = 16  # From here on, a folder that lists the same as one above it is taken for a loop of links.
 WHOLE_EVERY = 86400.0  # Seconds from one walk's end to the next. A folder may have been unmounted, or failing.
 _OURS = re.compile(r"(.*\.)?[0-9a-f]+")  # The folders that `replica_path` and `dataset_folder` make in a scope's.
+
+
+class _Folder(NamedTuple):
+    path: str
+    above: tuple[int, ...] = ()  # A hash of each listing on the way to it.
+
+
+@dataclass
+class _Walk:
+    sought: set[str]  # The store's URL, and the markers.
+    unread: deque[_Folder] = field(default_factory=lambda: deque([_Folder("")]))
+    failed: list[_Folder] = field(default_factory=list)
+    missed: set[int] = field(default_factory=set)  # Stores that did not show their own markers while it went on.
+    at: float = field(default_factory=time.monotonic)  # Its last step.
 
 
 class Search(Survey):
     """Walks each store from the top, past Kestrel's own folders. It is slow, so it runs beside the plain survey.
 
-    It goes through the whole tree for each new marker and once a day, and otherwise looks only near the top.
+    It goes through the whole tree for each new marker, for each that was away meanwhile, and once a day.
+    Otherwise it looks only near the top, and at the folders that have failed.
     """
 
     def __init__(self, context: Context) -> None:
         super().__init__(context)
-        self._walks: dict[int, tuple[set[str], deque[str]]] = {}  # By store: its URL and the markers, and what is left.
-        self._walked_at: dict[int, float] = {}
+        self._walks: dict[int, _Walk] = {}  # By store.
 
     def _has_more_to_show(self, store: Store) -> bool:
-        return super()._has_more_to_show(store) or bool(self._walks[store.id][1])
+        walk = self._walks.get(store.id)
+        return super()._has_more_to_show(store) or not walk or bool(walk.unread or walk.failed)
+
+    async def _find_twins(self, in_use: Sequence[Store]) -> list[tuple[Store, Store]]:
+        """Only a marker that shows at its own store, before and after, proves anything by not showing at another."""
+        began, walking = time.monotonic(), any(self._has_more_to_show(one) and not one.down for one in in_use)
+        awaited = {id_ for walk in self._walks.values() for id_ in walk.missed}
+        asked = [store for store in in_use if store.marker and (walking or store.id in awaited)]
+        away = await self._away(asked)
+        twins = await super()._find_twins(in_use)
+        away |= await self._away(asked) if walking else {}
+        for store in in_use:
+            if walk := self._walks.get(store.id):
+                if walk.at >= began:
+                    walk.missed.update(id_ for id_, other in away.items() if _may_be_within(store, other))
+                if not walk.unread and walk.missed - away.keys():
+                    del self._walks[store.id]
+        return twins
+
+    async def _away(self, stores: Sequence[Store]) -> dict[int, Store]:
+        async def shows(store: Store) -> bool:
+            with suppress(StorageError):
+                async with self._turns:
+                    return not store.down and await self._context.driver.has_folder(store, store.marker or "")
+            return False
+
+        shown = await asyncio.gather(*map(shows, stores))
+        return {store.id: store for store, there in zip(stores, shown, strict=True) if not there}
 
     async def _markers_at(self, store: Store, wanted: Collection[str], folders: set[str]) -> set[str] | None:
         known = await self._context.db.read(scopes.everything)
-        sought, rest = self._walks.get(store.id, (set[str](), None))
-        if not sought >= {store.url, *wanted} or not (
-            rest or time.monotonic() - self._walked_at[store.id] < WHOLE_EVERY
-        ):
-            self._walks[store.id] = {store.url, *wanted}, deque([""])
-        if self._walks[store.id][1]:
-            self._walked_at[store.id] = time.monotonic()
-        shown, unread, left = set(), self._walks[store.id][1] or deque([""]), float(BUDGET)
+        walk, sought = self._walks.get(store.id), {store.url, *wanted}
+        if not (walk and walk.sought >= sought and (walk.unread or time.monotonic() - walk.at < WHOLE_EVERY)):
+            walk = self._walks[store.id] = _Walk(sought)
+        if not walk.unread and walk.failed:
+            unread, walk.failed = deque(walk.failed), []
+            shown = await self._walk(store, wanted, known, unread, walk.failed)
+            walk.failed[:0] = unread
+            return shown
+        if walk.unread:
+            walk.at = time.monotonic()
+        return await self._walk(store, wanted, known, walk.unread or deque([_Folder("")]), walk.failed)
+
+    async def _walk(
+        self,
+        store: Store,
+        wanted: Collection[str],
+        known: Container[str],
+        unread: deque[_Folder],
+        failed: list[_Folder],
+    ) -> set[str] | None:
+        shown, left = set(), float(BUDGET)
         async with self._turns:
             while unread and left > 0:
-                folder = unread.pop() if len(unread) > WIDEST else unread.popleft()
+                path, above = folder = unread.pop() if len(unread) > WIDEST else unread.popleft()
                 left -= AT_A_CLUSTER if is_redirector(store) else 1
                 try:
-                    entries = await self._context.driver.list_folder(store, folder) or []
+                    entries = await self._context.driver.list_folder(store, path) or []
                 except StorageError as error:
-                    if not folder:
+                    if not path:
                         unread.append(folder)
                         return None
-                    left -= 0 if error.kind is Failure.DENIED else OF_A_FAILURE
+                    if error.kind is not Failure.DENIED:
+                        left -= OF_A_FAILURE
+                        failed.append(folder)
                     continue
                 left -= len(entries) / ENTRIES_A_LISTING
+                listing = hash(frozenset(entries))
+                looping = len(above) >= SUSPECT_DEPTH and listing in above
                 for name in (entry.name for entry in entries if entry.bytes is None):
                     if name in wanted:
-                        shown.add(folder + name)
-                    elif not (name.startswith(".kestrel-") or (folder[:-1] in known and _OURS.fullmatch(name))):
-                        unread += [f"{folder}{name}/"] if folder.count("/") < DEEPEST else []
+                        shown.add(path + name)
+                    elif not (
+                        looping or name.startswith(".kestrel-") or (path[:-1] in known and _OURS.fullmatch(name))
+                    ):
+                        unread.append(_Folder(f"{path}{name}/", (*above, listing)))
         return shown
+
+
+def _may_be_within(outer: Store, inner: Store) -> bool:
+    """Others wait for the daily walk. Among many stores, one is always returning."""
+    return len({one.attributes["site"] for one in (outer, inner) if "site" in one.attributes}) < 2

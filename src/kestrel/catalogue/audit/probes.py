@@ -37,6 +37,11 @@ async def add_unsettled(tx: Tx, store: int, start: datetime, end: datetime) -> N
         await add(tx, pairs, Job.CHECK, Urgency.ORDINARY, "its store went down before it had settled")
 
 
+async def latest_listed(tx: Tx, stores: list[int], most: int) -> list[tuple[int, int]]:
+    """Files and stores, from the last few transactions only."""
+    return [(file, store) for file, store in await tx.rows(SQL.latest_listed, stores, most)]
+
+
 async def ask(tx: Tx, pairs: Collection[tuple[int, int]], job: Job, urgency: Urgency, *, afresh: bool) -> None:
     """Queues a look at replicas that someone could not read, unless one that is as good is queued.
 

@@ -34,3 +34,9 @@ RETURNING p.file, p.store, p.asked, p.dump;
 SELECT DISTINCT did FROM events
 WHERE tx >= coalesce((SELECT tx FROM event_batches WHERE at < $2::timestamptz - '1h'::interval ORDER BY tx DESC LIMIT 1), '0')
     AND at BETWEEN $2 AND $3 AND store = $1 AND kind IN ('replica.uploaded', 'replica.copied');
+
+-- name: latest_listed
+SELECT did, store FROM events
+WHERE tx >= coalesce((SELECT tx FROM event_batches ORDER BY tx DESC OFFSET 50 LIMIT 1), '0')
+    AND store = ANY($1::int[]) AND kind IN ('replica.uploaded', 'replica.copied')
+ORDER BY tx DESC LIMIT $2;

@@ -4,10 +4,9 @@ import time
 from functools import partial
 from typing import NamedTuple
 
-from kestrel.catalogue.copies import space
+from kestrel.catalogue.copies import misfits, space
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.queues import health
-from kestrel.decisions.leaving import REMEMBERED_FOR
 from kestrel.model.settings import DELETION_PAUSED
 from kestrel.model.tasks import NO_ROOM, STUCK_AFTER, Later, Obstructed
 from kestrel.model.transfers import Ticket
@@ -31,9 +30,8 @@ class Room:
         self._db = context.db
         self._askers: dict[tuple[int, bool], Batcher[tuple[int, int], bool]] = {}  # By cache, and whether it refused.
         self._tight_until: dict[int, float] = {}  # Caches whose disks are full before their books are.
-        # By cache and file: what was last evicted on a redirector's word, and what stayed when nothing more could go.
+        # By cache and file: what was last evicted on a redirector's word.
         self._evicted: dict[tuple[int, int], _Note] = {}
-        self._in_vain: dict[tuple[int, int], _Note] = {}
         self._refusing: set[int] = set()  # Stores that are to be marked as full.
         self._marked: set[int] = set()
 
@@ -75,23 +73,22 @@ class Room:
 
     async def _gives_way(self, store: int, file: int, size: int) -> bool:
         """A file that did not fit when nothing more could go needs more to go than could then, or its size."""
-        if last := self._in_vain.get((store, file)):
-            self._in_vain[store, file] = last._replace(at=time.monotonic())
+        if (stayed := await self._db.run(partial(misfits.renew, store=store, file=file))) is not None:
             held = (await self._db.peek(partial(space.written, stores=[store])))[store]
-            below = max(last.bytes, held - size + 1)
+            below = max(stayed, held - size + 1)
             if not await self._db.peek(partial(space.can_shrink_below, store=store, size=below)):
                 return False
         if await self._evicts(store, file, size, refused=True):
-            self._in_vain.pop((store, file), None)
+            if stayed is not None:
+                await self._db.run(partial(misfits.forget, store=store, file=file))
             return True
         written = await self._db.peek(partial(space.written, stores=[store]))
-        self._in_vain[store, file] = _Note(time.monotonic(), written[store])
+        await self._db.run(partial(misfits.note, store=store, file=file, stayed=written[store]))
         return False
 
     async def forget(self) -> None:
-        now, day = time.monotonic(), REMEMBERED_FOR.total_seconds()
+        now = time.monotonic()
         self._evicted = {key: note for key, note in self._evicted.items() if now - note.at < 2 * HEARD_WITHIN}
-        self._in_vain = {key: note for key, note in self._in_vain.items() if now - note.at < day}
 
     async def _evicts(self, store: int, file: int, size: int, *, refused: bool) -> bool:
         """Whether room is on its way. No answer is remembered, since any lock may end."""
