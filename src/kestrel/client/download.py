@@ -191,7 +191,7 @@ class Download:
                 if failure.passing:
                     self._result.unanswered.add(did)
                 if isinstance(failure, DeadServer):
-                    self._silences[source.store] = 0
+                    self._silences[source.store] = 1  # It comes after the others, and is not given up.
                 elif failure.status is None:
                     self._silences[source.store] += 1
                 elif failure.status in (404, 410):

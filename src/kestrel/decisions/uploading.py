@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from kestrel.decisions import attempts, transitions
 from kestrel.decisions.attempts import Event, Faulty, Verified
-from kestrel.decisions.store_habits import seal_of
+from kestrel.decisions.store_habits import is_s3, seal_of
 from kestrel.model.attempts import GIVEN_UP, HOLD, UNSEALED, Attempt, Evidence, Stage
 from kestrel.model.files import LIVE, DidState, File, Replica, ReplicaState
 from kestrel.model.grid import Grid
@@ -45,6 +45,7 @@ def begin(
 
 def replaced(file: File, store: Store, client: int, final: int, server: str) -> Replica | None:
     """An attempt that gave way to a repeat, as it would be again. None if it is open, or the repeat has failed."""
+    final = final if is_s3(store) else transitions.new_incarnation(file)  # A write at S3 is bound to its key.
     others = [*open_at(file, store.id), *file.verified(store.id)]
     taken = {one.incarnation for one in file.replicas if one.incarnation == final or one in others}
     if file.state not in LIVE or not others or taken & {client, final}:
