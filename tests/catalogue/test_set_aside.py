@@ -59,6 +59,7 @@ WITHOUT_ITEMS = {
     "abilities.step": "stores, side by side",
     "overlaps.step": "stores",
     "returns.step": "stores",
+    "unseen_cuts.step": "a new sample each time",
     "expirer.end_subscriptions": "one statement",
     "space.step": "stores, side by side",
     "webhooks._start_due": "each webhook is served by a task of its own",
