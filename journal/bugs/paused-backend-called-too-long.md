@@ -1,6 +1,6 @@
 # A small call was refused as too long when its PostgreSQL session was paused
 
-**Fixed.** The time taken cannot tell a pause from work, so it no longer decides alone. Only a route that is declared `unbounded`, a body of over 1,000 values, or work that turned out lengthy can get 422. Every other call is tried again, and then gets 503. The second try is gone, so a call of the first kinds whose session is paused is told to ask for less. A route that is wrongly left undeclared would be repeated by its client. The rest of this page is as of its time.
+**Fixed.** The time taken cannot tell a pause from work, so it no longer decides alone. Only a route that is declared `unbounded`, a body of over 1,000 values, or work that turned out lengthy can get 422. Every other call is tried again, and then gets 503. The second try is gone, and [a paused session is recognised](k40-paused-call-told-to-ask-for-less.md) instead. A route that is wrongly left undeclared would be repeated by its client. The rest of this page is as of its time.
 
 **Found by** an independent test of the core, by a model.
 

@@ -108,6 +108,16 @@ def test_an_outage_is_not_taken_for_a_change_of_a_lifetime(rucio):
     assert rucio.cluster.client.get(f"/subscriptions/{rucio.name}/aod")[0]["lifetime"][:16] == theirs["lifetime"][:16]
 
 
+def test_a_change_by_as_much_as_an_earlier_outage_is_reported(rucio):
+    rucio.cluster.advance(timedelta(minutes=30))
+    rucio.fields["run"] = {"expired_at": date(10 * DAY)}
+    rucio.add_subscription({}, AT_B, lifetime=date(5 * DAY))
+    assert rucio.run() == {}
+    set_meta(rucio, lifetime=10 * 86400 - 1800)
+    rucio.cluster.client.put(f"/subscriptions/{rucio.name}/aod", {"options": {"lifetime": 5 - 1 / 48}})
+    assert [thing.startswith("lifetime of") for thing in rucio.run()] == [True, True]
+
+
 def test_no_lifetime_is_given_to_a_file_that_is_anothers_here(rucio):
     assert rucio.run() == {}
     rucio.fields["first"] = {"expired_at": date(DAY), "account": "root"}

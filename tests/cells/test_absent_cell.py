@@ -12,7 +12,7 @@ from kestrel.catalogue.db import database
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.grid import settings
 from kestrel.catalogue.names import loads
-from kestrel.catalogue.policy import limits, rule_ids, shortfalls
+from kestrel.catalogue.policy import limits, rule_ids, rules, shortfalls
 from kestrel.client import manifest
 from kestrel.daemons import evaluator
 from kestrel.decisions import births
@@ -191,6 +191,25 @@ async def test_a_store_that_comes_under_a_limit_meanwhile_lets_nobody_pass_it(wo
     await take(world, "b", 10, 1)
     with pytest.raises(InsufficientAccountLimit):
         await take(world, "c", 11, 1)
+
+
+async def test_a_dry_run_needs_no_more_cells_than_its_rule(world, postgres_server):
+    await world.rigs[0].set_quota("B", 600)
+    await lending.anew(world.db)
+    for name, size in ("fits", 500), ("doubtful", 501):  # Cell 2 was lent 100.
+        await world.create(name, cell=1)
+        await world.upload(f"{name}.file", "A", bytes(size), dataset=name, cell=1)
+
+    async def tried(name):
+        rig = world.rig(1)
+        [outcome] = await rig.db.run(lambda tx: rules.add(tx, [rig.request(name, "B")], dry_run=True))
+        assert isinstance(outcome, rules.Accepted)
+
+    async with silent(postgres_server, world, 2):
+        with pytest.raises(ServiceUnavailable, match="Cell 2"):
+            await tried("doubtful")
+        await tried("fits")
+        await world.add_rule("fits", "B")
 
 
 async def test_a_limit_that_is_raised_meanwhile_and_put_back_holds(world, postgres_server):

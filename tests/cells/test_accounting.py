@@ -68,6 +68,23 @@ async def test_a_day_on_which_a_cell_was_down_is_no_drop(api, spread):
     assert steps([one["bytes"] for one in await api.get("/accounts/ada/usage/history/B")]) == [0, 100, 1100]
 
 
+async def test_a_scope_counts_a_file_in_several_of_its_datasets_once(api, spread, monkeypatch):
+    monkeypatch.setattr(counting, "PAGE", 1)
+    for name in "ghi":
+        await spread.upload(name, "B", bytes(100), dataset="d", cell=1)
+    for dataset in "second", "third":
+        await spread.create(dataset, cell=2)
+        await spread.attach(dataset, *FILES, *"ghi")
+    await spread.evaluate()
+    await count(*spread.rigs)
+    assert latest(await api.get("/v1/usage", by="scope")) == {"t": (6, 321)}
+
+
+def test_long_activities_are_counted_apart():
+    first, second = (traffic.label_of("x" * 200 + last) for last in "ab")
+    assert first != second and len(first) == traffic.LONGEST_ACTIVITY and traffic.label_of(first) == first
+
+
 async def test_what_is_emptied_keeps_its_days_until_they_are_trimmed(spread):
     async def report():
         return await reports.usage(spread.db, "scope", last_days(datetime.now(UTC).date(), 2000, 1), 10)

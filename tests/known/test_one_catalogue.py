@@ -1,16 +1,16 @@
 """Open bugs of rules, accounts and history, which the catalogue's own steps show."""
 
-from datetime import UTC, datetime, timedelta
+from datetime import timedelta
 from functools import partial
+from types import SimpleNamespace
 
 import pytest
 
-from kestrel.catalogue.accounting import counting, reports
+from kestrel.api.read_notes import ReadNotes
 from kestrel.catalogue.admin import draining
 from kestrel.catalogue.policy import planning, rules
 from kestrel.catalogue.views import feed
 from kestrel.daemons import evaluator
-from kestrel.model.accounting import last_days
 from kestrel.model.files import DidKind
 from kestrel.model.rules import Grouping
 from tests.catalogue import conftest, test_webhooks
@@ -22,15 +22,11 @@ rig = conftest.rig
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="k37-accounts-miscount")
-async def test_a_scope_counts_a_file_in_two_datasets_once(rig):
-    await rig.upload("f", "A", bytes(100))
-    for dataset in ("first", "second"):
-        await rig.create(dataset)
-        await rig.attach(dataset, "f")
-    await rig.evaluate()
-    await counting.count(rig.db, "scope")
-    report = await reports.usage(rig.db, "scope", last_days(datetime.now(UTC).date(), 3, 1), 10)
-    assert report.total.bytes[-1] == 100
+async def test_a_read_counts_though_its_api_process_is_killed(rig):
+    dataset = await rig.create("read")
+    notes = ReadNotes(SimpleNamespace(db=rig.db))
+    notes.noted[dataset.to_bytes(8)] += 1  # All that a look-up does before it answers.
+    assert await sql(rig, "SELECT datasets FROM read_batches") == [([dataset],)]
 
 
 @pytest.mark.known

@@ -4,8 +4,6 @@ from datetime import timedelta
 
 import pytest
 
-from tests.audit.test_import_whole import CLUSTER as FOR_IMPORTS
-from tests.audit.test_import_whole import set_meta
 from tests.launcher.test_restoring_cells import (
     GRID,
     SETTINGS,
@@ -16,19 +14,8 @@ from tests.launcher.test_restoring_cells import (
     registered,
     upload,
 )
-from tests.support.small_rucio import DAY, date, small_rucio
 
 pytestmark = pytest.mark.known
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="k42-import-overlooks-change-like-outage")
-def test_an_import_reports_a_lifetime_that_was_changed_by_as_much_as_an_earlier_outage(start_cluster, tmp_path):
-    with small_rucio(cluster := start_cluster(**FOR_IMPORTS), tmp_path) as rucio:
-        cluster.advance(timedelta(minutes=30))
-        rucio.fields["run"] = {"expired_at": date(10 * DAY)}
-        rucio.run()
-        set_meta(rucio, lifetime=10 * 86400 - 1800)
-        assert rucio.run() != {}
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="k58-lost-cell-cannot-come-back-alone")

@@ -4,10 +4,10 @@ import asyncio
 
 import pytest
 
-from kestrel.catalogue.names import listings, parts
 from tests.cells import conftest
 from tests.cells.test_quota import take
 from tests.cells.test_stranded_branches import stranded
+from tests.cells.test_totals import length_during_a_change
 
 cells, world, spread = conftest.cells, conftest.world, conftest.spread
 
@@ -24,18 +24,7 @@ async def test_a_borrower_that_is_down_holds_up_no_charge_in_another_cell(world,
 
 @pytest.mark.known
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="k34-figures-of-cells-are-stale")
-async def test_a_spread_datasets_totals_have_all_of_a_change_or_none(spread):
-    changed = asyncio.Event()
-
-    async def length(tx, ids):
-        if tx.grid.cell == 2:
-            await changed.wait()
-        [found] = (await listings.describe(tx, ids)).values()
-        if tx.grid.cell == 1 and not changed.is_set():
-            await spread.attach("d", "g1", "g2")
-            changed.set()
-        return found.length
-
-    for cell in 1, 2:
-        await spread.upload(f"g{cell}", "A", cell=cell)
-    assert sum(await parts.read_each(spread.db, [spread.ids["d"]], length)) in (3, 5)
+async def test_a_spread_containers_totals_have_all_of_a_change_or_none(spread, monkeypatch):
+    await spread.container("all", cell=0)
+    await spread.attach("all", "d")
+    assert await length_during_a_change(spread, monkeypatch, "all") in (3, 5)

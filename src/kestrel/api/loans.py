@@ -16,7 +16,9 @@ from dataclasses import dataclass
 from kestrel.api.call import Call
 from kestrel.api.outages import BEAT, Outages
 from kestrel.api.turns import Turn, Turns
+from kestrel.catalogue.db import stalls
 from kestrel.catalogue.db.connections import Loan, for_everyone
+from kestrel.catalogue.db.database import DEADLINE
 from kestrel.model.errors import TookTooLong
 
 CONNECTIONS = 7  # Of the pool's ten.
@@ -34,7 +36,13 @@ _ENCLOSING: ContextVar[Loan | None] = ContextVar("enclosing", default=None)  # I
 class _Terms:
     call: Call
     ending: ExitStack
+    deadline: float
+    paused: bool = False  # Its session has been seen not to run.
     insecure: Turn | None = None  # Its turn, unless it is sure to keep that to the end.
+
+
+def _ran_out(loan: Loan, terms: _Terms) -> bool:
+    return terms.call.unbounded and time.monotonic() - loan.since >= _NEARLY * terms.deadline
 
 
 class Loans:
@@ -48,7 +56,7 @@ class Loans:
     async def lend(self, call: Call, deadline: float, cell: int = 0) -> AsyncIterator[Loan]:
         """Work that ran out of time would only do so again, so the next try is refused rather than made.
 
-        Only a call that can ask for too much is. Another's session was paused or kept waiting, so it is tried again.
+        Only a call that can ask for too much is, and not if its session was paused. Any other is tried again.
         """
         if call.overran:
             raise TookTooLong(_TOO_LONG)
@@ -57,7 +65,7 @@ class Loans:
         if cell:
             await call.reach(cell)
         with ExitStack() as ending:
-            loan, terms = Loan(), _Terms(call, ending)
+            loan, terms = Loan(), _Terms(call, ending, deadline)
             # Work within a loan must not wait for a turn, which could be that loan's. Work beside one takes its own.
             if _ENCLOSING.get() not in self._running:
                 _ENCLOSING.set(loan)
@@ -66,9 +74,9 @@ class Loans:
             self._running[loan] = terms
             try:
                 yield loan
-            except ConnectionError:
-                ran_out = time.monotonic() - loan.since >= _NEARLY * deadline
-                call.overran = call.unbounded and ran_out and self._outages.steady_since(loan.since)
+            except ConnectionError as error:
+                if _ran_out(loan, terms) and self._outages.steady_since(loan.since):
+                    call.overran = not (await stalls.lingers(error) or terms.paused)
                 raise
             finally:
                 del self._running[loan]
@@ -103,6 +111,9 @@ class Loans:
         while self._turns.starving:
             await asyncio.sleep(BEAT / 8)
             self._recall_due()
+        for loan, terms in list(self._running.items()):  # One that goes on before we give it up ends itself at once.
+            if loan.session and not terms.paused and _ran_out(loan, terms) and terms.deadline <= DEADLINE:
+                terms.paused = await stalls.is_overdue(loan.session)
 
     def _recall_due(self) -> None:
         """A recall costs the connection, so work that has only just begun is left to end by itself."""

@@ -42,6 +42,11 @@ class Timeline:
         """The latest moment of something that is so old by another cell's clock, which ran on in this one's gaps."""
         return max(now - age, min(now, self.from_wall(self.to_wall(now) - age)))
 
+    @property
+    def lag(self) -> timedelta:
+        """How far the catalogue's clock is behind the time of day, since the last gap."""
+        return self._offsets[-1]
+
     def moves(self) -> list[timedelta]:
         """By how much the date of a moment to come may have changed since it was given."""
         return [self._offsets[-1] - offset for offset in self._offsets[:-1]]

@@ -28,7 +28,7 @@ Walk = tuple[str, list[str]]  # A statement, and the kinds of counter that it re
 _WALKS: dict[Holder, list[Walk]] = {
     "store": [(SQL.page + SQL.of_stores, ["stored"])],
     "account": [(SQL.page + SQL.of_accounts, ["usage", "held", "fresh"])],
-    "scope": [(SQL.page + SQL.of_datasets, ["present"]), (SQL.of_lone_files, [])],
+    "scope": [(SQL.page + SQL.of_datasets, ["present"]), (SQL.of_shared_files, []), (SQL.of_lone_files, [])],
 }
 
 Figures = dict[tuple[str, str], tuple[int, int]]  # By store and name: files and bytes.
@@ -55,6 +55,8 @@ async def count(db: Database, kind: Holder) -> None:
                 pages += 1
                 await asyncio.sleep(min(REST * (time.monotonic() - started), 5))
                 await db.peek(lambda tx: tx.execute(SQL.keep_claim, kind, CLAIM))
+    # Files can become shared between two walks.
+    figures = {key: (max(0, files), max(0, size)) for key, (files, size) in figures.items()}
     pause = max(min(pages * PAUSE_A_PAGE, LONGEST_PAUSE), min(len(figures) * PAUSE_A_FIGURE, MOST_FOR_FIGURES))
     await db.run(partial(_record, kind=kind, figures=figures, began=began, pause=pause), long=True)
 

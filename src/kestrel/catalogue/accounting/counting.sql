@@ -47,6 +47,23 @@ SELECT * FROM edge LEFT JOIN (
         LATERAL (SELECT scope, bytes FROM dids WHERE id = f.file OFFSET 0) d, unpacked_replicas(f.replicas) r
     WHERE r.state = 'available' GROUP BY r.store, scope) found ON true;
 
+-- name: of_shared_files
+-- Likewise, and below zero: what a scope's datasets have counted more than once.
+WITH edge AS MATERIALIZED (
+    SELECT (SELECT file FROM file_states WHERE length(datasets) > 8 AND file > $1 ORDER BY file OFFSET $2 LIMIT 1) AS last),
+page AS (
+    SELECT * FROM file_states
+    WHERE length(datasets) > 8 AND file > $1 AND file <= (SELECT coalesce(last, 9223372036854775807) FROM edge))
+SELECT * FROM edge LEFT JOIN (
+    SELECT (SELECT name FROM stores WHERE id = r.store), scope, sum(1 - times)::bigint, sum((1 - times) * bytes)::bigint
+    FROM page, LATERAL (
+            SELECT (SELECT scope FROM dids WHERE id = dataset), count(*) AS times
+            FROM generate_series(1, length(datasets), 8) start,
+                LATERAL (SELECT ('x' || encode(substr(datasets, start, 8), 'hex'))::bit(64)::bigint) one (dataset)
+            GROUP BY 1 HAVING count(*) > 1) scopes,
+        LATERAL (SELECT bytes FROM dids WHERE id = file OFFSET 0) d, unpacked_replicas(replicas) r
+    WHERE r.state = 'available' GROUP BY r.store, scope) found ON true;
+
 -- name: counted
 -- Nothing if a count that began later has been recorded.
 UPDATE usage_counts SET first_at = coalesce(first_at, $2), last_at = $2, due = catalogue_now() + $3::interval

@@ -83,6 +83,18 @@ async def beyond_reach(tx: Tx, funds: Collection[Fund], others: Iterable[int]) -
     return {fund: (fund.whole or 0) - reach.get(fund, 0) for fund in funds}
 
 
+async def left_without_silent(tx: Tx, own: Mapping[Fund, Balance]) -> dict[Fund, int]:
+    """How much the cells that answer have left of each, by a look without locks. Nothing if all do, or not cell 0."""
+    seen = await tx.elsewhere(partial(balances, funds=list(own)), leaving_out_silent=True)
+    if not (silent := tx.grid.cells.keys() - {tx.grid.cell, *seen}) or 0 in silent:
+        return {}
+    return {
+        fund: (fund.whole or 0) - beyond - sum(one[fund].drawn for one in (own, *seen.values()))
+        for fund, beyond in (await beyond_reach(tx, own, seen)).items()
+        if beyond < (fund.whole or 0)
+    }
+
+
 async def _lent(tx: Tx, funds: Collection[Fund]) -> dict[Fund, tuple[int, int]]:
     """Of the last lending: the whole, and this cell's part. One for other stores bounds nothing, and is left out."""
     rows = await tx.for_all(SQL.lent, (fund.key for fund in funds))

@@ -94,7 +94,9 @@ async def summed(db: Database, described: Iterable[Description]) -> dict[int, De
     """With the totals of all their parts."""
     found = {one.id: one._replace(length=0, bytes=0) if one.spread else one for one in described}
     if spread := [id_ for id_, one in found.items() if one.spread]:
-        for some in await parts.read_each(db, spread, describe):
+        datasets = [id_ for id_ in spread if found[id_].type == "DATASET"]
+        each = await parts.read_each(db, set(spread).difference(datasets), describe)
+        for some in each + await parts.read_at_rest(db, datasets, describe):
             for id_, part in some.items():
                 one = found[id_]
                 found[id_] = one._replace(length=one.length + part.length, bytes=one.bytes + part.bytes)

@@ -6,6 +6,7 @@ another cell files already. With one cell, nothing here sends a statement.
 
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping
+from contextlib import suppress
 from functools import partial
 from itertools import starmap
 from typing import TypeVar
@@ -13,6 +14,7 @@ from typing import TypeVar
 from kestrel.catalogue.db.database import Database, side_by_side
 from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.model.cells import home_of
+from kestrel.model.errors import KestrelError
 
 T = TypeVar("T")
 
@@ -73,6 +75,25 @@ async def read_each(db: Database, ids: Collection[int], work: Callable[[Tx, list
         return await db.cell(cell).read(lambda tx: work(tx, own))
 
     return await side_by_side(starmap(read, (await where(db, ids)).items()))
+
+
+class _Read(KestrelError):
+    """Ends a crossing that has written nothing. Each cell is fenced, and none prepares."""
+
+
+async def read_at_rest(db: Database, ids: list[int], work: Callable[[Tx, list[int]], Awaitable[T]]) -> list[T]:
+    """Like `read_each`, and it sees all or none of a change to their members. That waits, so the work must be brief."""
+    answers: list[T] = []
+
+    async def read(tx: Tx) -> None:
+        answers[:] = await side_by_side(starmap(work, (await at_rest(tx, ids)).items()))
+        raise _Read("Nothing was changed.")
+
+    if ids:
+        await where(db, ids)  # It finds a cell that is away or new, and holds nothing meanwhile.
+        with suppress(_Read):
+            await db.cell(home_of(ids[0])).run(read)
+    return answers
 
 
 def _by_cell(ids: Iterable[int], others: Mapping[int, list[int]]) -> dict[int, list[int]]:

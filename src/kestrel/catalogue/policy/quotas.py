@@ -143,6 +143,7 @@ def confirm_choice(tx: Tx, account: int, plan: Plan, had: Collection[int] = ()) 
 
 
 async def _beyond_allowance(tx: Tx, found: Mapping[int, Budget], sizes: Mapping[tuple[int, int], int]) -> list[Budget]:
+    """Those that all cells must judge. While one is silent, what a charge could borrow from the rest will do."""
     needs = [
         (_fund(tx, account, limit), size)
         for (account, store), size in sizes.items()
@@ -150,7 +151,10 @@ async def _beyond_allowance(tx: Tx, found: Mapping[int, Budget], sizes: Mapping[
         if found[account].uncounted is not None and limit.bytes < math.inf
     ]
     own = await allowances.balances(tx, {fund for fund, _ in needs})
-    return [found[fund.payer] for fund, size in needs if own[fund].allowance is None or own[fund].unused < size]
+    if needs := [(fund, size) for fund, size in needs if own[fund].allowance is None or own[fund].unused < size]:
+        left = await allowances.left_without_silent(tx, {fund: own[fund] for fund, _ in needs})
+        needs = [(fund, size) for fund, size in needs if left.get(fund, -1) < size]
+    return [found[fund.payer] for fund, _ in needs]
 
 
 def _fund(tx: Tx, account: int, limit: Limit) -> Fund:

@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 from dataclasses import dataclass
 from datetime import UTC, timedelta
+from hashlib import blake2b
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
@@ -22,6 +23,14 @@ class Totals:
     bytes: int = 0
     failed: int = 0
     error: str | None = None
+
+
+def label_of(activity: str) -> str:
+    """A name that is too long is cut, and ends in a digest of the whole."""
+    if len(activity) <= LONGEST_ACTIVITY:
+        return activity
+    digest = f"~{blake2b(activity.encode(errors='replace'), digest_size=8).hexdigest()}"
+    return activity[: LONGEST_ACTIVITY - len(digest)] + digest
 
 
 async def add(tx: Tx, carried: Mapping[Key, Totals]) -> None:

@@ -53,6 +53,7 @@ CREATE TABLE file_states (
     locks    bytea COMPRESSION lz4 NOT NULL,  -- 17 bytes each: rule 8, store 4, account 4, leaving 1.
     datasets bytea NOT NULL  -- 8 bytes each. `contents` has the same pairs, to list a dataset.
 ) WITH (fillfactor = 85);
+CREATE INDEX file_states_shared ON file_states (file) WHERE length(datasets) > 8;
 
 -- A total is the sum of its shards. `model.counts` says what subject and part are for each kind.
 CREATE TYPE counter_kind AS ENUM ('content', 'present', 'rule', 'usage', 'held', 'charged', 'lost', 'stored', 'fresh',

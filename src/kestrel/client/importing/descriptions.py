@@ -3,13 +3,13 @@
 from collections.abc import Mapping
 from contextlib import suppress
 from email.utils import parsedate_to_datetime
-from functools import cache
 from typing import Any
 
 from kestrel.client.batches import batches
 from kestrel.client.importing import fields
-from kestrel.client.importing.dates import seconds_until, spelt_like
+from kestrel.client.importing.dates import seconds_until
 from kestrel.client.importing.job import Job
+from kestrel.client.importing.lags import Lags
 from kestrel.client.importing.source import did_of, named
 from kestrel.model.errors import DataIdentifierNotFound
 from kestrel.model.metadata import encoded
@@ -56,18 +56,26 @@ def _description(job: Job, did: str, record: dict[str, Any]) -> dict[str, Any]:
 
 def _follow_lifetimes(job: Job, theirs: Records, ours: Records) -> None:
     """Each is noted before it is set as well as after, so that no interruption makes it pass for Kestrel's own."""
-    followed, changes, beforehand, moves = {}, {}, {}, cache(job.moves)
-    for did, record in theirs.items():
-        thing, end = f"lifetime of {did}", record.get("expired_at") or ""
+    followed, changes, beforehand, shown = {}, {}, {}, {}
+    dated = {
+        thing: did
+        for thing, did in ((f"lifetime of {did}", did) for did in theirs)
+        if theirs[did].get("expired_at") or job.taken.get(thing) or job.taken.get(f"next {thing}")
+    }
+    if not dated:
+        return
+    lags = Lags(job, dated)
+    for thing, did in dated.items():
+        end, shown[thing] = theirs[did].get("expired_at") or "", ours.get(did, {}).get("expired_at") or ""
         last, meant = job.taken.get(thing, ""), job.taken.get(f"next {thing}", "")
-        if not (last or meant or end):
-            continue
-        here = spelt_like(ours.get(did, {}).get("expired_at"), moves(), end, last, meant)
+        here = lags.spelt_like(thing, shown[thing], end, last, meant)
         if meant and here == meant:
             beforehand[thing] = meant
         if thing in beforehand or job.may_follow(thing, end, here):
             followed[thing] = beforehand[f"next {thing}"] = end
             if here != end:
+                beforehand |= lags.unknown(thing)
+                shown[thing] = end
                 changes[thing] = named(did) | {"meta": {"lifetime": max(1.0, seconds_until(end)) if end else None}}
     job.taken.note(beforehand)
     for some in batches(changes, AT_ONCE):
@@ -77,5 +85,6 @@ def _follow_lifetimes(job: Job, theirs: Records, ours: Records) -> None:
             job.ledger.problems[thing] = job.ledger.problems[some[0]]
             del followed[thing]
     job.taken.note(followed)
+    lags.note({thing: (shown[thing], end) for thing, end in followed.items()})
     if any(followed.values()):
         job.ledger.count("lifetimes", sum(map(bool, followed.values())))

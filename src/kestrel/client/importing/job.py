@@ -12,6 +12,7 @@ class Job:
     def __init__(self, rucio: Rucio, kestrel: Client, ledger: Ledger, *, dry_run: bool = False) -> None:
         self.rucio, self.kestrel, self.ledger, self.dry_run = rucio, kestrel, ledger, dry_run
         self.taken = Taken(kestrel, dry_run=dry_run)
+        self.first_moves = self.moves()
 
     def moves(self) -> list[float]:
         """For `spelt_like`. Ask after reading Kestrel's dates."""

@@ -11,9 +11,10 @@ import msgspec
 
 from kestrel.client.batches import batches
 from kestrel.client.importing.accounts import AccountImport
-from kestrel.client.importing.dates import seconds_until, spelt_like
+from kestrel.client.importing.dates import seconds_until
 from kestrel.client.importing.expressions import Expressions
 from kestrel.client.importing.job import Job
+from kestrel.client.importing.lags import Lags
 from kestrel.client.importing.source import named
 from kestrel.client.transport import route
 from kestrel.model.errors import InvalidObject, SubscriptionNotFound
@@ -80,8 +81,16 @@ class SubscriptionImport:
         dated = end or (_is_live(theirs) and ours and ours["lifetime"])
         if dated and thing not in self._ledger.problems:
             thing = f"lifetime of {thing}"
-            here = spelt_like(ours["lifetime"], job.moves(), end, job.taken.get(thing, "")) if ours else end
-            job.follow(thing, end, here, lambda: job.put(path, {"options": lifetime()}), recorded=True)
+            lags, shown = Lags(job, {thing: ""}), ours["lifetime"] if ours else end
+
+            def give() -> None:
+                job.taken.note(lags.unknown(thing))
+                job.put(path, {"options": lifetime()})
+
+            here = lags.spelt_like(thing, shown, end, job.taken.get(thing, ""))
+            job.follow(thing, end, here, give, recorded=True)
+            if thing not in self._ledger.problems:
+                lags.note({thing: (shown if here == end else end, end)})
 
     def _template(self, subscription: dict[str, Any], rule: dict[str, Any]) -> dict[str, Any]:
         rule = {key: value for key, value in rule.items() if value is not None}

@@ -69,7 +69,7 @@ class Outcomes:
 
     def _totals(self, copy: Copy, source: int) -> Totals:
         rule = copy.task.flow.standing
-        activity = rule.activity[: traffic.LONGEST_ACTIVITY] if rule and rule.activity else DEFAULT_ACTIVITY
+        activity = traffic.label_of(rule.activity) if rule and rule.activity else DEFAULT_ACTIVITY
         return self._carried.gathered[source, copy.lane.store, activity]
 
     def count(self, copy: Copy, source: int, size: int) -> None:

@@ -81,6 +81,18 @@ async def list_moves_of_dates(call: Call) -> list[float]:
     return list(chain(*await call.everywhere(moves)))
 
 
+@route("POST", "/v1/import/lags", Who.ADMIN)
+async def list_lags(call: Call, body: Annotated[list[str], msgspec.Meta(max_length=MOST_HELD)]) -> list[float]:
+    """For each DID, the seconds by which its cell's clock is behind the time of day. Empty text stands for cell 0."""
+
+    async def lag(tx: Tx) -> tuple[int, float]:
+        return tx.grid.cell, tx.grid.timeline.lag.total_seconds()
+
+    names = [parse_did(text) if text else None for text in body]
+    cells, lags = await name_cells.locate(call, filter(None, names)), dict(await call.everywhere(lag))
+    return [lags[cells.get(name, 0) if name else 0] for name in names]
+
+
 @route("POST", "/v1/import/detached", Who.ADMIN)
 async def list_detached(call: Call, body: Members) -> list[str]:
     """Those of the members that were detached from the parent here, as far as the history goes back."""

@@ -15,7 +15,7 @@ from kestrel.api.subjects import ENTRIES
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.accounting import reports
 from kestrel.catalogue.names import reads
-from kestrel.catalogue.queues.traffic import LONGEST_ACTIVITY
+from kestrel.catalogue.queues.traffic import label_of
 from kestrel.model.accounting import ALL, Carrier, Holder, Report, end_of
 from kestrel.model.cells import home_of
 from kestrel.model.errors import AccountNotFound, ScopeNotFound, UnsupportedOperation
@@ -97,7 +97,7 @@ async def report_traffic(call: Call, query: TrafficChoice) -> Report:
     """The copies and failed attempts of each day. A link is named `SOURCE > DESTINATION`."""
     for store in query.source, query.destination:
         await _require(call, "store", store)
-    which = reports.Copies(query.source or None, query.destination or None, query.activity[:LONGEST_ACTIVITY] or None)
+    which = reports.Copies(query.source or None, query.destination or None, label_of(query.activity) or None)
     days, by_failures = days_up_to_today(query.days, query.limit), query.order == "failed"
     return await reports.traffic(call.context.db, query.by, days, query.limit, which, by_failures=by_failures)
 
