@@ -13,6 +13,9 @@ import pytest
 from kestrel.api.loans import Loans
 from kestrel.catalogue.db import connections, database
 from kestrel.model.errors import TookTooLong
+from tests.catalogue import conftest
+
+rig = conftest.rig
 
 DEADLINE = 25_000.0  # So long that the test's own time is nothing beside it.
 LATE = pytest.mark.parametrize("lost_after", [DEADLINE, 0.8 * DEADLINE], ids=["by us", "by the catalogue"])
@@ -53,12 +56,12 @@ async def test_one_that_can_ask_for_too_much_is_refused_once_it_has_run_out_of_t
 
 
 @pytest.mark.parametrize("session", ["paused", "paused for a while", "at work"])
-async def test_unless_its_session_was_only_paused(database_url, monkeypatch, session):
+async def test_unless_its_session_was_only_paused(rig, monkeypatch, session):
     loans, tries = Loans(SimpleNamespace(steady_since=lambda _: True)), []
     call = SimpleNamespace(party="ada", route=SimpleNamespace(path="/"), require_caller=bool, light=False, slow=False)
     call.overran, call.unbounded, call.request = False, True, SimpleNamespace(wire=SimpleNamespace(open=True))
     monkeypatch.setitem(connections.SESSION, "transaction_timeout", "2s")
-    db = database.Database(database_url)
+    db = database.Database(rig.db.url)
 
     async def work(tx):
         tries.append(pid := tx.connection.get_server_pid())

@@ -38,6 +38,7 @@ class Crossing:
         self.subjects: set[int] = set()  # Its collections and calls: see `Database.finish_crossings`.
         self.counted: set[int] = set()  # The accounts whose use it reads in all cells: see `Uncounted`.
         self.sending = False  # See `Tx.expect_parts`.
+        self.untimed = False  # See `NeedsTime`.
         self._has_grown = False
         self._id = uuid4()
         self._prepared: set[int] = set()

@@ -24,7 +24,7 @@ from kestrel.catalogue.db.directory import Directory
 from kestrel.catalogue.db.fences import FENCE, require_replicated
 from kestrel.catalogue.db.right_of_way import INSISTS_FOR, YIELDS_AFTER, RightOfWay
 from kestrel.catalogue.db.tally import Tally
-from kestrel.catalogue.db.transaction import Away, Retry, Tx
+from kestrel.catalogue.db.transaction import Away, NeedsTime, Retry, Tx
 from kestrel.catalogue.db.transaction import side_by_side as side_by_side
 from kestrel.catalogue.db.verdicts import Verdict
 from kestrel.model.cells import Cell
@@ -57,6 +57,7 @@ PREPARED = """PREPARE fence AS {fence}; PREPARE grid_is (bigint) AS SELECT FROM 
 UNPINNED = """SET transaction_timeout = 0; BEGIN {}; SET LOCAL idle_in_transaction_session_timeout = '60s';
     SET LOCAL tcp_user_timeout = '60s'; SET LOCAL plan_cache_mode = force_custom_plan; SET LOCAL enable_seqscan = on;
     SET LOCAL enable_hashjoin = on; SET LOCAL enable_mergejoin = on; SET LOCAL enable_bitmapscan = on"""
+UNTIMED = "SET transaction_timeout = 0; BEGIN"
 CONFLICTS = (Retry, asyncpg.DeadlockDetectedError, asyncpg.SerializationError, asyncpg.LockNotAvailableError)
 # The SQLSTATE 09000, with which a cell refuses to commit a change that other cells have yet to be sent.
 UNSENT = asyncpg.TriggeredActionError
@@ -70,6 +71,7 @@ class _Hindsight:
     """What the earlier tries of some work have shown that it needs from other cells."""
 
     sending: bool = False
+    untimed: bool = False
     yielded: bool = False
     patience: float = YIELDS_AFTER
     borrowing: bool = False
@@ -343,21 +345,21 @@ class Database:
         """Refusals and conflicts are returned, not raised, so that their connection goes back to the pool."""
         committing = committed = whole = False
         crossing: Crossing | None = None
-        reset = "; RESET transaction_timeout" if long else ""
-        deadline = LONG_DEADLINE if long else DEADLINE
+        untimed = long or needs.untimed
+        opening = UNPINNED.format("") if long else UNTIMED if untimed else "BEGIN"
+        reset = "; RESET transaction_timeout" if untimed else ""
+        deadline = LONG_DEADLINE if untimed else DEADLINE
         outcome: T | Exception
         try:
             async with self.pool.borrow(deadline, repeatable=lambda: not committing) as connection:
                 await self._keep_time(connection)
-                await self._begin(
-                    connection, UNPINNED.format("") if long else f"BEGIN; SET LOCAL lock_timeout = '{LOCK_WAIT}'"
-                )
+                await self._begin(connection, opening if long else f"{opening}; SET LOCAL lock_timeout = '{LOCK_WAIT}'")
                 tx = Tx(connection, self.grid, actor, self.glance)
                 async with AsyncExitStack() if tx.grid.cells else nullcontext() as others:
                     if others is not None:
-                        join = partial(self._join, others, actor, long, [connection])
+                        join = partial(self._join, others, actor, opening, untimed, [connection])
                         crossing = Crossing(tx, join, self.directory, needs.patience)
-                        crossing.counted, began = needs.counted, time.monotonic()
+                        crossing.counted, crossing.untimed, began = needs.counted, untimed, time.monotonic()
                     try:
                         outcome = await work(tx)
                         if crossing and (needs.sending or crossing.sending or crossing.others):
@@ -394,6 +396,9 @@ class Database:
                 raise outcome
             needs.sending = True
             return await self._transact(work, actor, long, needs)
+        if isinstance(outcome, NeedsTime):
+            needs.untimed = needs.sending = True
+            return await self._transact(work, actor, long, needs)
         if isinstance(outcome, asyncpg.LockNotAvailableError) and crossing and crossing.others:
             needs.yielded, needs.patience = True, INSISTS_FOR
         if isinstance(outcome, SHORT | Uncounted):
@@ -402,7 +407,14 @@ class Database:
         return outcome
 
     async def _join(
-        self, loans: AsyncExitStack, actor: str, long: bool, unminded: list[asyncpg.Connection], cell: int, limits: str
+        self,
+        loans: AsyncExitStack,
+        actor: str,
+        opening: str,
+        untimed: bool,
+        unminded: list[asyncpg.Connection],
+        cell: int,
+        limits: str,
     ) -> Tx:
         """It waits for no turn, since two crossings could each hold the connections that the other waits for."""
         if (db := self.cell(cell)).silent:
@@ -410,10 +422,10 @@ class Database:
         try:
             async with asyncio.timeout(FENCE_DEADLINE + db.pool.allowance), AsyncExitStack() as loan:
                 with for_everyone(queue=False):
-                    connection = await loan.enter_async_context(db.pool.borrow(LONG_DEADLINE if long else DEADLINE))
+                    connection = await loan.enter_async_context(db.pool.borrow(LONG_DEADLINE if untimed else DEADLINE))
                 await db._keep_time(connection)
-                await db._begin(connection, f"{UNPINNED.format('') if long else 'BEGIN'}; {limits}")
-                if long:
+                await db._begin(connection, f"{opening}; {limits}")
+                if untimed:
                     loan.push_async_exit(partial(_limit_again, connection))
                 loans.push_async_exit(loan.pop_all())
         except (ConnectionError, TimeoutError) as error:

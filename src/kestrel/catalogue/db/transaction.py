@@ -44,6 +44,10 @@ class Away(Retry):
         self.cell = cell
 
 
+class NeedsTime(Retry):
+    """The work is run again with no limit on its length."""
+
+
 class Gate(IntEnum):
     """Classes of advisory lock on things other than files. 0 is the migrations', 1 the counter shards'."""
 
@@ -94,6 +98,7 @@ class Across(Protocol):
     directory: "Directory"
     counted: set[int]
     sending: bool
+    untimed: bool
 
     @property
     def members(self) -> list["Tx"]: ...

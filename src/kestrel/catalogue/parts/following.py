@@ -7,10 +7,11 @@ from collections import defaultdict
 from collections.abc import Collection
 from contextlib import suppress
 from functools import partial
+from itertools import product
 
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
-from kestrel.catalogue.db.transaction import Gate, Tx, side_by_side
+from kestrel.catalogue.db.transaction import Gate, NeedsTime, Tx, side_by_side
 from kestrel.catalogue.erasure import erasing
 from kestrel.catalogue.names import parts
 from kestrel.catalogue.parts import rows
@@ -22,13 +23,17 @@ from kestrel.model.errors import ServiceUnavailable
 SQL = statements_beside(__file__)
 
 DECISIVE = "account", "clauses", "grouping", "weight", "stores"  # For a rule's locks.
+AT_ONCE = 2000  # Collections. The other cells' transactions are idle meanwhile.
+MOST_IN_TIME = 25_000  # To send more may take longer than a transaction usually has.
 
 
 async def send(tx: Tx) -> None:
     """Has the parts follow whatever this transaction has changed, in any cell. It is `Database.send`."""
     assert tx.crossing
     changed = await side_by_side(home.column(SQL.take_unsent) for home in tx.crossing.members)
-    await follow(tx, set[int]().union(*changed))
+    if len(ids := set[int]().union(*changed)) > MOST_IN_TIME and not tx.crossing.untimed:
+        raise NeedsTime
+    await follow(tx, ids)
 
 
 async def send_owed(db: Database) -> None:
@@ -56,13 +61,16 @@ async def follow(tx: Tx, ids: Collection[int], only: int | None = None) -> None:
         for id_, cell in (row for row in await home.rows(parts.LISTED, own) if only in (None, row[1])):
             by_cell[cell].append(id_)
         known = rows.Readings()
-        pairs += [(home, part, by_cell[part.grid.cell], known) for part in await tx.at_each(sorted(by_cell))]
+        for part in await tx.at_each(sorted(by_cell)):
+            its = sorted(by_cell[part.grid.cell])
+            pairs += [(home, part, its[start : start + AT_ONCE], known) for start in range(0, len(its), AT_ONCE)]
     written = {part for _, part, _, _ in pairs}
     await side_by_side(part.execute(SQL.set_following, "on") for part in written)
-    for pair in pairs:
-        await _follow_own(*pair)
-    for pair in pairs:  # These rows name containers and their rules, which may only just have come from other homes.
-        await _follow_upward(*pair)
+    # The upward rows name containers and their rules, which may only just have come from other homes.
+    for step, pair in product((_follow_own, _follow_upward), pairs):
+        await step(*pair)
+        if len(ids) > AT_ONCE:
+            await side_by_side(member.execute("SELECT") for member in tx.crossing.members)
     await side_by_side(part.execute(SQL.set_following, "off") for part in written)
     for home, own in homes.items():
         await home.execute(SQL.forget_erased, own)
