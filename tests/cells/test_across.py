@@ -163,7 +163,8 @@ async def test_a_step_that_no_standby_has_confirmed_is_not_built_on(dbs, admin, 
     """Its wait is cancelled, so that it succeeds on a server that may be deposed."""
     outage, waits = (
         standby_away(admin),
-        "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'",
+        "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep' "
+        "AND query ~ 'PREPARE TRANSACTION|; COMMIT'",  # Not the fence with which a slow crossing probes its cells.
     )
     tries = []
 
