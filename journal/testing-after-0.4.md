@@ -44,25 +44,20 @@ Each comes from reading, unless it says otherwise. None has a test.
 
 ### Could lose data or let someone in
 - Nodes compare positions in the WAL, not contents. A snapshot that was once started by hand can pass, or seem ahead. A disk that is swapped in the second before Patroni starts is not checked.
-- A node has 2 s to give its WAL's end. On a slow disk, one that is ahead may pass for down during a take-over. With cells, one cell's objection is dropped if another is taken over.
 - After a take-over, commits rest on one disk until the first replacement has joined.
 - A write between the last look and the DELETE is not seen. Links between stores that name different sites are not sought.
-- A restore `--to` a moment reads only the last unseen series, so it may miss revocations if a trial outlived the real cluster.
 - One person with two names at two issuers gets two accounts.
 - At XRootD, a connection that has used any good token can have other paths summed.
 - Rucio's early paths, and uploads whose dataset needs a new part, still claim names without credit.
 - Among a rule's own stores, its medium is only a preference when it must move.
 - A restore of a backup of 0.4 whose part is ahead of its home can lose the repair of an owner's words. It also drops, and lists, a spread dataset's lifetime that 0.4 had put aside.
-- An heir may keep a group's quota after leaving that group, since it looks as if set by hand.
 
 ### Wrong or stuck
 - Seen once: under overload with 500 callers on the same six files, 34 of 1,864 calls succeeded. That was before [the rings](bugs/crossings-wait-in-rings.md) were ended.
 - Seen: a lone file with four sources whose links all fail is still stuck after two minutes, since each link needs three failures at doubling rests.
 - Seen once: a restore of a backup of 0.4 listed an untouched "delete after" as a change.
 - Seen once: a pause unlists a stop's copy before any witness is checked, so a file whose origin had rotted was lost for 2 s.
-- Seen once: after `restore --cell 0`, a person whom a group had enrolled since the backup was refused, and nothing listed that.
 - Seen once: an undo got 422 after 3.9 s, while a cell's node was starting. `commits_promptly` may count its wait against the call.
 - A second restore of a backup of 0.4 still revokes what nobody revoked. A lowered quota is listed, and not carried over.
 - `rucio upload` of existing files into a new dataset may leave a rule that no "delete after" ends. An undo that brings back only some rules takes all their kept placements.
 - A drain to a disk and a tape does not use the tape while the disk is merely full.
-- Three disks that move to new folders after a take-over are of era 0, and API machines shun them.

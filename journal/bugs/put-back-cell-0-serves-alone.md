@@ -8,7 +8,7 @@
 
 **Fix.** If cell 1 is silent, the machine goes by its own folder, which records that cell once it has joined, and closes cell 0 at once. A machine without that record closes cell 0 as soon as any cell says that it has joined. Machines that are starting just then become ready for the restore.
 
-**Cost.** None for a sound cluster. If the records are put back too, nothing tells cell 0 from one that is about to gain a cell, so it serves until another answers. An API on another machine can answer in the few seconds before the closing.
+**Cost.** None for a sound cluster. If the records are put back too, nothing tells cell 0 from one that is about to gain a cell, so it serves until another answers. An API on another machine could [answer before the closing](put-back-cell-0-answers-before-closing.md), which was fixed later.
 
 **Test.** `tests/launcher/test_deployed_cells.py`, `test_a_cell_0_that_is_put_back_to_before_cell_1_and_starts_first_is_closed`.
 

@@ -5,7 +5,7 @@ from contextlib import asynccontextmanager
 import msgspec
 import pytest
 
-from kestrel.catalogue.admin import enrolment
+from kestrel.catalogue.admin import enrolment, handover
 from kestrel.catalogue.grid import settings
 from kestrel.catalogue.people import access, accounts, revocations
 from kestrel.catalogue.policy import limits
@@ -207,3 +207,15 @@ async def test_after_the_upgrade_a_call_changes_nothing(rig):
     await migrate_again(rig, "offers_of_groups")
     [seat] = await rig.db.read(lambda tx: enrolment.seats(tx, MEI._replace(groups=both)))
     assert seat.ready
+
+
+async def test_an_heir_follows_its_groups_and_keeps_what_it_inherited(rig):
+    async def inherit(tx):
+        await accounts.save(tx, {"omar": {}})
+        await limits.set_limits(tx, {("omar", "*"): 7})
+        await handover._give_rights(tx, await handover.parties(tx, "omar", "mei"))
+
+    await limits_after_call(rig, both := await offering(rig, "10B", "50B"))
+    await rig.db.run(inherit)
+    assert [(await limits_after_call(rig, groups))["*"] for groups in (both, both[:1], both)] == [57, 17, 57]
+    assert (await limits_after_call(rig, await offering(rig, "10B", "60B")))["*"] == 67

@@ -1,9 +1,10 @@
 """Cells in a cluster file, with each machine a folder on a loopback address of its own."""
 
+import asyncio
 import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 
 import psycopg
 import pytest
@@ -11,6 +12,8 @@ import pytest
 from kestrel.launcher import local
 from kestrel.launcher.plan import Plan
 from kestrel.model.errors import InvalidObject
+from kestrel.model.node import NodeConfig
+from kestrel.runner.context import Context
 from tests.launcher.test_after_restore import GRID, names_in
 from tests.launcher.test_deploy import MACHINES, contents, some_ports, write
 from tests.launcher.test_restoring_cells import dids, upload, wait_until_backed_up
@@ -200,3 +203,26 @@ def test_a_cell_0_that_is_put_back_to_before_cell_1_and_starts_first_is_closed(t
         assert is_closed() == remembers
         with running(home, [12]):
             wait_until(is_closed, 120)
+
+
+@pytest.mark.slow
+def test_no_process_that_knows_of_another_cell_answers_from_a_cell_0_that_lists_none(tmp_path):
+    """That is what a disk from before cell 1 shows until its own machine has closed it."""
+    rest = '[[machines]]\nhosts = ["127.0.0.21"]\nruns = ["api", "stores"]\n'
+    home = write(tmp_path, f'grid = "grid.toml"\ncells = 2\n{team(0, 11)}{team(1, 12)}{rest}{some_ports()}', GRID)
+
+    async def read(context):
+        with closing(context.db):
+            await context.db.pool.connect()
+
+    async def run(first):
+        folder = home.machine("127.0.0.21")
+        config = NodeConfig.from_environment(Plan.load(folder).environment(folder))
+        await (without_folder := Context("api", NodeConfig(config.database_url))).db.refresh_grid()
+        first.sql("ALTER TABLE cells DISABLE TRIGGER USER; DELETE FROM cells", cell=0)
+        for context in without_folder, Context("api", config):
+            with pytest.raises(ConnectionError, match="gone back"):
+                await read(context)
+
+    with running(home, [11, 12, 21]) as (first, *_):
+        asyncio.run(run(first))

@@ -96,6 +96,7 @@ def test_one_cell_is_lost_and_comes_back_from_its_continuous_backup(start_cluste
     assert names_in(cluster, "demo:set") == dids(old)
     assert names_in(cluster, "demo:new") == dids(name for name in new if new[name] != cell)
     assert cluster.client.get("/accounts/newcomer")
+    assert ("possible members,newcomer" in max(cluster.dir.glob("lost-*.csv")).read_text()) == (cell == 0)
     assert {row["value"] for row in cluster.sql("SELECT * FROM settings WHERE key = 'deletion.paused'", cell=1)} == {
         "true"
     }

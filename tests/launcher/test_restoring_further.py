@@ -214,3 +214,20 @@ def test_a_second_restore_that_dies_keeps_the_password_of_a_first_that_died(star
             asyncio.run(restore_source.restore(Plan.load(cluster.directory), cluster.directory, tmp_path / "backup"))
     assert "new password" in cluster.cli("recover").stderr
     cluster.cli("account", "list")
+
+
+def test_a_trial_that_outlived_the_real_cluster_hides_none_of_its_revocations(backed_up, start_cluster, tmp_path):  # noqa: F811
+    settings = {"backup.to": (folder := tmp_path / "backup")}
+    real, trial = backed_up(settings, grid=GRID + "[accounts.mei]"), start_cluster(settings, grid=GRID)
+    moment = now(real).isoformat()
+    wait_until_backed_up(real)
+    trial.cli("restore", folder, "--yes", "--trust-backup")
+    real.cli("account", "suspend", "mei")
+    upload(real, tmp_path, "newer")
+    for cluster in real, trial:
+        wait_until_backed_up(cluster)
+        cluster.stop()
+
+    new = start_cluster(grid=GRID)
+    done = new.json("restore", folder, "--to", moment, "--yes", "--trust-backup")
+    assert (status(new, "mei"), done["lost"].get("file")) == ("suspended", 1)

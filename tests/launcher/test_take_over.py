@@ -14,7 +14,7 @@ from uuid import uuid4
 
 import pytest
 
-from kestrel.catalogue.db.primary import Lookout, Server
+from kestrel.catalogue.db.primary import ERA, Lookout, Server
 from kestrel.catalogue.db.verdicts import Branch
 from kestrel.launcher import roster
 from kestrel.launcher.deployment import deploy
@@ -258,6 +258,27 @@ def test_the_machine_that_took_over_can_be_replaced_and_another_take_over(site, 
     assert lose_all_but(site, site.roles()[0]).json(*VOUCHED)["complete"]
     site.admin.client.download("demo:set", to=tmp_path / "back")
     assert {path.name for path in (tmp_path / "back").rglob("*") if path.is_file()} == {"alone", "failed-over"}
+
+
+@pytest.mark.slow
+def test_three_disks_that_move_to_new_folders_stay_in_their_era(site, tmp_path):
+    lose_all_but(site, heir := site.roles()[0]).cli(*VOUCHED)
+    for name in set(NODE_NAMES) - {heir}:
+        site.boot(name)
+    site.roles()
+    site.admin.client.create_dataset("demo:before")
+    era = site.app.sql(f"SELECT {ERA} AS era")
+    site.lose(*NODE_NAMES)
+    for name, machine in site.nodes.items():
+        (machine.dir / name).rename(disk := tmp_path / "moved")
+        site.replace(name)
+        disk.rename(machine.dir / name)
+        (machine.dir / f"{name}.joined").touch()
+    for name in NODE_NAMES:
+        site.boot(name)
+    site.roles()
+    assert site.app.sql(f"SELECT {ERA} AS era") == era
+    site.admin.client.create_dataset("demo:after")
 
 
 @pytest.mark.slow

@@ -6,10 +6,11 @@ import json
 import shutil
 import signal
 import subprocess
+import time
 from contextlib import AsyncExitStack, closing, contextmanager, suppress
 from itertools import product
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import click
 import psycopg
@@ -207,6 +208,48 @@ async def test_a_node_takes_over_only_if_none_that_waits_is_ahead_of_it(nodes, d
         give(other, theirs)
         why = take_over.objection(node, await heard_by(node, other))
         assert f"{TWO} is up, and holds writes" in why if (own, theirs) == (disks.old, disks.sound) else not why
+
+
+@pytest.mark.parametrize(("patience", "why"), [(60, "holds writes"), (0.1, "cannot say yet")])
+async def test_a_node_with_a_slow_disk_does_not_pass_for_down(nodes, disks, monkeypatch, patience, why):
+    (node, other, _), own = nodes, words._own
+    give(node, disks.old)
+    give(other, disks.sound)
+    last_contact.record(node, last_contact.Contact(0, "the primary", 0))
+    monkeypatch.setattr(words, "_own", lambda *arguments: time.sleep(2.5) or own(*arguments))
+    monkeypatch.setattr(words, "_FOR_A_SLOW_DISK", patience, raising=False)
+    monkeypatch.setattr(Roster, "find_supervisor", lambda _: True)
+    monkeypatch.setattr(click, "confirm", Mock(side_effect=AssertionError("It offers to take over.")))
+    async with words.answering(other):
+        with pytest.raises(LaunchError, match=why):
+            await asyncio.to_thread(command.take_over.callback, node.directory, None, None, True, True, False)
+
+
+async def test_a_take_over_says_why_it_leaves_a_cell_out(tmp_path, disks, monkeypatch, capsys):
+    home = write(tmp_path, "cells = 2" + MACHINES + some_ports())
+    here, there = home.machine("127.0.0.11"), home.machine("127.0.0.12")
+    for group in Plan.load(here).groups(here):
+        belonging.require(group.directory, disks.system, "")
+        give(node := group.nodes[ONE], disks.old)
+        last_contact.record(node, last_contact.Contact(0, "the primary", 0))
+    give(ahead := Plan.load(there).groups(there)[1].nodes[TWO], disks.sound)
+    monkeypatch.setattr(Roster, "find_supervisor", lambda _: True)
+    monkeypatch.setattr(click, "confirm", Mock(side_effect=click.Abort))
+    async with words.answering(ahead):
+        with pytest.raises(click.Abort):
+            await asyncio.to_thread(command.take_over.callback, here, None, None, True, True, False)
+    assert f"Cell 1 is not taken over, since cell1-{TWO} is up, and holds writes" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize("watched", [False, True])
+def test_a_deposed_survivor_names_no_time_after_its_successor_was_named(nodes, disks, watched):
+    give(node := nodes[0], disks.sound)
+    last_contact.record(node, last_contact.Contact(time.time(), None, 0))  # It has met its successor.
+    for at, primary, timeline in [(10, ONE, 1), (20, ONE, 1), (30, TWO, 1), (40, TWO, 2)] * watched:
+        member = {f"members/{primary}": json.dumps({"timeline": timeline}).encode()}
+        take_over.timelines.note(node, View(primary, primary, values=member), at)
+    lacks = "what was acknowledged after 1970-01-01 00:00:20" if watched else "the last acknowledged writes"
+    assert lacks in take_over.examine(None, node, None, {}, stopped_first=False).finding
 
 
 async def test_a_node_takes_over_from_two_that_cannot_vote(nodes, disks):

@@ -78,6 +78,7 @@ async def _compare(
                 await listing.each(partial(_list_losses, db, note))
             if (further := db.grid.cells.keys() - {one.grid.cell for one in restored}) and sparing[db].has_gaps:
                 notes += await _doubt_metadata(db, further, note)
+                notes += [] if db.grid.cell else await _list_memberless(db, note)
             of = f" of cell {db.grid.cell}" * bool(db.grid.cells)
             notes += [
                 f"The replaced catalogue {old.replaced}{of} cannot be read ({why}), "
@@ -97,6 +98,16 @@ async def _doubt_metadata(db: Database, further: set[int], note: Callable[[Lost]
         f"Collections of cell {db.grid.cell} that are up to date from other cells, but for their metadata: {count:,}. "
         "That is as in the backup, and any change since is lost. Have their owners check it."
     ] * bool(count)
+
+
+async def _list_memberless(db: Database, note: Callable[[Lost], None]) -> list[str]:
+    """The other cells gave cell 0 its newer accounts back, but only it had their people."""
+    for name in (names := await db.read(lambda tx: tx.column(differences.SQL.memberless))):
+        note(Lost("possible members", name, name, "it has none, so any who joined since the backup are lost"))
+    return [
+        f"Accounts with no member: {len(names):,}. Whoever joined one since the backup, also by a group, is refused "
+        "until you enter them: kestrel account member ACCOUNT IDENTITY"
+    ] * bool(names)
 
 
 async def _protect(db: Database, restore: Restore, old: Replaced) -> list[str]:

@@ -55,6 +55,11 @@ class Group:
             return {}
         return {name: self.catalogue.node(self.directory, name) for name in self.catalogue.hosted}
 
+    @property
+    def was_seen_to_join(self) -> bool:
+        """For a further cell of a deployment. Its own machines record its server before that, and the others after."""
+        return belonging.was_founded(self.directory) if self.admin_url else bool(belonging.recorded(self.directory))
+
     def check(self) -> None:
         self.directory.home.mkdir(parents=True, exist_ok=True)
         self.catalogue.check(self.directory)

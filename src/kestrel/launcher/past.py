@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import defaultdict
+from collections.abc import Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
 from functools import partial
@@ -51,12 +52,12 @@ class Past:
         self._retired, self._on_server, self._trusted, self._unseen = retired, on_server, trusted, unseen
         self._earlier: dict[str, Earlier] = {}
         self._served: list[revocations.Access] = []  # As each catalogue left it, the oldest first.
-        self._later: revocations.Access | None = None  # At the backup's own end.
+        self._later: list[revocations.Access] = []  # At the end of each of the backup's series, the oldest first.
         self._live_is_read = False
         self._all_are_read = True  # Of those that were replaced since the backup.
         self._changes: last_changes.Changes = {}  # The backup's.
         self._sites: list[_Sites] = []  # The oldest first.
-        self._later_sites: _Sites | None = None
+        self._later_sites: list[_Sites] = []
         # By line of catalogues: the dumps that it has been as far as, and its clock.
         self._marks: dict[datetime | None, list[datetime]] = defaultdict(list)
         self._clocks: dict[datetime | None, timekeeping.Reading] = {}
@@ -66,10 +67,12 @@ class Past:
     async def add_later_moment(self, url: str, entry: Earlier) -> bool:
         """Returns whether it says who had access."""
         async with replaced.opened(url) as catalogue:
-            self._later = await attempt(catalogue, revocations.read)
-            self._later_sites = await attempt(catalogue, _sites)
+            if rights := await attempt(catalogue, revocations.read):
+                self._later.append(rights)
+            if sites := await attempt(catalogue, _sites):
+                self._later_sites.append(sites)
         self._earlier[entry.name] = entry
-        return self._later is not None
+        return rights is not None
 
     async def read_earlier(self, live_url: str, staged_url: str) -> None:
         """Those that were replaced since the backup. They can no longer change, so the cluster need not wait."""
@@ -162,8 +165,7 @@ class Past:
             return []
         whole = self._trusted or (self._live_is_read and self._all_are_read and not missing)
         changes = dict(await last_changes.read(tx))
-        later = [self._later] if self._later and self._later.founded_at == line else []
-        witnesses = later + served
+        witnesses = [one for one in self._later if one.founded_at == line] + served
         notes = await self._hand_on_access(tx, witnesses, whole=whole)
         site_notes = await self._hand_on_sites(tx, renew=missing or not self._live_is_read)
         for one in witnesses:  # What was carried over is no change of this catalogue's.
@@ -181,19 +183,24 @@ class Past:
             changed, present = last_changes.since(known, rights.changes), await revocations.read(tx)
             known |= changed
             # Stores know the keys of the catalogue that served last, unless the backup goes further.
-            kinds = set(revocations.SECRETS if self._unseen and rights is not self._later else ())
+            kinds = set(revocations.SECRETS if self._unseen and not self._is_basis(rights, self._later) else ())
             if whole and last_changes.FIRST_TO_NOTE not in self._migrated:
                 kinds |= revocations.RIGHTS
             notes += await revocations.repeat(tx, rights.only(changed, present, kinds))
         return notes
+
+    def _is_basis(self, one: object, later: Sequence[object]) -> bool:
+        """One series' end counts whole. Another, which may be a trial's, counts for what it has changed."""
+        return bool(later) and one is later[-1 if last_changes.FIRST_TO_NOTE in self._migrated else 0]
 
     async def _hand_on_sites(self, tx: Tx, *, renew: bool) -> list[str]:
         """One that the backup goes further than has the newer word only on what it has changed itself."""
         line, known = await line_of(tx), dict(self._changes)
         planned: dict[str, tuple[Downtime, ...]] = {}
         marked: dict[tuple[str, str], tuple[object, ...]] = {}
-        for one in (one for one in (self._later_sites, *self._sites) if one and one.line == line):
-            changed, newer = last_changes.since(known, one.changes), one is self._later_sites or not self._unseen
+        for one in (one for one in (*self._later_sites, *self._sites) if one.line == line):
+            changed = last_changes.since(known, one.changes)
+            newer = self._is_basis(one, self._later_sites) or not self._unseen
             known |= changed
             planned |= {name: its for name, its in one.downtimes.items() if newer or ("downtimes", name) in changed}
             marked |= {store: its for store, its in one.markers.items() if newer or ("marker", store[0]) in changed}

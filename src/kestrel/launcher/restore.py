@@ -1,6 +1,6 @@
 """Restores a backup under a cluster that may be running."""
 
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import AsyncExitStack, asynccontextmanager, closing, suppress
 from datetime import UTC, datetime, timedelta
 from functools import partial
@@ -50,7 +50,7 @@ _STAMP = "%Y%m%d_%H%M%S"
 class Circumstances(NamedTuple):
     trusted: bool = False  # The operator says that nothing was undone or revoked unknown to the catalogues here.
     unseen: bool = False  # The backup goes further than this server has ever been.
-    later: Path | None = None  # A dump of a later moment, to compare with.
+    later: Sequence[Path] = ()  # Dumps of later moments to compare with, the oldest first.
     # For the server's administrator's database. It is told whether all that was given could be read.
     record: Callable[[bool, asyncpg.Connection], Awaitable[None]] | None = None
 
@@ -74,7 +74,8 @@ async def staged_beside(
         await _drop_abandoned(admin, live)
         now = await _own_second(admin, live)
         staged, retired = f"{live}_restoring_{now:{_STAMP}}", f"{live}_until_{now:{_STAMP}}"
-        names = {staged: live} | ({f"{staged}_b": f"{retired}_backup"} if given.later else {})
+        later = {str(number or ""): dump for number, dump in enumerate(given.later)}
+        names = {staged: live} | {f"{staged}_b{number}": f"{retired}_backup{number}" for number in later}
 
         async def swap() -> tuple[str | None, list[str]]:
             record = partial(given.record, not unread) if given.record else None
@@ -96,9 +97,9 @@ async def staged_beside(
             migrated = await _load(folder, staged_url, partial(cells.set_apart, group.cell, empty=not folder))
             past = Past(retired, await _kept_databases(admin, live), given.trusted, given.unseen, migrated)
             unread: str | None = None
-            if given.later:
-                entry = Earlier(f"{retired}_backup", now, covered=True)
-                unread = await _load_later(given.later, with_database(url, f"{staged}_b"), past, entry)
+            for number, dump in later.items():
+                entry = Earlier(names[name := f"{staged}_b{number}"], now, covered=True)
+                unread = await _load_later(dump, with_database(url, name), past, entry) or unread
             await past.read_earlier(url, staged_url)
             yield swap
         except BaseException:
@@ -138,7 +139,7 @@ async def _kept_databases(admin: asyncpg.Connection, live: str) -> list[Earlier]
     found = []
     for (name,) in await admin.fetch(_NAMED, prefix := f"{live}_until_"):
         with suppress(ValueError):
-            at = datetime.strptime(name.removeprefix(prefix).removesuffix("_backup"), _STAMP).replace(tzinfo=UTC)
+            at = datetime.strptime(name.removeprefix(prefix).partition("_backup")[0], _STAMP).replace(tzinfo=UTC)
             found.append(Earlier(name, at, covered=True))
     return found
 

@@ -148,16 +148,17 @@ async def _dumped(
         say(_UNSEEN.format("" if directory.cell else ", and only root will be able to sign in"))
     with _workplace(directory) as work:
         moment = await replay.dump(folder, to, work / "dump", plan.sizing, say)
-        later, notes, read = None, [], dict[Series, list[Cut]]({one: [] for one in beside if unseen})
-        for last in unseen[-1:]:
+        later, notes, read = list[Path](), [], dict[Series, list[Cut]]({one: [] for one in beside if unseen})
+        for series in [one for one in unseen[:-1] if ends[one]] + unseen[-1:]:  # The last may be a trial's.
             try:
-                if last != chosen or (to and moment < replay.last_moment(last.root)):
+                if series != chosen or (to and moment < replay.last_moment(series.root)):
                     # Only the backup knows what was revoked, spared and written after that moment.
                     say("This cluster has not seen the backup's latest moment, so that is read too, to compare with.")
-                    await replay.dump(last.root, replay.last_moment(last.root), work / "later", plan.sizing, say)
-                    later = work / "later"
-                reached = replay.last_moment(last.root)  # Another copy may have the WAL that this one lacks.
-                read[last] = [cut for cut in ends[last] if cut.at <= reached]
+                    dump = work / f"later{len(later) or ''}"
+                    await replay.dump(series.root, replay.last_moment(series.root), dump, plan.sizing, say)
+                    later.append(dump)
+                reached = replay.last_moment(series.root)  # Another copy may have the WAL that this one lacks.
+                read[series] = [cut for cut in ends[series] if cut.at <= reached]
             except KestrelError as error:
                 notes = [f"The backup's latest moment could not be read, so what was lost is not known: {error}"]
         say("Loading it beside the running catalogue ...")

@@ -27,7 +27,7 @@ from kestrel.launcher.comparison import Comparison, compare
 from kestrel.launcher.directory import cell_folder
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.group import Group
-from kestrel.launcher.ha import eras, half_rewound, heirs, last_contact, words
+from kestrel.launcher.ha import eras, half_rewound, heirs, last_contact, timelines, words
 from kestrel.launcher.ha.eras import Era, Stage
 from kestrel.launcher.ha.node import Address, Node
 from kestrel.launcher.ha.words import Word
@@ -74,7 +74,7 @@ def objection(node: Node, heard: dict[str, Word]) -> str | None:
 
 async def last_objection(survivors: Sequence[Survivor]) -> str | None:
     """Examining them takes seconds, in which the others may have come back."""
-    heard = await asyncio.gather(*(words.of_others(one.node, with_end=True) for one in survivors))
+    heard = await asyncio.gather(*(words.of_all_that_are_up(one.node) for one in survivors))
     return next(filter(None, map(objection, (one.node for one in survivors), heard)), None)
 
 
@@ -111,8 +111,8 @@ def examine(group: Group, node: Node, backups: Path | None, heard: dict[str, Wor
     else:
         holds = "By your word they stopped then, so it has every acknowledged write"
         return Survivor(group, node, True, f"{name} was {contact.role} {when}. {holds}.")
-    if reached and contact:  # A primary goes on making commits that nobody confirms, also after it was deposed.
-        reached = min(reached, datetime.fromtimestamp(contact.at, UTC))
+    current = contact.at if contact and contact.role else timelines.last_current(node, end.timeline)
+    reached = min(reached, datetime.fromtimestamp(current, UTC)) if reached and current else None
     lacks = f"what was acknowledged after {reached:%F %T} UTC" if reached else "the last acknowledged writes"
     return Survivor(group, node, False, f"{name} may lack {lacks}: {doubt}.")
 

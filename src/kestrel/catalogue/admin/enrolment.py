@@ -6,11 +6,12 @@ import math
 import re
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple
 
 import msgspec
 
 from kestrel.catalogue.admin import handover
+from kestrel.catalogue.admin.group_quotas import GIVEN, Quotas, read, with_inherited
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import dids
@@ -24,15 +25,12 @@ from kestrel.model.units import parse_limit
 
 SQL = statements_beside(__file__)
 
-GIVEN = "oidc.quotas"  # An account's label: what its groups last gave it. A limit that differs was set by hand.
 OFFERED = (
     "oidc.offers"  # A person's account's: the quotas of all groups then. It tells an entry's change from a token's.
 )
 LONGEST_SCOPE = 25
 
-Quotas = dict[str, int | None]
 Offers = list[GroupTerms]
-T = TypeVar("T")
 
 
 class Person(NamedTuple):
@@ -76,10 +74,10 @@ async def seats(tx: Tx, person: Person) -> list[Seat]:
             found.append(Seat(name, kind, False, quotas, None, (kind == "user" and _offers(tx)) or None))
         elif account.status == "active" and (account.kind == "user") == (kind == "user"):
             labels = await accounts.labels(tx, account.id)
-            taken, given = any(row[0] == name for row in joined), _read(labels, GIVEN, Quotas) or {}
-            seat = Seat(name, kind, taken, quotas, given)
+            taken, given = any(row[0] == name for row in joined), read(labels, GIVEN, Quotas) or {}
+            seat = Seat(name, kind, taken, with_inherited(quotas, labels), given)
             if kind == "user":
-                seat = await _of_own_account(tx, seat, account.id, personal, _read(labels, OFFERED, Offers))
+                seat = await _of_own_account(tx, seat, account.id, personal, labels)
             found.append(seat)
     return found
 
@@ -88,12 +86,14 @@ def _offers(tx: Tx) -> Offers:
     return [one for one in tx.grid[OIDC_GROUPS] if not one.account]
 
 
-async def _of_own_account(tx: Tx, seat: Seat, account: int, groups: Offers, earlier: Offers | None) -> Seat:
+async def _of_own_account(tx: Tx, seat: Seat, account: int, groups: Offers, labels: Mapping[str, str]) -> Seat:
     """People choose which groups a token lists. So a limit that was set by hand yields only to an entry's change."""
     given, quotas, listed = seat.given or {}, dict(seat.quotas), {(one.issuer, one.group) for one in groups}
+    earlier = read(labels, OFFERED, Offers)
     if quotas != given:
         present = (await limits.of(tx, [account]))[account]
-        before = quotas if earlier is None else _largest(one for one in earlier if (one.issuer, one.group) in listed)
+        then = groups if earlier is None else [one for one in earlier if (one.issuer, one.group) in listed]
+        before = with_inherited(_largest(then), labels)
         kept = {where for where, _ in present.items() ^ given.items()} - dict(before.items() ^ quotas.items()).keys()
         quotas = {where: size for where, size in quotas.items() if where not in kept}
         quotas |= {where: size for where, size in given.items() if where in kept}
@@ -125,13 +125,6 @@ async def enrol(tx: Tx, person: Person) -> list[Seat]:
         if seat.offers is not None:
             await accounts.set_label(tx, name, OFFERED, msgspec.json.encode(seat.offers).decode())
     return found
-
-
-def _read(labels: Mapping[str, str], key: str, kind: type[T]) -> T | None:
-    try:
-        return msgspec.json.decode(labels.get(key, ""), type=kind)
-    except msgspec.DecodeError:  # There is none, or an administrator has written over it.
-        return None
 
 
 def _largest(terms: Iterable[GroupTerms]) -> Quotas:

@@ -12,7 +12,7 @@ from typing import Any, Literal, NamedTuple, cast
 
 import msgspec
 
-from kestrel.catalogue.admin import inheritances
+from kestrel.catalogue.admin import group_quotas, inheritances
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.db import tries
 from kestrel.catalogue.db.database import Database, T, Work
@@ -193,6 +193,7 @@ async def _give_rights(tx: Tx, who: Parties) -> list[Item]:
     await accounts.hold(tx)  # Two handovers to one heir must not add to the same old limits.
     new, owned = await _new_limits(tx, who), await scopes.of_account(tx, leaver.id)
     await inheritances.note(tx, leaver, heir, owned, new)
+    await group_quotas.note_inheritance(tx, heir, new)
     await limits.set_limits(tx, {(heir.name, expression): size for expression, size in new.items()}, inherited=True)
     await tx.execute(SQL.note_limits_given, leaver.id, heir.id)
     await scopes.assign(tx, dict.fromkeys(owned, heir.name))

@@ -135,3 +135,6 @@ JOIN dids p USING (scope, name) JOIN dids m ON (m.scope, m.name) = (w.member_sco
 WHERE p.state <> 'abandoned' AND p.state <> 'erased' AND m.state <> 'abandoned' AND m.state <> 'erased'
     AND NOT EXISTS (SELECT FROM contents WHERE (file, dataset) = (m.id, p.id))
     AND NOT EXISTS (SELECT FROM links WHERE (parent, child) = (p.id, m.id));
+
+-- name: memberless
+SELECT name FROM accounts WHERE status <> 'deleted' AND id NOT IN (SELECT account FROM memberships) ORDER BY name;

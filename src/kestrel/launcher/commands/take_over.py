@@ -56,22 +56,28 @@ def take_over(
     if not Roster.load(directory).find_supervisor():
         raise LaunchError("Kestrel is not running on this machine. Start it, and take over while it waits.")
 
+    objections: dict[int, str] = {}  # By cell.
+
     def look() -> list[steps.Survivor]:
-        found, objections = [], []
+        found = []
         for group in groups:
             if not (node := group.nodes.get(name or " ".join(group.nodes))):
                 raise click.UsageError(f"Name the survivor with --node. This machine has {', '.join(group.nodes)}.")
-            if why := steps.objection(node, heard := asyncio.run(words.of_others(node, with_end=True))):
-                objections.append(why)
+            if why := steps.objection(node, heard := asyncio.run(words.of_all_that_are_up(node))):
+                objections[group.cell] = why
             else:
                 found.append(steps.examine(group, node, plan.options["backup.to"], heard, stopped_first=stopped_first))
         if not found:
-            raise LaunchError(f"Nothing was changed, since {objections[0]}")
+            why = f", since {objections[groups[0].cell]}" if len(groups) == 1 else "\n".join([".", *left_out()])
+            raise LaunchError(f"Nothing was changed{why}")
         return found
 
+    def left_out() -> list[str]:
+        return [f"Cell {number} is not taken over, since {why}" for number, why in objections.items()]
+
     survivors = look()
-    for survivor in survivors:
-        output.warn(survivor.finding)
+    for finding in [survivor.finding for survivor in survivors] + left_out():
+        output.warn(finding)
     if not yes:
         if not (trust_survivor or all(survivor.complete for survivor in survivors)):
             output.warn(_PRICE)
@@ -87,7 +93,7 @@ def take_over(
     for survivor in survivors:
         in_catalogue(steps.wait_until_serving(survivor, output.warn))
     lines = ["Took over. The catalogue has no standby until the lost machines are replaced."]
-    notes, listed = [survivor.finding for survivor in survivors], None
+    notes, listed = [survivor.finding for survivor in survivors] + left_out(), None
     complete = all(eras.of(survivor.node).complete for survivor in survivors)
     if not complete and all(survivor.complete for survivor in survivors):
         lines.append("A change across cells was under way, and had to be given up. It had not been acknowledged.")

@@ -1,7 +1,9 @@
 """Each take-over begins an era. Every server says which it is of, and none of an earlier one is left running."""
 
 import asyncio
+import re
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from enum import StrEnum
 from pathlib import Path
 
@@ -56,6 +58,17 @@ def enter(node: Node, era: Era, stage: Stage) -> None:
     with locked(node.file("era-lock")):
         if era.number >= of(node).number:
             write_private(node.file("era"), msgspec.json.encode(msgspec.structs.replace(era, stage=stage)))
+
+
+def of_moved_disk(node: Node) -> Era | None:
+    """In a folder that has never run Patroni, which leaves the era among its server's settings."""
+    with suppress(OSError):
+        if not node.file("era").exists() and not node.file("patroni.yml").exists():
+            text = (node.data / "postgresql.conf").read_text(errors="replace")
+            settings = dict(re.findall(r"^kestrel\.(\w+) = '(.*)'$", text, re.MULTILINE))
+            if settings.get("era", "").isdecimal():
+                return Era(int(settings["era"]), settings.get("heir", ""), heard=True)
+    return None
 
 
 def until_next(node: Node, *, or_whole: bool = False) -> Callable[[], Awaitable[None]]:

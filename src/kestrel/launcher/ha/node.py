@@ -103,10 +103,10 @@ class Node:
         tls.load_cert_chain(identity.cert_file, identity.key_file)
         return tls
 
-    def session(self) -> aiohttp.ClientSession:
+    def session(self, patience: float = 2) -> aiohttp.ClientSession:
         """For etcd and Patroni."""
         connector = aiohttp.TCPConnector(ssl=self.tls())
-        return aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout(total=2))
+        return aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout(total=patience))
 
 
 async def ask_patroni(

@@ -20,7 +20,18 @@ import asyncpg
 
 from kestrel.decisions.fitness import BEAT
 from kestrel.launcher import belonging, data_folder, roster
-from kestrel.launcher.ha import eras, etcd_lead, holders, last_contact, lending, relaying, replaying, stuck, words
+from kestrel.launcher.ha import (
+    eras,
+    etcd_lead,
+    holders,
+    last_contact,
+    lending,
+    relaying,
+    replaying,
+    stuck,
+    timelines,
+    words,
+)
 from kestrel.launcher.ha.consensus import Consensus, Unanswered, View
 from kestrel.launcher.ha.copying import copies_into
 from kestrel.launcher.ha.node import Address, Node, ask_patroni
@@ -50,6 +61,7 @@ async def watch(node: Node, silence: timedelta, standby_silence: timedelta, role
             words.keep_learning(node),
             watchdog.follow_etcd(),
             watchdog.contact.run(stepping_out.reports.latest, patience),
+            timelines.keep_noting(node, lambda: (watchdog.view, watchdog.viewed_at)),
             watchdog.speak_for_disk(),
             watchdog.depose_silent_primary(silence),
             watchdog.rescue_stranded_standby(),
@@ -69,7 +81,7 @@ class _Watchdog:
         self._node = node
         self._session = session
         self._consensus = Consensus(session, node.group)
-        self.view = View()
+        self.view, self.viewed_at = View(), 0.0
         self.contact = last_contact.Recorder(node, Consensus(session, [node.address]))
         self._view_is_fresh = False
         self._silent_beats = self._refusals = 0
@@ -84,7 +96,7 @@ class _Watchdog:
             except Unanswered:
                 self._view_is_fresh = False
             else:
-                self._view_is_fresh = True
+                self._view_is_fresh, self.viewed_at = True, began
                 if self.view.revisions.get("leader") != before.revisions.get("leader"):
                     if listening:
                         listening.cancel()

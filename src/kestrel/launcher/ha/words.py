@@ -26,6 +26,7 @@ log = logging.getLogger(__name__)
 
 SERVER_ERRORS = (OSError, asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.InternalClientError)
 _PATIENCE = 4.0
+_FOR_A_SLOW_DISK = 30.0
 _SAYS = f"""SELECT {ERA} AS era, current_setting('kestrel.heir', true) AS heir, {MANAGED} AS managed,
     current_setting('kestrel.hosts', true) AS hosts, NOT pg_is_in_recovery() AS leads"""
 _END = """SELECT max(('0x' || left(name, 8))::bigint), CASE WHEN NOT pg_is_in_recovery() THEN pg_current_wal_flush_lsn()
@@ -107,6 +108,29 @@ async def of_others(node: Node, *, with_end: bool = False) -> dict[str, Word]:
     return {other.name: word for other, word in zip(node.others, words, strict=True) if word}
 
 
+async def of_all_that_are_up(node: Node) -> dict[str, Word]:
+    """With their ends, for a take-over. Showing a certificate needs no disk, so a slow node does not pass for down."""
+
+    async def ask(other: Address) -> Word | None:
+        word, is_up = await asyncio.gather(of(node, other, with_end=True), _shows_certificate(node, other))
+        if word or not is_up:
+            return word
+        async with node.session(_FOR_A_SLOW_DISK) as session:
+            word = await _of_machine(session, other, with_end=True)
+        return word or Word(eras.of(node).number, "", node.hosts, managed=False)
+
+    words = await asyncio.gather(*map(ask, node.others))
+    return {other.name: word for other, word in zip(node.others, words, strict=True) if word}
+
+
+async def _shows_certificate(node: Node, other: Address) -> bool:
+    with suppress(OSError):
+        opening = asyncio.open_connection(other.host, other.patroni, ssl=node.tls())
+        (await asyncio.wait_for(opening, _PATIENCE))[1].transport.abort()
+        return True
+    return False
+
+
 async def are_blank(node: Node, others: list[Address]) -> bool:
     """Whether each waits to found the same etcd as this node. A member with no log answers at its own port."""
     members = [msgspec.structs.replace(other, patroni=other.etcd_peer) for other in others]
@@ -177,6 +201,8 @@ async def keep_learning(node: Node) -> None:
 
 def _heed(node: Node, word: Word) -> None:
     """No disk is given up on the word of a node that has nothing to put in its place."""
+    if (moved := eras.of_moved_disk(node)) and moved.number == word.era:
+        eras.enter(node, moved, moved.stage)
     if word.has_copy and word.era > eras.of(node).number:
         try:
             eras.enter(node, Era(word.era, word.heir, heard=True), Stage.BEGUN)
