@@ -44,7 +44,6 @@ Each comes from reading, unless it says otherwise. None has a test.
 
 ### Could lose data or let someone in
 - Nodes compare positions in the WAL, not contents. A snapshot that was once started by hand can pass, or seem ahead. A disk that is swapped in the second before Patroni starts is not checked.
-- After a take-over, commits rest on one disk until the first replacement has joined.
 - A write between the last look and the DELETE is not seen. Links between stores that name different sites are not sought.
 - One person with two names at two issuers gets two accounts.
 - At XRootD, a connection that has used any good token can have other paths summed.

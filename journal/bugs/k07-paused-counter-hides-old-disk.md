@@ -9,6 +9,8 @@
 **Fix.** A kernel timer sends the counter SIGCONT twice a second. [A timer that kills it](uncounted-etcd-disk-votes.md) had been rejected, since it
 would restart the member of every machine that freezes. This one harms nothing.
 
-**Cost.** None. It does not undo a debugger's hold on that one process.
+The count also stood while its record could not be written, as in a folder that had become read-only. It now goes on, on the disk.
 
-**Test.** `test_the_count_goes_on_although_its_process_is_paused` in `tests/unit/test_etcd_member.py`.
+**Cost.** A machine that goes down in that state needs both others to rejoin etcd. [A count that hangs](k07-count-stands-while-member-runs.md) is still open.
+
+**Test.** `test_the_count_goes_on_although_its_process_is_paused` in `tests/unit/test_etcd_member.py`, and the one after it.

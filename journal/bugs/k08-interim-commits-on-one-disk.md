@@ -12,4 +12,11 @@
 
 **Test.** `test_an_interim_outlasts_old_and_broken_disks` in `tests/launcher/test_take_over.py`.
 
-**What no fix can reach.** Until the first replacement has joined there is only one disk. Serving from it is what a take-over is for.
+**What no fix can reach.** Until the first replacement has joined:
+
+1. Two of three disks are lost, so a write that is acknowledged is on one.
+2. If that is lost too, no node has the write. So the survivor must either acknowledge nothing, or risk it.
+3. The first is what happens without a take-over. An operator who wants it keeps the API stopped until a replacement has joined.
+
+Making commits wait for `backup.to` would add a disk only where that is set and has outlived the site, and a folder that hangs would stop the catalogue.
+`test_what_is_acknowledged_after_a_take_over_outlives_the_survivor` in `tests/known/test_catalogue_nodes.py` is expected to fail.

@@ -10,6 +10,8 @@
 
 **Cost.** The list names every spread collection of that cell, changed or not.
 
+**Why no restore can do better.** Take two histories that differ only in one value of metadata, written after the backup's end. Once all the home's disks are lost, the backup and every other cell are the same in both. So a restore shows the same value in both, and is wrong in one.
+
 **Not tried.** Copying metadata to the parts. Each change would need all their cells, and a collection or file in one cell would still lose it, like every write since a lost cell's backup.
 
 **Test.** `test_a_lost_home_calls_off_an_erasure_that_it_got_from_a_part_and_gives_its_rules_back` in `tests/launcher/test_restoring_cells.py`. The find's script demands the metadata itself, and still fails. A copy that also accepts the dataset's row in the list passes.

@@ -407,3 +407,16 @@ async def test_a_file_whose_erasure_was_asked_for_after_the_restore_is_not_put_b
     async with replaced.opened(cells[0].config.database_url) as old:
         await refilling.refill(world.db, old, Mock(first_serial=1), did("d"), 1, [did("f")])
     assert not await sql(world.rig(0), "SELECT FROM withdrawn_orders UNION ALL SELECT FROM contents")
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="k59-mending-closes-healthy-cells")
+async def test_a_healthy_cell_stays_open_while_a_torn_crossing_is_mended(cells, backups, monkeypatch):
+    anew, closed = lending.anew, []
+
+    async def looking(db):
+        closed.append(await db.cell(2).read(mending.closure))
+        await anew(db)
+
+    monkeypatch.setattr(lending, "anew", looking)
+    await test_a_crossing_that_one_cell_had_committed_when_its_leader_was_lost_is_in_all(cells, backups, first=0)
+    assert closed == [None]

@@ -1,15 +1,19 @@
 """Open bugs of the replicated catalogue and its backup."""
 
+import os
+import time
 from contextlib import ExitStack, suppress
 
 import psycopg
 import pytest
 
+from kestrel.launcher.directory import Directory
 from tests.launcher.test_continuous_backup import backed_up  # noqa: F401
 from tests.launcher.test_take_over import lose_all_but, site  # noqa: F401
 from tests.support.backups import backup_problems, now, wait_until_backed_up, write_wal
 from tests.support.cluster import wait_until
 from tests.support.nodes import STEADY_ROLES, Nodes
+from tests.unit.test_etcd_member import counting, node_in
 
 pytestmark = pytest.mark.known
 CLUSTER = {"ha": True, "grid": "[stores.ONE]", "settings": STEADY_ROLES}
@@ -76,3 +80,58 @@ def test_a_moment_in_a_long_failure_of_the_backup_folder_can_be_restored(backed_
     if "does not hold" in done.stderr:
         pytest.fail(done.stderr)
     done.check_returncode()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="k07-count-stands-while-member-runs")
+def test_a_snapshot_from_while_the_machines_folder_hung_shows_as_old(tmp_path):
+    odometer = node_in(Directory(tmp_path)).odometer
+    with counting(tmp_path, "echo; exec sleep 600") as process:
+        process.stdout.readline()
+        (record := tmp_path / "record").hardlink_to(odometer.record)
+        os.mkfifo(hanging := tmp_path / "hanging")
+        hanging.rename(odometer.record)
+        time.sleep(1)
+        snapshot = odometer.on_disk.read_bytes()
+        time.sleep(2)
+        ended = process.poll() is not None
+        process.kill()
+    record.rename(odometer.record)
+    odometer.on_disk.write_bytes(snapshot)
+    assert ended or odometer.was_put_back()
+
+
+@pytest.mark.xfail(raises=FAILS, strict=True, reason="k08-interim-commits-on-one-disk")
+def test_what_is_acknowledged_after_a_take_over_outlives_the_survivor(site):  # noqa: F811
+    heir, other, _ = site.roles()
+    (machine := lose_all_but(site, heir)).cli("take-over", "--yes")
+    machine.sql("CREATE TABLE acknowledged ()")
+    site.lose(heir)
+    site.boot(other)
+    site.nodes[other].cli("take-over", "--yes")
+    if not site.nodes[other].sql("SELECT FROM pg_tables WHERE tablename = 'acknowledged'"):
+        pytest.fail("It was on that disk alone.")
+
+
+@pytest.mark.xfail(raises=FAILS, reason="k45-second-failure-stops-writes")
+def test_two_standbys_serve_if_the_primary_died_while_neither_was_named(start_cluster):
+    primary, *standbys = (nodes := Nodes(cluster := start_cluster(**CLUSTER))).settle()
+    with ExitStack() as dead:
+        with cluster.held(*standbys):
+            wait_until(lambda: nodes.view().synchronous not in standbys, 120)
+            dead.enter_context(nodes.down(primary))
+        if not takes_writes(cluster):
+            pytest.fail("Two of three nodes are up, and take no writes.")
+
+
+@pytest.mark.xfail(raises=FAILS, reason="k60-stop-without-third-node-needs-last-primary")
+def test_any_two_machines_serve_after_a_stop_with_the_third_node_down(site):  # noqa: F811
+    first, last, third = site.roles()
+    site.lose(third)
+    site.nodes[first].cli("stop", f"{first}-patroni")  # As a machine's stop begins. Its etcd member goes next.
+    wait_until(lambda: Nodes(site.nodes[last]).view().last_primary == last, 120)
+    for name in first, last:
+        site.nodes[name].stop()
+    for name in first, third:
+        site.boot(name)
+    if not takes_writes(site.nodes[first]):
+        pytest.fail("Writes wait for the machine that led last.")

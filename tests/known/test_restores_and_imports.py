@@ -4,6 +4,7 @@ from datetime import timedelta
 
 import pytest
 
+from tests.launcher import test_after_restore
 from tests.launcher.test_restoring_cells import (
     GRID,
     SETTINGS,
@@ -45,3 +46,18 @@ def test_an_erasure_takes_its_files_in_a_cell_that_was_lost_meanwhile(start_clus
     cluster.cli("restore", tmp_path / "backup", "--cell", 1, "--yes")
     finish_erasures(cluster)
     assert registered(cluster) == set()
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="k12-recovered-file-loses-its-dataset")
+def test_a_file_that_is_recovered_without_the_replaced_catalogue_is_back_in_its_dataset(start_cluster, tmp_path):
+    cluster = start_cluster(SETTINGS, grid=GRID)
+    cluster.client.create_dataset("demo:set")
+    cluster.cli("backup", tmp_path / "backup")
+    test_after_restore.upload(cluster.client, tmp_path, "demo:set", "newer")
+    replaced = cluster.json("restore", tmp_path / "backup", "--yes")["replaced"]
+    cluster.sql(f"DROP DATABASE {replaced} WITH (FORCE)")
+    cluster.cli("audit", "collect", "A")
+    cluster.wait_until(lambda: cluster.sql("SELECT FROM dark_files WHERE state = 'suspected'"))
+    assert cluster.json("recover")["replicas"]
+    if test_after_restore.names_in(cluster, "demo:set") != ["demo:newer"]:
+        pytest.fail("The file is back, and in no dataset.")

@@ -7,13 +7,15 @@ from urllib.parse import urlsplit
 
 
 @asynccontextmanager
-async def through_unix_socket(database_url, flowing=None):
+async def through_unix_socket(database_url, flowing=None, delay=0):
     """Yields the URL. No new connection gets through until the event `flowing` is set."""
     url = urlsplit(database_url)
 
     async def pump(reader, writer):
         with closing(writer), suppress(ConnectionError):
             while data := await reader.read(1 << 16):
+                if delay:
+                    await asyncio.sleep(delay)
                 writer.write(data)
 
     async def relay(reader, writer):

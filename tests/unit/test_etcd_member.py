@@ -1,5 +1,6 @@
 import signal
 import subprocess
+from contextlib import suppress
 from unittest.mock import AsyncMock
 
 import psutil
@@ -8,6 +9,7 @@ import pytest
 from kestrel.launcher import roster
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.ha import etcd
+from kestrel.launcher.ha import odometer as odometers
 from kestrel.launcher.ha.node import Address, Node
 from tests.support.cluster import wait_until
 
@@ -84,6 +86,21 @@ def test_the_count_goes_on_although_its_process_is_paused(tmp_path):
                 odometer.send_signal(signal.SIGSTOP)
         finally:
             odometer.kill()
+
+
+def test_a_snapshot_from_while_the_machines_folder_was_read_only_shows_as_old(tmp_path, monkeypatch):
+    (odometer := node_in(Directory(tmp_path)).odometer).advance()
+
+    def write(path, count, write=odometers._write):
+        if path == odometer.record:
+            raise OSError("Read-only file system")
+        write(path, count)
+
+    monkeypatch.setattr(odometers, "_write", write)
+    monkeypatch.setattr(odometers, "_EVERY", 0)
+    with suppress(StopIteration):
+        odometers._keep_counting(odometer, iter(range(3)).__next__)
+    assert odometer.was_put_back()
 
 
 @pytest.mark.parametrize(("script", "status"), [("exit 2", 2), ("kill $$", -signal.SIGKILL)])

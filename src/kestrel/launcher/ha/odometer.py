@@ -40,13 +40,14 @@ class Odometer:
         record = _read(self.record)
         return bool(record) and _read(self.on_disk) not in (record, record + 1)
 
-    def advance(self) -> None:
-        """The disk is never behind unless it has lost what it had synced."""
+    def advance(self, last: int = 0) -> int:
+        """Returns the count on the disk. That is never behind unless it has lost what it had synced."""
         with suppress(OSError):  # A disk that is full or broken is left as far as it has come.
             self.on_disk.parent.mkdir(0o700, parents=True, exist_ok=True)
-            count = (_read(self.record) or _read(self.on_disk) or time.time_ns()) + 1
+            count = (last or _read(self.record) or _read(self.on_disk) or time.time_ns()) + 1
             _write(self.on_disk, count)
-            _write(self.record, count)
+            _write(self.record, last := count)
+        return last
 
     def remove(self) -> None:
         """From the disk, once the member's own files have gone."""
@@ -83,11 +84,15 @@ def _alarm() -> Callable[[], object]:
 
 
 def _keep_counting(odometer: Odometer, wind_alarm: Callable[[], object]) -> None:
+    """It goes on while the record cannot be written, so that no snapshot of that time matches the record."""
+    last = 0
     while True:
         wind_alarm()
         time.sleep(_EVERY)
-        if not odometer.was_put_back():
-            odometer.advance()
+        if last and _read(odometer.on_disk) == last:
+            last = odometer.advance(last)
+        elif not odometer.was_put_back():
+            last = odometer.advance()
 
 
 def _read(path: Path) -> int:
