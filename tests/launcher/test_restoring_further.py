@@ -224,8 +224,8 @@ def test_a_trial_that_outlived_the_real_cluster_hides_none_of_its_revocations(ba
     trial.cli("restore", folder, "--yes", "--trust-backup")
     real.cli("account", "suspend", "mei")
     upload(real, tmp_path, "newer")
-    for cluster in real, trial:
-        wait_until_backed_up(cluster)
+    for cluster in real, trial:  # The real one may report the trial's series as an error, and goes on.
+        cluster.wait_until(partial(cluster.sql, "SELECT FROM backups WHERE reached > %s", [now(cluster)]), 120)
         cluster.stop()
 
     new = start_cluster(grid=GRID)
