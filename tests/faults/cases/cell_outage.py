@@ -1,38 +1,44 @@
 """A cell is away for longer than the undo windows and lifetimes that have just begun. Their owners act afterwards."""
 
 import asyncio
+from random import Random
 
 from tests.faults.cases.case import Case, Story
 from tests.faults.history import cell_in
 from tests.faults.schedule import CELL_KILLED, Planned
+from tests.faults.user import SCOPE
 
 WAIT = 90  # Seconds of the undo window, and of the lifetimes.
-BEGINS, LASTS = 60, 95
+BEGINS, LASTS = 70, 95
 UNNOTICED_SECONDS = 10  # By docs/clocks.md.
-DATASETS = 4  # For each story and site. Their homes are a matter of chance.
+HOMES = (0, 0, 1, 1)  # Of the datasets of each story and site. Their files' cells are a matter of chance.
 WAITING = "waiting"  # Their names start so.
 UNDO, EXTENSION = "An undo window stands still while a cell is away", "A lifetime stands still while a cell is away"
 
 
 class Owners(Story):
     async def tell(self, start):
-        await asyncio.gather(*(story(start + BEGINS) for story in [self._repent, self._prolong] * DATASETS))
+        stories = self._repent, self._prolong
+        await asyncio.gather(*(story(start + BEGINS, home) for story in stories for home in HOMES))
 
-    async def _repent(self, outage):
-        name = await self._spread_dataset(outage)
+    async def _repent(self, outage, home):
+        name = await self._spread_dataset(outage, home)
         await self._user.erase(name)
         await self._outlast(outage, name)
         await self._user.undo_erasure(name)
 
-    async def _prolong(self, outage):
-        name = await self._spread_dataset(outage)
+    async def _prolong(self, outage, home):
+        name = await self._spread_dataset(outage, home)
         if rule := await self._user.add_rule(name, self._disks[:2], copies=2, lifetime=WAIT):
             await self._outlast(outage, name)
             await self._user.extend(rule, 25)
 
-    async def _spread_dataset(self, outage):
-        await self._add_files(name := await self._new_dataset(WAITING), self._disks[0], 4)
-        await self._until(outage - 6)
+    async def _spread_dataset(self, outage, home):
+        names = iter(lambda: self._name(WAITING), None)  # Each seeds the draw of its own cell.
+        name = next(name for name in names if Random(f"{SCOPE}:{name}").choice([0, 1]) == home)
+        assert await self._user.create(name)
+        await self._add_files(name, self._disks[0], 4)
+        await self._until(outage - 20)
         return name
 
     async def _outlast(self, outage, name):

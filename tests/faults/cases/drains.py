@@ -34,7 +34,8 @@ class Moves(Story):
         await asyncio.sleep(FILES + 2)
         await self._drain(SECOND)
         await self._drain(FIRST)
-        await asyncio.gather(self._end("drain", SECOND), self._end("drain", FIRST), self._end("rebalance", FIRST))
+        await asyncio.gather(self._end("drain", SECOND), self._end("drain", FIRST))
+        await self._end("rebalance", FIRST)  # Until now, the drains could turn its files round.
 
     async def _wall_in(self):
         """No link leads out, so the rebalance may be refused. The drain must go on once one is opened."""
