@@ -59,6 +59,19 @@ async def test_an_uploads_copy_is_kept_while_its_store_sums_it(start, monkeypatc
     assert len(rig.events("A")) == 1
 
 
+async def test_the_tasks_that_piled_up_for_one_upload_ask_its_store_no_more_than_one_does(start):
+    rig, requests = await start(), []
+    opened = [(await rig.start_upload(name, "A", DATA))[0] for name in ("once", "often")]
+    await rig.advance(timedelta(days=1))
+    rig.context.driver.describe = describe = Mock(wraps=rig.context.driver.describe)
+    for file, tasks in zip(opened, (1, 6), strict=True):
+        describe.reset_mock()
+        await asyncio.gather(*(unclaimed(rig, file) for _ in range(tasks)))
+        requests.append(describe.call_count)
+    assert requests[0] == requests[1] > 0
+    assert await rig.value("SELECT count(*) FROM dids WHERE state = 'abandoned'") == 2
+
+
 async def test_a_rescued_copy_settles_before_it_is_listed(start):
     rig = await start()
     file, replica, _ = await written(rig)
