@@ -10,6 +10,10 @@
 
 **Fixed so far.** Such a branch no longer stops [the feed](absent-cell-stops-others-events.md). Nor does it keep datasets from joining other containers: only links between containers can close a cycle, so only those still share one gate. `tests/cells/test_stranded_branches.py` has both, and failed without the fixes.
 
+Work in a single cell no longer leads its own borrowing. It rolls back, cell 0 leads a crossing that only moves the allowance, and the work runs again. So a borrower that goes down leaves no payer locked elsewhere. That costs one more run of the work for each borrowing. The last test there has it, and failed without the fix.
+
+**Still open** for work that crosses cells anyway, takes over 5 s, finds its allowances lapsed, or loses what was lent to other work. A cell 0 that goes down while it lends now leaves that payer locked in the borrower's cell.
+
 **Not tried.** Allowances could move by a debit and a repeatable credit, so that no payer's lock is ever prepared.
 
-**Test.** `tests/known/test_several_cells.py`: `test_a_borrower_that_is_down_holds_up_no_charge_in_another_cell` is expected to fail.
+**Test.** `tests/known/test_several_cells.py`: `test_long_work_that_borrows_and_goes_down_holds_up_no_charge_in_another_cell` is expected to fail.

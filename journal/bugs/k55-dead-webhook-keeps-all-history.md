@@ -12,6 +12,6 @@
 
 **Test.** `tests/catalogue/test_webhooks.py`: `test_a_webhook_that_is_behind_keeps_only_its_own_kinds_from_being_trimmed`.
 
-**Tried or weighed.** Giving a webhook up after `history.keep` would bound that too, but breaks the promise that each event comes at least once. No design has both.
+**Tried or weighed.** Giving a webhook up after `history.keep` would bound that too, but breaks the promise that each event comes at least once. No design has both: a receiver that is gone cannot be told from one that returns tomorrow, and that one must get every event since. So all of them must be kept somewhere. Only an administrator knows which it is, and the status warns of a webhook that fails.
 
 **Still open** for a webhook that names no kinds. `tests/known/test_one_catalogue.py`: `test_a_dead_webhook_that_names_no_kinds_does_not_keep_history_for_ever` is expected to fail.

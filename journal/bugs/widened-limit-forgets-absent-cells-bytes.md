@@ -8,7 +8,7 @@
 
 **Cause:** [An earlier fix](grid-change-without-a-cell-stops-uploads.md) took the absent cell's allowance for the old stores as a bound on its use at the new ones.
 
-**Fix:** That part of the fix is undone: an allowance bounds only the stores that it was lent for. The cell's last tally of the store would not do instead, since it lacks what the cell took just before it went. A limit that loses a store waits too, or the absent cell's allowance would hold again if the store came back.
+**Fix:** That part of the fix is undone: an allowance bounds only the stores that it was lent for. The cell's last tally of the store would not do instead, since it lacks what the cell took just before it went. A store that leaves a limit goes on counting meanwhile, since the absent cell's allowance would hold for it if it came back.
 
 **Cost:** Charges under such a limit get 503 until the cell is back, as in 0.4.
 

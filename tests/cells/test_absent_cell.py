@@ -193,6 +193,28 @@ async def test_a_store_that_comes_under_a_limit_meanwhile_lets_nobody_pass_it(wo
         await take(world, "c", 11, 1)
 
 
+async def test_a_store_that_leaves_a_limit_meanwhile_stops_no_upload_and_may_come_back(world, postgres_server):
+    await history.set_zone(world, "AB")
+    await world.rigs[0].set_quota("zone=x", 600)
+    await lending.anew(world.db)
+    await take(world, "near", 50, 1, "B")
+    async with silent(postgres_server, world, 2):
+        await change_without_cell_2(world, history.set_zone(world, "A"))
+        await take(world, "a", 10, 1)
+        await take(world, "b", 440, 1)
+        with pytest.raises(ServiceUnavailable, match="Cell 2"):
+            await take(world, "c", 1, 1)
+        await change_without_cell_2(world, history.set_zone(world, "AB"))
+    await grid_changes.spread(world.db)
+    assert not await lending.differences(world.db)
+    with pytest.raises(InsufficientAccountLimit):
+        await take(world, "d", 101, 2)
+    await history.set_zone(world, "A")
+    await take(world, "e", 150, 2)
+    with pytest.raises(InsufficientAccountLimit):
+        await take(world, "f", 1, 1)
+
+
 async def test_a_dry_run_needs_no_more_cells_than_its_rule(world, postgres_server):
     await world.rigs[0].set_quota("B", 600)
     await lending.anew(world.db)

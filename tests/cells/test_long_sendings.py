@@ -1,6 +1,8 @@
 """A change to very many spread collections gets the time that their parts need."""
 
+from kestrel.catalogue.db import transaction
 from kestrel.catalogue.parts import following
+from kestrel.catalogue.policy import placements
 from tests.support.rule_steps import sql
 
 
@@ -20,8 +22,8 @@ async def test_a_rule_is_accepted_though_its_placements_take_too_long_to_send(sp
 
     with monkeypatch.context() as patched:
         patched.setattr(following, "_follow_own", slowly)
-        for limit in "MOST_IN_TIME", "AT_ONCE":
-            patched.setattr(following, limit, 1, raising=False)
+        for module, limit in (transaction, "MOST_IN_TIME"), (following, "AT_ONCE"), (placements, "AT_ONCE"):
+            patched.setattr(module, limit, 1)
         await spread.add_rule("all", "A|B")
     assert [len(await sql(rig, "SELECT dataset FROM placements")) for rig in spread.rigs] == [2, 2, 2]
     for cell in range(3):

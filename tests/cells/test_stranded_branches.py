@@ -6,11 +6,12 @@ from unittest.mock import AsyncMock, patch
 
 import pytest
 
-from kestrel.catalogue.cells import following
+from kestrel.catalogue.cells import following, lending
 from kestrel.catalogue.views import feed, webhooks
 from kestrel.daemons import steward
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.events import Event
+from tests.cells.test_quota import take
 from tests.support.cells import away
 from tests.support.crossings import after, settle
 from tests.support.rig import eventually
@@ -100,3 +101,12 @@ async def test_other_containers_take_datasets_meanwhile(world, postgres_server):
         await world.create(f"in-{container}", cell=1)
     async with stranded(world, postgres_server, world.attach("far", "in-far")):
         await world.attach("near", "in-near")
+
+
+async def test_a_borrower_that_is_down_holds_up_no_charge_in_another_cell(world, postgres_server):
+    await world.rigs[0].set_quota("*", 600)
+    await lending.anew(world.db)
+    async with stranded(world, postgres_server, take(world, "far", 150, 2)):
+        done, _ = await asyncio.wait([charge := asyncio.create_task(take(world, "near", 150, 1))], timeout=25)
+    assert done
+    await charge

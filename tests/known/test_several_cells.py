@@ -4,6 +4,8 @@ import asyncio
 
 import pytest
 
+from kestrel.catalogue.cells import lending
+from kestrel.catalogue.db import database
 from tests.cells import conftest
 from tests.cells.test_quota import take
 from tests.cells.test_stranded_branches import stranded
@@ -14,10 +16,14 @@ cells, world, spread = conftest.cells, conftest.world, conftest.spread
 
 @pytest.mark.known
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="k48-down-cell-keeps-locks-in-others")
-async def test_a_borrower_that_is_down_holds_up_no_charge_in_another_cell(world, postgres_server):
-    await world.rigs[0].set_quota("*", 1000)
-    async with stranded(world, postgres_server, take(world, "far", 1, 2), "all prepared"):
-        done, _ = await asyncio.wait([charge := asyncio.create_task(take(world, "near", 1, 1))], timeout=15)
+async def test_long_work_that_borrows_and_goes_down_holds_up_no_charge_in_another_cell(
+    world, postgres_server, monkeypatch
+):
+    monkeypatch.setattr(database, "WORTH_REPEATING", 0)
+    await world.rigs[0].set_quota("*", 600)
+    await lending.anew(world.db)
+    async with stranded(world, postgres_server, take(world, "far", 150, 2)):
+        done, _ = await asyncio.wait([charge := asyncio.create_task(take(world, "near", 150, 1))], timeout=15)
     await charge
     assert done
 

@@ -5,7 +5,7 @@ Whoever moves allowance locks the payer in cell 0 first, and then in each cell t
 """
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping
 from contextlib import suppress
 from functools import partial
 from typing import Any
@@ -21,6 +21,14 @@ SQL = statements_beside(__file__)
 Balances = dict[Fund, dict[Tx, Balance]]
 
 
+class Short(Retry):
+    """The work is rolled back, so that cell 0 can lend what it would have drawn."""
+
+    def __init__(self, needs: Mapping[Fund, Balance]) -> None:
+        super().__init__("this cell must borrow quota or room")
+        self.needs = needs
+
+
 async def balances(tx: Tx, funds: Collection[Fund]) -> dict[Fund, Balance]:
     rows = await tx.rows(SQL.balances, list(funds)) if funds else []
     return {fund: Balance(*row) for fund, row in zip(funds, rows, strict=True)}
@@ -34,8 +42,11 @@ async def present(tx: Tx, keys: Collection[Key]) -> list[Fund]:
     return [found.get(key) or Fund(*key) for key in keys]
 
 
-async def cover(tx: Tx) -> None:
-    """Borrows whatever the finished work lacks, in any of its cells, from as few others as will do."""
+async def cover(tx: Tx, *, rather_ahead: bool = False) -> None:
+    """Borrows whatever the finished work lacks, in any of its cells, from as few others as will do.
+
+    With `rather_ahead`, work that needs no other cell for itself is `Short` instead.
+    """
     assert tx.crossing
     keys, short = set[Key](), set[int]()
     for member in tx.crossing.members:
@@ -53,12 +64,15 @@ async def cover(tx: Tx) -> None:
     claimers = {fund: one for one in tx.crossing.members for fund in one.spending.claimed()}
     claimed = {fund.key: fund for fund in claimers}
     funds = [claimed.get(fund.key, fund) for fund in await present(tx, keys)]
-    if wanting := await _pool(await _take(tx, {0, *short}, payers, funds)):
-        lenders = await _lenders(tx, wanting)
-        wanting = await _pool(await _take(tx, {0, *short, *lenders}, payers, wanting)) if lenders else wanting
+    if rather_ahead and tx.grid.cell and len(tx.crossing.members) == 1:
+        needs = await balances(tx, funds)
+        if unused(needs.values()) is not None:
+            raise Short(needs)
+    wanting = await _borrow(tx, short, partial(_take, tx, payers=payers), funds)
     if wanting and (silent := await _silent(tx)):
-        if wanting := await _lend_provisionally(await _take(tx, tx.grid.cells.keys() - silent, payers, wanting)):
-            uncounted = {fund.payer for fund in wanting if fund.payer > 0 and fund in claimers} - tx.crossing.counted
+        as_lent = await _as_lent(tx, wanting)
+        if wanting := await _lend_provisionally(await _take(tx, tx.grid.cells.keys() - silent, payers, as_lent)):
+            uncounted = {one.payer for one in wanting if one.payer > 0 and one.key in claimed} - tx.crossing.counted
             raise Uncounted(*uncounted) if uncounted else Away(min(silent))  # The work may do without that charge.
     elif wanting:
         everywhere = await _take(tx, tx.grid.cells, payers, wanting)
@@ -68,6 +82,27 @@ async def cover(tx: Tx) -> None:
         await _lend_anew(everywhere)
         for member in tx.crossing.members:  # They have been judged, under locks that last until the commit.
             member.spending.claims = {one: claim for one, claim in member.spending.claims.items() if one not in wanting}
+
+
+async def lend_ahead(tx: Tx, cell: int, needs: Mapping[Fund, Balance]) -> None:
+    """As far as there is enough. Cell 0 leads, so a borrower that goes down leaves no payer locked in another cell."""
+
+    async def take(cells: Iterable[int], funds: Collection[Fund]) -> Balances:
+        taken, there = await _take(tx, cells, {fund.payer for fund in needs}, funds), await tx.at(cell)
+        for fund, held in taken.items():
+            held[there] = held[there]._replace(drawn=max(held[there].drawn, needs[fund].drawn))
+        return taken
+
+    await _borrow(tx, [cell], take, needs)
+
+
+async def _borrow(
+    tx: Tx, short: Collection[int], take: Callable[..., Awaitable[Balances]], funds: Collection[Fund]
+) -> Balances:
+    """From cell 0, and then from others. Returns the funds of which they have too little."""
+    if (wanting := await _pool(await take({0, *short}, funds=funds))) and (lenders := await _lenders(tx, wanting)):
+        return await _pool(await take({0, *short, *lenders}, funds=wanting))
+    return wanting
 
 
 async def renew(tx: Tx, keys: Collection[Key]) -> None:
@@ -83,23 +118,38 @@ async def beyond_reach(tx: Tx, funds: Collection[Fund], others: Iterable[int]) -
     return {fund: (fund.whole or 0) - reach.get(fund, 0) for fund in funds}
 
 
-async def left_without_silent(tx: Tx, own: Mapping[Fund, Balance]) -> dict[Fund, int]:
+async def left_without_silent(tx: Tx, funds: Collection[Fund]) -> dict[Key, int]:
     """How much the cells that answer have left of each, by a look without locks. Nothing if all do, or not cell 0."""
-    seen = await tx.elsewhere(partial(balances, funds=list(own)), leaving_out_silent=True)
-    if not (silent := tx.grid.cells.keys() - {tx.grid.cell, *seen}) or 0 in silent:
+    as_lent = await _as_lent(tx, funds)
+    seen = await tx.in_each(partial(balances, funds=as_lent))
+    if not (silent := tx.grid.cells.keys() - seen.keys()) or 0 in silent:
         return {}
     return {
-        fund: (fund.whole or 0) - beyond - sum(one[fund].drawn for one in (own, *seen.values()))
-        for fund, beyond in (await beyond_reach(tx, own, seen)).items()
+        fund.key: (fund.whole or 0) - beyond - sum(one[fund].drawn for one in seen.values())
+        for fund, beyond in (await beyond_reach(tx, as_lent, seen.keys() - {tx.grid.cell})).items()
         if beyond < (fund.whole or 0)
     }
 
 
 async def _lent(tx: Tx, funds: Collection[Fund]) -> dict[Fund, tuple[int, int]]:
-    """Of the last lending: the whole, and this cell's part. One for other stores bounds nothing, and is left out."""
-    rows = await tx.for_all(SQL.lent, (fund.key for fund in funds))
-    lent = {(row[0], row[1], None if row[2] is None else tuple(row[2])): (row[3], row[4]) for row in rows}
-    return {fund: own for fund in funds if (own := lent.get((*fund.key, fund.stores)))}
+    """Of the last lending: the whole, and this cell's part."""
+    return {fund: (row["whole"], row["bytes"]) for fund, row in (await _bounding(tx, funds)).items()}
+
+
+async def _as_lent(tx: Tx, funds: Collection[Fund]) -> list[Fund]:
+    """With the stores that each has lost since. Without all cells those still count, as they might come back."""
+    wider = {fund: tuple(row["stores"]) for fund, row in (await _bounding(tx, funds)).items() if row["stores"]}
+    return [msgspec.structs.replace(fund, stores=wider.get(fund, fund.stores)) for fund in funds]
+
+
+async def _bounding(tx: Tx, funds: Collection[Fund]) -> dict[Fund, Any]:
+    """Their rows. One that lacks any of its fund's stores bounds nothing, and is left out."""
+    rows = {(row[0], row[1]): row for row in await tx.for_all(SQL.lent, (fund.key for fund in funds))}
+    return {
+        fund: row
+        for fund in funds
+        if (row := rows.get(fund.key)) and set(fund.stores or ()) <= set(row["stores"] or ())
+    }
 
 
 def _terms_without_the_rest(seen: Mapping[int, Mapping[Fund, tuple[int, int]]]) -> dict[Fund, tuple[int, int]]:

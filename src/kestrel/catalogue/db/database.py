@@ -63,6 +63,7 @@ CONFLICTS = (Retry, asyncpg.DeadlockDetectedError, asyncpg.SerializationError, a
 UNSENT = asyncpg.TriggeredActionError
 SHORT = asyncpg.WithCheckOptionViolationError  # With this it refuses to commit beyond an allowance.
 CHEAP_TO_REPEAT = 0.25  # Seconds. Longer work sees to its allowances before it tries to commit.
+WORTH_REPEATING = 5.0  # Seconds. Longer work borrows within its own transaction.
 LOCK_WAIT = "15s"  # Less than a transaction may take, so that waiting for another is not taken for too much work.
 
 
@@ -75,6 +76,7 @@ class _Hindsight:
     yielded: bool = False
     patience: float = YIELDS_AFTER
     borrowing: bool = False
+    lent_ahead: bool = False
     counted: set[int] = field(default_factory=set)
 
 
@@ -114,6 +116,7 @@ class Database:
         self.directory = Directory(self.reach, self.know_of, lambda: self.grid)
         self.tally = Tally()
         self._right_of_way = RightOfWay()
+        self._borrowers = asyncio.Semaphore(size)  # They wait for no turn in any pool.
         self._probe: asyncio.Future[tuple[bool | BaseException]] | None = None  # Slow crossings share it.
         self.vouched_for = False  # Its steward has lately said that it commits.
         self._fences = 0
@@ -365,7 +368,8 @@ class Database:
                         if crossing and (needs.sending or crossing.sending or crossing.others):
                             await self.send(tx)
                         if crossing and (needs.borrowing or time.monotonic() - began > CHEAP_TO_REPEAT):
-                            await allowances.cover(tx)
+                            brief = time.monotonic() - began < WORTH_REPEATING
+                            await allowances.cover(tx, rather_ahead=brief and not needs.lent_ahead)
                         await tx.flush()
                         if crossing and crossing.others:
                             await crossing.prepare()
@@ -396,6 +400,10 @@ class Database:
                 raise outcome
             needs.sending = True
             return await self._transact(work, actor, long, needs)
+        if isinstance(outcome, allowances.Short):
+            needs.borrowing = needs.lent_ahead = True
+            await self._borrow_ahead(outcome)
+            return await self._transact(work, actor, long, needs)
         if isinstance(outcome, NeedsTime):
             needs.untimed = needs.sending = True
             return await self._transact(work, actor, long, needs)
@@ -405,6 +413,14 @@ class Database:
             needs.borrowing = True
             needs.counted.update(outcome.accounts if isinstance(outcome, Uncounted) else ())
         return outcome
+
+    async def _borrow_ahead(self, short: allowances.Short) -> None:
+        """One try. If that fails, the work borrows for itself, and finds out why."""
+        first, lend = self.cell(0), partial(allowances.lend_ahead, cell=self.grid.cell, needs=short.needs)
+        with suppress(ConnectionError, ServiceUnavailable), for_everyone(queue=False):
+            async with self._borrowers:
+                if not first.silent and await first.commits_promptly():
+                    await first._transact(lend, self.name, False, _Hindsight())
 
     async def _join(
         self,

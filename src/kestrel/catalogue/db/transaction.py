@@ -30,6 +30,7 @@ SQL = statements_beside(__file__)
 T = TypeVar("T")
 
 STIRRED_A_ROW = 1000  # Rules. The announcer takes whole rows.
+MOST_IN_TIME = 25_000  # Spread collections. More may take longer than a transaction usually has.
 
 
 class Retry(Exception):
@@ -141,6 +142,16 @@ class Tx:
         """A hint that this work may change what parts have to follow. Without it, such work runs twice."""
         if self.crossing:
             self.crossing.sending = True
+
+    def require_time(self, collections: int) -> None:
+        """Before it changes so many that may be spread."""
+        if collections > MOST_IN_TIME and self.crossing and not self.crossing.untimed:
+            raise NeedsTime
+
+    async def keep_alive(self) -> None:
+        """Between long steps in single cells, so that the others do not take this process for frozen."""
+        if self.crossing and len(self.crossing.members) > 1:
+            await side_by_side(member.connection.execute("SELECT") for member in self.crossing.members)
 
     async def everywhere(self) -> list["Tx"]:
         """This transaction in each cell, in their order."""

@@ -11,7 +11,7 @@ from itertools import product
 
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
-from kestrel.catalogue.db.transaction import Gate, NeedsTime, Tx, side_by_side
+from kestrel.catalogue.db.transaction import Gate, Tx, side_by_side
 from kestrel.catalogue.erasure import erasing
 from kestrel.catalogue.names import parts
 from kestrel.catalogue.parts import rows
@@ -24,15 +24,13 @@ SQL = statements_beside(__file__)
 
 DECISIVE = "account", "clauses", "grouping", "weight", "stores"  # For a rule's locks.
 AT_ONCE = 2000  # Collections. The other cells' transactions are idle meanwhile.
-MOST_IN_TIME = 25_000  # To send more may take longer than a transaction usually has.
 
 
 async def send(tx: Tx) -> None:
     """Has the parts follow whatever this transaction has changed, in any cell. It is `Database.send`."""
     assert tx.crossing
     changed = await side_by_side(home.column(SQL.take_unsent) for home in tx.crossing.members)
-    if len(ids := set[int]().union(*changed)) > MOST_IN_TIME and not tx.crossing.untimed:
-        raise NeedsTime
+    tx.require_time(len(ids := set[int]().union(*changed)))
     await follow(tx, ids)
 
 
@@ -70,7 +68,7 @@ async def follow(tx: Tx, ids: Collection[int], only: int | None = None) -> None:
     for step, pair in product((_follow_own, _follow_upward), pairs):
         await step(*pair)
         if len(ids) > AT_ONCE:
-            await side_by_side(member.execute("SELECT") for member in tx.crossing.members)
+            await tx.keep_alive()
     await side_by_side(part.execute(SQL.set_following, "off") for part in written)
     for home, own in homes.items():
         await home.execute(SQL.forget_erased, own)

@@ -14,6 +14,8 @@ from kestrel.model.rules import Grouping, Rule
 
 SQL = statements_beside(__file__)
 
+AT_ONCE = 5000
+
 
 async def put(tx: Tx, rows: Iterable[tuple[int, int, Stores]], *, runs: Collection[int] = ()) -> None:
     """Each row is a rule, a dataset and its stores, but for the rules that have `runs`.
@@ -22,8 +24,11 @@ async def put(tx: Tx, rows: Iterable[tuple[int, int, Stores]], *, runs: Collecti
     """
     wanted = sorted((rule, dataset, array_text(stores)) for rule, dataset, stores in rows)
     for there, own in (await parts.by_home(tx, wanted, lambda row: row[0] if row[0] in runs else row[1])).items():
-        if len(await there.for_all(SQL.put, own)) < len(own):
-            raise Retry("a dataset was placed meanwhile")
+        for some in (own[start : start + AT_ONCE] for start in range(0, len(own), AT_ONCE)):
+            if len(await there.for_all(SQL.put, some)) < len(some):
+                raise Retry("a dataset was placed meanwhile")
+            if len(wanted) > AT_ONCE:
+                await tx.keep_alive()
 
 
 async def of_taken(tx: Tx, rule: Rule) -> dict[int, Stores]:

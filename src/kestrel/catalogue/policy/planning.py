@@ -68,6 +68,8 @@ class _OfAllParts(Question[dict[int, list[Unit]]]):
                 counted = counted or (units[0].counted if part is self.tx else None)
                 async for unit in self.tx.paced(units):
                     pieces[top, unit.id][part.grid.cell] = unit
+            if len(pieces) > MANY_UNITS:
+                await self.tx.keep_alive()
         found: dict[int, list[Unit]] = defaultdict(list)
         spread = {top for (top, _), own in pieces.items() if own.keys() != {self.tx.grid.cell}}
         async for (top, _), own in self.tx.paced(pieces.items()):

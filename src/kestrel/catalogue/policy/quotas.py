@@ -152,8 +152,8 @@ async def _beyond_allowance(tx: Tx, found: Mapping[int, Budget], sizes: Mapping[
     ]
     own = await allowances.balances(tx, {fund for fund, _ in needs})
     if needs := [(fund, size) for fund, size in needs if own[fund].allowance is None or own[fund].unused < size]:
-        left = await allowances.left_without_silent(tx, {fund: own[fund] for fund, _ in needs})
-        needs = [(fund, size) for fund, size in needs if left.get(fund, -1) < size]
+        left = await allowances.left_without_silent(tx, {fund for fund, _ in needs})
+        needs = [(fund, size) for fund, size in needs if left.get(fund.key, -1) < size]
     return [found[fund.payer] for fund, _ in needs]
 
 

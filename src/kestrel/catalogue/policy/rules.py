@@ -165,6 +165,8 @@ async def add(
     widths = await planning.widths(tx, containers, most := planning.MANY_UNITS if briefly else planning.MOST_UNITS)
     too_wide = {id_ for id_, width in widths.items() if width > most} | spread
     too_many = set() if anyhow else _beyond(widths, too_wide, BRIEFLY_IN_ALL if briefly else MOST_IN_ALL)
+    if tx.crossing and len(tx.crossing.members) > 1:
+        tx.require_time(sum(widths[id_] for id_ in widths.keys() - too_wide - too_many))
     earlier = Question(tx, list, SQL.earlier, *zip(*keys, strict=True))
     beneath = planning.units_beneath(tx, {entry.id for entry in targets.values()} - too_wide - too_many)
     allowed = quotas.budgets(tx, (request.account for request in requests))

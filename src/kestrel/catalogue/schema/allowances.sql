@@ -25,7 +25,7 @@ BEGIN
 END $$;
 
 -- Where this cell cannot commit by itself. `grown` has each payer's stores at which it has gained bytes, for any reason.
--- Each of the `claims` also needs an allowance that has not lapsed. The `sharing` payers must leave their margins.
+-- Each of the `claims` also needs an allowance for all its stores, and of no more. The `sharing` payers must leave their margins.
 CREATE FUNCTION lacking_allowances(grown jsonb, claims jsonb, sharing integer[], parts bigint)
 RETURNS TABLE (payer integer, expression text) LANGUAGE sql STABLE AS $$
     SELECT a.payer, a.expression FROM jsonb_to_recordset(grown) g (payer integer, stores integer[], added bigint),
@@ -36,7 +36,7 @@ RETURNS TABLE (payer integer, expression text) LANGUAGE sql STABLE AS $$
     SELECT c.payer, c.expression FROM jsonb_to_recordset(claims) c (payer integer, expression text, stores integer[], whole bigint)
     WHERE c.whole IS NOT NULL AND NOT EXISTS (
         SELECT FROM allowances a WHERE (a.payer, a.expression) = (c.payer, c.expression) AND a.whole <= c.whole
-            AND a.stores IS NOT DISTINCT FROM c.stores AND a.cells = (SELECT count(*) FROM cells) OFFSET 0)
+            AND coalesce(a.stores @> c.stores, a.stores IS NULL) AND a.cells = (SELECT count(*) FROM cells) OFFSET 0)
 $$;
 
 -- With several cells it stands in for `confirm_charges`, and lets small charges share a lock for the same reason.
