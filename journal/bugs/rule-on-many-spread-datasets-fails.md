@@ -1,7 +1,5 @@
 # No rule can be stated on a container of some 70,000 spread datasets
 
-**Open.** No fix has been tried.
-
 **Found by** an independent test of names and transactions, by a model.
 
 **Harm:** hangs: each try gets "It is safe to try again" after 40 s. **Promises:** Q2, CE1. The documented limit is 300,000 collections (N21, K67).
@@ -16,8 +14,12 @@
 
 **Cause:** By reading: each placement marks its dataset as unsent (`catalogue/schema/parts.sql`). `catalogue/parts/following.py:30`, `follow`, then locks and compares all seven shared tables of every such dataset, part after part, within the one transaction of 20 s.
 
-**Same mistake elsewhere,** not tried: a drain or a change that moves such a rule sends the same rows.
+**Fix:** A crossing that is to plan or send over 25,000 collections begins again with no limit on its length. Placements and parts are written in pages, between which each cell hears from the process, so a frozen one still loses its locks within 20 s. The find's script was then accepted in 42 s, on a machine with four times as much work as cores. Nothing larger has been run.
+
+**Tried first:** Lifting the limit only for the sending. On that machine the planning alone took over 20 s. A drain or a change that moves such a rule still gets the time only for its sending.
+
+**Cost:** Such a transaction keeps its locks for longer. Changes to those datasets and to the grid wait meanwhile, and may get 503.
 
 **Commit:** 198365fd, so 0.4 has it.
 
-**Test.** `tests/known/names/rule-on-many-spread-datasets-fails.py`, which is expected to fail.
+**Test.** `tests/cells/test_long_sendings.py`, with the thresholds lowered. It failed without the fix.
