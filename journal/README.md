@@ -152,6 +152,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Timing version 0.2: K = 110 holds, on a quarter less CPU](timing-0.2.md)
 - [Timing version 0.4 for five minutes](five-minutes.md)
 - [What the new uploads, the one clock and the cells' core cost](timing-0.4.md)
+- [What the fixes after version 0.4 cost](timing-0.5.md)
 - [A tenth less CPU, and why not half](cheaper-mix.md)
 - [Files go through their stages in waves](waves.md)
 - [A mark for links that stand still](stalled-links.md)

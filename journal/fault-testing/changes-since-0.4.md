@@ -58,3 +58,13 @@ Another model, which wrote none of them, read these in the same way. Each script
 
 The tests added since 613d6dfd were read for races. One was mended, though it was not seen to fail: `test_starting_api.py` took a second's wait for its request's arrival.
 Two suspicions were wrong. In `test_saving.py` the guard's replica is never the only one, since the bad one stays until it is replaced. And where `test_tape_witnesses.py` allows ten requests, six runs on a busy machine each made one.
+
+## Scripts of version 0.2's bugs whose set-up had to change
+At 19888496, 177 of those 182 scripts were clean as they stand. One showed [a new bug](../bugs/written-off-file-rests-through-its-recall.md). These four were clean once changed:
+
+| Script | Change | Why |
+|---|---|---|
+| `minted-token-outlives-revocation` | The issuer's tokens carry `auth_time` | After a revocation, a token must show a later sign-in |
+| `odd-name-hides-twin-store` | The site makes `.kestrel-mounted` | Kestrel marks no folder that may be a bare mount point |
+| `dead-store-with-open-writes` | The dead disk is drained to a third disk, not to a tape | A drain keeps the medium. Unchanged, the drain shows as blocked, with that cause |
+| `cut-mover-leaves-dark-file` | Run with `KESTREL_CORES=1` | It expects one mover |
