@@ -219,3 +219,12 @@ async def test_an_heir_follows_its_groups_and_keeps_what_it_inherited(rig):
     await rig.db.run(inherit)
     assert [(await limits_after_call(rig, groups))["*"] for groups in (both, both[:1], both)] == [57, 17, 57]
     assert (await limits_after_call(rig, await offering(rig, "10B", "60B")))["*"] == 67
+
+
+async def test_no_entry_that_was_added_before_a_quota_was_set_by_hand_undoes_that(rig):
+    await rig.set("oidc.groups", '[{"group": "/exp", "quotas": {"*": "10B"}}]')
+    await limits_after_call(rig, [GroupTerms("/exp", quotas={"*": "10B"})])
+    both = await offering(rig, "10B", "50B")
+    await rig.db.run(lambda tx: limits.set_limits(tx, {("mei", "*"): 1}))
+    assert await limits_after_call(rig, both) == {"*": 1, "A": 9}
+    assert (await limits_after_call(rig, await offering(rig, "10B", "60B")))["*"] == 60

@@ -16,6 +16,7 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.people import access, accounts, scopes
+from kestrel.catalogue.people.offers import OFFERED, Offers
 from kestrel.catalogue.policy import limits
 from kestrel.model.accounts import Kind, Membership
 from kestrel.model.errors import NotFound
@@ -25,12 +26,7 @@ from kestrel.model.units import parse_limit
 
 SQL = statements_beside(__file__)
 
-OFFERED = (
-    "oidc.offers"  # A person's account's: the quotas of all groups then. It tells an entry's change from a token's.
-)
 LONGEST_SCOPE = 25
-
-Offers = list[GroupTerms]
 
 
 class Person(NamedTuple):

@@ -7,7 +7,7 @@ from functools import partial
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
-from kestrel.catalogue.people import accounts
+from kestrel.catalogue.people import accounts, offers
 from kestrel.model.accounts import Account
 from kestrel.model.errors import NotFound
 from kestrel.model.events import Event
@@ -74,9 +74,11 @@ async def set_limits(
     names = {account.id: name for name, account in known.items()}
     await await_charges(tx, names, [known[name].id for (name, _), size in wanted.items() if size is not None])
     rows = [(known[name].id, expression, size) for (name, expression), size in wanted.items()]
-    for account, expression, size in await tx.for_all(SQL.set, rows):
+    for account, expression, size in (changed := await tx.for_all(SQL.set, rows)):
         shown = "unlimited" if size is None else format_size(size)
         tx.events.append(Event("quota.set", detail=f"{names[account]} on {expression}: {shown}"))
+    if changed and not inherited:
+        await offers.note_set_by_hand(tx, ((account, expression) for account, expression, _ in changed))
 
 
 async def await_charges(tx: Tx, changed: Iterable[int], tightened: list[int]) -> None:
@@ -96,3 +98,4 @@ async def remove_of(tx: Tx, account: Account, expression: str) -> None:
     if not await tx.value(SQL.remove, account.id, expression):
         raise NotFound(f"Account {account.name} has no limit on {expression!r}.")
     tx.events.append(Event("quota.removed", detail=f"{account.name} on {expression}"))
+    await offers.note_set_by_hand(tx, [(account.id, expression)])
