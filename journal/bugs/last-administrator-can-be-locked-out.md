@@ -8,6 +8,6 @@
 
 **Fix.** `access.keeping_an_administrator` refuses a change of accounts or members, a grid file or a retirement after which no person with a password or at an issuer could act as an administrator.
 
-**Cost.** To shut the last administrator out, add another first. The settings were [guarded later](issuer-change-locks-out-administrator.md).
+**Cost.** To shut the last administrator out, add another first. The settings were [guarded later](setting-shuts-out-last-administrator.md).
 
 **Test.** `tests/catalogue/test_stale_grid_files.py`: `test_the_last_administrator_who_can_sign_in_stays`.

@@ -6,8 +6,8 @@
 
 **Cause.** Only cell 0's own machine judged the disk, and its server takes connections before that.
 
-**Fix.** No cell ever leaves. So a process that has seen a further cell, or whose machine has recorded one, refuses each connection to a catalogue that lists none.
+**Fix.** No cell ever leaves. So a process that has seen a further cell, or whose machine has recorded one, refuses each connection to a cell 0 that does not list it.
 
-**Cost.** One more term in the first question of each connection. A process with no folder, as in a container, learns it at its start only from `KESTREL_HAS_CELLS`.
+**Cost.** One more term in the first question of each connection. A process with no folder, as in a container, learns it at its start only from `KESTREL_JOINED_CELLS`.
 
 **Test.** `test_no_process_that_knows_of_another_cell_answers_from_a_cell_0_that_lists_none` in `tests/launcher/test_deployed_cells.py`.

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import shutil
+import subprocess
 from datetime import timedelta
 from itertools import count
 
@@ -295,4 +296,19 @@ def test_one_cell_cannot_go_to_a_time_that_the_others_have_undone(start_cluster,
         assert "undone in" in cluster.cli("restore", tmp_path / "undone", "--cell", cell, "--yes", check=False).stderr
     cluster.cli("restore", tmp_path / "first", "--cell", 1, "--yes")
     cluster.client.post("/accounts/later", {})
+    cluster.check()
+
+
+def test_a_cell_0_that_is_put_back_to_before_a_later_cell_is_closed_until_it_is_restored(start_cluster, tmp_path):
+    (cluster := start_cluster(SETTINGS, grid=GRID, cells=2)).stop()
+    subprocess.run(["cp", "-a", disk := cluster.dir / "catalogue", snapshot := tmp_path / "snapshot"], check=True)
+    cluster.start()
+    cluster.cli("cell", "add", "--wait", timeout=280)
+    cluster.cli("backup", tmp_path / "backup")
+    cluster.stop()
+    shutil.rmtree(disk)
+    snapshot.rename(disk)
+    cluster.start()
+    assert cluster.sql("SELECT restored_with FROM this_cell", cell=0) == [{"restored_with": []}]
+    cluster.cli("restore", tmp_path / "backup", "--cell", 0, "--yes", timeout=280)
     cluster.check()

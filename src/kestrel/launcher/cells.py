@@ -74,9 +74,12 @@ async def close_if_new(groups: Sequence[Group]) -> str | None:
     if len(groups) < 2 or not groups[0].admin_url:
         return None
     first, doubt = groups[0], groups[0].directory.may_be_new
-    if await is_alone(first):
-        joined = says(groups[1], _JOINED, 1) if doubt.exists() else _is_known_to_have_joined(groups[1])
-        if await joined and (why := await close_if_alone(first)):
+    new = doubt.exists() and not await says(first, _LISTS_OTHERS)
+    listed = set() if new else await listed_by(first, groups)
+    asked = [group for group in (groups[1:2] if new else groups[1:]) if group.cell not in listed]
+    answers = await side_by_side(says(one, _JOINED, 1) if new else _is_known_to_have_joined(one) for one in asked)
+    for group, joined in zip(asked, answers, strict=True):
+        if joined and (why := await close_unless_listed(first, group.cell)):
             return why
     doubt.unlink(missing_ok=True)
     return None
@@ -91,22 +94,24 @@ async def _is_known_to_have_joined(group: Group) -> bool:
     return met
 
 
-async def is_alone(first: Group) -> bool:
-    """Only cell 0's own machines ask, since they know when its founding is over."""
-    return bool(first.admin_url) and not await says(first, _LISTS_OTHERS)
+async def listed_by(first: Group, groups: Sequence[Group]) -> set[int]:
+    return {group.cell for group in groups if await says(first, _LISTED, group.cell)}
 
 
-async def close_if_alone(first: Group) -> str | None:
-    """For when another cell is known to have joined, which it does only after cell 0 has listed it."""
-    if not await is_alone(first):
+async def close_unless_listed(first: Group, cell: int) -> str | None:
+    """For a cell that is known to have joined, which it does only after cell 0 has listed it.
+
+    Only cell 0's own machines ask, since they know when its founding is over.
+    """
+    if not first.admin_url or await says(first, _LISTED, cell):
         return None
     with mending.opened(first.url) as db:
-        await db.run(_close_if_alone)
+        await db.run(partial(_close_unless_listed, cell=cell))
     return await awaits_restore(first, first)
 
 
-async def _close_if_alone(tx: Tx) -> None:
-    if not await tx.value(_LISTS_OTHERS):  # A restore may have replaced the database meanwhile.
+async def _close_unless_listed(tx: Tx, cell: int) -> None:
+    if not await tx.value(_LISTED, cell):  # A restore may have replaced the database meanwhile.
         await mending.close_for_good(tx)
 
 

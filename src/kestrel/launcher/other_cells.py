@@ -41,7 +41,7 @@ class OtherCells:
         self._groups = plan.groups(directory)
         self._started = {group.cell for group in needed_at_start(plan, directory)}
         self._tasks: dict[int, asyncio.Task[None]] = {}  # By cell. That of cell 0 makes room in all.
-        self._was_alone = True  # Cell 0 listed no other at the start. One that answers later may show that it should.
+        self._listed: set[int] = set()  # By cell 0 at the start. One that answers later may show that it should be.
         self._watching: list[asyncio.Task[None]] = []
         self._needed = [group for group in self._groups[1:] if group.cell in self._started and group.admin_url]
 
@@ -54,7 +54,8 @@ class OtherCells:
         """Returns when the API may start, which is once the directory has its cells."""
         if not self._plan.cells:
             return
-        self._was_alone = await cells.is_alone(self._groups[0])
+        if self._groups[0].admin_url:
+            self._listed = await cells.listed_by(self._groups[0], self._groups)
         self._spawn(0, self._make_room)
         if not self._plan.deployed:
             sound = [group for group in self._needed if not await cells.awaits_restore(self._groups[0], group)]
@@ -135,7 +136,7 @@ class OtherCells:
             await group.prepare(partial(migrate, group.url))
             return self._start_unattended(group)
         await self._admit(group)
-        if self._was_alone and (why := await cells.close_if_alone(self._groups[0])):
+        if group.cell not in self._listed and (why := await cells.close_unless_listed(self._groups[0], group.cell)):
             log.warning("%s", why)
             return self._start_unattended(group)
         backed_up = "backup.to" in plan.given_options and await backing_up.declare(plan, group.directory)

@@ -161,11 +161,11 @@ class Plan(msgspec.Struct, kw_only=True):
 
     def environment(self, directory: Directory) -> dict[str, str]:
         """For the API and the daemons. Unlike arguments, it is hidden from other users."""
-        has_cells = self.deployed and any(group.was_seen_to_join for group in self.groups(directory.at(0))[1:])
+        further = self.groups(directory.at(0))[1:] if self.deployed else []
         return {
             "KESTREL_DATABASE_URL": self.database_url(directory),
             "KESTREL_CATALOGUE_ID": belonging.recorded(directory) or "",
-            "KESTREL_HAS_CELLS": "yes" if has_cells else "",
+            "KESTREL_JOINED_CELLS": " ".join(str(group.cell) for group in further if group.was_seen_to_join),
             "KESTREL_ERAS": str(directory.seen_eras),
             "KESTREL_CA_FILE": str(directory.identity.ca_file),
             "KESTREL_TLS_CERT": str(directory.identity.cert_file),

@@ -18,7 +18,7 @@ BACKUP_CLIENT = "kestrel-backup"  # How the connections that copy WAL and bases 
 class NodeConfig:
     database_url: str = field(repr=False)  # May name several hosts; the primary among them is used.
     catalogue_id: str = ""  # If given, a server with another system identifier is not used.
-    has_cells: str = ""  # If given, a catalogue that lists no further cell is not used: its disk was put back.
+    joined_cells: str = ""  # Their numbers. A cell 0 that lacks one is not used: its disk was put back.
     ca_file: str | None = None  # Trusted for stores, beside the system's authorities.
     tls_cert: str | None = None  # The API's certificate and key.
     tls_key: str | None = None
@@ -31,4 +31,6 @@ class NodeConfig:
         }
         if "database_url" not in given:
             raise InvalidObject("No catalogue is named: set KESTREL_DATABASE_URL, or KESTREL_DIR for a local cluster.")
+        if not all(map(str.isdecimal, given.get("joined_cells", "").split())):
+            raise InvalidObject("KESTREL_JOINED_CELLS takes the numbers of cells, with spaces between.")
         return cls(**given)

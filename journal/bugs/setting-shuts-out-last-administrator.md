@@ -1,6 +1,6 @@
 # Changing `oidc.issuer` locked out the last administrator
 
-**Found by** a model, as a lead from reading.
+**Found by** a model, as a lead from reading, and shown on real processes by an independent test of the fixes to groups, by another.
 
 **How it showed.** Root's only member was at an issuer. `PUT /v1/settings` dropped that issuer, and nobody could set it again.
 
