@@ -48,7 +48,6 @@ Each comes from reading, unless it says otherwise. None has a test.
 - One person with two names at two issuers gets two accounts.
 - At XRootD, a connection that has used any good token can have other paths summed.
 - Rucio's early paths, and uploads whose dataset needs a new part, still claim names without credit.
-- Among a rule's own stores, its medium is only a preference when it must move.
 - A restore of a backup of 0.4 whose part is ahead of its home can lose the repair of an owner's words. It also drops, and lists, a spread dataset's lifetime that 0.4 had put aside.
 
 ### Wrong or stuck

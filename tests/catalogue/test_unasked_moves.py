@@ -441,3 +441,21 @@ async def test_whoever_gets_a_divided_rule_needs_quota_where_its_copies_lie(worl
     await settle(rig)
     assert await payers(world) == {heir} and (await rig.progress(rule)).state == "OK"
     assert await world.copies() == before
+
+
+@GROUPINGS
+@pytest.mark.parametrize(("at", "other", "heir"), ["TBU", "BTC"])
+async def test_a_drained_copy_waits_for_its_medium_though_its_rule_allows_the_other(world, grouping, at, other, heir):
+    rule = await keep(world, "box.set", "B|T", at=at, grouping=grouping)
+    await drain(world, at, to=other, move_rules=False)
+    assert await rest(world) == {at} and "medium" in (await world.rig.progress(rule)).error
+    await drain(world, at, to=heir)
+    assert await rest(world) == {heir} and (await world.rig.progress(rule)).state == "OK"
+
+
+@GROUPINGS
+async def test_its_owner_may_move_it_to_the_other_medium(world, grouping):
+    rule = await keep(world, "box.set", "B|T", at="T", grouping=grouping)
+    await drain(world, "T", to="B", move_rules=False)
+    await world.rig.db.run(revising(rule, "B"))
+    assert await rest(world) == {"B"}
