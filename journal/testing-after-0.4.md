@@ -58,5 +58,4 @@ Each comes from reading, unless it says otherwise. None has a test.
 - Seen once: an undo got 422 after 3.9 s, while a cell's node was starting. `commits_promptly` may count its wait against the call.
 - A second restore of a backup of 0.4 still revokes what nobody revoked. A lowered quota is listed, and not carried over.
 - `rucio upload` of existing files into a new dataset may leave a rule that no "delete after" ends. An undo that brings back only some rules takes all their kept placements.
-- A drain to a disk and a tape does not use the tape while the disk is merely full.
 - A webhook that is added while a cell is away may miss that cell's events from just after its return.

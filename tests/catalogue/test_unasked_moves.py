@@ -459,3 +459,21 @@ async def test_its_owner_may_move_it_to_the_other_medium(world, grouping):
     await drain(world, "T", to="B", move_rules=False)
     await world.rig.db.run(revising(rule, "B"))
     assert await rest(world) == {"B"}
+
+
+@pytest.mark.parametrize("full_from_the_start", [True, False])
+async def test_last_copies_go_to_the_drains_tape_if_its_disk_is_full(world, full_from_the_start):
+    await change_store(rig := world.rig, "B", capacity=1 if full_from_the_start else 10**9)
+    await begin_to_drain(rig, "A", to="B|T")
+    await change_store(rig, "B", capacity=1)
+    await rig.db.run(partial(draining.end_moves, after=0))
+    await drain(world, "A", to="B|T", move_rules=False)
+    assert await rest(world) == {"T"}
+
+
+async def test_last_copies_that_have_filled_the_disk_stay_there(world):
+    await begin_to_drain(rig := world.rig, "A", to="B|T")
+    await world.copy()
+    await change_store(rig, "B", capacity=1)
+    await rig.db.run(partial(draining.end_moves, after=0))
+    assert await sql(rig, "SELECT count(*) FROM drain_moves") == [(6,)] and await rest(world) == {"B"}

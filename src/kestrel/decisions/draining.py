@@ -1,6 +1,8 @@
 """What a drain does about a file that is still at its store."""
 
-from collections.abc import Collection
+import math
+from collections.abc import Collection, Mapping
+from datetime import datetime
 from enum import StrEnum
 from typing import NamedTuple
 
@@ -24,14 +26,33 @@ class Remainder(NamedTuple):
     rule: int = 0
 
 
-def for_last_copies(source: Store, destination: str, grid: Grid) -> str:
-    """They change their medium, or go to a cache that could never evict them, only if there is nothing else."""
+def for_last_copies(
+    source: Store, destination: str, grid: Grid, free: Mapping[int, int], now: datetime
+) -> dict[str, float]:
+    """Ever wider expressions, each with the largest file for which it has room. The last takes any.
+
+    They change their medium, or go to a cache that could never evict them, only if nothing else has room.
+    """
     open_to = [
         one for id_ in grid.index.matching(destination) if (one := grid.stores[id_]).takes_rules and not one.draining
     ]
     drawbacks = {store.name: (store.tape != source.tape, store.cache) for store in open_to}
-    worse = sorted(name for name, own in drawbacks.items() if own > min(drawbacks.values()))
-    return f"({destination})\\({'|'.join(worse)})" if worse else destination
+    rooms = {store.name: -1 if store.is_full(now) else free.get(store.id, math.inf) for store in open_to}
+    choices = {}
+    for worst in sorted(set(drawbacks.values()))[:-1]:
+        worse = sorted(name for name, own in drawbacks.items() if own > worst)
+        choices[f"({destination})\\({'|'.join(worse)})"] = max(rooms[name] for name in rooms.keys() - worse)
+    return choices | {destination: math.inf}
+
+
+def with_room_for(file: File, choices: Mapping[str, float]) -> list[str]:
+    return [words for words, room in choices.items() if file.bytes <= room]
+
+
+def has_set_out(file: File, rule: int) -> bool:
+    """Whether its copy for that rule has its room already."""
+    chosen = {lock.store for lock in file.locks if lock.rule == rule}
+    return any(replica.store in chosen and replica.state not in DISCARDED for replica in file.replicas)
 
 
 def is_at(file: File, store: int) -> bool:

@@ -5,8 +5,9 @@ Rules leave a draining store by themselves, for its heirs if they allow too few 
 gives each last copy a rule of its own for a while, and lifts the marks that keep unlocked replicas from the reaper.
 """
 
+import math
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from dataclasses import replace
 from functools import cache, partial
 from typing import NamedTuple
@@ -22,7 +23,7 @@ from kestrel.catalogue.grid import rule_stores, stores
 from kestrel.catalogue.lifecycle import replicas
 from kestrel.catalogue.lifecycle.replicas import Observation, Verdict
 from kestrel.catalogue.people import accounts
-from kestrel.catalogue.policy import drift, former_locks, limits, rules
+from kestrel.catalogue.policy import drift, former_locks, limits, planning, rules
 from kestrel.catalogue.queues import steps
 from kestrel.catalogue.queues.aside import WHOLE, Item, Share
 from kestrel.decisions import draining
@@ -229,14 +230,24 @@ async def _carry_away(tx: Tx, drain: Drain, last_copies: list[File]) -> None:
     if room <= 0 or not (store := tx.grid.stores.get(drain.store)):
         return
     account = await accounts.named(tx, ACCOUNT)
-    where = draining.for_last_copies(store, drain.destination, tx.grid)
-    terms = Terms((Clause(1, where),), activity="Drain", priority=2, comment=f"Draining {store.name}")
+    choices = (await _choices(tx))(drain.store, drain.destination)
+
+    def terms(file: File) -> Terms:
+        where = draining.with_room_for(file, choices)[0]
+        return Terms((Clause(1, where),), activity="Drain", priority=2, comment=f"Draining {store.name}")
+
     outcomes = await rules.add(
-        tx, [RuleRequest(file.did, account.id, terms) for file in last_copies[:room]], draining=True
+        tx, [RuleRequest(file.did, account.id, terms(file)) for file in last_copies[:room]], draining=True
     )
     await tx.execute(SQL.add_moves, [one.uuid for one in outcomes if not isinstance(one, KestrelError)], drain.store)
     if refusals := [one for one in outcomes if isinstance(one, KestrelError) and not isinstance(one, DuplicateRule)]:
         await _note_refusal(tx, drain, Remainder(Cause.LAST_COPY), refusals[0])
+
+
+async def _choices(tx: Tx) -> Callable[[int, str], dict[str, float]]:
+    """For the last copies of a store that is drained to a destination."""
+    free, now = await planning.free_space(tx), await tx.now()
+    return cache(lambda store, to: draining.for_last_copies(tx.grid.stores[store], to, tx.grid, free, now))
 
 
 async def _note_refusal(tx: Tx, drain: Drain, of: Remainder, why: KestrelError) -> None:
@@ -247,7 +258,7 @@ async def end_moves(tx: Tx, after: int, share: Share = WHOLE) -> int:
     """Looks at a page of the drains' rules. Returns the file to go on after, or 0 at the end.
 
     A rule lasts until the old replica has gone. Without it the reaper could as well take the new one.
-    It also ends once a new one would get other words.
+    It also ends once its words are out of date, or leave it no room where wider ones might.
     """
     if share.alone:
         page = rows = await tx.rows(SQL.review_moves, share.alone[0] - 1, 1)
@@ -255,13 +266,19 @@ async def end_moves(tx: Tx, after: int, share: Share = WHOLE) -> int:
         page = await tx.rows(SQL.review_moves, after, MOVES_A_STEP)
         free = set(await share.take_from(tx, [row[:1] for row in page]))
         rows = [row for row in page if row[:1] in free]
+    if not page:
+        return 0
     doomed = await orders.doomed(tx, [row["file"] for row in rows])
-    wanted = cache(lambda store, destination: draining.for_last_copies(tx.grid.stores[store], destination, tx.grid))
-    over = [
-        (file, rule)
-        for file, rule, is_over, words, *drain in rows
-        if is_over or file in doomed or words != wanted(*drain)
-    ]
+    choices, over, rooms = await _choices(tx), [], {}
+    for file, rule, is_over, words, *drain in rows:
+        if is_over or file in doomed or words not in choices(*drain):
+            over.append((file, rule))
+        elif (room := choices(*drain)[words]) < math.inf:
+            rooms[file] = rule, room
+    for file in (await files.look(tx, list(rooms)) if rooms else {}).values():
+        rule, room = rooms[file.id]
+        if file.bytes > room and not draining.has_set_out(file, rule):
+            over.append((file.id, rule))
     await tx.for_all(SQL.forget_moves, over)
     await rules.end(tx, [rule for _, rule in over], "rule.removed")
     return page[-1]["file"] if len(page) == MOVES_A_STEP and not share.alone else 0
