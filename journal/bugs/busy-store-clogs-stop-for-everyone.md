@@ -1,7 +1,5 @@
 # Files for a busy store fill a stop for everyone
 
-**Open.** No fix has been tried.
-
 **Found by** an independent test of the fixes to transfers, by a model.
 
 **Harm:** hangs, for as long as the one store is busy. Another account's rule for a healthy store is STUCK.
@@ -14,4 +12,9 @@
 
 **Commit:** 892e331f, on one cell and three. **613d6dfd:** has it too, so 2d0a7bb9 is incomplete. **198365fd:** not run.
 
-**Test.** `tests/known/stops/busy-store-clogs-stop-for-everyone.py`, which is expected to fail.
+**Fix.** Once a link's copies have stood still for `transfer.recall_after`, its files give way at a crowded stop, as they do for a sick store. While it is stalled they may fill only half of a stop.
+Barring them wholly would leave no copy to show that the store is back.
+
+**Cost.** Those files cross the first link again. Each gives way at its own next try, so a store that holds copies in its queue frees the stop only as they time out.
+
+**Test.** `tests/transfers/test_full_stops.py`: `test_files_for_a_busy_store_let_others_pass_and_arrive_later`.

@@ -11,7 +11,7 @@ from kestrel.catalogue.policy import revision
 from kestrel.catalogue.queues import backlog
 from kestrel.daemons import evaluator, mover, reaper
 from kestrel.decisions import detours, transitions
-from kestrel.decisions.scheduling import reviews
+from kestrel.decisions.scheduling import headway, reviews
 from kestrel.model.files import NOBODY, Lock, ReplicaState
 from kestrel.model.links import Stall
 from tests.support.rule_steps import sql
@@ -97,6 +97,21 @@ async def test_files_for_a_store_that_takes_none_let_others_pass(start, trouble)
     async with rig.running():
         await rig.place("second", "D")
     assert set(rig.on_disk("first-0")) >= {"A"}
+
+
+async def test_files_for_a_busy_store_let_others_pass_and_arrive_later(start, monkeypatch):
+    monkeypatch.setattr(headway, "STALLED_AFTER", 1.0)
+    rig = await start(D={})
+    await only_along(rig, "ABC", "BD")
+    await rig.set("transfer.recall_after", "1s")
+    first = await under_way(rig, "first", "A", "B", "C")
+    await rig.fill("second", "A", 2)
+    await rig.change("B", capacity=200)
+    rig.fault("C", "busy")
+    async with rig.running():
+        await rig.place("second", "D")
+        rig.fault("C", "ok")
+        await rig.until_state(first)
 
 
 async def test_files_that_go_opposite_ways_through_two_full_stops_all_arrive(start):

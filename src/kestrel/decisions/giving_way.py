@@ -7,8 +7,14 @@ from kestrel.decisions import detours, hindrances
 from kestrel.decisions.placement import HEADROOM
 from kestrel.model.files import File, ReplicaState
 from kestrel.model.grid import Grid
+from kestrel.model.stores import Store
 
 LONGEST_STAY = timedelta(minutes=15)  # A larger file may be waiting for its room, unseen in another cell.
+
+
+def is_half_full(stop: Store, free: int) -> bool:
+    """Files for a store that stalls may fill that much. Only their copies show when it takes some again."""
+    return 2 * free < (stop.limit or 0)
 
 
 def in_the_way(

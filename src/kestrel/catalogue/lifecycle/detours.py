@@ -63,7 +63,7 @@ class Detours:
         no_room = self._no_room(file)
         for lock in (lock for lock in unmet if lock.rule in self._expressions):
             way = file.seen_at, lock.store, file.sources, self._expressions[lock.rule]
-            barred = no_room if self._takes(file, lock.store) else frozenset(self._free)  # It would only clog them.
+            barred = no_room | self._would_clog(file, lock.store)
             if detours.is_cut_off(self._grid, *way) and (stop := self._next_stop(*way, wanting, barred, origins)):
                 found.append(Lock(lock.rule, stop, lock.account))
         if found:
@@ -77,6 +77,15 @@ class Detours:
     def _no_room(self, file: File) -> frozenset[int]:
         full = (id_ for id_, free in self._free.items() if free < file.bytes)
         return frozenset(id_ for id_ in full if not file.at(id_, ReplicaState.COPYING))
+
+    def _would_clog(self, file: File, goal: int) -> frozenset[int]:
+        """The stops that it must leave to others, since it could not go on from there."""
+        if not self._takes(file, goal):
+            return frozenset(self._free)
+        stalled = (id_ for id_ in self._free if self._grid.network.is_idle([id_], goal))
+        return frozenset(
+            id_ for id_ in stalled if giving_way.is_half_full(self._grid.stores[id_], self._free[id_] - file.bytes)
+        ).difference(one.store for one in file.replicas if one.state is ReplicaState.COPYING)
 
     def _is_full(self, file: File, id_: int) -> bool:
         """Of the file's own destination. A cache makes room when it is asked."""
@@ -100,15 +109,23 @@ class Detours:
         no_room = self._no_room(file)
         return None if self._next_stop and self._next_stop(*way, (), no_room) else self._last_full(*way, no_room)
 
-    def give_way(self, file: File, ticket: Ticket, *, stuck: bool) -> None:
-        """Frees the rule's stops of a file that can go on to none of its stores. `stuck` is said of the ticket."""
+    def give_way(self, file: File, ticket: Ticket, *, stuck: bool, stalled: bool = False) -> None:
+        """Frees the rule's stops of a file that can go on to none of its stores.
+
+        `stuck` is said of the ticket, and `stalled` of the copies to its store.
+        """
         stops = [lock.store for lock in file.locks if lock.at_stop and lock.rule == ticket.rule]
         if not (stops and (rule := ticket.rule) and rule in self._expressions):
             return
         if rule not in self._paused or ticket.urgency == Urgency.REPAIR:
             goals = {lock.store for lock in _unmet(file) if lock.rule == rule} & self._grid.stores.keys()
-            if not goals or not all(self._is_halted(file, rule, id_, stuck) for id_ in goals):
+            others = goals - {ticket.store} if stalled else goals
+            if not goals or not all(self._is_halted(file, rule, id_, stuck, stalled) for id_ in others):
                 return
+            if stalled:  # From any other stop it would come straight back.
+                stops = [
+                    id_ for id_ in stops if giving_way.is_half_full(self._grid.stores[id_], self._free.get(id_, 0))
+                ]
             awaited = {full for id_ in goals if (full := self.lack_of_room(file, rule, id_))} - goals
             stops = [id_ for id_ in stops if giving_way.in_the_way(file, id_, self._grid, self._free, goals, awaited)]
         for stop in self._grid.stores.keys() & stops:
@@ -120,12 +137,16 @@ class Detours:
         unmet = (waiting_rules(file) | stuck_rules(file)) - {rule, *self._paused}
         return any(self._grid.sources_for(self._expressions.get(id_)) & {*file.holders} == {stop} for id_ in unmet)
 
-    def _is_halted(self, file: File, rule: int, id_: int, stuck: bool) -> bool:
+    def _is_halted(self, file: File, rule: int, id_: int, stuck: bool, stalled: bool) -> bool:
         """A short outage does not count, and nor does a lack of room until the rule is stuck over it."""
         grid, now = self._grid, file.seen_at
         if since := grid.stores[id_].sick_writing_since:
             return now - since > grid[RECALL_AFTER]
-        no_room = self._no_room(file) if stuck else ()
+        if stalled and grid.network.is_idle(file.sources, id_):
+            return True
+        no_room = self._no_room(file) if stuck else frozenset()
+        if self._takes(file, id_):
+            no_room |= self._would_clog(file, id_)
         return bool(reaching.obstacle(grid, now, id_, file.sources, self._expressions[rule], no_room))
 
     def _for_tapes(self, file: File, unmet: list[Lock], no_room: frozenset[int]) -> list[Lock]:

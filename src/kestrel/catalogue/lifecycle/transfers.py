@@ -41,6 +41,7 @@ class Request(NamedTuple):
     # Why it should wait for a better source, if it should. It is told the stops to which the file is being sent.
     hold_back: Callable[[File, Collection[Lock]], Later | None] | None = None
     paused: bool = False  # Its rule or its activity is.
+    stalled: bool = False  # Its link's copies have long been sent in vain, though none has failed.
 
 
 class Transfer(NamedTuple):
@@ -104,12 +105,9 @@ async def advance(
             if isinstance(step, Result):
                 answers.append(_end(tx, held.get(step.file), step))
             elif ours.get(step.ticket.store) == step.ticket.portion:
-                if (
-                    step.ticket.attempts >= STUCK_AFTER
-                    and step.ticket.blamed == step.ticket.store
-                    and step.file in held
-                ):
-                    ways.give_way(held[step.file], step.ticket, stuck=True)
+                stuck = step.ticket.attempts >= STUCK_AFTER and step.ticket.blamed == step.ticket.store
+                if (stuck or step.stalled) and step.file in held:
+                    ways.give_way(held[step.file], step.ticket, stuck=stuck, stalled=step.stalled)
                 answers.append(_begin(tx, held.get(step.file), step, room, requeued, folders, ways, take))
                 # Neither a task with many failing sources gets a review, nor one that waits for a stop near its tape.
                 if (step.ticket.attempts or step.ticket.store in tx.grid.tapes) and step.file in held:

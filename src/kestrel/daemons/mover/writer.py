@@ -36,7 +36,7 @@ _Command = Request | Result | _Settlement
 class Writer:
     def __init__(self, context: Context, scheduler: Scheduler, take_share: Take | None = None) -> None:
         self._db, self._backlog, self._delay = context.db, scheduler.backlog, scheduler.commits.delay
-        self._hold_back = scheduler.hold_back
+        self._hold_back, self._has_stalled = scheduler.hold_back, scheduler.has_stalled
         self._advance: BatchWork[Request | Result, Answer] = on_free_files(
             lambda tx, steps: transfers.advance(tx, context.worker, steps, take_share), attrgetter("file")
         )
@@ -47,7 +47,11 @@ class Writer:
     def begin(self, copy: Copy) -> asyncio.Future[Transfer | NoRoom | Capped | None]:
         source, hold_back = copy.lane.source, partial(self._hold_back, copy, time.monotonic())
         paused = bool((rule := copy.task.flow.standing) and rule.paused)
-        request = Request(copy.task.ticket, copy.file, source, self._backlog.back_at.get(source), hold_back, paused)
+        back_at, stalled = (
+            self._backlog.back_at.get(source),
+            self._has_stalled(source, copy.lane.store, time.monotonic()),
+        )
+        request = Request(copy.task.ticket, copy.file, source, back_at, hold_back, paused, stalled)
         answer = (self._heavy if copy.heavy else self._light)(request)
         return cast("asyncio.Future[Transfer | NoRoom | Capped | None]", answer)
 
