@@ -1,11 +1,13 @@
 """A copy that keeps failing comes to each of its sources in turn."""
 
 import asyncio
+from urllib.parse import urlsplit
 
 import pytest
 
 from kestrel.daemons import evaluator, mover
 from kestrel.daemons.mover import outcomes
+from kestrel.standin import peers
 from kestrel.standin.spec import TapeSpec
 from kestrel.storage.webdav.tape import TapeApi
 from tests.support.standins import speaking
@@ -95,3 +97,14 @@ async def test_a_rule_that_was_hindered_while_no_mover_ran_is_listed_as_stuck(st
     async with rig.running(evaluator, mover):
         await rig.until("SELECT announced = 'STUCK' AND stuck_since IS NOT NULL FROM rules")
     assert await rig.value("SELECT count(*) FROM events WHERE kind = 'rule.stuck'") == 1
+
+
+async def test_a_lone_file_goes_round_when_the_links_from_all_its_sources_fail(start):
+    rig = await start(D={}, E={}, F={})
+    await rig.fill("set", "A", 1)
+    async with rig.running():
+        await rig.until_state(await rig.add_rule("set", "A|B|C|D", copies=4))
+        ports = (urlsplit(rig.store(source).url).port for source in "ABCD")
+        peers.set_ways(rig.sites["E"].state, dict.fromkeys(ports, peers.CUT))
+        await rig.place("set", "E")
+    assert rig.events("F")

@@ -98,10 +98,11 @@ class Failures(NamedTuple):
     last_at: float
     times: int
     error: str
+    decisive: bool = False  # The last was of a task that has long been failing, and no other has shown the link sound.
 
     @property
     def damning(self) -> bool:
-        return self.times >= LINK_FAILURES and self.last_at - self.first_at >= LINK_FAILS_FOR
+        return self.decisive or (self.times >= LINK_FAILURES and self.last_at - self.first_at >= LINK_FAILS_FOR)
 
 
 def is_due_for_trial(link: Break, now: datetime) -> bool:

@@ -177,6 +177,7 @@ class Copier:
 
     async def _give_up(self, copy: Copy, file: File, source: Replica, replica: Replica, mishap: Mishap) -> Later:
         self._blame(copy, mishap)
+        trips = mishap.may_be_links and self._outcomes.links.is_tripping((copy.lane.source, copy.lane.store))
         self._scheduler.release(copy)
         if copy.unchecked:  # The next try checks it as an orphan.
             self._leave_open(replica, source.store)
@@ -190,6 +191,8 @@ class Copier:
             return Later(mishap.text, delay=BUSY_REST)
         if copy.task.flow.route.obstacle is Obstacle.DETOUR and mishap.may_be_links:
             return Later(mishap.text, delay=0)
+        if trips:  # Its next try takes another way, so it need not rest longer.
+            return Later(mishap.text, delay=1, blamed=copy.lane.source)
         blamed = copy.lane.store if await self._is_destinations(copy, file, source, mishap) else copy.lane.source
         return Later(mishap.text, blamed=blamed) if mishap.side else Later(mishap.text, delay=0, blamed=blamed)
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Collection
 from functools import partial
@@ -21,18 +22,25 @@ class LinkBreakers:
         self._db = context.db
         self._failures: dict[Ends, Failures] = {}
         self._mended: set[Ends] = set()
+        self._worked_at: dict[Ends, float] = {}
         self.news = asyncio.Event()
 
     def succeeded(self, ends: Ends) -> None:
         self._failures.pop(ends, None)
+        self._worked_at[ends] = time.monotonic()
         if ends in self._db.grid.network.broken:
             self._mended.add(ends)
             self.news.set()
 
-    def failed(self, ends: Ends, error: str, now: float) -> None:
+    def failed(self, ends: Ends, error: str, now: float, *, persistent: bool) -> None:
+        """A task whose failures are `persistent` rests so long that it would never fail often enough on each link."""
         earlier = self._failures.get(ends) or Failures(now, now, 0, error)
-        self._failures[ends] = Failures(earlier.first_at, now, earlier.times + 1, error)
+        decisive = persistent and now - self._worked_at.get(ends, -math.inf) > breakers.FORGIVEN_AFTER
+        self._failures[ends] = Failures(earlier.first_at, now, earlier.times + 1, error, decisive)
         self.news.set()
+
+    def is_tripping(self, ends: Ends) -> bool:
+        return ends in self._failures and self._failures[ends].decisive and ends not in self._db.grid.network.broken
 
     async def judge(self, leased: Collection[int]) -> None:
         grid, now = self._db.grid, clock.now()

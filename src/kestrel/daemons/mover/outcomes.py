@@ -21,6 +21,8 @@ from kestrel.decisions.scheduling.headway import Headway
 from kestrel.decisions.scheduling.lanes import Copy, Lane
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.rules import DEFAULT_ACTIVITY
+from kestrel.model.tasks import STUCK_AFTER
+from kestrel.model.transfers import Ticket
 from kestrel.runner.context import Context
 
 log = logging.getLogger(__name__)
@@ -49,6 +51,11 @@ class Mishap(NamedTuple):
     def may_be_links(self) -> bool:
         """Both ends answered us, and no bytes arrived."""
         return self.side is Side.EITHER and not self.suspect
+
+
+def _persists(ticket: Ticket) -> bool:
+    """With one source, its failures all count against the same link."""
+    return len(ticket.sources) > 1 and ticket.failures >= STUCK_AFTER
 
 
 class Outcomes:
@@ -99,7 +106,7 @@ class Outcomes:
         if mishap.unfit:
             return None
         if mishap.may_be_links:
-            self.links.failed((lane.source, lane.store), mishap.text, now)
+            self.links.failed((lane.source, lane.store), mishap.text, now, persistent=_persists(copy.task.ticket))
             if (lane.source, lane.store) in self._db.grid.network.broken:  # That says nothing new of its ends.
                 return None
         if mishap.side is Side.FILE:
