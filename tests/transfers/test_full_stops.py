@@ -150,6 +150,21 @@ async def test_a_paused_rule_lets_its_stops_go_and_is_met_when_it_is_resumed(sta
         await rig.until_state(rule)
 
 
+async def test_a_copy_that_gives_way_stays_listed_until_its_witness_has_passed(start):
+    rig = await start()
+    await only_along(rig, "ABC")
+    await under_way(rig, "set", "A", "B", "C")
+    file = await rig.file("set-0")
+    rig.sites["A"].plant(file.path(file.verified(rig.store("A").id)[0]), bytes(100))
+    await rig.db.run(pause)
+    await review_all(rig)
+    assert await rig.value(STOPS) == 0 and len((await rig.file("set-0")).holders) == 2
+    async with rig.running():
+        await rig.until("SELECT count(*) = 2 FROM replicas WHERE state = 'available'")
+    assert [(await rig.file(f"set-{n}")).holders for n in (0, 1)] == [(rig.store(name).id,) for name in "BA"]
+    assert not await rig.value("SELECT count(*) FROM events WHERE kind = 'file.lost'")
+
+
 @pytest.mark.parametrize("cut", [False, True], ids=["unreadable", "cut off"])
 async def test_a_stop_stays_if_the_file_could_not_be_brought_there_again(start, cut):
     rig = await start()

@@ -12,7 +12,7 @@ from operator import attrgetter
 from msgspec import Struct
 
 from kestrel.decisions.payers import spare_among, unlocked
-from kestrel.decisions.sparing import spare, transience
+from kestrel.decisions.sparing import spare
 from kestrel.model.attempts import guard_rule
 from kestrel.model.counts import Charge, Counter, CounterKey, LockStatus, Occupancy
 from kestrel.model.files import DISCARDED, EVICTED, NOBODY, DidState, File, Lock, Replica, ReplicaState
@@ -50,7 +50,9 @@ def _traits(replicas: Iterable[Replica]) -> list[Hashable]:
     for one in replicas:
         unwritten, attempt = not (one.read_at or one.verified_at), one.attempt
         stage = attempt and (attempt.stage, attempt.seal, attempt.guards)
-        traits.append((one.store, one.state, one.keep_until, one.cached_at and transience(one), unwritten, stage))
+        traits.append(
+            (one.store, one.state, one.keep_until, one.cached_at and (one.cached or one.cached_at), unwritten, stage)
+        )
     return traits
 
 

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from kestrel.decisions.sparing import can_be_asked, is_needed_source, needs_witness, spare, would_meet
 from kestrel.decisions.transitions import note_reading
-from kestrel.model.files import File, Replica, ReplicaState
+from kestrel.model.files import GAVE_WAY, File, Replica, ReplicaState
 from kestrel.model.grid import Grid
 from kestrel.model.rules import Clause
 from kestrel.model.settings import DELETE_TOKEN_LIFE
@@ -100,7 +100,7 @@ def _decide(
         return Later(f"{store.name} is not open for deletion.", delay=5)
     if replica.keep_until and replica.keep_until > file.seen_at:
         return None
-    if replica.state is ReplicaState.AVAILABLE:
+    if replica.state is ReplicaState.AVAILABLE and replica.cached_at != GAVE_WAY:
         if until := wants.for_undo.get(replica.store):
             file.change(replica, keep_until=None)  # Its time as an upload is over, and its owner no longer pays.
             return kept_for_undo(until, file.seen_at)

@@ -5,7 +5,7 @@ from datetime import timedelta
 
 from kestrel.decisions import detours, hindrances
 from kestrel.decisions.placement import HEADROOM
-from kestrel.model.files import File, ReplicaState
+from kestrel.model.files import GAVE_WAY, File, ReplicaState
 from kestrel.model.grid import Grid
 from kestrel.model.stores import Store
 
@@ -38,7 +38,7 @@ def in_the_way(
 def leave(file: File, rule: int, stop: int, expression: str | None, grid: Grid) -> None:
     """Invariant: only if the file can be brought there again from a copy that is at no stop.
 
-    The copy becomes a leftover, since as a spare one it would be kept as the rule's source. It still needs a witness.
+    The copy stays listed until a witness has passed. Without its mark it would be kept as the rule's source.
     """
     now, lasting = file.seen_at, {lock.store for lock in file.locks if not lock.at_stop}
     origins = set(file.holders) - ({lock.store for lock in file.locks} - lasting) - {stop}
@@ -52,4 +52,4 @@ def leave(file: File, rule: int, stop: int, expression: str | None, grid: Grid) 
     file.locks -= {lock for lock in file.locks if lock.at_stop and (lock.rule, lock.store) == (rule, stop)}
     if not any(lock.store == stop for lock in file.locks):
         for replica in file.at(stop, ReplicaState.AVAILABLE):
-            file.change(replica, state=ReplicaState.LEFTOVER)
+            file.change(replica, cached_at=GAVE_WAY)

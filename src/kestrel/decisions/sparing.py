@@ -8,7 +8,7 @@ from kestrel.decisions.store_kinds import may_be_off_tape
 from kestrel.decisions.transitions import was_read
 from kestrel.model.attempts import Evidence
 from kestrel.model.erasure import Undoable
-from kestrel.model.files import DISCARDED, NOBODY, DidState, File, Replica, ReplicaState
+from kestrel.model.files import DISCARDED, GAVE_WAY, NOBODY, DidState, File, Replica, ReplicaState
 from kestrel.model.grid import Grid
 from kestrel.model.rules import Clause
 from kestrel.model.settings import ERASURE_WINDOW, WITNESS_FRESHNESS
@@ -21,8 +21,8 @@ LATELY = timedelta(minutes=3)  # Time enough for the reaper to come back after t
 def spare(file: File) -> list[Replica]:
     """The replicas of which any one may go, once its `keep_until` has passed and a witness is found.
 
-    Invariant: never a locked replica or the last available one, nor any while the file has locks and none is met.
-    Nothing of a file that is lost or written off.
+    Invariant: never a locked replica or the last available one, nor any while the file has locks and none is met,
+    but for one that has given way at a stop. Nothing of a file that is lost or written off.
     A bad replica counts as locked until it has been replaced, since its store may have been wrong about it.
     """
     if file.state is DidState.PROVISIONAL or file.written_off:
@@ -43,7 +43,7 @@ def spare(file: File) -> list[Replica]:
     chosen = {lock.store for lock in file.locks if lock.store > 0 and lock.account != NOBODY}
     none_met = chosen and chosen.isdisjoint([replica.store for replica in available])
     if none_met or len(available) <= _owed_to_stuck_rules(file):
-        return discarded
+        return discarded + [r for r in unlocked if r.cached_at == GAVE_WAY]
     kept = None if locked else irreplaceable(file)
     return discarded + [r for r in unlocked if r is not kept]
 

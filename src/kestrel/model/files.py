@@ -36,6 +36,7 @@ DISCARDED = frozenset({ReplicaState.BAD, ReplicaState.LEFTOVER, ReplicaState.DEL
 LIVE = frozenset({DidState.PROVISIONAL, DidState.REGISTERED})
 NOBODY = 0  # As a lock's account.
 EVICTED = datetime(1970, 1, 1, tzinfo=UTC)  # A `cached_at`: the cache has given it up. In SQL it is 'epoch'.
+GAVE_WAY = datetime(1969, 1, 1, tzinfo=UTC)  # Likewise at any store that was its stop. No rule keeps it as a source.
 
 
 class Replica(Struct, frozen=True, array_like=True, gc=False):
@@ -51,7 +52,7 @@ class Replica(Struct, frozen=True, array_like=True, gc=False):
     @property
     def cached(self) -> bool:
         """A cache keeps it until its room is needed."""
-        return self.cached_at is not None and self.cached_at != EVICTED
+        return self.cached_at is not None and self.cached_at not in (EVICTED, GAVE_WAY)
 
     attempt: Attempt | None = None  # Of an upload that is not yet saved, or has left this behind.
 

@@ -51,7 +51,7 @@ locked AS (
 held AS MATERIALIZED (
     SELECT DISTINCT ON (file) file, store FROM placed p
     WHERE state = 'available' AND NOT EXISTS (SELECT FROM locks l WHERE l.file = p.file AND l.store > 0)
-    ORDER BY file, cached_at = 'epoch' NULLS FIRST, keep_until IS NULL, store),
+    ORDER BY file, cached_at <= 'epoch' NULLS FIRST, keep_until IS NULL, store),
 fresh AS (
     SELECT file, store FROM placed p WHERE keep_until IS NOT NULL AND state NOT IN ('bad', 'leftover', 'deleting')
         AND NOT EXISTS (SELECT FROM locks l WHERE (l.file, l.store) = (p.file, p.store))
@@ -200,7 +200,7 @@ unwanted AS (
         AND NOT EXISTS (SELECT FROM locks l WHERE (l.file, l.store) = (r.file, r.store))
     UNION ALL SELECT file, store, incarnation FROM replicas r WHERE state = 'bad'
         AND EXISTS (SELECT FROM replicas n WHERE (n.file, n.store) = (r.file, r.store) AND n.state = 'available')
-    UNION ALL SELECT file, store, incarnation FROM replicas r WHERE state = 'available' AND coalesce(cached_at = 'epoch', true)
+    UNION ALL SELECT file, store, incarnation FROM replicas r WHERE state = 'available' AND coalesce(cached_at <= 'epoch', true)
         AND NOT EXISTS (SELECT FROM irreplaceable i WHERE (i.file, i.store) = (r.file, r.store))
         AND NOT EXISTS (SELECT FROM locks l WHERE (l.file, l.store) = (r.file, r.store))
         AND NOT EXISTS (SELECT FROM unmet u WHERE u.file = r.file))

@@ -58,5 +58,5 @@ SELECT coalesce(
 SELECT catalogue_now() - min(cached_at) FROM replica_notes WHERE store = $1 AND cached_at > 'epoch';
 
 -- name: cached_at
-SELECT file FROM replica_notes WHERE store = ANY($1::int[]) AND cached_at IS NOT NULL AND in_share(ARRAY[file], $3, $4)
+SELECT file FROM replica_notes WHERE store = ANY($1::int[]) AND cached_at >= 'epoch' AND in_share(ARRAY[file], $3, $4)
 LIMIT $2;

@@ -15,7 +15,7 @@ SELECT f.id, f.scope || ':' || f.name, billed.store, f.bytes, f.created_at,
     EXISTS (SELECT FROM erasures WHERE did = f.id AND (stage <> 'scheduled' OR due <= catalogue_now()))
 FROM dids f,
     LATERAL (SELECT store FROM replicas WHERE file = f.id AND state = 'available'
-             ORDER BY cached_at = 'epoch' NULLS FIRST, keep_until IS NULL, store LIMIT 1) billed
+             ORDER BY cached_at <= 'epoch' NULLS FIRST, keep_until IS NULL, store LIMIT 1) billed
 WHERE f.id = ANY($1::bigint[]) AND coalesce(f.keeper, f.owner) = $2
     AND ($3::int IS NULL OR (billed.store = $3 AND NOT EXISTS (
         SELECT FROM replicas WHERE file = f.id AND store <> $3 AND state IN ('available', 'archiving', 'uploading'))))
