@@ -250,3 +250,10 @@ def test_the_example_in_the_clients_manual_runs(cluster, run, tmp_path):
     example = re.search(r"```python\n(.*?)```", manual, re.DOTALL)[1]
     subprocess.run([sys.executable, "-c", example], env=cluster.environment, cwd=tmp_path, check=True)
     assert (tmp_path / "analysis" / f"{run.tag}-a").read_bytes() == run.contents[f"{run.tag}-a"]
+
+
+def test_a_grid_files_dry_run_tells_of_the_data_that_a_change_concerns(cluster, uploaded, tmp_path):
+    for change, concerns in ('site = "elsewhere"', True), ("max_inbound = 77", False):
+        (file := tmp_path / "changed.toml").write_text(f"[stores.GENEVA_DISK]\n{change}\n")
+        said = cluster.cli("apply", file, "--dry-run").stdout
+        assert bool(re.search(r"GENEVA_DISK holds \d.* Rules that chose it for site=", said)) == concerns

@@ -24,6 +24,7 @@ T = TypeVar("T", bound=msgspec.Struct)
 Scalar = str | bool | int | float
 Count = Annotated[int, msgspec.Meta(ge=1, le=1_000_000)]
 KEPT = "setting.kept"  # The kind of a difference that applying the file leaves as it is.
+IN_USE = "store.in_use"  # Of a dry run's note on the data that a change concerns.
 _CHOICES = {
     "StoreEntry": {"type": "disk or tape", "seal": "move or copy", "kind": f"one of {', '.join(StoreKind)}"},
     "AccountEntry": {"kind": "user, group or service"},

@@ -4,6 +4,7 @@ from collections.abc import Mapping
 from typing import Any, NamedTuple
 
 from kestrel.catalogue.admin import handover, inheritances
+from kestrel.catalogue.copies import space
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import settings, stores
 from kestrel.catalogue.people import access, accounts, scopes
@@ -12,9 +13,10 @@ from kestrel.model.accounts import ROOT, Membership
 from kestrel.model.errors import InvalidObject
 from kestrel.model.expressions import StoreIndex
 from kestrel.model.grid import Grid
-from kestrel.model.grid_file import KEPT, GridFile
+from kestrel.model.grid_file import IN_USE, KEPT, GridFile
 from kestrel.model.settings import DELETION_PAUSED, RESTORED_AT, RESUME_AFTER, TAKEN_OVER_AT
-from kestrel.model.units import parse_limit
+from kestrel.model.stores import Store
+from kestrel.model.units import format_size, parse_limit
 
 
 class Difference(NamedTuple):
@@ -51,6 +53,24 @@ async def apply(tx: Tx, grid: GridFile, *, dry_run: bool = False) -> list[Differ
         await tx.flush()
         await tx.execute("ROLLBACK TO SAVEPOINT applying")
     return found
+
+
+async def data_concerned(tx: Tx, grid: GridFile) -> list[Difference]:
+    """The stores with data that would get another URL, or lose an attribute's value. It waits for no cell."""
+    effects: list[tuple[Store, str]] = []
+    for old in (one for one in tx.grid.stores.values() if one.name in grid.stores):
+        new = grid.stores[old.name].changes(old)
+        if new.get("url", old.url).rstrip("/") != old.url.rstrip("/"):
+            effects.append((old, "All of it must be at the new URL, or it counts as missing."))
+        if lost := [f"{key}={value}" for key, value in old.attributes.items() if new["attributes"].get(key) != value]:
+            effects.append((old, f"Rules that chose it for {' or '.join(lost)} will move their copies, or be stuck."))
+    each = await tx.in_each(lambda there: space.written(there, {one.id for one, _ in effects})) if effects else {}
+    about = "at least " * (len(each) < len(tx.grid.cells))
+    return [
+        Difference(IN_USE, f"{store.name} holds {about}{format_size(size)}. {effect}")
+        for store, effect in effects
+        if (size := sum(sizes.get(store.id, 0) for sizes in each.values())) or about
+    ]
 
 
 def _safeguards_among(wanted: Mapping[str, str], grid: Grid) -> dict[str, str]:

@@ -5,7 +5,7 @@ import click
 from kestrel.cli import cli, connect, output
 from kestrel.cli.arguments import confirm, yes_option
 from kestrel.model.errors import InvalidObject
-from kestrel.model.grid_file import KEPT
+from kestrel.model.grid_file import IN_USE, KEPT
 
 
 @cli.command()
@@ -40,4 +40,4 @@ def apply(file: Path, dry_run: bool, yes: bool) -> None:
 
 
 def _counted(differences: list[dict[str, str]]) -> str:
-    return output.plural(sum(one["kind"] != KEPT for one in differences), "change")
+    return output.plural(sum(one["kind"] not in (KEPT, IN_USE) for one in differences), "change")

@@ -50,7 +50,9 @@ async def apply_grid_file(call: Call, body: Applying) -> list[Difference]:
             )
         return found
 
-    return await call.change_grid(call.once(work), long=True)
+    found = await call.change_grid(call.once(work), long=True)
+    notes = await call.read(lambda tx: apply.data_concerned(tx, grid)) if body.dry_run and found else []
+    return found + [Difference(*note) for note in notes]
 
 
 @route("GET", "/v1/settings", Who.USER)
