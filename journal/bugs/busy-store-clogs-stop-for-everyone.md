@@ -13,7 +13,7 @@
 **Commit:** 892e331f, on one cell and three. **613d6dfd:** has it too, so 2d0a7bb9 is incomplete. **198365fd:** not run.
 
 **Fix.** Once a link's copies have stood still for `transfer.recall_after`, its files give way at a crowded stop, as they do for a sick store. While it is stalled they may fill only half of a stop.
-Barring them wholly would leave no copy to show that the store is back.
+A copy from such a stop sits out refusals for 40 s, not 120, since a file gives way only between tries. Barring them wholly would leave no copy to show that the store is back.
 
 **Cost.** Those files cross the first link again. Each gives way at its own next try, so a store that holds copies in its queue frees the stop only as they time out.
 

@@ -15,6 +15,7 @@ from kestrel.daemons.mover.source_readings import SourceReadings
 from kestrel.daemons.mover.writer import Writer
 from kestrel.decisions import saving
 from kestrel.decisions.routing import Obstacle
+from kestrel.decisions.scheduling import headway
 from kestrel.decisions.scheduling.lanes import Copy
 from kestrel.decisions.scheduling.scheduler import Scheduler
 from kestrel.decisions.transitions import SENT_WITHIN
@@ -25,6 +26,7 @@ from kestrel.net.clock import clock
 from kestrel.runner.batcher import Batcher, batched_writes
 from kestrel.runner.context import Context
 from kestrel.runner.worker import BUSY_REST, outcome_of
+from kestrel.storage.busy import waiting_at_most
 from kestrel.storage.driver import Permit
 from kestrel.storage.errors import Failure, NoServerWithRoom, StorageError, TooSmall
 from kestrel.verification.checks import MISSING, fault_in, fault_of
@@ -237,7 +239,8 @@ class Copier:
         sums = await self._md5s.sums_for(file, destination)
         try:
             progress = partial(self._progress, copy)
-            await driver.copy(origin, file.path(source), destination, path, progress, token, copy.not_after, sums)
+            with waiting_at_most(self._patience(file)):
+                await driver.copy(origin, file.path(source), destination, path, progress, token, copy.not_after, sums)
         except StorageError as error:
             if error.kind is Failure.BUSY:
                 return Mishap(
@@ -269,6 +272,11 @@ class Copier:
         if complaint and complaint.store == destination.id:
             return Mishap(text, Side.DESTINATION)
         return await self._find_side(copy, file, source, text, arrived=not complaint or SPOILT in text.lower())
+
+    def _patience(self, file: File) -> float | None:
+        """With a busy store. A file can give way at a stop only between its tries."""
+        stops = (self._context.db.grid.stores.get(lock.store) for lock in file.locks if lock.at_stop)
+        return 4 * headway.STALLED_AFTER if any(stop and stop.limit is not None for stop in stops) else None
 
     async def _find_side(self, copy: Copy, file: File, source: Replica, text: str, *, arrived: bool) -> Mishap:
         """Asks the source directly. If it serves us the right bytes, a wrong copy is the destination's fault."""
