@@ -106,6 +106,8 @@ async def test_files_for_a_busy_store_let_others_pass_and_arrive_later(start, mo
     await rig.set("transfer.recall_after", "1s")
     first = await under_way(rig, "first", "A", "B", "C")
     await rig.fill("second", "A", 2)
+    for name in "third", "fourth":
+        await rig.upload(name, "A", bytes(100), "first")
     await rig.change("B", capacity=200)
     rig.fault("C", "busy")
     async with rig.running():

@@ -101,6 +101,7 @@ async def test_a_rule_that_was_hindered_while_no_mover_ran_is_listed_as_stuck(st
 
 async def test_a_lone_file_goes_round_when_the_links_from_all_its_sources_fail(start):
     rig = await start(D={}, E={}, F={})
+    await rig.link(*((source, "E", {"cost": cost}) for cost, source in enumerate("ABCD", 1)))
     await rig.fill("set", "A", 1)
     async with rig.running():
         await rig.until_state(await rig.add_rule("set", "A|B|C|D", copies=4))

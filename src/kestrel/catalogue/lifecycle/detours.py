@@ -4,6 +4,7 @@ Such a copy has a task of its rule, and from its start a lock that is `at_stop`.
 once the file has arrived, and `give_way` if it cannot go on.
 """
 
+from collections import Counter
 from collections.abc import Collection, Hashable, Mapping
 from functools import cache, partial
 
@@ -30,6 +31,7 @@ class Detours:
         self, grid: Grid, expressions: Mapping[int, str | None], free: Mapping[int, int], paused: Collection[int] = ()
     ) -> None:
         self._paused = paused
+        self.begun = Counter[int]()  # By store: the bytes of the copies that have begun since it was read.
         self._shared: dict[Hashable, list[Lock]] = {}
         self._grid, self._expressions, self._free = grid, expressions, free
         self._next_stop = cache(partial(detours.next_stop, grid)) if expressions else None
@@ -82,10 +84,13 @@ class Detours:
         """The stops that it must leave to others, since it could not go on from there."""
         if not self._takes(file, goal):
             return frozenset(self._free)
-        stalled = (id_ for id_ in self._free if self._grid.network.is_idle([id_], goal))
         return frozenset(
-            id_ for id_ in stalled if giving_way.is_half_full(self._grid.stores[id_], self._free[id_] - file.bytes)
-        ).difference(one.store for one in file.replicas if one.state is ReplicaState.COPYING)
+            id_
+            for id_, free in self._free.items()
+            if self._grid.network.is_idle([id_], goal)
+            and not file.at(id_, ReplicaState.COPYING)
+            and giving_way.is_half_full(self._grid.stores[id_], free - self.begun[id_] - file.bytes)
+        )
 
     def _is_full(self, file: File, id_: int) -> bool:
         """Of the file's own destination. A cache makes room when it is asked."""

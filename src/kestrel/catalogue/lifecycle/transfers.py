@@ -216,6 +216,7 @@ def _begin(
         return Capped(seconds)
     if ticket.store in room:
         room[ticket.store] -= file.bytes
+        ways.begun[ticket.store] += file.bytes
     for source in file.at(request.source, ReplicaState.AVAILABLE):
         if space.stale_use(file, source):
             file.change(source, cached_at=file.seen_at)
