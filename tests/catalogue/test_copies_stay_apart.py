@@ -123,7 +123,7 @@ async def test_rules_of_two_erasures_that_leave_two_drained_stores_keep_apart(ri
         for top, store, grouping in zip(["box.", ""], "TU", groupings, strict=True):
             rule = await rig.add_rule(top + world.name, store, grouping=grouping)
             await world.copy()
-            await rig.db.run(revising(rule, where=f"{store}|SLOW|A"))
+            await rig.db.run(revising(rule, where=f"{store}|SLOW|V"))
     tops = [top + world.name for top in ("box.", "") for world in worlds.values() if order != "never erased"]
     for top in tops:
         await erase(rig, top)
@@ -145,7 +145,7 @@ async def test_rules_of_two_erasures_that_leave_two_drained_stores_keep_apart(ri
         await world.copy()
         await world.reap()
     found = {pair: await world.copies() for pair, world in worlds.items()}
-    assert found == {pair: [{"A", "SLOW"}] * 2 for pair in worlds}
+    assert found == {pair: [{"V", "SLOW"}] * 2 for pair in worlds}
 
 
 async def one_rule_at_a_time(rig):
