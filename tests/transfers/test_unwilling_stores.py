@@ -7,6 +7,8 @@ import pytest
 
 from kestrel.daemons.mover.relocation import Relocation
 from kestrel.decisions import leaving
+from kestrel.model.files import DidKind
+from kestrel.model.rules import Grouping
 from kestrel.standin.spec import TapeSpec
 from tests.support.rule_steps import locked_at
 from tests.support.standins import speaking
@@ -64,3 +66,24 @@ async def test_a_rule_leaves_a_closed_store_for_none_that_its_files_cannot_reach
     await Relocation(rig.context, Mock(hindered=[Mock(key=key, standing=None)], by_rule={})).relocate()
     await rig.evaluate()
     assert await locked_at(rig, "set-0") == store
+
+
+@pytest.mark.parametrize("grouping", [Grouping.DATASET, Grouping.NONE])
+async def test_a_dataset_that_can_reach_no_other_store_stays_and_keeps_no_other_back(start, grouping):
+    rig = await start(D={})
+    await rig.create("all", DidKind.CONTAINER)
+    for name, store in ("easy", "A"), ("raw", "D"):
+        await rig.fill(name, store, 1)
+        await rig.attach("all", name)
+    for name, luck in ("B", "1e12"), ("C", "1"):
+        await rig.change(name, attributes={"luck": luck})
+    await rig.add_rule("all", "B|C", weight="luck", grouping=grouping)
+    await rig.evaluate()
+    await rig.link(("D", "A|C", {"off": True}))
+    await rig.change("B", can_write=False)
+    await rig.advance(timedelta(days=1))
+    rule = await rig.value("SELECT id FROM rules")
+    keys = [Mock(rule=rule, store=rig.store("B").id, sources=(rig.store(name).id,)) for name in "AD"]
+    await Relocation(rig.context, Mock(hindered=[Mock(key=key, standing=None) for key in keys], by_rule={})).relocate()
+    await rig.evaluate()
+    assert [await locked_at(rig, name) for name in ("easy-0", "raw-0")] == ["C", "B"]

@@ -4,7 +4,8 @@ import logging
 import time
 from functools import partial
 
-from kestrel.catalogue.policy import revision
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.policy import moves, revision
 from kestrel.decisions import leaving, reaching
 from kestrel.decisions.hindrances import Hindrance
 from kestrel.decisions.scheduling import reviews
@@ -36,9 +37,7 @@ class Relocation:
         stranded = {(key.rule, key.store) for key in keys if key.rule and key.rule > 0}
         for rule, store in stranded - self._tried.keys():
             try:
-                await self._db.run(
-                    partial(revision.replace, id_=rule, avoid=hopeless | self._out_of_reach(rule, store))
-                )
+                await self._db.run(partial(_place_again, rule, hopeless, self._out_of_reach(rule, store)))
             except ServiceUnavailable:
                 raise
             except KestrelError as refusal:
@@ -57,3 +56,9 @@ class Relocation:
             for id_ in grid.stores.keys() - {*flow.key.sources}
             if reaching.obstacle(grid, now, id_, flow.key.sources, expression) is Hindrance.UNREACHABLE
         }
+
+
+async def _place_again(id_: int, hopeless: set[int], out_of_reach: set[int], tx: Tx) -> None:
+    """Only a rule that keeps all together avoids what some files cannot reach. Any other is judged unit by unit."""
+    together = any(rule.stores is not None for rule in (await moves.by_id(tx, [id_])).values())
+    await revision.replace(tx, id_, hopeless | out_of_reach if together else hopeless)
