@@ -27,4 +27,7 @@ By the code, a `--source` that has no copy has the same effect.
 The script then passed, but the model of payers failed. That field also means "an upload" to claims, drains and the reaper, and a stranger's paused rule was still free.
 A fix needs a charge of its own, to the waiting rule's account, with its counters and their migration. It should cover the sources that [stuck rules keep](stuck-rule-loses-its-only-source.md) too.
 
+**Weighed, and not built.** The paused rule could get a `leaving` lock on each copy that it keeps, as a moved rule has. That needs no new counter, and ends by itself with the rule's wait.
+But such a lock must either pass a limit, as for a stranger with no quota at that store, or be refused, and the copy is free again. Passing on only the locks that the same account releases is safe, and is dodged by pausing afterwards.
+
 **Test.** `tests/known/rules/paused-rule-keeps-all-copies-for-free.py`, which is expected to fail.

@@ -117,13 +117,14 @@ async def test_the_retry_of_a_stuck_rule_after_the_upgrade_knows_the_ended_rules
 
 @pytest.mark.parametrize("order", ["together", "last first", "first moved", "never erased"])
 async def test_rules_of_two_erasures_that_leave_two_drained_stores_keep_apart(rig, order):
+    await change_store(rig, "B", tape=True)
     worlds = {}
     for groupings in product(Grouping, repeat=2):
         worlds[groupings] = world = await World(rig, "-".join(groupings)).fill(2)
         for top, store, grouping in zip(["box.", ""], "TU", groupings, strict=True):
             rule = await rig.add_rule(top + world.name, store, grouping=grouping)
             await world.copy()
-            await rig.db.run(revising(rule, where=f"{store}|SLOW|V"))
+            await rig.db.run(revising(rule, where=f"{store}|SLOW|B"))
     tops = [top + world.name for top in ("box.", "") for world in worlds.values() if order != "never erased"]
     for top in tops:
         await erase(rig, top)
@@ -145,7 +146,7 @@ async def test_rules_of_two_erasures_that_leave_two_drained_stores_keep_apart(ri
         await world.copy()
         await world.reap()
     found = {pair: await world.copies() for pair, world in worlds.items()}
-    assert found == {pair: [{"V", "SLOW"}] * 2 for pair in worlds}
+    assert found == {pair: [{"B", "SLOW"}] * 2 for pair in worlds}
 
 
 async def one_rule_at_a_time(rig):

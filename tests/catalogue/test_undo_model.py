@@ -28,7 +28,7 @@ from tests.support.orders import DAY
 from tests.support.rule_steps import add_as, change_store, expire, new_account, pass_time, revising, settle, sql
 from tests.support.tapes import DATA, erase, rig_with_tapes, undo
 
-TAPES = ("T", "U", "SLOW", "V")
+TAPES = ("T", "U", "SLOW")
 
 
 @pytest.fixture
@@ -215,11 +215,12 @@ async def test_a_drain_between_an_erasure_and_its_undo_leaves_as_many_tape_copie
 
 @pytest.mark.parametrize("groupings", list(product(Grouping, repeat=2)), ids="-".join)
 async def test_rules_that_come_back_from_two_drained_stores_keep_apart(rig, groupings):
+    await change_store(rig, "B", tape=True)
     world = await World(rig).fill(2)
     for store, grouping in zip("TU", groupings, strict=True):
         rule = await rig.add_rule("box.set", store, grouping=grouping)
         await world.copy()
-        await rig.db.run(revising(rule, where=f"{store}|SLOW|V"))
+        await rig.db.run(revising(rule, where=f"{store}|SLOW|B"))
     await erase(rig, "box.set")
     await settle(rig)
     for store in "TU":
@@ -227,7 +228,7 @@ async def test_rules_that_come_back_from_two_drained_stores_keep_apart(rig, grou
     await undo(rig, "box.set")
     await world.copy()
     await world.reap()
-    assert await world.copies() == [{"V", "SLOW"}] * 2
+    assert await world.copies() == [{"B", "SLOW"}] * 2
 
 
 async def test_a_drain_names_the_rule_that_came_back_and_still_keeps_a_copy(rig):
