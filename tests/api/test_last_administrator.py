@@ -10,6 +10,8 @@ def test_an_issuer_that_the_only_administrator_needs_stays_trusted(root, issuer)
     elsewhere = "https://127.0.0.1:1"
     for change in {"oidc.issuer": ""}, {"oidc.issuer": elsewhere}, {"oidc.audience": "x"}, {"oidc.scope": "x"}:
         assert "nobody could sign in" in chief("PUT", "/v1/settings", change).text
+        grid = "[settings]\n" + "".join(f'{key} = "{value}"' for key, value in change.items())
+        assert "nobody could sign in" in chief("POST", "/v1/apply", {"grid": grid}).text
     chief.ok("PUT", "/v1/settings", {"oidc.issuer": f"{issuer.url} {elsewhere}"})
     chief.ok("POST", "/accounts/root/identities", {"identity": "deputy", "password": "a long secret"})
     chief.ok("PUT", "/v1/settings", {"oidc.issuer": elsewhere, "oidc.audience": "x"})

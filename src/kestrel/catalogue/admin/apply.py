@@ -40,13 +40,13 @@ async def apply(tx: Tx, grid: GridFile, *, dry_run: bool = False) -> list[Differ
         await _refuse_chance_sharing(tx, grid)
         await access.add_members(tx, _memberships(grid), dry_run=dry_run)
         await access.remove_members(tx, await _unlisted_members(tx, grid))
-    await scopes.assign(tx, dict.fromkeys(await _unlisted_scopes(tx, grid), ROOT) | _scope_owners(grid))
-    await limits.set_limits(tx, _limits(grid), index)
-    for name, expression in await _unlisted_limits(tx, grid):
-        await limits.remove(tx, name, expression)
-    wanted = {key: text for key, text in grid.settings.items() if tx.grid.settings.get(key) != text}
-    kept = _safeguards_among(wanted, tx.grid)
-    await settings.change(tx, {key: text for key, text in wanted.items() if key not in kept})
+        await scopes.assign(tx, dict.fromkeys(await _unlisted_scopes(tx, grid), ROOT) | _scope_owners(grid))
+        await limits.set_limits(tx, _limits(grid), index)
+        for name, expression in await _unlisted_limits(tx, grid):
+            await limits.remove(tx, name, expression)
+        wanted = {key: text for key, text in grid.settings.items() if tx.grid.settings.get(key) != text}
+        kept = _safeguards_among(wanted, tx.grid)
+        await settings.change(tx, {key: text for key, text in wanted.items() if key not in kept})
     found = [Difference(event.kind, event.detail or "") for event in tx.events]
     found += [Difference(KEPT, f"{key} stays {tx.grid.settings[key]}. {why}") for key, why in kept.items()]
     if dry_run:

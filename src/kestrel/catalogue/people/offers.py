@@ -13,7 +13,7 @@ from kestrel.model.settings import OIDC_GROUPS
 
 OFFERED = "oidc.offers"  # The account's label.
 _NOTED = """SELECT account, value, (SELECT value FROM settings WHERE key = $3)
-    FROM account_labels WHERE account = ANY($1::int[]) AND key = $2"""  # A grid file may just have changed the setting.
+    FROM account_labels WHERE account = ANY($1::int[]) AND key = $2"""
 
 Offers = list[GroupTerms]
 
