@@ -1,8 +1,10 @@
 """What Kestrel does to a store, in the subset of WebDAV that is safe on every storage system."""
 
+import asyncio
 import re
 import secrets
 import zlib
+from collections import defaultdict
 from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Awaitable, Callable, Mapping
 from contextlib import AbstractAsyncContextManager, aclosing, asynccontextmanager, suppress
 from datetime import UTC, datetime
@@ -50,6 +52,9 @@ _WHOLE_SIZE = re.compile(r"bytes \d+-\d+/(\d+)")
 _NOT_XML = re.compile("[\x00-\x08\x0b\x0c\x0e-\x1f\ufffe\uffff]")  # XRootD lists the raw bytes of a name.
 _NO_PARENT = (400, 404, 409)
 _SHORT_LISTING = 4096
+_CARRIED_AT_ONCE = 64  # To each store. The others wait before their token is signed, since it could run out.
+_BUFFERED = 16e6  # Bytes that may have left us and not yet been read by the store. Their progress does not show.
+_SLOWEST_RATE = 100e3  # Bytes a second that are allowed for those.
 _MOST_TRIES = 8  # At finding a data server that shows its marker, if the redirector has named no other.
 
 
@@ -82,6 +87,7 @@ class WebDav:
         self.mounts = Mounts(self.session, self.require_mount)
         self._tape = TapeApi(self.session)
         self._upload_folders = UploadFolders(self)
+        self._carrying: defaultdict[int, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(_CARRIED_AT_ONCE))
 
     async def close(self) -> None:
         self._redirectors.close()
@@ -197,8 +203,11 @@ class WebDav:
         node = await reader.describe(source, source_path)
         if not node or node.bytes is None:
             raise StorageError(f"{source.name} lacks {source_path}.", store=source.id, kind=Failure.MISSING)
-        async with self.mounted(destination):
-            await self.put(destination, path, node.bytes, chunks, not_after)
+        patience = max(0, self.stall - self.session.timeout) + min(node.bytes, _BUFFERED) / _SLOWEST_RATE
+        async with self._carrying[destination.id]:
+            async with self.mounted(destination):
+                pass  # A write opens a connection of its own. To keep this one would only hold up the store's checks.
+            await self.put(destination, path, node.bytes, chunks, not_after, patience=patience)
 
     async def push(
         self, source: Store, path: str, destination: Store, url: str, progress: Callable[[int], None] | None
@@ -316,7 +325,14 @@ class WebDav:
         return await relaying.relay(self.session, store, method, path, asked, self.stall)
 
     async def put(
-        self, store: Store, path: str, size: int, chunks: Callable[[], AsyncIterable[bytes]], not_after: float = inf
+        self,
+        store: Store,
+        path: str,
+        size: int,
+        chunks: Callable[[], AsyncIterable[bytes]],
+        not_after: float = inf,
+        *,
+        patience: float = 0,
     ) -> None:
         """Never overwrites. `chunks` is called again if the store redirects. Its token is signed by `not_after`."""
         root = await self._server_for_new_file(store) if is_redirector(store) else ""
@@ -325,7 +341,7 @@ class WebDav:
         headers = {"Authorization": self.session.store_wide(store, "create"), "Content-Length": str(size)}
         if clock.seconds() > not_after:
             raise StorageError(f"The write of {url} was held up for too long.", store=store.id, kind=Failure.BUSY)
-        answer = await self.session.call(store, "PUT", url, headers, chunks)
+        answer = await self.session.call(store, "PUT", url, headers, chunks, patience=patience)
         if answer.status not in (200, 201, 204):
             error = refusal(store, "PUT", url, answer)
             if root and error.kind is Failure.FULL:
