@@ -73,6 +73,8 @@ def test_a_path_that_no_token_can_name_is_read_through_the_api(cluster, door, tm
     assert ask("GET", url, headers={"Range": "bytes=5-9"}).content == data[5:10]
     assert ask("HEAD", url).headers["Content-Length"] == str(len(data))
     assert ask("GET", url[:-9] + "A" * 9).status_code in (401, 403)
+    refused = cluster.client.post("/replicas/suspicious", {"pfns": [url, url[:-9] + "A" * 9], "reason": "404"})
+    assert refused == {"unknown": [f"{url[:-9]}{'A' * 9} This URL is at none of the stores."]}
 
 
 def test_no_token_is_signed_into_a_url_without_tls(cluster, door):

@@ -14,6 +14,7 @@ from kestrel.model.grid import Grid
 from kestrel.model.names import incarnation_of
 from kestrel.model.stores import Store
 from kestrel.model.urls import Place, place_of
+from kestrel.storage import signposts
 
 
 @lru_cache(maxsize=1)
@@ -34,6 +35,16 @@ def store_and_path(grid: Grid, url: str) -> tuple[Store, str]:
     raise ReplicaNotFound("This URL is at none of the stores.")
 
 
+def _relayed(grid: Grid, url: str) -> tuple[Store, str] | None:
+    """The store and path behind a signed URL that leads through the API."""
+    route, _, ticket = place_of(url).path.rpartition("/")
+    if route.endswith(signposts.ROUTE):
+        for key in grid.keys:
+            if named := signposts.named_by(grid.stores, ticket, key.private_pem):
+                return named[:2]
+    return None
+
+
 async def _listed(tx: Tx, places: list[tuple[int, str]]) -> list[tuple[File, Replica] | None]:
     found = {
         store: await paths.listed(tx, store, [path for there, path in places if there == store and "\0" not in path])
@@ -46,7 +57,8 @@ _LISTED: Merged[tuple[int, str], tuple[File, Replica] | None] = Merged(_listed, 
 
 
 async def replica_at(call: Call, url: str) -> tuple[Store, File, Replica]:
-    store, path = store_and_path(await call.current_grid(), url)
+    grid = await call.current_grid()
+    store, path = _relayed(grid, url) or store_and_path(grid, url)
     suffix = incarnation_of(path) if call.grid.cells else None
     listed = await _LISTED.one(call, (store.id, path), home_of(suffix[0]) if suffix else 0)
     if not listed and call.grid.cells and "\0" not in path:  # Any cell may have adopted it.

@@ -24,12 +24,18 @@ def signpost(api_url: str, store: Store, path: str, expires: float, secret: str 
 
 def follow(stores: Mapping[int, Store], ticket: str, secret: str = "") -> tuple[Store, str, float] | None:
     """What it opens, and until when."""
+    named = named_by(stores, ticket, secret)
+    return named if named and clock.seconds() < named[2] else None
+
+
+def named_by(stores: Mapping[int, Store], ticket: str, secret: str) -> tuple[Store, str, float] | None:
+    """Also if it has expired, so this gives no right to the file."""
     try:
         store = stores[jwt.decode(ticket, options={"verify_signature": False})["store"]]
         claims = jwt.decode(ticket, _key(store, secret), ["HS256"])
     except (jwt.PyJWTError, KeyError, TypeError, ValueError):
         return None
-    return (store, claims["path"], claims["until"]) if clock.seconds() < claims["until"] else None
+    return store, claims["path"], claims["until"]
 
 
 def _key(store: Store, secret: str) -> jwt.PyJWK:
