@@ -27,4 +27,4 @@ async def refusing_if_unfit(db: Database, dump: Dump) -> AsyncIterator[None]:
             its_own = not isinstance(error, StorageError | OSError)
             text = f"{type(error).__name__}: {error}" if its_own else str(error)
             await db.run(partial(dumps.note_failure, dump=dump, error=text[:500], its_own=its_own))
-        raise
+        raise error from error.__cause__  # In a group, an outage would pass for the step's own failure.
