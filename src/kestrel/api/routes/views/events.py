@@ -19,10 +19,11 @@ class Following(Input):
     limit: Annotated[int, msgspec.Meta(ge=1, le=10_000)] = 1000
 
 
-class EventPage(msgspec.Struct):
+class EventPage(msgspec.Struct, omit_defaults=True):
     events: list[Happening]
     cursor: str
     more: bool
+    awaits_cell: bool = False  # Only a silent cell may have more.
 
 
 class Reach(Input):
@@ -42,7 +43,7 @@ async def read_events(call: Call, query: Following) -> EventPage:
     kinds = set(query.kind)
     wanted = [one for one in found if not kinds or one.kind in kinds or one.kind.partition(".")[0] in kinds]
     shown = [one for one in wanted if call.caller.admin or one.did or one.rule or one.store]
-    return EventPage(shown, cursor, more)
+    return EventPage(shown, cursor, more, awaits_cell=more and len(found) < query.limit)
 
 
 @route("GET", "/v1/history/{scope}/{name}", Who.USER)
