@@ -18,6 +18,7 @@ from kestrel.model.audit import DarkState
 from kestrel.model.errors import KestrelError, UnsupportedOperation
 from kestrel.standin.faults import set_fault
 from kestrel.storage.errors import StorageError
+from kestrel.verification.sweeper import sweep
 from tests.support.rig import did, eventually, only
 
 
@@ -123,6 +124,18 @@ async def test_a_path_given_to_a_client_that_registers_afterwards_is_not_dark(ri
     rig.sites["A"].plant(path, b"soon")
     await audit.twice("A")
     assert await audit.dark() == {"t/stray": "deleted"}
+
+
+async def test_what_nobody_asks_to_register_goes_only_by_the_audit(rig, audit, stray):
+    path = await rig.db.run(lambda tx: early_paths.reserve(tx, did("late"), rig.store("A"), rig.author))
+    await rig.db.run(lambda tx: early_paths.vouch(tx, rig.store("A"), path, rig.author, writing=True))
+    os.utime(written := rig.sites["A"].plant(path, b"whole"), (stray.stat().st_mtime,) * 2)
+    await audit.sql("UPDATE early_paths SET expires_at = catalogue_now()")
+    await audit.sql("UPDATE loose_paths SET due = catalogue_now(), until = catalogue_now()")
+    await sweep(rig.context)
+    assert written.exists()
+    await audit.twice("A")
+    assert await audit.dark() == {"t/stray": "deleted", path: "deleted"}
 
 
 async def test_too_many_dark_files_wait_for_an_operator(rig, audit, stray):

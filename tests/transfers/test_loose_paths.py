@@ -3,12 +3,14 @@
 import asyncio
 from contextlib import suppress
 from datetime import timedelta
+from functools import partial
 from unittest.mock import Mock
 
 import pytest
 
 from kestrel.catalogue.copies import files, loose_paths
 from kestrel.catalogue.lifecycle import early_paths, replicas
+from kestrel.catalogue.lifecycle.uploads import Upload
 from kestrel.daemons import mover, reaper
 from kestrel.decisions import attempts, transitions
 from kestrel.decisions.attempts import LEASE, CopyBegun
@@ -75,7 +77,7 @@ async def test_a_clients_path_is_watched_until_its_token_has_ended(start, abando
     assert await rig.value("SELECT count(*) FROM loose_paths") == 0
 
 
-async def test_what_is_written_early_and_never_registered_goes_when_its_record_ends(start):
+async def test_what_is_written_early_goes_when_its_registration_is_refused(start):
     rig = await start()
     store, planted = rig.store("A"), []
     for name, beneath in (("plain", ""), ("folder", "/deep/inside")):
@@ -84,7 +86,8 @@ async def test_what_is_written_early_and_never_registered_goes_when_its_record_e
         planted.append(rig.sites["A"].plant(path + beneath, bytes(1000)))
     await sweep_now(rig)
     assert all(path.exists() for path in planted)
-    await rig.db.run(lambda tx: tx.execute("UPDATE early_paths SET expires_at = catalogue_now()"))
+    for name in ("plain", "folder"):
+        await rig.db.run(partial(early_paths.give_up, upload=Upload(did(name), 1000, 1, "A", rig.author)))
     await rig.set("deletion.paused", "true")
     await sweep_now(rig, tokens_over=True)
     assert all(path.exists() for path in planted)

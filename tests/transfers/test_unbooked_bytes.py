@@ -33,8 +33,8 @@ async def test_repeats_of_an_upload_stay_within_the_stores_capacity(start):
     assert bytes_at(rig, "A") <= 3 * len(DATA)
 
 
-@pytest.mark.parametrize(("sizes", "left"), [([1000], 0), ([60, 50], 50), ([60, 40], 100)])
-async def test_what_is_written_early_does_not_stay_if_it_is_beyond_the_quota(start, sizes, left):
+@pytest.mark.parametrize("sizes", [[1000], [60, 50], [60, 40], [60]])
+async def test_what_is_written_early_stays_and_no_more_is_signed_beyond_the_quota(start, sizes):
     rig = await start()
     await rig.set_quota("*", 100)
 
@@ -48,8 +48,8 @@ async def test_what_is_written_early_does_not_stay_if_it_is_beyond_the_quota(sta
     await rig.advance(timedelta(seconds=11))
     await early_bytes.measure(rig.context)
     await sweep(rig.context)
-    assert bytes_at(rig, "A") == left
-    with pytest.raises(InsufficientAccountLimit) if left == 100 else nullcontext():
+    assert bytes_at(rig, "A") == sum(sizes)
+    with pytest.raises(InsufficientAccountLimit) if sum(sizes) >= 100 else nullcontext():
         await reserve("g")
 
 

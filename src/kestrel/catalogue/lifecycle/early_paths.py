@@ -1,7 +1,8 @@
 """Paths for `rucio upload --register-after-upload`, which writes a file before it gives its size or checksum.
 
-Each is recorded before any byte moves, and becomes an ordinary upload when the file is registered. Bytes that are
-never registered go when the record ends, as those at any loose path. It ends at once if they pass the quota.
+Each is recorded before any byte moves, and becomes an ordinary upload when the file is registered.
+Invariant: until a registration is asked for, only the audit deletes there. `--no-register` makes the same calls, and
+has then reported success.
 """
 
 from collections import Counter
@@ -53,16 +54,14 @@ async def take_due(tx: Tx, most: int) -> list[Unregistered]:
 
 
 async def note_sizes(tx: Tx, sizes: Mapping[Unregistered, int]) -> None:
-    """Ends the paths whose bytes pass their account's quota, the largest first. They could not be registered."""
     await tx.for_all(SQL.note_sizes, [(one.file, one.incarnation, size) for one, size in sizes.items()])
-    accounts, now = {one.account for one in sizes}, await tx.now()
-    written = await _written(tx, accounts)
-    budgets = await quotas.budgets_for(tx, {(one.account, one.store): written[one.account, one.store] for one in sizes})
-    for one in sorted(sizes, key=sizes.__getitem__, reverse=True):
-        if one.store in tx.grid.stores and written[one.account, one.store] > budgets[one.account].room(one.store):
-            written[one.account, one.store] -= sizes[one]
-            tx.defer(SQL.end, [(one.file, one.incarnation)])
-            loose_paths.watch(tx, one.store, one.path, now)
+
+
+async def give_up(tx: Tx, upload: Upload) -> None:
+    """Has the bytes deleted that an account wrote for a file whose registration it is refused."""
+    store, now = tx.grid.store_named(upload.store).id, await tx.now()
+    for file, incarnation in await tx.rows(SQL.give_up, *upload.did, store, upload.author.account):
+        loose_paths.watch(tx, store, new_path(*upload.did, file, incarnation), now + KEPT, first_look=now)
 
 
 async def reserve(tx: Tx, did: Did, store: Store, author: Author) -> str:
@@ -87,15 +86,15 @@ async def vouch(
     if not (ids and row and path == new_path(row["scope"], row["name"], *ids)):
         raise ReplicaNotFound(f"Kestrel signs only URLs that it gave out, and this is not one at {store.name}.")
     dids.check_scope(await dids.scope_owners(tx, [row["scope"]]), row["scope"], author)
-    until: datetime = row["expires_at"]
-    if writing:
-        loose_paths.watch(tx, store.id, path, until)
-    return until, row["server"]
+    return row["expires_at"], row["server"]
 
 
 async def start(tx: Tx, upload: Upload) -> list[Opening | KestrelError]:
     """Opens an upload at each path that was signed for this file, the latest first."""
-    taken = await tx.rows(SQL.take, *upload.did, tx.grid.store_named(upload.store).id, MOST_TAKEN)
+    store, now = tx.grid.store_named(upload.store).id, await tx.now()
+    taken = await tx.rows(SQL.take, *upload.did, store, MOST_TAKEN)
+    for file, incarnation, _ in taken:
+        loose_paths.watch(tx, store, new_path(*upload.did, file, incarnation), now + KEPT)
     opened = await uploads.start(tx, [replace(upload, early=Early(*row)) for row in taken])
     for attempt in opened:
         if isinstance(attempt, Opening) and attempt.is_to_be_written:

@@ -41,5 +41,5 @@ SELECT account, store, sum(bytes)::bigint FROM (
     WHERE account = ANY($1::int[]) AND bytes > 0 AND expires_at > catalogue_now() GROUP BY account, store, scope, name) files
 GROUP BY account, store;
 
--- name: end
-DELETE FROM early_paths WHERE (file, incarnation) IN (SELECT * FROM unnest($1::bigint[], $2::bigint[]));
+-- name: give_up
+DELETE FROM early_paths WHERE (scope, name, store) = ($1, $2, $3) AND account = $4 RETURNING file, incarnation;
