@@ -6,6 +6,7 @@ The verifier now carries a sole pending upload to a store that takes guard copie
 that has no room, and its bytes go. That costs one pass through Kestrel and a reading. With no such store it still waits for room. `test_a_pending_upload_ends_although_its_store_has_no_room_for_its_copy` shows it.
 
 We see no fix for the second copy. A client can write its own path, so that cannot be listed. The store moves nothing safely, so another must be written. And its operator forbids deleting the first.
+That holds for any upload that its client writes at that store. Writing it to another store, or through Kestrel, would leave one copy. Neither was tried.
 
 A store that moves needs no room for a copy, and keeps each upload once. Tests: `test_an_upload_that_is_moved_needs_its_room_once_and_lies_once_where_nothing_is_deleted`. The rest of this page is from before [the attempt's record](../upload-attempts.md).
 

@@ -12,4 +12,8 @@
 
 **Not taken.** Deleting on silence, which would take a link's target.
 
+**Tried.** A prototype compared the two paths at registration, and let that stand for the silent store. The spare copy then went during the outage.
+But where the site had since replaced its mirror by a link, as a tool against duplicates does, the listed replica at the silent store was destroyed. Today's code keeps it, so the prototype was dropped.
+While that store is silent, the two cases look alike to Kestrel. Whatever deletes in one deletes in the other.
+
 **Test.** `tests/audit/test_last_look.py`, `test_a_copy_stays_listed_while_a_store_that_may_have_a_link_to_it_is_down`.

@@ -8,6 +8,12 @@
 
 **Cause.** XRootD drops a file whose second PUT it refuses, and takes a token's path to cover all that is beneath.
 
-**Why Kestrel cannot mend it.** The URL's holder chooses the request, and the token has no narrower right to write than `storage.create` on that path. Only a change to XRootD would help, or passing every upload through Kestrel.
+**Why no token can mend it,** by XRootD's source.
+
+- `XrdAccRules::apply` allows an operation on a rule's path and on all beneath it. It has no exact match, so every token that can create a path can create beneath it.
+- With `ofs.persist`, the open enters the path in its queue before it creates the file. When the creation fails, the clean-up removes the entry and the file. No right is checked for that.
+  Without `ofs.persist` the store could not seal by a move.
+
+**What would.** Giving clients no URL at the store, and passing every upload through Kestrel. That gives up direct writes, and is not built.
 
 **Test.** `tests/known/test_stores_and_copies.py`: `test_an_upload_url_deletes_nothing_and_opens_one_path_at_xrootd` is expected to fail. It shows both at a real XRootD.

@@ -1,5 +1,7 @@
 # A saved upload stayed listed at the store that lost it
 
+**Open for a small loss that shows as no outage.**
+
 **Found by** an independent test, by a model.
 
 **How it showed.** After a power cut, an upload that a guard copy had saved stayed listed at the store that lost it until its settling ended. Readers got 404 there.
@@ -14,5 +16,6 @@ For cuts that show as no outage, it asks every 5 s for the size of up to 20 unse
 **What it does not see.** With thousands of unsettled replicas it is a sample, and can miss a small loss. Nor does it read bytes. Those are found like any other lost replica.
 
 **Weighed, and not built.** Listing the first copy only when it has settled would make each upload's rule wait ten minutes.
+A look at every replica once it has settled would close the gap. It needs a queue, and one more request for each copy to such a disk.
 
 **Test.** `tests/transfers/test_returning_stores.py`.

@@ -1,6 +1,6 @@
 # `rucio download` fetches no file that `kestrel upload` took from a subfolder or gave a `--prefix run7/`
 
-**Open.**
+**A limit: no server can mend it.**
 
 **Found by** an independent test of the clients, by a model.
 
@@ -14,8 +14,15 @@
 
 **Cause:** The stock client makes no folders for the slashes in a name, and client/naming.py:125 makes such names by default. The bug is in the stock client.
 
-**Weighed, by the client's source:** It takes the local path from the metalink's `identity` alone, and makes only the folder of the dataset or scope that was asked for. So a server can help only by a false name without slashes.
-That would rename the files of those for whom it works today, since they have made the folders or use `gfal`, which makes them. The manual now gives the way round.
+**Why no fix can exist,** by the client's `downloadclient.py` and `rse/protocols/`: The folder must be made on the user's machine, by code that is there already. A server chooses three things.
+
+| It chooses | Why that does not help |
+|---|---|
+| The file's name | The local path is the folder of what the user asked for, and then that name. Only that first folder is made. A name without slashes, or with a leading one, is a false answer, and saves the file under another name |
+| The protocol's class | That for WebDAV opens the path as it is. That for `gfal` makes folders, but cannot be loaded without `gfal2`, which the client does not bring. It would end every download of those who lack it |
+| To refuse the look-up | That would give an error. But the request is the same from a user who has made the folders, for whom it works |
+
+The manual gives the way round.
 
 **Repeated:** twice at 198365fd. The control (no subfolder) passed.
 

@@ -10,7 +10,18 @@
 
 **Done.** The dump's note counts them, and names one (`test_its_dump_tells_of_all_that_it_leaves_alone`, which failed before).
 
-**Weighed, and not built.** Aborting by the write's id. A store that failed half-way through completing a write may share its parts with the object, which can be a sole replica. An ETag rules that out only for an
-object of one PUT, and a repeat of a multipart write is seldom one.
+**Tried.** Aborting by the write's id, at SeaweedFS 4.18. A crash within a completion was imitated by loading the write's metadata again afterwards.
+
+| The object came from | After the abort | After the store's vacuum |
+|---|---|---|
+| One PUT | Whole | Whole |
+| A repeat of the write | Whole | Whole |
+| That same write, whose record was left | Whole | **Unreadable** |
+| The same, with no abort | Whole | Whole |
+
+The second and third have the same ETag and list the same parts, and a reading after the abort shows no harm. So the abort can destroy a sole replica unseen, and was left out.
+SeaweedFS knows this as [issue 11382](https://github.com/seaweedfs/seaweedfs/issues/11382), and has since mended it.
+
+**Not built.** Aborting only beside an object of one PUT, whose ETag has no dash. That would be safe, but a repeat of a multipart write is seldom one.
 
 **Test.** `tests/known/field/unfinished-write-beside-replica-never-aborted.py`, which is expected to fail.

@@ -6,6 +6,7 @@ import re
 import time
 
 import pytest
+import requests
 
 from kestrel.client.stores import PATIENT, StoreFailure, Stores
 from kestrel.decisions import store_habits
@@ -34,3 +35,25 @@ async def test_the_client_follows_it_only_if_it_is_told_so(start):
     assert not refusal.value.passing
     stores.allow_plain(url)
     assert (await asyncio.to_thread(stores.get, url, io.BytesIO(), file.bytes, int, PATIENT)).size == file.bytes
+
+
+async def test_no_store_is_told_to_pull_from_one_that_redirects_to_plain_http(start, monkeypatch):
+    rig = await start(A=speaking("eos"))
+    file = await rig.upload("f", "A")
+    monkeypatch.setattr(store_habits, "LOOPBACK", re.compile("no host"))
+    with pytest.raises(StorageError, match="without TLS"):
+        await rig.context.driver.copy(rig.store("A"), file.path(*file.available), rig.store("B"), "t/copy")
+    assert not rig.files_at("B")
+    await rig.change("A", attributes={"without_tls": "true"})
+    await rig.context.driver.copy(rig.store("A"), file.path(*file.available), rig.store("B"), "t/copy")
+    assert rig.files_at("B")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="token-and-bytes-without-tls")
+async def test_a_program_that_follows_any_redirect_reads_over_tls(start, monkeypatch):
+    rig = await start(A=speaking("eos"))
+    file = await rig.upload("f", "A")
+    monkeypatch.setattr(store_habits, "LOOPBACK", re.compile("no host"))
+    url = rig.context.driver.sign(rig.store("A"), "read", file.path(*file.available), time.time() + 600)
+    answer = await asyncio.to_thread(requests.get, url, verify=rig.config.ca_file, timeout=60)
+    assert answer.url.startswith("https://")

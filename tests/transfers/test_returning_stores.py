@@ -1,6 +1,9 @@
 """A replica is listed before it has settled if its file is safe elsewhere. A power cut can then take it."""
 
 from functools import partial
+from unittest.mock import AsyncMock
+
+import pytest
 
 from kestrel.catalogue.queues import health
 from kestrel.daemons import mover, verifier
@@ -46,3 +49,20 @@ async def test_it_is_unlisted_also_if_the_cut_was_too_short_to_show(grid, monkey
         await eventually(partial(holders, rig))
         cut(rig, "A", "missing")
         await eventually(is_true_to_storage)
+
+
+MISSED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="saved-upload-listed-where-it-was-lost")
+
+
+@pytest.mark.parametrize("lost", [pytest.param(0, marks=MISSED), 2])
+async def test_a_loss_is_seen_among_more_unsettled_replicas_than_one_sample_takes(start, monkeypatch, lost):
+    monkeypatch.setattr(unseen_cuts, "AT_ONCE", 2)
+    monkeypatch.setattr(unseen_cuts.probes, "add_unsettled", check_all := AsyncMock())
+    rig = await start()
+    file = [await rig.upload(name, "A") for name in "fgh"][lost]
+    await rig.change("A", settling=test_saving.SETTLING)
+    (rig.sites["A"].root / file.path(*file.available)).unlink()
+    cuts = unseen_cuts.UnseenCuts(rig.context)
+    for _ in range(10):
+        await cuts.step()
+    assert check_all.called

@@ -14,7 +14,7 @@ from math import inf
 from urllib.parse import unquote, urlsplit
 from xml.etree import ElementTree
 
-from kestrel.decisions.store_habits import habits_of, is_redirector, is_s3, may_move_at
+from kestrel.decisions.store_habits import habits_of, is_redirector, is_s3, may_go_plain, may_move_at
 from kestrel.decisions.store_kinds import trust_in
 from kestrel.model.markers import Roll, what_to_make
 from kestrel.model.stores import Abilities, FreeSpace, Seal, Store
@@ -43,7 +43,7 @@ from kestrel.storage.webdav.mounts import Mounts
 from kestrel.storage.webdav.redirectors import Redirectors, at_server
 from kestrel.storage.webdav.selftest import check_store
 from kestrel.storage.webdav.server_markers import ServerMarkers
-from kestrel.storage.webdav.session import Answer, Session, refusal
+from kestrel.storage.webdav.session import Answer, Session, answer_of, refusal
 from kestrel.storage.webdav.tape import TapeApi
 from kestrel.storage.webdav.third_party import Pull, Push, token_ahead
 from kestrel.storage.webdav.uploading import UploadFolders
@@ -167,6 +167,8 @@ class WebDav:
         destination = await self._marked(destination)
         if not (is_s3(source) or source.id == destination.id or await self.session.can_name(source, source_path)):
             return await self.carry(self, source, source_path, destination, path, progress, not_after or inf)
+        if source.id != destination.id:
+            await self._require_tls(source, source_path)
         pull = Pull(self.session, source, source_path, destination, path, progress, self.stall, token, not_after)
         if not is_redirector(destination):
             return await self._pull(pull)
@@ -179,6 +181,13 @@ class WebDav:
             if error.store == destination.id or error.kind is Failure.TIMEOUT or root == destination.url:
                 self._redirectors.forget(destination, root)
             raise
+
+    async def _require_tls(self, source: Store, path: str) -> None:
+        """A destination follows any redirect. We follow none to plain http, so we go first."""
+        if habits_of(source).plain_data_servers and not may_go_plain(source):
+            url, first_byte = url_of(source, path), {"Range": "bytes=0-0"}
+            with await self.session.reading(source, "GET", url, first_byte, self.session.timeout) as reply:
+                await answer_of(reply)
 
     async def carry(
         self,
