@@ -8,6 +8,8 @@ that knows only the promises. The checker was written from the design's promises
 landed before its writer read the catalogue or the daemons. Figures are in `docs/performance/faults.md`, and earlier ones in
 [fault-testing/runs.md](fault-testing/runs.md). The changes since 0.3 were [read for strictness](fault-testing/changes-since-0.3.md), and so were [those since 0.4](fault-testing/changes-since-0.4.md).
 
+It passed at 0.4 in spite of many bugs, and got [staged cases](fault-testing/staged-cases.md) for that.
+
 ## Choices
 - **Intervals, not a linearizability search.** Each rule and link has one writer, so it surely holds from the answer that
   made it until the sending of the first call that could end it. That is a few lines a promise, and judges 74,000 calls in

@@ -15,4 +15,6 @@ The mix's own load is such a client: its pool gives a connection to the call tha
 
 **Not fixed.** That page and [lines.md](../lines.md#clients-that-give-up) have what was tried in the server. On a quiet machine it now answers a little more than is due, but more tries still time out. Clients that back off, or time a try from when it is sent, should avoid it. That was not run.
 
+A [staged case](../fault-testing/staged-cases.md#what-failed-on-the-new-code) of the fault test once showed the like for changes of accounts alone, after an outage of the catalogue.
+
 **Test.** `tests/known/load/KH9-impatient-clients-after-long-pause.py`.

@@ -10,6 +10,8 @@ several for each file. Those of one file ran side by side, and each asked the st
 
 **Fix.** In one verifier, the checks of a file at a store take turns. The later ones find nothing open.
 
+In three runs since, the rules were OK 1.5, 3 and 3.7 minutes after the store's return. The machine's load differed, so that does not measure the gain. It is still slow, and a starved machine may still fail the case.
+
 **Cost.** A check waits for the one before it. While an upload's window lasts, each of its tasks still looks for it.
 Also unchanged: the pace rises by a tenth each second, so in the run that was read, no new upload to that store was sealed for about a minute.
 
