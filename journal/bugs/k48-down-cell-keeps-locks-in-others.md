@@ -16,4 +16,4 @@ Work in a single cell no longer leads its own borrowing. It rolls back, cell 0 l
 
 **Not tried.** Allowances could move by a debit and a repeatable credit, so that no payer's lock is ever prepared.
 
-**Test.** `tests/known/test_several_cells.py`: `test_long_work_that_borrows_and_goes_down_holds_up_no_charge_in_another_cell` is expected to fail.
+**Test.** `tests/known/test_several_cells.py`: `test_long_work_that_borrows_and_goes_down_holds_up_no_charge_in_another_cell` and `test_the_first_borrower_under_a_new_limit_holds_up_no_charge_if_it_goes_down` are expected to fail.

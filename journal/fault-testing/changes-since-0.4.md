@@ -59,6 +59,27 @@ Another model, which wrote none of them, read these in the same way. Each script
 The tests added since 613d6dfd were read for races. One was mended, though it was not seen to fail: `test_starting_api.py` took a second's wait for its request's arrival.
 Two suspicions were wrong. In `test_saving.py` the guard's replica is never the only one, since the bad one stays until it is replaced. And where `test_tape_witnesses.py` allows ten requests, six runs on a busy machine each made one.
 
+## From 14ff9016 to 86d9fe0d
+
+A third model, which wrote none of them, read these. It ran each test that it mended. The other verdicts come from reading alone.
+
+| Change | As strict? |
+|---|---|
+| K48's expected failure became an ordinary test, with allowances lent beforehand, another step and 25 s for 15 | **No: mended.** The old set-up still fails, and is back as an expected failure. The new test has 15 s |
+| `test_nothing_missed.py`: an upgraded match keeps its states | **No: mended.** It passed with `on_record` ignored. It now loses its states, and catches that |
+| `test_loose_paths.py`, `test_unbooked_bytes.py`: early writes that nobody registers stay, even beyond the quota | **No, [by design](../bugs/no-register-upload-succeeds-and-is-deleted.md).** They have no payer until an audit. Neither test showed that the API deletes after a refusal. One in `test_daily_work.py` now does, and fails without that call |
+| `test_absent_cell.py`: an upload gets 503 after a store has come under its limit | **No, by design.** It could pass the limit. The old demand is [an open bug](../bugs/grid-change-without-a-cell-stops-uploads.md) with a script |
+| The expected failure of the unseen power cut became a test with 60 s | **No: mended.** It has its 10 s again, though the verifier looks more often than by default |
+| `faults/answer_checks.py` excuses refusals for a cell that is kept down for over a minute | **A new excuse,** which only staged cases reach: drawn absences last 25 s. A lost cell no longer excuses calls that do not need it |
+| The script of the rule on 70,000 spread datasets | **Narrower.** Its test has two datasets and lowered thresholds, so nothing repeats the real size |
+| The other six scripts that went, and the expected failures of K34, K37, K40 and K42 | Each has a test of its case. That of `--no-register` calls the catalogue, not the stock client |
+| `test_stranded_branches.py`: a later event may wait for the steward | Yes. The steward's step ran before too, and the order is now exact |
+| `test_sealing.py`, `test_ways_back_in.py`, `test_taking_access_away.py`, `test_endings_against_model.py` | Rightly replaced. They demanded a move at EOS, a revocation that ends with a suspension, and a stranger's hold on a collection. Each new refusal is asserted |
+| `test_across.py` cancels only the crossing's own wait; `test_cache_room.py` also moves the catalogue's clock, which now dates the note | Yes |
+| `test_streaming.py`, `test_recovering_as_it_was.py`, `test_restoring_cells.py`, `test_heavy_calls.py`, `test_sick_stores.py`, `test_parts_races.py`, `test_clients_paths.py`, `test_administration.py` | As strict or stricter |
+| `faults/history.py` excuses 10 s for each jump of a clock; `outside/checks.py` lets one copy pass a pause | Stricter. Two histories that were allowed are now breaches |
+| `test_set_aside.py` lists two new loops; the fault runner and the helpers take new options | Yes |
+
 ## Scripts of version 0.2's bugs whose set-up had to change
 At 19888496, 177 of those 182 scripts were clean as they stand. One showed [a new bug](../bugs/written-off-file-rests-through-its-recall.md). These four were clean once changed:
 
@@ -68,3 +89,7 @@ At 19888496, 177 of those 182 scripts were clean as they stand. One showed [a ne
 | `odd-name-hides-twin-store` | The site makes `.kestrel-mounted` | Kestrel marks no folder that may be a bare mount point |
 | `dead-store-with-open-writes` | The dead disk is drained to a third disk, not to a tape | A drain keeps the medium. Unchanged, the drain shows as blocked, with that cause |
 | `cut-mover-leaves-dark-file` | Run with `KESTREL_CORES=1` | It expects one mover |
+
+A second model read the three changed copies. Their verdicts are unchanged, and so is each trigger, with two remarks.
+In `odd-name-hides-twin-store` the new folder satisfied the wait for Kestrel's marker. With that wait restored, the script was clean too.
+`minted-token-outlives-revocation` no longer tries its race with a token that has no `auth_time`.

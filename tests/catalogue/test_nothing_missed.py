@@ -252,6 +252,7 @@ async def test_a_waiting_match_stands_if_its_metadata_is_not_all_on_record(rig, 
     await ruled(rig)
     if why == "upgraded":
         await sql(rig, "UPDATE matches SET on_record = false")
+        await sql(rig, "DELETE FROM matched_states")
     for n in range(22 if why == "often changed" else 1):
         await describe(rig, stage="valid", note=str(n))
         await ruled(rig)

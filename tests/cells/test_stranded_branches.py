@@ -107,6 +107,6 @@ async def test_a_borrower_that_is_down_holds_up_no_charge_in_another_cell(world,
     await world.rigs[0].set_quota("*", 600)
     await lending.anew(world.db)
     async with world.rig(2).running(steward), stranded(world, postgres_server, take(world, "far", 150, 2)):
-        done, _ = await asyncio.wait([charge := asyncio.create_task(take(world, "near", 150, 1))], timeout=25)
+        done, _ = await asyncio.wait([charge := asyncio.create_task(take(world, "near", 150, 1))], timeout=15)
     assert done
     await charge

@@ -16,6 +16,16 @@ cells, world, spread = conftest.cells, conftest.world, conftest.spread
 
 @pytest.mark.known
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="k48-down-cell-keeps-locks-in-others")
+async def test_the_first_borrower_under_a_new_limit_holds_up_no_charge_if_it_goes_down(world, postgres_server):
+    await world.rigs[0].set_quota("*", 1000)
+    async with stranded(world, postgres_server, take(world, "far", 1, 2), "all prepared"):
+        done, _ = await asyncio.wait([charge := asyncio.create_task(take(world, "near", 1, 1))], timeout=15)
+    await charge
+    assert done
+
+
+@pytest.mark.known
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="k48-down-cell-keeps-locks-in-others")
 async def test_long_work_that_borrows_and_goes_down_holds_up_no_charge_in_another_cell(
     world, postgres_server, monkeypatch
 ):

@@ -48,7 +48,7 @@ async def test_it_is_unlisted_also_if_the_cut_was_too_short_to_show(grid, monkey
     async with rig.running():
         await eventually(partial(holders, rig))
         cut(rig, "A", "missing")
-        await eventually(is_true_to_storage)
+        await eventually(is_true_to_storage, 10)
 
 
 MISSED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="saved-upload-listed-where-it-was-lost")
