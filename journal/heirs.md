@@ -66,6 +66,6 @@ Stating 1,000 rules took 0.14 to 0.17, and 0.18 through the planner: its snapsho
 - The turn among moving rules looked like a part of the old guards. It also keeps two rules that leave a full store from counting on the same room.
 
 ## Limits
-- Rules choose one after another, those with the least choice first. With few heirs one can be stuck, and says so, though another order would have met all.
+- Rules choose one after another, those with the least choice first. Only one that places each file alone [makes way](bugs/k53-order-of-heirs-sticks-rule.md) for a later one.
 - Where a rule's empty datasets have over 50,000 choices of other rules between them, and it keeps all its data together, only those of the rules above it are looked at.
   For the rest, the words alone keep later files apart.

@@ -8,7 +8,7 @@
 
 **Fix.** A copy that lies at a draining store goes only to its own medium: to one of the rule's stores, or else to an heir. Otherwise the rule is stuck, says why, and keeps the copy. A rebalance already kept the medium.
 
-**Left as a preference** where waiting would keep nothing that the rule can use: the store is dead, has stopped matching the rule, or is full or failing and has never got the whole copy.
+**[Left as a preference](medium-changes-outside-drains.md)** where waiting would keep nothing that the rule can use: the store is dead, has stopped matching the rule, or is full or failing and has never got the whole copy.
 
 **Cost.** Some drains wait for an operator or an owner that used to finish.
 

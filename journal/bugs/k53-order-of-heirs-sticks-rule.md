@@ -6,10 +6,17 @@
 
 **How it shows.** In drains with few heirs, a rule can be stuck although another order of choosing would have met all. Drain to more stores.
 
-**Cause.** [Rules choose one after another](../heirs.md), and none gives its choice up for a later one.
+**Cause.** [Rules choose one after another](../heirs.md), and none gave its choice up for a later one.
 
 It needs no heirs: a rule that places each file alone can spread over both stores that are left, and a later one that keeps its files together then has neither.
+[A binding medium](drain-changes-medium-among-own-stores.md) brought that out in three cases of `test_rules_of_two_erasures_that_leave_two_drained_stores_keep_apart`. Weights in the test hid it for a while.
 
-**Weighed, and not built.** No order of choosing helps where the later drain has not begun. A stuck rule would have to make the rule in its way move again, and so on along a chain. Notes of clashes could do that for datasets, but files that go alone have none.
+**Fixed in part.** Before the evaluator leaves a drained rule without a store, `decisions/making_way.py` looks for the shortest chain of rules that can each move on, and that ends at a free store.
+Each step keeps its medium, and needs room and quota. If the bytes have arrived, the store is barred until the next copy is made, and the stuck rule's retry then takes it.
 
-**Test.** `tests/known/test_one_catalogue.py`: `test_drains_meet_all_rules_if_their_heirs_allow_it` is expected to fail. Three drains begin in turn, before any copy is made.
+**Cost.** A file can be copied twice. An evaluation that meets such a rule during a move reads it too.
+
+**Left.** Only an unlocked rule that places each file alone, and that a drain has moved, makes way. One that keeps files together chooses at its home, outside the files' holds.
+A note of a clash could send it on, but nothing would bar its old store meanwhile. That was not built.
+
+**Test.** `tests/catalogue/test_making_way.py`, whose case of two rules that keep datasets together is expected to fail, and the test above.

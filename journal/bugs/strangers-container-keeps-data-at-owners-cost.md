@@ -22,7 +22,7 @@ tells her so, and the empty dataset then still waits.
 
 **Fix.** Only someone who may erase a collection may attach it to a monotonic container, or make a container monotonic that has it. Others get 403, and nothing changes.
 
-**Cost.** A production account needs an administrator, or a plain container, for others' datasets. What 0.4 let strangers attach stays held until an administrator erases their container.
+**Cost.** A production account needs an administrator, or a plain container, for others' datasets. What 0.4 let strangers attach [stays held](old-monotonic-links-hold-up-erasure.md) until an administrator erases their container.
 
 **Tried.** Billing the container's account was built, and undone: [the owner could then bill it any amount](owner-loads-uploads-onto-containers-account.md).
 Letting a stranger's container hold nothing was not built. An upgrade would then erase data that 0.4 had promised to keep, and a monotonic container could shrink.

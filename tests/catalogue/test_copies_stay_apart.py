@@ -117,16 +117,14 @@ async def test_the_retry_of_a_stuck_rule_after_the_upgrade_knows_the_ended_rules
 
 @pytest.mark.parametrize("order", ["together", "last first", "first moved", "never erased"])
 async def test_rules_of_two_erasures_that_leave_two_drained_stores_keep_apart(rig, order):
-    await change_store(rig, "B", tape=True, attributes={"luck": "1"})
-    for name in TAPES:  # So both rules would rather have SLOW.
-        await change_store(rig, name, attributes={**rig.store(name).attributes, "luck": "1e12"})
+    await change_store(rig, "B", tape=True)
     worlds = {}
     for groupings in product(Grouping, repeat=2):
         worlds[groupings] = world = await World(rig, "-".join(groupings)).fill(2)
         for top, store, grouping in zip(["box.", ""], "TU", groupings, strict=True):
             rule = await rig.add_rule(top + world.name, store, grouping=grouping)
             await world.copy()
-            await rig.db.run(revising(rule, where=f"{store}|SLOW|B", weight="luck"))
+            await rig.db.run(revising(rule, where=f"{store}|SLOW|B"))
     tops = [top + world.name for top in ("box.", "") for world in worlds.values() if order != "never erased"]
     for top in tops:
         await erase(rig, top)

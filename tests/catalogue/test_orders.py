@@ -353,3 +353,13 @@ async def test_only_those_who_may_erase_a_collection_may_hold_it_in_a_monotonic_
     with nullcontext() if admin else pytest.raises(AccessDenied, match="t:run could never be erased"):
         await last()
     assert bool((await erase(rig, "run", rig.author)).waits_for) == admin
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="old-monotonic-links-hold-up-erasure")
+async def test_a_strangers_old_monotonic_container_holds_up_no_erasure(rig, bob):
+    box = Did("bob", "inputs")
+    await rig.create("run")
+    await rig.db.run(lambda tx: collections.create(tx, box, DidKind.CONTAINER, bob))
+    await attach_as(rig, bob, box, did("run"))
+    await sql(rig, "UPDATE collections SET monotonic = true WHERE id IN (SELECT parent FROM links)")  # As 0.4 let him.
+    assert not (await erase(rig, "run", rig.author)).waits_for

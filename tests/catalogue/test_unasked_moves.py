@@ -477,3 +477,14 @@ async def test_last_copies_that_have_filled_the_disk_stay_there(world):
     await change_store(rig, "B", capacity=1)
     await rig.db.run(partial(draining.end_moves, after=0))
     assert await sql(rig, "SELECT count(*) FROM drain_moves") == [(6,)] and await rest(world) == {"B"}
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="medium-changes-outside-drains")
+async def test_a_tape_copy_stays_on_tape_when_its_store_stops_matching(world):
+    for name in "BT":
+        await change_store(world.rig, name, attributes={"tier": "1"})
+    await keep(world, "set", "tier=1", at="T")
+    await change_store(world.rig, "T", attributes={"tier": "2"})
+    [(id_,)] = await sql(world.rig, "SELECT id FROM rules")
+    await world.rig.db.run(partial(revision.replace, id_=id_, after_change_to=world.rig.store("T").id))
+    assert all("T" in stores for stores in await rest(world))

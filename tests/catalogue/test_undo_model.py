@@ -215,14 +215,12 @@ async def test_a_drain_between_an_erasure_and_its_undo_leaves_as_many_tape_copie
 
 @pytest.mark.parametrize("groupings", list(product(Grouping, repeat=2)), ids="-".join)
 async def test_rules_that_come_back_from_two_drained_stores_keep_apart(rig, groupings):
-    await change_store(rig, "B", tape=True, attributes={"luck": "1"})
-    for name in TAPES:  # So both rules would rather have SLOW.
-        await change_store(rig, name, attributes={**rig.store(name).attributes, "luck": "1e12"})
+    await change_store(rig, "B", tape=True)
     world = await World(rig).fill(2)
     for store, grouping in zip("TU", groupings, strict=True):
         rule = await rig.add_rule("box.set", store, grouping=grouping)
         await world.copy()
-        await rig.db.run(revising(rule, where=f"{store}|SLOW|B", weight="luck"))
+        await rig.db.run(revising(rule, where=f"{store}|SLOW|B"))
     await erase(rig, "box.set")
     await settle(rig)
     for store in "TU":

@@ -1,22 +1,16 @@
 """Open bugs of rules, accounts and history, which the catalogue's own steps show."""
 
 from datetime import timedelta
-from functools import partial
 from types import SimpleNamespace
 
 import pytest
 
 from kestrel.api.read_notes import ReadNotes
-from kestrel.catalogue.admin import draining
 from kestrel.catalogue.policy import planning, rules
 from kestrel.catalogue.views import feed
-from kestrel.daemons import evaluator
 from kestrel.model.files import DidKind
-from kestrel.model.rules import Grouping
 from tests.catalogue import conftest, test_webhooks
-from tests.catalogue.test_undo_model import World
-from tests.support.rig import running_rig
-from tests.support.rule_steps import settle, sql
+from tests.support.rule_steps import sql
 
 rig = conftest.rig
 
@@ -27,26 +21,6 @@ async def test_a_read_counts_though_its_api_process_is_killed(rig):
     notes = ReadNotes(SimpleNamespace(db=rig.db))
     notes.noted[dataset.to_bytes(8)] += 1  # All that a look-up does before it answers.
     assert await sql(rig, "SELECT datasets FROM read_batches") == [([dataset],)]
-
-
-@pytest.mark.known
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="k53-order-of-heirs-sticks-rule")
-async def test_drains_meet_all_rules_if_their_heirs_allow_it(database_url, tmp_path):
-    """They do if the rules take E, F and G."""
-    heirs = {"B": "E|F", "C": "F|G", "D": "G"}
-    async with running_rig(database_url, tmp_path, {name: {} for name in "ABCDEFG"}) as rig:
-        world = await World(rig).fill(30)
-        stated = [await rig.add_rule("set", store, grouping=Grouping.NONE) for store in heirs]
-        await world.copy()
-        for store, to in heirs.items():
-            await rig.db.run(partial(draining.start, name=store, destination=to, move_rules=True, dead=False))
-            await rig.db.refresh_grid()
-            await settle(rig)
-        for _ in range(3):
-            await draining.advance(rig.db)
-            await evaluator.replace_all(rig.db, [id_ for (id_,) in await sql(rig, "SELECT id FROM rules")])
-            await world.copy()
-        assert [(one := await rig.progress(rule)).error or one.state for rule in stated] == ["OK"] * 3
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="k55-dead-webhook-keeps-all-history")

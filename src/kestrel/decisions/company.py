@@ -158,6 +158,7 @@ class Company:
     def __init__(self, grid: Grid, seats: Iterable[Seat] = (), made: Mapping[int, datetime | None] = {}) -> None:
         self._grid, self.made = grid, made
         self.seats: dict[int, Seat] = {}
+        self.being_vacated = Ids()  # See `making_way`.
         self._at: dict[int, dict[Words, set[int]]] = defaultdict(lambda: defaultdict(set))
         self._separate: dict[Ids, Counter[int]] = {}  # By origin, so that many rules which leave one store cost little.
         self._all = Counter[int]()
@@ -190,6 +191,8 @@ class Company:
         inherited = of.words.inherited
         separate = self._separate_from(left).difference(current) if left else set[int]()
         barred = separate if left & self._grid.closed else separate & inherited
+        if left & self._grid.closed or (left and any(move.reason is Reason.DRAIN for move in of.moves)):
+            barred |= self.being_vacated.difference(current)
         barred |= self._older_than_rebalance(rule, of, current)
         taken = separate - barred - sources(of.moves, Reason.REBALANCE)  # A rebalance can go back.
         shunned = set()

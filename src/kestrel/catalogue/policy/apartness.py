@@ -13,7 +13,7 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import parts
 from kestrel.catalogue.policy import moves
 from kestrel.catalogue.policy.former_locks import FormerLocks
-from kestrel.decisions import company, moving
+from kestrel.decisions import company, making_way, moving
 from kestrel.decisions.company import Company, Hindrance, Ids, Party, Seat
 from kestrel.model.files import File, Lock
 from kestrel.model.grid import Grid
@@ -93,7 +93,9 @@ class Apartness:
         for replica in (replica for file in alike for replica in file.available):
             earlier = made.setdefault(replica.store, replica.verified_at)
             made[replica.store] = earlier and replica.verified_at and min(earlier, replica.verified_at)
-        return Company(self._grid, seats, made)
+        found = Company(self._grid, seats, made)
+        found.being_vacated = making_way.being_vacated(self._grid, self.rules, alike)
+        return found
 
     def _seat(self, rule: Rule, locks: list[Lock], former: frozenset[int]) -> Seat:
         stores = frozenset(lock.store for lock in locks if lock.store > 0 and not lock.leaving)

@@ -15,7 +15,7 @@ from kestrel.catalogue.policy.apartness import Apartness
 from kestrel.catalogue.policy.arrivals import Arrivals, Choices, covering
 from kestrel.catalogue.policy.former_locks import FormerLocks
 from kestrel.catalogue.queues.aside import WHOLE, Share
-from kestrel.decisions import company, leaving
+from kestrel.decisions import company, leaving, making_way
 from kestrel.decisions.company import Company, Hindrance
 from kestrel.decisions.locking import Purse, Relocking
 from kestrel.decisions.placement import Placer, Stores, Unit, one_fewer
@@ -23,7 +23,7 @@ from kestrel.decisions.planner import likeliest
 from kestrel.decisions.portions import Portion
 from kestrel.model.errors import KestrelError
 from kestrel.model.files import LIVE, File
-from kestrel.model.rules import Grouping, Reason, Rule, divided
+from kestrel.model.rules import Grouping, MoveState, Reason, Rule, divided
 from kestrel.model.tasks import Urgency
 
 SQL = statements_beside(__file__)
@@ -65,6 +65,12 @@ async def evaluate(tx: Tx, *, bulk: bool, skipper: Skipper | None = None, share:
     return size
 
 
+def _chosen(rule: Rule, routes: Choices) -> dict[int, Stores]:
+    """The rule's stores for each of a file's datasets, or under 0 for all."""
+    by_dataset = {did: route[rule.id] or () for did, route in routes.items() if rule.id in route}
+    return {} if rule.each_file_alone else by_dataset if rule.stores is None else {0: rule.stores}
+
+
 class _Coverage:
     """The live rules above a set of held files, and the means to pay for their locks."""
 
@@ -79,6 +85,7 @@ class _Coverage:
         self._free: dict[int, int] = {}
         self._runs: dict[int, list[tuple[int, Stores]]] = {}
         self._shortfalls = self._arrivals.shortfalls
+        self._moved_on: set[int] = set()  # The rules that have made way for others.
 
     @classmethod
     async def read(cls, tx: Tx, pieces: list[pending.Piece], held: files.Held, for_every_rule: set[int]) -> "_Coverage":
@@ -92,6 +99,11 @@ class _Coverage:
         moving = apartness.some_move(tx.grid, found.values(), held.values())
         former = await FormerLocks.read(tx, held.values(), found, releasing=releasing, moving=moving)
         apart = await Apartness.read(tx, found, held.values(), former, moving=moving)
+        if apart and (more := {id_ for id_, rule in apart.rules.items() if making_way.yields(rule)} - found.keys()):
+            yielding, theirs = await covering(tx, seeds, (), more)
+            found |= yielding
+            for did, route in theirs.items():
+                above[did] |= route
         coverage = cls(tx, found, above, purse := await quotas.purse(tx, found.values(), held), former, apart)
         if coverage.by_file:
             coverage._free = await planning.free_space(tx)
@@ -213,6 +225,8 @@ class _Coverage:
             return
         for id_ in choices:
             self._former.give_back(alike, self._rules[id_])
+        if self._apart and (moved := self._make_way(self._apart, alike, routes, choices)):
+            asked, choices = asked - moved, {id_: chosen for id_, chosen in choices.items() if id_ not in moved}
         relocking = Relocking(alike, self._purse, self._grid.closed)
         others = self._apart.company(alike) if self._apart else None
         before = alike[0].locks
@@ -229,6 +243,41 @@ class _Coverage:
         relocking.finish()
         if self._apart and others:
             self._apart.conclude(others, before, alike[0].locks)
+
+    def _make_way(
+        self, apart: Apartness, alike: list[File], routes: Choices, choices: Mapping[int, Collection[Stores | None]]
+    ) -> set[int]:
+        """For the first of these rules that others keep from ending its drain. Returns those that have moved on."""
+        locking = self._rules.keys() & {lock.rule for lock in alike[0].locks}
+        if not (self._grid.closed and any(making_way.yields(self._rules[id_]) for id_ in locking)):
+            return set()
+        others, above = apart.company(alike), {id_: self._rules[id_] for route in routes.values() for id_ in route}
+        for rule in (self._as_it_applies(*choice) for choice in choices.items()):
+            if not (needed := self._needed(apart, others, rule, alike[0], routes)):
+                continue
+            if moved := making_way.Way(self._grid, rule, alike, others, above, self._placer, self._purse).clear(needed):
+                for id_, stores in moved.items():
+                    apart.settle(others, above[id_], stores)
+                self._moved_on.update(moved)
+                return set(moved)
+        return set()
+
+    def _needed(self, apart: Apartness, others: Company, rule: Rule, file: File, routes: Choices) -> Set[int]:
+        """Others' stores, without one of which the rule has nowhere to go. None while a way is being made."""
+        if others.being_vacated or not (seat := others.seats.get(rule.id)):
+            return set()
+        if not (seat.had & self._grid.closed or rule.has_move(Reason.DRAIN, MoveState.DUE, MoveState.MOVING)):
+            return set()
+        chosen, short = _chosen(rule, routes), any(lock.rule == rule.id and lock.store < 0 for lock in file.locks)
+        found = apart.hindrance(others, rule, chosen, short=short)
+        if not rule.each_file_alone:
+            notes = apart.clashes[rule.id]
+            tried = {store for key, stores in chosen.items() for store in stores if notes[key].get(store)}
+            return tried & (found.barred | found.taken)
+        placer = self._placer(rule).with_heirs()
+        if not found.barred or placer.could_hold(rest := (placer.taking | seat.stores) - found.barred):
+            return set()
+        return {store for store in placer.taking & found.barred if placer.could_hold(rest | {store})}
 
     def _apply(
         self,
@@ -268,8 +317,7 @@ class _Coverage:
         asked = sorted((self._as_it_applies(*choice) for choice in choices.items()), key=freedom)
         undecided = {apart.party(rule).words: rule for rule in asked if rule.each_file_alone}
         for rule in asked:
-            by_dataset = {did: route[rule.id] or () for did, route in routes.items() if rule.id in route}
-            chosen = {} if rule.each_file_alone else by_dataset if rule.stores is None else {0: rule.stores}
+            chosen = _chosen(rule, routes)
             found = apart.hindrance(others, rule, chosen, short=rule.id in short)
             if rule.each_file_alone:
                 undecided.pop(apart.party(rule).words, None)
@@ -311,7 +359,8 @@ class _Coverage:
             budget.unburden()
         # A revised rule has other placements and reservations, perhaps of another account.
         relied_on = {*(row[0] for row in placed), *(rule for rule, _ in purse.drawn), *self._shortfalls}
-        relied_on.update(self._apart.relied_on if self._apart else ())
+        relied_on.update(self._apart.relied_on if self._apart else (), self._moved_on)
+        tx.stirred.update(self._moved_on)
         await rules.confirm_unchanged(tx, [self._rules[id_] for id_ in relied_on])
         await tx.for_all(SQL.note_shortfalls, sorted(self._shortfalls.items()))
         await piecemeal.unplace(tx, self._arrivals.unplaced)

@@ -1,0 +1,68 @@
+"""A rule that chose first in a drain moves on, if a later one has nowhere else to go."""
+
+from functools import partial
+
+import pytest
+
+from kestrel.catalogue.admin import draining
+from kestrel.daemons import evaluator
+from kestrel.model.rules import Grouping
+from tests.catalogue.test_undo_model import World
+from tests.support.rig import running_rig
+from tests.support.rule_steps import settle, sql
+
+
+async def test_drains_meet_all_rules_if_their_heirs_allow_it(database_url, tmp_path):
+    """They do if the rules take E, F and G."""
+    heirs = {"B": "E|F", "C": "F|G", "D": "G"}
+    async with running_rig(database_url, tmp_path, {name: {} for name in "ABCDEFG"}) as rig:
+        world = await World(rig).fill(30)
+        stated = [await rig.add_rule("set", store, grouping=Grouping.NONE) for store in heirs]
+        await world.copy()
+        for store, to in heirs.items():
+            await rig.db.run(partial(draining.start, name=store, destination=to, move_rules=True, dead=False))
+            await rig.db.refresh_grid()
+            await settle(rig)
+        for _ in range(3):
+            await draining.advance(rig.db)
+            await evaluator.replace_all(rig.db, [id_ for (id_,) in await sql(rig, "SELECT id FROM rules")])
+            await world.copy()
+        assert [(one := await rig.progress(rule)).error or one.state for rule in stated] == ["OK"] * 3
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "to"),
+    [
+        (Grouping.NONE, Grouping.NONE, "E"),
+        (Grouping.NONE, Grouping.DATASET, "E"),
+        (Grouping.NONE, Grouping.ALL, "E|F"),
+        pytest.param(
+            *(Grouping.DATASET, Grouping.DATASET, None),
+            marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="k53-order-of-heirs-sticks-rule"),
+        ),
+    ],
+)
+async def test_a_rule_that_has_arrived_moves_on_and_no_file_lacks_a_copy(database_url, tmp_path, first, second, to):
+    async def drain(store, heirs):
+        await rig.db.run(partial(draining.start, name=store, destination=heirs, move_rules=True, dead=False))
+        await rig.db.refresh_grid()
+        await draining.advance(rig.db)
+
+    async with running_rig(database_url, tmp_path, {name: {} for name in "ABCEF"}) as rig:
+        world = await World(rig).fill(6)
+        stated = [await rig.add_rule("set", "B", grouping=first), await rig.add_rule("set", "C", grouping=second)]
+        await world.copy()
+        await drain("B", "E|F")
+        await world.copy()
+        await world.reap()
+        await drain("C", to or min((await world.copies())[0] & {"E", "F"}))
+        for _ in range(3):
+            await settle(rig)
+            await world.reap()
+            assert min(len(stores - {"A"}) for stores in await world.copies()) >= 2
+            await world.copy()
+            stuck = await sql(rig, "SELECT id FROM rules WHERE shortfall IS NOT NULL")
+            await evaluator.replace_all(rig.db, [id_ for (id_,) in stuck])
+        await world.reap()
+        assert [stores - {"A"} for stores in await world.copies()] == [{"E", "F"}] * 6
+        assert [(await rig.progress(rule)).state for rule in stated] == ["OK"] * 2
