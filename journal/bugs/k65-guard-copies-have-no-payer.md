@@ -10,4 +10,8 @@
 
 **Weighed, and not built.** A charge must either pass a limit, or refuse the guard to an owner with no quota at that store, whose upload then waits out the settling.
 
+**Built, and left out.** A guard copy got a `keep_until` for its upload's settling, so that its owner paid for it as for an upload. The test below then passed.
+But `test_a_guard_copy_saves_an_upload_costs_its_owner_nothing_and_goes_once_that_has_settled` did not finish. Its owner has quota for one copy, so any such charge passes a limit,
+against [the promises](../../docs/promises.md). What is left is an allowance for guard copies and stops, apart from quota.
+
 **Test.** `tests/known/test_stores_and_copies.py`: `test_a_guard_copy_has_a_payer` is expected to fail. It covers only the unpaid guard copy. `tests/transfers/test_saving.py` demands that it is free, and must change with a fix.

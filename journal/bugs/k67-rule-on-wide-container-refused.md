@@ -8,4 +8,8 @@
 
 **Cause.** A rule is planned in one transaction, whose size `policy/planning.py` bounds.
 
+**Built, and left out.** The rule was accepted unplanned, and left to the evaluator, as after an undo. The test below then passed.
+But a rule that needed 400 bytes was accepted under a limit of 150, since nothing was counted or reserved. That wrong answer is worse than the refusal.
+What is left is to sum the container outside the transaction, as `revision.replace_counted` counts files, and a reservation that needs no placement for each dataset.
+
 **Test.** `tests/known/test_one_catalogue.py`: `test_a_rule_within_its_quota_is_accepted_however_wide_its_container` is expected to fail. It lowers the bound to 2, and covers only the refusal.

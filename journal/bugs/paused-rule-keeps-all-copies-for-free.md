@@ -30,4 +30,11 @@ A fix needs a charge of its own, to the waiting rule's account, with its counter
 **Weighed, and not built.** The paused rule could get a `leaving` lock on each copy that it keeps, as a moved rule has. That needs no new counter, and ends by itself with the rule's wait.
 But such a lock must either pass a limit, as for a stranger with no quota at that store, or be refused, and the copy is free again. Passing on only the locks that the same account releases is safe, and is dodged by pausing afterwards.
 
+**Built, and left out.** In `consequences.tidy`, whenever a released lock left none met, the same account's waiting rule took it over as a `leaving` lock, paused or not.
+The old tape copy was then paid for, and went once the rule was met. The model of payers passed. Two trials failed:
+- With the old rule removed before the waiting one is stated, there is no lock to pass on, and the copy is free as before.
+- A rule for two copies, of which one could be made, kept the tape copy and its charge. Today that goes with the first new copy.
+
+What is left to try is to count such copies as held while no lock is met. `payers.unlocked`, `counting.sql` and `check.sql` must agree on it, a migration must recount, and `held erase` must pass them by.
+
 **Test.** `tests/known/rules/paused-rule-keeps-all-copies-for-free.py`, which is expected to fail.
