@@ -444,13 +444,21 @@ async def test_whoever_gets_a_divided_rule_needs_quota_where_its_copies_lie(worl
 
 
 @GROUPINGS
-@pytest.mark.parametrize(("at", "other", "heir"), ["TBU", "BTC"])
+@pytest.mark.parametrize(("at", "other", "heir"), ["TBU"])
 async def test_a_drained_copy_waits_for_its_medium_though_its_rule_allows_the_other(world, grouping, at, other, heir):
     rule = await keep(world, "box.set", "B|T", at=at, grouping=grouping)
     await drain(world, at, to=other, move_rules=False)
     assert await rest(world) == {at} and "medium" in (await world.rig.progress(rule)).error
     await drain(world, at, to=heir)
     assert await rest(world) == {heir} and (await world.rig.progress(rule)).state == "OK"
+
+
+@GROUPINGS
+@pytest.mark.parametrize(("move_rules", "after"), [(True, "C"), (False, "T")])
+async def test_a_drained_disk_copy_goes_to_its_rules_tape_only_for_lack_of_a_disk(world, grouping, move_rules, after):
+    rule = await keep(world, "box.set", "B|T", at="B", grouping=grouping)
+    await drain(world, "B", to="C", move_rules=move_rules)
+    assert await rest(world) == {after} and (await world.rig.progress(rule)).state == "OK"
 
 
 @GROUPINGS
