@@ -1,13 +1,15 @@
 # An upload of which every file was refused left a rule on its new dataset
 
+**Open.**
+
 **Found by** an independent test of the clients, by a model.
 
 **How it showed.** Nothing was uploaded, but the rule stayed, and would have drawn a later upload's files to its store.
 
 **Cause.** A new dataset is made with its rule, so that a killed upload leaves no file without one.
 
-**Fix.** The client removes that rule if the dataset has stayed empty, and states it again if another job's file has come meanwhile.
+**Tried and undone.** The client removed the rule if the dataset had stayed empty. That [took rules that others counted on](refused-upload-takes-others-rule.md), which is worse.
 
-**Cost.** The empty dataset stays, since erasing it would spend its name. `rucio upload` gives no rule to a dataset that exists.
+**Left to try.** Have the catalogue make the rule with the dataset's first upload that is opened.
 
-**Test.** `tests/cli/test_single_failures.py`, `test_an_upload_of_which_every_file_is_refused_leaves_no_rule`.
+**Test.** `tests/cli/test_single_failures.py`, `test_an_upload_of_which_every_file_is_refused_leaves_no_rule`, which is expected to fail.

@@ -110,18 +110,8 @@ class Client(Transport):
             # Only now, so that a refused upload leaves no rule behind.
             if rule_owed and len(done.failed) < len(files):
                 self.add_owed_rule(dataset, to)
-            elif rule and not rule_owed and len(done.failed) == len(files) and not done.unanswered:
-                self._take_rule_back(dataset, to)
         done.left_out, done.excluded, done.renamed = named.left_out, named.excluded, named.renamed
         return done
-
-    def _take_rule_back(self, dataset: Did, store: str) -> None:
-        """From a new dataset that has stayed empty. Another job may count on it as soon as it has a file there."""
-        made = [rule for rule in self.rules(dataset) if (rule.where, rule.copies, rule.locked) == (store, 1, False)]
-        if len(made) == 1 and not [*self.files(dataset)]:
-            self.remove_rule(made[0].id)
-            if [*self.files(dataset)]:
-                self.add_owed_rule(dataset, store)
 
     def add_owed_rule(self, dataset: Did, store: str, account: str | None = None) -> None:
         with suppress(DuplicateRule):
