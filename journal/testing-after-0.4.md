@@ -20,8 +20,17 @@ Each tester was a model that wrote none of the code. Each find has its page in [
 | Quota and events with a cell away | The second fixes | 5 | 4 |
 | Upgrades, recovery and new addresses | The second fixes | 3 | 2 |
 | Media, payers and groups | The second fixes | 8 | 3 |
+| A record of calls, with nodes' clocks, sick disks, take-overs and lost cells | 19888496 | 2 | 1 |
+| The fixes of the last 25 finds, half of them only read | 19888496 | 4 | 2 |
+| Tape, caches, S3, downloads, the feed and the dashboard | 19888496 | 3 | 2 |
+| Rules and sign-in | The third fixes | 1 | 1 |
+| Uploads and storage | The third fixes | 3 | 2 |
+| Borrowing, totals and imports | The third fixes | 2 | 2 |
+| Restores, take-overs and groups | The third fixes | 3 | 1 |
+| Drains and stops | The third fixes | 1 | 0 |
 
-No tester has run the fixes of those last 25 finds, nor those to the dashboard, downloads, cache eviction and S3's throttling.
+No tester has run the fixes of those last ten finds. Of the third fixes, none has run those to subscriptions, sealing, redirects, nested stores,
+unregistered uploads, tripping links, carried copies, or the order of heirs.
 
 ## Three cells against one
 `tests/cells/test_against_one.py` has a second history, with outages of single cells, drains, rebalancing, subscriptions, limits, write-offs and dry runs.
@@ -49,8 +58,17 @@ Each comes from reading, unless it says otherwise. None has a test.
 - At XRootD, a connection that has used any good token can have other paths summed.
 - Rucio's early paths, and uploads whose dataset needs a new part, still claim names without credit.
 - A restore of a backup of 0.4 whose part is ahead of its home can lose the repair of an owner's words. It also drops, and lists, a spread dataset's lifetime that 0.4 had put aside.
+- Seen once: after a cell 0 that had been put back was restored, `kestrel recover` brought back none of its three lost files.
+- A cell 0 that is put back, with no cell added since, probably denies the other cells' newer names.
+- A copy that gives way at a stop may be the only good one within its rule's `--source`. At S3, a deletion in flight might hit the key of a replaced upload.
 
 ### Wrong or stuck
+- Seen once: just after a cell's restore, an account was 2% over its limit. A drain may explain it.
+- Seen: stores passed their capacity by 8 to 13%, from copies that landed after a cut, or that a take-over had forgotten.
+- Seen, on a busy machine: beside readers of a spread dataset's totals, the slowest write took 9 s, against 1.3 s before they became crossings.
+- Seen: while a rule is stuck on its draining tape, a new file got no lock in 15 s, though a disk of the rule was open.
+- A repeated import may take a lifetime that was put off for an absent API for a person's change.
+- A download never asks a data server again after 12 silences. `kestrel up` says that it is ready while cell 0 is closed.
 - Seen once: under overload with 500 callers on the same six files, 34 of 1,864 calls succeeded. That was before [the rings](bugs/crossings-wait-in-rings.md) were ended.
 - Seen once: a restore of a backup of 0.4 listed an untouched "delete after" as a change.
 - Seen once: an undo got 422 after 3.9 s, while a cell's node was starting. `commits_promptly` may count its wait against the call.

@@ -496,3 +496,13 @@ async def test_a_tape_copy_stays_on_tape_when_its_store_stops_matching(world):
     [(id_,)] = await sql(world.rig, "SELECT id FROM rules")
     await world.rig.db.run(partial(revision.replace, id_=id_, after_change_to=world.rig.store("T").id))
     assert all("T" in stores for stores in await rest(world))
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="dead-disk-takes-draining-tapes-copy-to-disk")
+async def test_a_dead_disks_copy_is_replaced_while_a_draining_tapes_copy_waits(world):
+    await keep(world, "set", "B|C|D|T", at="B|T", copies=2)
+    await drain(world, "T", to=None, move_rules=False)
+    await world.rig.db.run(partial(draining.start, name="B", destination=None, move_rules=False, dead=True))
+    await world.rig.db.refresh_grid()
+    await draining.advance(world.rig.db)
+    assert all("T" in stores and {"C", "D"} & set(stores) for stores in await rest(world))
