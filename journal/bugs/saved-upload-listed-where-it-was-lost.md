@@ -11,7 +11,7 @@
 **Fix.** When a disk that does not sync comes back from being down, the verifier checks every replica that was listed there within a settling time of the outage (`verification/returns.py`).
 For cuts that show as no outage, it asks every 5 s for the size of up to 20 unsettled replicas. One that is missing or short starts the same checks (`verification/unseen_cuts.py`).
 
-**Cost.** One check for each such replica after a cut. Otherwise one read and at most 20 requests in 5 s, for each verifier.
+**Cost.** One check for each such replica after a cut. Otherwise one read and at most 20 requests in 5 s, or [one to each such store](busy-store-hides-unseen-cut.md), for each verifier.
 
 **What it does not see.** With thousands of unsettled replicas it is a sample, and can miss a small loss. Nor does it read bytes. Those are found like any other lost replica.
 

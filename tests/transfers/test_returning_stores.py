@@ -66,3 +66,26 @@ async def test_a_loss_is_seen_among_more_unsettled_replicas_than_one_sample_take
     for _ in range(10):
         await cuts.step()
     assert check_all.called
+
+
+@pytest.mark.parametrize("running", [False, True])
+async def test_a_busy_store_hides_no_loss_at_a_quiet_one(start, monkeypatch, running):
+    monkeypatch.setattr(unseen_cuts.probes, "add_unsettled", check_all := AsyncMock())
+    rig = await start()
+    cuts, at_once = unseen_cuts.UnseenCuts(rig.context), rig.store("A").settling
+
+    async def step():
+        for name in "AB":
+            await rig.change(name, settling=test_saving.SETTLING)
+        await cuts.step()
+        for name in "AB":
+            await rig.change(name, settling=at_once)
+
+    if running:
+        await step()
+    file = await rig.upload("f", "A")
+    for number in range(30):
+        await rig.upload(f"busy{number}", "B")
+    (rig.sites["A"].root / file.path(*file.available)).unlink()
+    await step()
+    assert [call.kwargs["store"] for call in check_all.call_args_list] == [rig.store("A").id]

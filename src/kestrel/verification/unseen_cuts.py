@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+from collections import defaultdict, deque
 from contextlib import suppress
 from datetime import datetime
 from functools import partial
@@ -22,7 +23,9 @@ AT_ONCE, MOST_KEPT = 20, 1000
 class UnseenCuts:
     def __init__(self, context: Context) -> None:
         self._context = context
-        self._young: set[tuple[int, int]] = set()  # Files and stores.
+        # By store, so that a busy one crowds out no other: files, and when each was listed.
+        self._young: dict[int, deque[tuple[int, datetime]]] = defaultdict(lambda: deque(maxlen=MOST_KEPT))
+        self._read_to: str | None = None
         self._found_at: dict[int, datetime] = {}  # By store.
 
     async def step(self) -> None:
@@ -32,18 +35,28 @@ class UnseenCuts:
             await asyncio.gather(*(self._look(*one) for one in sample))
 
     async def _sample(self, tx: Tx, stores: list[int]) -> list[tuple[File, Replica]]:
-        known = list(self._young.union(await probes.latest_listed(tx, stores, AT_ONCE)))
-        random.shuffle(known)
-        found = await files.look(tx, {id_ for id_, _ in known[:AT_ONCE]})
-        sample = [
+        listed, self._read_to = await probes.latest_listed(tx, stores, AT_ONCE, self._read_to)
+        for store, id_, at in listed:
+            self._young[store].append((id_, at))
+        now = await tx.now()
+        for store, young in list(self._young.items()):
+            while young and (store not in stores or young[0][1] + tx.grid.stores[store].settling < now):
+                young.popleft()
+            if not young:
+                del self._young[store]
+        chosen = [
+            (id_, store)
+            for store, young in self._young.items()
+            for id_, _ in random.sample(young, min(len(young), max(1, AT_ONCE // len(self._young))))
+        ]
+        found = await files.look(tx, {id_ for id_, _ in chosen})
+        return [
             (file, replica)
-            for id_, store in known[:AT_ONCE]
+            for id_, store in chosen
             if (file := found.get(id_))
             for replica in file.at(store, ReplicaState.AVAILABLE)
             if replica.verified_at and file.seen_at < replica.verified_at + tx.grid.stores[store].settling
         ]
-        self._young = {*known[AT_ONCE:MOST_KEPT], *((file.id, replica.store) for file, replica in sample)}
-        return sample
 
     async def _look(self, file: File, replica: Replica) -> None:
         """One that is missing or short has all its store's young replicas checked. Only that condemns any."""

@@ -37,9 +37,13 @@ async def add_unsettled(tx: Tx, store: int, start: datetime, end: datetime) -> N
         await add(tx, pairs, Job.CHECK, Urgency.ORDINARY, "its store went down before it had settled")
 
 
-async def latest_listed(tx: Tx, stores: list[int], most: int) -> list[tuple[int, int]]:
-    """Files and stores, from the last few transactions only."""
-    return [(file, store) for file, store in await tx.rows(SQL.latest_listed, stores, most)]
+async def latest_listed(
+    tx: Tx, stores: list[int], most: int, since: str | None
+) -> tuple[list[tuple[int, int, datetime]], str]:
+    """Stores, files and times, up to `most` of each store and the oldest first. And the `since` for the next call."""
+    view = await tx.value(SQL.view)
+    rows = await tx.rows(SQL.latest_listed, stores, most, since or "1:1:")  # A snapshot that sees nothing.
+    return [(store, file, at) for store, file, at in rows], view
 
 
 async def ask(tx: Tx, pairs: Collection[tuple[int, int]], job: Job, urgency: Urgency, *, afresh: bool) -> None:

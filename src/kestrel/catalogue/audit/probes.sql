@@ -35,8 +35,14 @@ SELECT DISTINCT did FROM events
 WHERE tx >= coalesce((SELECT tx FROM event_batches WHERE at < $2::timestamptz - '1h'::interval ORDER BY tx DESC LIMIT 1), '0')
     AND at BETWEEN $2 AND $3 AND store = $1 AND kind IN ('replica.uploaded', 'replica.copied');
 
+-- name: view
+SELECT pg_current_snapshot()::text;
+
 -- name: latest_listed
-SELECT did, store FROM events
-WHERE tx >= coalesce((SELECT tx FROM event_batches ORDER BY tx DESC OFFSET 50 LIMIT 1), '0')
-    AND store = ANY($1::int[]) AND kind IN ('replica.uploaded', 'replica.copied')
-ORDER BY tx DESC LIMIT $2;
+SELECT store, did, at FROM (
+    SELECT store, did, at, row_number() OVER (PARTITION BY store ORDER BY tx DESC) AS place FROM events
+    WHERE tx >= (SELECT tx FROM (SELECT tx FROM event_batches WHERE tx >= pg_snapshot_xmin($3::text::pg_snapshot)
+                                 ORDER BY tx DESC LIMIT 5000) latest ORDER BY tx LIMIT 1)
+        AND NOT pg_visible_in_snapshot(tx, $3::text::pg_snapshot)
+        AND store = ANY($1::int[]) AND kind IN ('replica.uploaded', 'replica.copied')) listed
+WHERE place <= $2 ORDER BY at;
