@@ -1,6 +1,6 @@
 # Bytes at signed paths had no payer, and waited for an audit
 
-**Fixed; the rest is assumed.** An upload that outgrows its size fails at the first look and goes at once. Unregistered paths are measured, and no more are given out once they pass the quota. Their bytes are [left to the audit](no-register-upload-succeeds-and-is-deleted.md). That a URL bounds no size [no server can mend](../upload-attempts.md#what-no-server-can-mend). Tests: `transfers/test_unbooked_bytes.py`, and `test_an_upload_that_outgrows_its_file_goes_at_the_first_look`. The rest of this page is from before [the attempt's record](../upload-attempts.md).
+**Fixed, but for [writes that are never registered](unregistered-bytes-stay-unpaid.md).** An upload that outgrows its size fails at the first look and goes at once. Unregistered paths are measured, and no more are given out once they pass the quota. Their bytes are [left to the audit](no-register-upload-succeeds-and-is-deleted.md). That a URL bounds no size [no server can mend](../upload-attempts.md#what-no-server-can-mend). Tests: `transfers/test_unbooked_bytes.py`, and `test_an_upload_that_outgrows_its_file_goes_at_the_first_look`. The rest of this page is from before [the attempt's record](../upload-attempts.md).
 
 **Found by:** the project's own tests
 

@@ -10,7 +10,7 @@
 Until then nothing but the audit deletes there. The bytes can be registered for a day, and are then a dark file, with the audit's report, grace and two dumps.
 A registration that is refused for quota has told its client so, and that account's bytes for the file go at once.
 
-**Cost:** Part of [KS5's fix](KS5-unpaid-bytes-at-signed-paths.md) is undone. A write that broke off stays until an audit, with no payer, and at a store without dumps for good.
+**Cost:** Part of [KS5's fix](KS5-unpaid-bytes-at-signed-paths.md) is undone. A write that broke off stays until an audit, with no payer, and at a store without dumps for good. That is [an open bug](unregistered-bytes-stay-unpaid.md).
 Such bytes count against further early paths for one day only. A registration of the same name at that store within the day still takes each earlier write for a try of its own.
 
 **Not taken:**

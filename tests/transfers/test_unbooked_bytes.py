@@ -53,6 +53,23 @@ async def test_what_is_written_early_stays_and_no_more_is_signed_beyond_the_quot
         await reserve("g")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="unregistered-bytes-stay-unpaid")
+async def test_writes_that_are_never_registered_do_not_pile_up_beyond_the_quota(start):
+    rig = await start()
+    await rig.set_quota("*", 100)
+    where = {"store": rig.store("A"), "author": rig.author}
+    for day in range(3):
+        with suppress(InsufficientAccountLimit):
+            path = await rig.db.run(partial(early_paths.reserve, did=did(f"f{day}"), **where))
+            await rig.db.run(partial(early_paths.vouch, path=path, writing=True, **where))
+            rig.sites["A"].plant(path, bytes(100))
+        for wait in timedelta(seconds=11), 2 * early_paths.KEPT:
+            await rig.advance(wait)
+            await early_bytes.measure(rig.context)
+            await sweep(rig.context)
+    assert bytes_at(rig, "A") <= 100
+
+
 async def test_a_pending_upload_ends_although_its_store_has_no_room_for_its_copy(start, monkeypatch):
     rig, put, troubles = await start(), WebDav.put, [StorageError("It is away", store=2, kind=Failure.OTHER)]
 
