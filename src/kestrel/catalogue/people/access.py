@@ -7,6 +7,7 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Mapping, Sequence
 from contextlib import asynccontextmanager
 from datetime import datetime, timedelta
+from enum import IntEnum
 from typing import NamedTuple
 from uuid import UUID
 
@@ -207,18 +208,37 @@ async def _set_first_passwords(tx: Tx, given: Mapping[str, str]) -> None:
         await tx.for_all(SQL.set_passwords, [(name, hash_) for password, hash_ in hashes for name in users[password]])
 
 
+class _WayIn(IntEnum):
+    NONE = 0
+    DATED_BEARER = 1  # A revocation stands, so only if the issuer gives `auth_time`.
+    BEARER = 2
+    PASSWORD = 3
+
+
+async def _surest_way_in(tx: Tx) -> _WayIn:
+    """Of any administrator."""
+    return max((_WayIn[name] for name in await tx.column(SQL.administrators_ways_in)), default=_WayIn.NONE)
+
+
 @asynccontextmanager
 async def keeping_an_administrator(tx: Tx) -> AsyncIterator[None]:
     """Refuses a change after which nobody could sign in to take it back."""
     await accounts.hold(tx)
-    had, demands = await tx.value(SQL.any_administrator, True), await _demands_on_bearers(tx)
+    had, demands = await _surest_way_in(tx), await _demands_on_bearers(tx)
     yield
-    if had and not await tx.value(SQL.any_administrator, True):
+    left = await _surest_way_in(tx)
+    if had > left == _WayIn.DATED_BEARER:
+        raise UnsupportedOperation(
+            "If the issuer's tokens have no auth_time, nobody could sign in as an administrator, since all would be "
+            "under a revocation. First give root a member with a password (kestrel account member root USERNAME), "
+            "or lift an earlier revocation (kestrel account revoke ACCOUNT --lift). Nothing was changed."
+        )
+    if had and not left:
         raise UnsupportedOperation(
             "Then nobody could sign in as an administrator. First give root another member, with a password or at an "
             "issuer: kestrel account member root IDENTITY. Nothing was changed."
         )
-    if had and demands != await _demands_on_bearers(tx) and not await tx.value(SQL.any_administrator, False):
+    if had and demands != await _demands_on_bearers(tx) and left < _WayIn.PASSWORD:
         raise UnsupportedOperation(
             "If the issuer's tokens do not meet that, nobody could sign in as an administrator. First give root a "
             "member with a password: kestrel account member root USERNAME. Nothing was changed."

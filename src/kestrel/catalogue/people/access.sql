@@ -147,12 +147,14 @@ SELECT i.name FROM memberships m JOIN identities i ON i.id = m.identity WHERE m.
 -- name: accounts_of
 SELECT m.account FROM identities i JOIN memberships m ON m.identity = i.id WHERE i.name = $1;
 
--- name: any_administrator
-SELECT EXISTS (
-    SELECT FROM accounts a JOIN usable_memberships m ON m.account = a.id JOIN identities i ON i.id = m.identity
-    WHERE NOT m.by_group AND a.admin AND (i.password_hash IS NOT NULL OR $1 AND issuer_of(i.name) IN (
-        SELECT 'ISS=' || url FROM settings, regexp_split_to_table(value, '\s+') url
-        WHERE key = 'oidc.issuer' AND url LIKE 'https://%')));
+-- name: administrators_ways_in
+SELECT DISTINCT CASE WHEN i.password_hash IS NOT NULL THEN 'PASSWORD' WHEN EXISTS (
+    SELECT FROM revocations WHERE stands AND identity = ANY(ARRAY[i.name, issuer_of(i.name), '']) AND account = ANY(ARRAY[a.name, ''])
+) THEN 'DATED_BEARER' ELSE 'BEARER' END
+FROM accounts a JOIN usable_memberships m ON m.account = a.id JOIN identities i ON i.id = m.identity
+WHERE NOT m.by_group AND a.admin AND (i.password_hash IS NOT NULL OR issuer_of(i.name) IN (
+    SELECT 'ISS=' || url FROM settings, regexp_split_to_table(value, '\s+') url
+    WHERE key = 'oidc.issuer' AND url LIKE 'https://%'));
 
 -- name: setting
 SELECT coalesce((SELECT value FROM settings WHERE key = $1), $2);

@@ -1,5 +1,6 @@
 """Passwords and tokens."""
 
+from contextlib import nullcontext
 from typing import Annotated
 
 import msgspec
@@ -10,6 +11,7 @@ from kestrel.api.inputs import MOST_ITEMS
 from kestrel.api.passwords import check_password
 from kestrel.api.rucio_forms import rucio_wall_date
 from kestrel.api.table import Input, Who, route
+from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.people import access, passwords
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.settings import API_TOKEN_LIFE
@@ -111,7 +113,13 @@ async def mint_tokens(call: Call, body: Minting) -> Minted:
 @route("DELETE", "/v1/tokens/{account}", Who.ADMIN)
 async def revoke_tokens(call: Call, account: str) -> None:
     """Revokes every token of the account and of its own people, and those that it minted. They may sign in again."""
-    await call.write(lambda tx: access.revoke_account(tx, account))
+    caller_can_return = call.signed_in is not None and call.signed_in.session.dates.signed_in is not None
+
+    async def work(tx: Tx) -> None:
+        async with nullcontext() if caller_can_return else access.keeping_an_administrator(tx):
+            await access.revoke_account(tx, account)
+
+    await call.write(work)
 
 
 @route("DELETE", "/v1/revocations/{account}", Who.ADMIN)
