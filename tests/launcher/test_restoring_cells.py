@@ -312,3 +312,18 @@ def test_a_cell_0_that_is_put_back_to_before_a_later_cell_is_closed_until_it_is_
     assert cluster.sql("SELECT restored_with FROM this_cell", cell=0) == [{"restored_with": []}]
     cluster.cli("restore", tmp_path / "backup", "--cell", 0, "--yes", timeout=280)
     cluster.check()
+
+
+def test_a_restore_takes_no_word_on_access_from_a_cell_0_that_was_closed_as_put_back(start_cluster, tmp_path):
+    cluster = start_cluster(SETTINGS, grid=GRID, cells=2)
+    cluster.cli("backup", tmp_path / "backup")  # The snapshot has all that is in it.
+    cluster.stop()
+    subprocess.run(["cp", "-a", disk := cluster.dir / "catalogue", snapshot := tmp_path / "snapshot"], check=True)
+    cluster.start()
+    cluster.cli("cell", "add", "--wait", timeout=280)
+    cluster.stop()
+    shutil.rmtree(disk)
+    snapshot.rename(disk)
+    cluster.start()
+    done = cluster.cli("restore", tmp_path / "backup", "--cell", 0, "--yes", timeout=280)
+    assert "only root can sign in" in " ".join((done.stdout + done.stderr).split())

@@ -30,6 +30,7 @@ _NEWEST_ACCOUNT = "SELECT id, created_at FROM accounts ORDER BY id DESC LIMIT 1"
 _NEWEST_MARK = "SELECT id, created_at FROM dump_marks ORDER BY id DESC LIMIT 1"
 _HAS = "SELECT true FROM {} WHERE id = $1 AND created_at = $2"
 _HAS_MARK = "SELECT true FROM dump_marks WHERE created_at = $1"  # One that was handed on has another id.
+_WENT_BACK = "SELECT restored_with = '{}' FROM this_cell"  # It was closed because it lacks a cell that has joined.
 _MARKS = "SELECT created_at FROM dump_marks"
 _HAND_ON_MARKS = f"INSERT INTO dump_marks (created_at) SELECT unnest($1::timestamptz[]) EXCEPT {_MARKS} ORDER BY 1"
 
@@ -85,6 +86,7 @@ class Past:
         with suppress(Unreadable):
             async with replaced.opened(live_url) as live:
                 found |= {one.name: one for one in await attempt(live, ledger.handed_on) or ()}
+                self._unseen |= bool(await attempt(live, lambda tx: tx.value(_WENT_BACK)))
                 unknown, live_answers = await live.read(partial(_lacked, rows=unknown)), True
         for one in sorted((one for one in found.values() if one.name not in done), key=lambda one: one.at):
             self._earlier[one.name] = one
