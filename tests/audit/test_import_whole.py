@@ -118,6 +118,27 @@ def test_a_change_by_as_much_as_an_earlier_outage_is_reported(rucio):
     assert [thing.startswith("lifetime of") for thing in rucio.run()] == [True, True]
 
 
+def test_an_end_that_was_changed_alike_on_both_sides_is_followed_after_the_next_outage(rucio):
+    def outage():
+        shown = meta(rucio)["expired_at"]
+        rucio.cluster.advance(timedelta(minutes=30))
+        rucio.cluster.wait_until(lambda: meta(rucio)["expired_at"] != shown)
+
+    def end_in_rucio(days):
+        rucio.fields["run"], theirs["lifetime"] = {"expired_at": date(days * DAY)}, date(days * DAY)
+        assert rucio.run() == {}
+
+    theirs = rucio.add_subscription({}, AT_B)
+    end_in_rucio(5)
+    outage()
+    set_meta(rucio, lifetime=10 * 86400)
+    rucio.cluster.client.put(f"/subscriptions/{rucio.name}/aod", {"options": {"lifetime": 10}})
+    end_in_rucio(10)
+    outage()
+    end_in_rucio(400)
+    assert spelt_like(meta(rucio)["expired_at"], [], theirs["lifetime"]) == theirs["lifetime"]
+
+
 def test_no_lifetime_is_given_to_a_file_that_is_anothers_here(rucio):
     assert rucio.run() == {}
     rucio.fields["first"] = {"expired_at": date(DAY), "account": "root"}

@@ -12,7 +12,7 @@ from kestrel.catalogue.db import database
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.grid import settings
 from kestrel.catalogue.names import loads
-from kestrel.catalogue.policy import limits, rule_ids, rules, shortfalls
+from kestrel.catalogue.policy import limits, quotas, rule_ids, rules, shortfalls
 from kestrel.client import manifest
 from kestrel.daemons import evaluator
 from kestrel.decisions import births
@@ -213,6 +213,28 @@ async def test_a_store_that_leaves_a_limit_meanwhile_stops_no_upload_and_may_com
     await take(world, "e", 150, 2)
     with pytest.raises(InsufficientAccountLimit):
         await take(world, "f", 1, 1)
+
+
+async def test_daemons_plan_on_no_more_than_can_be_lent_after_a_store_has_left_a_limit(world, postgres_server):
+    await history.set_zone(world, "AB")
+    await world.rigs[0].set_quota("zone=x", 600)
+    await lending.anew(world.db)
+    await take(world, "first", 20, 0, "B")
+    await take(world, "near", 50, 1, "B")
+    rig = world.rig(1)
+
+    async def counted(tx):
+        [budget] = (await quotas.budgets_within_reach(tx, [1])).values()
+        if budget.uncounted is not None:
+            budget.require_whole()
+        return budget.room(rig.store("A").id)
+
+    async with silent(postgres_server, world, 2):
+        await change_without_cell_2(world, history.set_zone(world, "A"))
+        assert await rig.db.run(counted) == 430  # Cell 2 was lent 100.
+        await take(world, "fits", 430, 1)
+        with pytest.raises(ServiceUnavailable, match="Cell 2"):
+            await take(world, "more", 1, 1)
 
 
 async def test_a_dry_run_needs_no_more_cells_than_its_rule(world, postgres_server):

@@ -53,3 +53,16 @@ def test_a_path_that_xrootd_would_cut_short_has_no_root_address():
     store = Store(1, "A", "https://se/data/", read_urls=("root://se//data/",))
     assert read_urls.roots_in(store, ["root", "https"], "run/a?b") == ["https://se/data/"]
     assert read_urls.roots_in(store, ["root"], "run/ab") == ["root://se//data/"]
+
+
+@pytest.mark.parametrize(
+    ("schemes", "attributes", "found"),
+    [
+        (["roots"], {}, ["roots://se//data/"]),
+        (["roots", "root"], {}, ["root://se//data/"]),
+        (["roots"], {"without_tls": "true"}, []),
+    ],
+)
+def test_a_door_is_found_once_by_the_scheme_of_its_signed_urls(schemes, attributes, found):
+    store = Store(id=1, name="A", url="https://se/data/", read_urls=("root://se//data/",), attributes=attributes)
+    assert read_urls.roots_in(store, schemes) == found

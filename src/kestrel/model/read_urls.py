@@ -1,7 +1,7 @@
 """A store's further addresses. Jobs read through them, and Kestrel itself never does."""
 
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from urllib.parse import quote
 
 from kestrel.model.errors import InvalidObject
@@ -46,11 +46,13 @@ def checked(name: str, urls: Iterable[str]) -> tuple[str, ...]:
     return tuple(by_scheme.values())
 
 
-def roots_in(store: Store, schemes: Iterable[str], path: str = "") -> list[str]:
+def roots_in(store: Store, schemes: Sequence[str], path: str = "") -> list[str]:
     """The store's addresses that have these schemes, in their order, and under which the path can be spelt."""
     if "?" in path:  # XRootD would end it there, and open another file.
         schemes = [scheme for scheme in schemes if scheme not in XROOTD_SCHEMES]
-    known = dict.fromkeys(OWN_SCHEMES, store.url) | {scheme_of(url): url for url in store.read_urls}
+    # A door that is asked for in both its schemes would be signed into the same URL twice.
+    repeats = {for_tokens(store, url) for url in store.read_urls if scheme_of(url) in schemes} - set(store.read_urls)
+    known = dict.fromkeys(OWN_SCHEMES, store.url) | {scheme_of(url): url for url in in_use(store) if url not in repeats}
     return list(dict.fromkeys(known[scheme] for scheme in schemes if scheme in known))
 
 

@@ -118,6 +118,20 @@ async def beyond_reach(tx: Tx, funds: Collection[Fund], others: Iterable[int]) -
     return {fund: (fund.whole or 0) - reach.get(fund, 0) for fund in funds}
 
 
+async def drawn_at_lost_stores(tx: Tx, funds: Collection[Fund], others: Iterable[int]) -> dict[Key, int]:
+    """By this cell and those others, at the stores that have left each fund and still count: see `_as_lent`."""
+    lost = [
+        msgspec.structs.replace(fund, stores=stores)
+        for fund, lent in zip(funds, await _as_lent(tx, funds), strict=True)
+        if (stores := tuple(set(lent.stores or ()) - set(fund.stores or ())))
+    ]
+    if not lost:
+        return {}
+    ask = partial(balances, funds=lost)
+    seen = [await ask(tx)] + [await tx.glance(cell, ask) for cell in others]
+    return {fund.key: sum(own[fund].drawn for own in seen) for fund in lost}
+
+
 async def left_without_silent(tx: Tx, funds: Collection[Fund]) -> dict[Key, int]:
     """How much the cells that answer have left of each, by a look without locks. Nothing if all do, or not cell 0."""
     as_lent = await _as_lent(tx, funds)

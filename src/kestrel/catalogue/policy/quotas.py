@@ -93,9 +93,11 @@ async def complete(tx: Tx, found: Iterable[Budget], *, with_held: bool = False, 
     if silent := tx.grid.cells.keys() - {tx.grid.cell, *others}:
         others = {} if 0 in silent else others  # Nothing can be borrowed without cell 0.
         finite = [(_fund(tx, id_, one), one) for id_, budget in lacking for one in budget.limits if _size(one)]
-        beyond = await allowances.beyond_reach(tx, {fund for fund, _ in finite}, others)
+        funds = {fund for fund, _ in finite}
+        beyond = await allowances.beyond_reach(tx, funds, others)
+        at_lost = await allowances.drawn_at_lost_stores(tx, funds, others)
         for fund, limit in finite:
-            limit.used += beyond[fund]
+            limit.used += beyond[fund] + at_lost.get(fund.key, 0)
     for account, budget in lacking:
         budget.uncounted, budget.unheard = None, min(silent, default=None)
         for standing, limit in product([own[account] for own in others.values()], budget.limits):

@@ -7,7 +7,7 @@ from collections.abc import Mapping
 from email.utils import parsedate_to_datetime
 
 from kestrel.client.batches import batches
-from kestrel.client.importing.dates import seconds_until, spelt_like
+from kestrel.client.importing.dates import SAME_TIME, seconds_until, spelt_like
 from kestrel.client.importing.job import Job
 
 AT_ONCE = 1000
@@ -31,13 +31,19 @@ class Lags:
 
     def note(self, ends: Mapping[str, tuple[str, str]]) -> None:
         """For ends that agree, each as Kestrel and Rucio spell it. Not if an outage has come during this import."""
-        new = {
-            f"lag of {thing}": str(self._now[thing] - _seconds_between(theirs, ours))
+        lags = {
+            f"lag of {thing}": self._now[thing] - _seconds_between(theirs, ours)
             for thing, (ours, theirs) in ends.items()
-            if theirs and seconds_until(theirs) and not self._job.taken.get(f"lag of {thing}")
+            if theirs and seconds_until(theirs)
         }
+        new = {key: str(lag) for key, lag in lags.items() if not self._on_record(key, lag)}
         if new and self._job.moves() == self._job.first_moves:
             self._job.taken.note(new)
+
+    def _on_record(self, key: str, lag: float) -> bool:
+        """One that differs was of an earlier end, which a person has replaced."""
+        then = self._job.taken.get(key)
+        return abs(float(then) - lag) < SAME_TIME.total_seconds() if then else False
 
 
 def _seconds_between(first: str, second: str) -> float:
