@@ -59,7 +59,7 @@ Another model, which wrote none of them, read these in the same way. Each script
 The tests added since 613d6dfd were read for races. One was mended, though it was not seen to fail: `test_starting_api.py` took a second's wait for its request's arrival.
 Two suspicions were wrong. In `test_saving.py` the guard's replica is never the only one, since the bad one stays until it is replaced. And where `test_tape_witnesses.py` allows ten requests, six runs on a busy machine each made one.
 
-## From 14ff9016 to 86d9fe0d
+## From 14ff9016 to b4b784c2
 
 A third model, which wrote none of them, read these. It ran each test that it mended. The other verdicts come from reading alone.
 
@@ -79,6 +79,9 @@ A third model, which wrote none of them, read these. It ran each test that it me
 | `test_streaming.py`, `test_recovering_as_it_was.py`, `test_restoring_cells.py`, `test_heavy_calls.py`, `test_sick_stores.py`, `test_parts_races.py`, `test_clients_paths.py`, `test_administration.py` | As strict or stricter |
 | `faults/history.py` excuses 10 s for each jump of a clock; `outside/checks.py` lets one copy pass a pause | Stricter. Two histories that were allowed are now breaches |
 | `test_set_aside.py` lists two new loops; the fault runner and the helpers take new options | Yes |
+| The two tests of two drained stores offer a second tape in place of a disk | Rightly replaced: a tape's copy stays on tape. Their weights are gone, and K53's expected failure is now an ordinary test, unchanged |
+| `test_unasked_moves.py`: a drained disk's copy may go to its rule's own tape | **No, by design,** and only for lack of a disk. Both outcomes are exact |
+| `test_single_failures.py`: the test that a refused upload leaves no rule is expected to fail | **No.** Its fix was undone, and [the bug is open](../bugs/refused-upload-leaves-its-rule.md) |
 
 ## Scripts of version 0.2's bugs whose set-up had to change
 At 19888496, 177 of those 182 scripts were clean as they stand. One showed [a new bug](../bugs/written-off-file-rests-through-its-recall.md). These four were clean once changed:
