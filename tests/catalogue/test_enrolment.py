@@ -5,11 +5,12 @@ from contextlib import asynccontextmanager
 import msgspec
 import pytest
 
-from kestrel.catalogue.admin import enrolment, handover
+from kestrel.catalogue.admin import apply, enrolment, handover
 from kestrel.catalogue.grid import settings
 from kestrel.catalogue.people import access, accounts, revocations
 from kestrel.catalogue.policy import limits
 from kestrel.model.accounts import Membership, oidc_identity
+from kestrel.model.grid_file import parse_grid_file
 from kestrel.model.groups import GroupTerms
 from tests.support.old_data import migrate_again
 from tests.support.rule_steps import sql
@@ -228,3 +229,31 @@ async def test_no_entry_that_was_added_before_a_quota_was_set_by_hand_undoes_tha
     await rig.db.run(lambda tx: limits.set_limits(tx, {("mei", "*"): 1}))
     assert await limits_after_call(rig, both) == {"*": 1, "A": 9}
     assert (await limits_after_call(rig, await offering(rig, "10B", "60B")))["*"] == 60
+
+
+@pytest.mark.parametrize("by_hand", [1, 10])
+async def test_a_quota_set_by_hand_on_a_groups_account_yields_only_to_a_later_change_of_the_entry(rig, by_hand):
+    async def offer(size):
+        await rig.set(
+            "oidc.groups", msgspec.json.encode([GroupTerms("/exp/higgs", "higgs", quotas={"*": size})]).decode()
+        )
+
+    async def call(tx):
+        await enrolment.enrol(tx, MEI)
+        return (await limits.of(tx, [id_ := (await accounts.named(tx, "higgs")).id]))[id_]
+
+    await offer("10B")
+    assert await rig.db.run(call) == {"*": 10}
+    await offer("50B")
+    await rig.db.run(lambda tx: limits.set_limits(tx, {("higgs", "*"): by_hand}))
+    assert await rig.db.run(call) == {"*": by_hand}
+    await offer("60B")
+    assert await rig.db.run(call) == {"*": 60}
+
+
+async def test_a_grid_files_change_of_an_entry_does_not_undo_its_own_quota(rig):
+    await limits_after_call(rig, await offering(rig, "10B", "50B"))
+    entries = msgspec.json.encode(groups := [GroupTerms("/exp", quotas={"*": "70B"})]).decode()
+    text = f"""[accounts.mei]\nquotas = {{ "*" = "2B" }}\n[settings]\n"oidc.groups" = '{entries}'"""
+    await rig.db.run(lambda tx: apply.apply(tx, parse_grid_file(text.encode())))
+    assert await limits_after_call(rig, groups) == {"*": 2}

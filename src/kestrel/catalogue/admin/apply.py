@@ -7,14 +7,14 @@ from kestrel.catalogue.admin import handover, inheritances
 from kestrel.catalogue.copies import space
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import settings, stores
-from kestrel.catalogue.people import access, accounts, scopes
+from kestrel.catalogue.people import access, accounts, offers, scopes
 from kestrel.catalogue.policy import limits
 from kestrel.model.accounts import ROOT, Membership
 from kestrel.model.errors import InvalidObject
 from kestrel.model.expressions import StoreIndex
 from kestrel.model.grid import Grid
 from kestrel.model.grid_file import IN_USE, KEPT, GridFile
-from kestrel.model.settings import DELETION_PAUSED, RESTORED_AT, RESUME_AFTER, TAKEN_OVER_AT
+from kestrel.model.settings import DELETION_PAUSED, OIDC_GROUPS, RESTORED_AT, RESUME_AFTER, TAKEN_OVER_AT
 from kestrel.model.stores import Store
 from kestrel.model.units import format_size, parse_limit
 
@@ -42,11 +42,14 @@ async def apply(tx: Tx, grid: GridFile, *, dry_run: bool = False) -> list[Differ
         await access.remove_members(tx, await _unlisted_members(tx, grid))
         await scopes.assign(tx, dict.fromkeys(await _unlisted_scopes(tx, grid), ROOT) | _scope_owners(grid))
         await limits.set_limits(tx, _limits(grid), index)
-        for name, expression in await _unlisted_limits(tx, grid):
+        for name, expression in (unlisted := await _unlisted_limits(tx, grid)):
             await limits.remove(tx, name, expression)
         wanted = {key: text for key, text in grid.settings.items() if tx.grid.settings.get(key) != text}
         kept = _safeguards_among(wanted, tx.grid)
         await settings.change(tx, {key: text for key, text in wanted.items() if key not in kept})
+        if OIDC_GROUPS.key in wanted:  # The file's entries are no later than its limits.
+            known, by_hand = await accounts.require(tx, grid.accounts), [*_limits(grid), *unlisted]
+            await offers.note_set_by_hand(tx, ((known[name].id, expression) for name, expression in by_hand))
     found = [Difference(event.kind, event.detail or "") for event in tx.events]
     found += [Difference(KEPT, f"{key} stays {tx.grid.settings[key]}. {why}") for key, why in kept.items()]
     if dry_run:

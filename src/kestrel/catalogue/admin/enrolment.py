@@ -2,27 +2,24 @@
 
 import hashlib
 import json
-import math
 import re
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
 import msgspec
 
 from kestrel.catalogue.admin import handover
-from kestrel.catalogue.admin.group_quotas import GIVEN, Quotas, read, with_inherited
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.people import access, accounts, scopes
-from kestrel.catalogue.people.offers import OFFERED, Offers
+from kestrel.catalogue.people.offers import GIVEN, OFFERED, Offers, Quotas, largest, read, with_inherited
 from kestrel.catalogue.policy import limits
 from kestrel.model.accounts import Kind, Membership
 from kestrel.model.errors import NotFound
 from kestrel.model.groups import GroupTerms
 from kestrel.model.settings import OIDC_GROUPS
-from kestrel.model.units import parse_limit
 
 SQL = statements_beside(__file__)
 
@@ -57,13 +54,13 @@ async def seats(tx: Tx, person: Person) -> list[Seat]:
         return []
     removed = await tx.column(SQL.removals, person.identity)
     wanted: dict[str, tuple[Kind, Quotas]] = {
-        name: ("group", _largest(one for one in tx.grid[OIDC_GROUPS] if one.account == name))
+        name: ("group", largest(one for one in tx.grid[OIDC_GROUPS] if one.account == name))
         for terms in person.groups
         if (name := terms.account) and name not in removed
     }
     if personal := [one for one in person.groups if not one.account]:
         names = [name for name, by_group in own if by_group] if own else await _free_names(tx, person)
-        wanted |= dict.fromkeys(names[:1], ("user", _largest(personal)))
+        wanted |= dict.fromkeys(names[:1], ("user", largest(personal)))
     known, found = await accounts.find(tx, wanted), []
     for name, (kind, quotas) in wanted.items():
         if not (account := known.get(name)):
@@ -89,7 +86,7 @@ async def _of_own_account(tx: Tx, seat: Seat, account: int, groups: Offers, labe
     if quotas != given:
         present = (await limits.of(tx, [account]))[account]
         then = groups if earlier is None else [one for one in earlier if (one.issuer, one.group) in listed]
-        before = with_inherited(_largest(then), labels)
+        before = with_inherited(largest(then), labels)
         kept = {where for where, _ in present.items() ^ given.items()} - dict(before.items() ^ quotas.items()).keys()
         quotas = {where: size for where, size in quotas.items() if where not in kept}
         quotas |= {where: size for where, size in given.items() if where in kept}
@@ -121,11 +118,6 @@ async def enrol(tx: Tx, person: Person) -> list[Seat]:
         if seat.offers is not None:
             await accounts.set_label(tx, name, OFFERED, msgspec.json.encode(seat.offers).decode())
     return found
-
-
-def _largest(terms: Iterable[GroupTerms]) -> Quotas:
-    sizes = [(where, parse_limit(size)) for one in terms for where, size in one.quotas.items()]
-    return dict(sorted(sizes, key=lambda pair: math.inf if pair[1] is None else pair[1]))
 
 
 def _names(person: Person) -> tuple[str, str]:

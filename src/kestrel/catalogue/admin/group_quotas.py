@@ -1,35 +1,12 @@
-"""The labels that tell what an account's groups gave it from what it inherited, and from what was set by hand."""
+"""Keeps what an account has inherited apart from what its groups gave it."""
 
 import json
-from collections.abc import Mapping
-from typing import TypeVar
-
-import msgspec
 
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.people import accounts
+from kestrel.catalogue.people.offers import GIVEN, INHERITED, Quotas, read
 from kestrel.catalogue.policy import limits
 from kestrel.model.accounts import Account
-
-GIVEN = "oidc.quotas"  # The limits that follow its groups, as they last were. One that differs was set by hand.
-INHERITED = "oidc.inherited"  # The bytes of those that came from retired accounts.
-
-Quotas = dict[str, int | None]
-T = TypeVar("T")
-
-
-def read(labels: Mapping[str, str], key: str, kind: type[T]) -> T | None:
-    try:
-        return msgspec.json.decode(labels.get(key, ""), type=kind)
-    except msgspec.DecodeError:  # There is none, or an administrator has written over it.
-        return None
-
-
-def with_inherited(offered: Quotas, labels: Mapping[str, str]) -> Quotas:
-    gains = read(labels, INHERITED, dict[str, int]) or {}
-    return offered | {
-        where: size + gain for where, gain in gains.items() if (size := offered.get(where, 0)) is not None
-    }
 
 
 async def note_inheritance(tx: Tx, heir: Account, grown: Quotas) -> None:

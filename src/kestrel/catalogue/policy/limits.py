@@ -74,11 +74,11 @@ async def set_limits(
     names = {account.id: name for name, account in known.items()}
     await await_charges(tx, names, [known[name].id for (name, _), size in wanted.items() if size is not None])
     rows = [(known[name].id, expression, size) for (name, expression), size in wanted.items()]
-    for account, expression, size in (changed := await tx.for_all(SQL.set, rows)):
+    for account, expression, size in await tx.for_all(SQL.set, rows):
         shown = "unlimited" if size is None else format_size(size)
         tx.events.append(Event("quota.set", detail=f"{names[account]} on {expression}: {shown}"))
-    if changed and not inherited:
-        await offers.note_set_by_hand(tx, ((account, expression) for account, expression, _ in changed))
+    if rows and not inherited:
+        await offers.note_set_by_hand(tx, ((account, expression) for account, expression, _ in rows))
 
 
 async def await_charges(tx: Tx, changed: Iterable[int], tightened: list[int]) -> None:
