@@ -17,7 +17,7 @@ No new loss was found in Kestrel.
 | A collection without a rule was taken for the lost cell's | **Fixed** | The census reads the events of births. Under seed 3411, 28 of 77 homes were unknown, and now one is, from the instant of the loss |
 | `test_quick_uploads.py` ran its kills and timings only beside stores that sync | **Restored** | They also run on 0.4's stores, with `upload.trust_two_sites` |
 | The adapted script of `k13-restored-cell-loses-metadata` | Not as strict | It does not count, and the bug stays among the known issues |
-| `test_a_call_at_the_limit_succeeds` counts CPU time (`372b5dfc`) | **Restored** | It has all real time-outs again, and passed three times in a row at a load of 140 to 185. The product is unchanged. At a load of about 100 the slowest call took 16 s, and no transaction was idle for over a sixth of its limit. A transaction may take 20 s, so the margin is small |
+| `test_a_call_at_the_limit_succeeds` counts CPU time (`372b5dfc`) | **Restored** | It has all real time-outs again, and passed three times in a row at a load of 140 to 185. At a load of about 100 the slowest call took 16 s, and no transaction was idle for over a sixth of its limit. At 200 a dry run passed its 20 s, so [a large write now has time for its size](../bugs/call-at-the-limit-runs-out-of-time.md) |
 | Crowds meet lines that cannot widen (`02b8a4de`), and two cases run on one cell only | **Restored**, the crowd by a further test | The count of exactly five refusals needs lines that keep their width. A crowd of 100 now also meets the lines as shipped. Both other cases run on three cells too |
 | A call may wait for a lost cell that its refusals name (`d13d283a`) | **Mostly restored** | `faults/needs.py` works out from the record whether the call may need that cell, by the manual's table. If not, its refusals are no excuse. In two records, 2,282 calls blamed an absent cell in ten or more seconds, and each may have needed it. A name whose cell is not in the record is still excused, and so is a kind of call that the table does not place |
 | `tests/outside` plants no late dark file, shortens `upload.keep`, and lets copies pass a pause | The first two are sound. The third is **restored** | A late file cannot have two ripe dumps, and a shorter keep means more deletions to judge. Half of the paused rules now want two copies, and only one may pass. A made-up record, and one run with power cuts, which had 21 cases |
@@ -47,6 +47,8 @@ No new loss was found in Kestrel.
 | No small rule was seen OK after a step to four cells | Not reproduced. The big rule's unread progress was, and is traced | `--quick -k 3 --cells 5 --sudden --cores 2`, with the thresholds for births divided by five, spread them over four cells. Of 81 small rules, 60% were OK within 5 s, at a load of about 150. The call that states the big rule had no answer in 10 s. It took effect, but the load repeats nothing, and then never asks for its progress. 927 copies stayed unfinished, with no large task left for them. We infer that most were of one large rule, which expired while it shared the big rule's store |
 | A process seemed to outlive a rolling restart (`ba022927`) | The change is sound | One that did would have the same id and start, and still fail the test. Read only |
 | `test_dumps_are_collected_from_the_store` and `test_arrears.py` timed out | Not reproduced | The first passed on five fresh clusters. Repeated on one cluster, it failed at its second or third go. The one failure that was read timed out waiting for exactly one loss. We infer that the earlier goes' losses spoil that count, but did not trace it. The second passed 2 cases. The status after a take-over was not reached |
+| Two new API processes answered 503 in CI | **Fixed**, for an inferred cause | Forcing [slow new connections](../bugs/new-api-takes-slow-connecting-for-outage.md) gave the same answer |
+| `test_work_that_runs_out_of_time_is_not_repeated_or_called_an_outage` failed once on three cells | Not traced | Its last read got 503 for 422, on a busy machine. It passed when run alone |
 | Seed 41001 and others from before 0.3 | Not reproduced | Their records are gone. With `--seconds 200 -k 0.3`, seed 41001 had 124 faults and a restore, and no breach. That is shorter than the first run. The 99 old reports of P4 cannot be judged, and two new runs of the mix had none |
 
 ## Why the quorum lost writes

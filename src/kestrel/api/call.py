@@ -66,6 +66,7 @@ class Call:
     verdicts: dict[int, asyncio.Future[bool]] | None = None  # Of the lines that it has waited in, by cell.
     light = False  # A small look-up that has needed no connection of its own.
     overran = False
+    stretch = 1  # Each of its writes has so many times the usual time.
     slow = False  # It has had to give up a connection for others.
     tried_to_write: frozenset[int] = frozenset()  # In these cells.
     committed: frozenset[int] = frozenset()
@@ -198,7 +199,8 @@ class Call:
             await require_awaited(tx, [self])
             return result
 
-        result = await self.context.db.cell(at).run(unless_replaced, actor=self.caller.person, long=long)
+        db = self.context.db.cell(at)
+        result = await db.run(unless_replaced, actor=self.caller.person, long=long, stretch=self.stretch)
         self.committed |= {at}
         return result
 
@@ -220,6 +222,7 @@ class Call:
 
     async def change_grid(self, work: Work[T], *, long: bool = False) -> T:
         """Like `write`, for what all cells have a copy of. It returns once each has the change, as a repeat too."""
+        self.stretch = 1  # A pause of deletion, and a lowered token life, reckon with the usual time to commit.
         try:
             result = await self.write(partial(grid_changes.whole, work=work), long=long)
         except tries.DoneBefore:

@@ -19,6 +19,7 @@ LARGEST_BODY = 16_000_000
 LARGEST_PUBLIC_BODY = 100_000
 MOST_ITEMS = 25_000  # Files, DIDs, rules or keys in one call, however they are nested.
 MOST_VALUES = 500_000  # In a body. Decoded, each takes up to twenty times its text.
+VALUES_IN_TIME, MOST_STRETCH = 5000, 6  # A write has the usual time once more for so many, up to so many times in all.
 LONGEST_SHARED = 2000  # Characters. Expressions have a limit of their own.
 _EXPRESSION = re.compile("expression|where")
 _NUL = b"\\u0000"

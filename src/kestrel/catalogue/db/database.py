@@ -19,7 +19,7 @@ import asyncpg
 
 from kestrel.catalogue.db import allowances, timekeeping, verdicts
 from kestrel.catalogue.db.across import Crossing
-from kestrel.catalogue.db.connections import BORROWER, Pool, Silenced, for_everyone
+from kestrel.catalogue.db.connections import BORROWER, SESSION, Pool, Silenced, for_everyone
 from kestrel.catalogue.db.directory import Directory
 from kestrel.catalogue.db.fences import FENCE, require_replicated
 from kestrel.catalogue.db.right_of_way import INSISTS_FOR, YIELDS_AFTER, RightOfWay
@@ -58,6 +58,8 @@ UNPINNED = """SET transaction_timeout = 0; BEGIN {}; SET LOCAL idle_in_transacti
     SET LOCAL tcp_user_timeout = '60s'; SET LOCAL plan_cache_mode = force_custom_plan; SET LOCAL enable_seqscan = on;
     SET LOCAL enable_hashjoin = on; SET LOCAL enable_mergejoin = on; SET LOCAL enable_bitmapscan = on"""
 UNTIMED = "SET transaction_timeout = 0; BEGIN"
+# The server's timer takes a new limit only if it has been stopped.
+STRETCHED = "BEGIN; SET LOCAL transaction_timeout = 0; SET LOCAL transaction_timeout = '{:d}s'"
 CONFLICTS = (Retry, asyncpg.DeadlockDetectedError, asyncpg.SerializationError, asyncpg.LockNotAvailableError)
 # The SQLSTATE 09000, with which a cell refuses to commit a change that other cells have yet to be sent.
 UNSENT = asyncpg.TriggeredActionError
@@ -71,6 +73,7 @@ LOCK_WAIT = "15s"  # Less than a transaction may take, so that waiting for anoth
 class _Hindsight:
     """What the earlier tries of some work have shown that it needs from other cells."""
 
+    stretch: int = 1  # This alone is known beforehand.
     sending: bool = False
     untimed: bool = False
     yielded: bool = False
@@ -205,12 +208,12 @@ class Database:
             for verdict in await self.read(lambda tx: verdicts.unfinished(tx.connection, wanted)):
                 await self._finish(verdict)
 
-    async def run(self, work: Work[T], *, actor: str | None = None, long: bool = False) -> T:
+    async def run(self, work: Work[T], *, actor: str | None = None, long: bool = False, stretch: int = 1) -> T:
         """Runs `work` in a transaction, again if need be, so it must do nothing but talk to the catalogue.
 
-        A KestrelError rolls it back. `long` lifts the time limit and the pinned plans.
+        A KestrelError rolls it back. `long` lifts the time limit and the pinned plans. `stretch` multiplies the limit.
         """
-        needs = _Hindsight()
+        needs = _Hindsight(stretch)
 
         async def attempt() -> T | Exception:
             if not needs.yielded or self.cell(0).silent:
@@ -218,7 +221,7 @@ class Database:
             async with self._right_of_way.taken(self.cell(0).pool) as needs.patience:
                 return await self._transact(work, actor or self.name, long, needs)
 
-        return await self._persist(attempt)
+        return await self._persist(attempt, stretch)
 
     async def read(self, work: Work[T]) -> T:
         """Runs statements that change nothing, each on its own snapshot, and then the fence."""
@@ -312,7 +315,7 @@ class Database:
             return ServiceUnavailable(f"The catalogue {how}")
         return ServiceUnavailable(f"Cell {self.grid.cell} of the catalogue {how}", cell=self.grid.cell)
 
-    async def _persist(self, attempt: Callable[[], Awaitable[T | Exception]]) -> T:
+    async def _persist(self, attempt: Callable[[], Awaitable[T | Exception]], stretch: int = 1) -> T:
         began, pause, silenced = time.monotonic(), 0.002, False
         while True:
             try:
@@ -331,7 +334,7 @@ class Database:
                 if silenced and time.monotonic() - began > READ_PATIENCE:
                     raise not_answering(self.grid.cell) from Away(self.grid.cell)
                 silenced = True
-            elif time.monotonic() - began > PATIENCE:
+            elif time.monotonic() - began > PATIENCE * stretch:
                 raise self._unavailable(f"is away or too busy: {outcome}. It is safe to try again.")
             await asyncio.sleep(random.uniform(0, pause))
             pause = min(2 * pause, 0.4)
@@ -349,9 +352,9 @@ class Database:
         committing = committed = whole = False
         crossing: Crossing | None = None
         untimed = long or needs.untimed
-        opening = UNPINNED.format("") if long else UNTIMED if untimed else "BEGIN"
+        opening = UNPINNED.format("") if long else UNTIMED if untimed else _timed(needs.stretch)
         reset = "; RESET transaction_timeout" if untimed else ""
-        deadline = LONG_DEADLINE if untimed else DEADLINE
+        deadline = LONG_DEADLINE if untimed else DEADLINE * needs.stretch
         outcome: T | Exception
         try:
             async with self.pool.borrow(deadline, repeatable=lambda: not committing) as connection:
@@ -360,7 +363,7 @@ class Database:
                 tx = Tx(connection, self.grid, actor, self.glance)
                 async with AsyncExitStack() if tx.grid.cells else nullcontext() as others:
                     if others is not None:
-                        join = partial(self._join, others, actor, opening, untimed, [connection])
+                        join = partial(self._join, others, actor, opening, untimed, deadline, [connection])
                         crossing = Crossing(tx, join, self.directory, needs.patience)
                         crossing.counted, crossing.untimed, began = needs.counted, untimed, time.monotonic()
                     try:
@@ -428,6 +431,7 @@ class Database:
         actor: str,
         opening: str,
         untimed: bool,
+        deadline: float,
         unminded: list[asyncpg.Connection],
         cell: int,
         limits: str,
@@ -438,7 +442,7 @@ class Database:
         try:
             async with asyncio.timeout(FENCE_DEADLINE + db.pool.allowance), AsyncExitStack() as loan:
                 with for_everyone(queue=False):
-                    connection = await loan.enter_async_context(db.pool.borrow(LONG_DEADLINE if untimed else DEADLINE))
+                    connection = await loan.enter_async_context(db.pool.borrow(deadline))
                 await db._keep_time(connection)
                 await db._begin(connection, f"{opening}; {limits}")
                 if untimed:
@@ -517,6 +521,10 @@ class Database:
 
 def not_answering(cell: int) -> ServiceUnavailable:
     return ServiceUnavailable(f"Cell {cell} is not answering. It is safe to try again.", cell=cell)
+
+
+def _timed(stretch: int) -> str:
+    return STRETCHED.format(stretch * int(SESSION["transaction_timeout"].removesuffix("s"))) if stretch > 1 else "BEGIN"
 
 
 async def _nothing(tx: Tx) -> None:
