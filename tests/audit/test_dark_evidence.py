@@ -205,7 +205,7 @@ async def test_a_dump_that_keeps_failing_is_shown_and_then_refused(rig, audit, m
     await audit.submit("A")
     monkeypatch.setattr(judging, "DumpReader", lambda _: 1 / 0)
     for _ in range(dumps.MOST_FAILURES):
-        with pytest.raises(ExceptionGroup):
+        with pytest.raises(ZeroDivisionError):
             await judging.judge(rig.context, rig.store("A"))
         assert "ZeroDivisionError" in only((await audit.overview("A")).waiting)
     assert (await audit.overview("A")).last_dump.state == "refused"

@@ -101,9 +101,9 @@ async def test_nothing_is_judged_or_deleted_while_a_cell_is_silent(world, audit,
     async with silent(postgres_server, world, 2):
         with pytest.raises(ServiceUnavailable, match="Cell 2"):
             await audit.clean("A")
-        with pytest.raises(ExceptionGroup) as raised:
+        with pytest.raises(ServiceUnavailable, match="Cell 2") as raised:
             await judge(audit.rig.context, audit.rig.store("A"))
-        assert raised.group_contains(ServiceUnavailable, match="Cell 2")
+        assert raised.value.details["cell"] == 2
     assert junk.exists() and await audit.dark() == {"junk": "condemned"}
     await judge(audit.rig.context, audit.rig.store("A"))
     await audit.clean("A")
