@@ -83,7 +83,8 @@ def test_it_passes_the_store_test(cluster, servers):
     cluster.cli("store", "test", "CLUSTER", "--with", "HOME", timeout=LONG)
 
 
-def test_files_are_uploaded_read_copied_out_and_deleted(cluster, servers, tmp_path):
+def test_files_are_uploaded_read_copied_out_and_deleted(cluster, servers, tmp_path, monkeypatch):
+    monkeypatch.setenv("X509_CERT_FILE", str(cluster.ca_file))  # For xrdcp, since a signed URL insists on TLS.
     files = upload(cluster, tmp_path, "up", "CLUSTER", [0, 1000, 3_000_000])
     assert contents(roots(servers), "up") == files
     cluster.cli("download", "demo:up", "--to", tmp_path / "down", timeout=LONG)
