@@ -4,6 +4,7 @@ import pytest
 
 from kestrel.api.routes.policy.rule_changes import Change, _new_terms
 from kestrel.catalogue.policy import revision, rules
+from kestrel.decisions import company
 from kestrel.model.rules import Grouping
 from tests.catalogue.test_later_data_stays_apart import blocked_by, copies_of_later_files, drain, join, remove
 from tests.catalogue.test_undo_model import World
@@ -68,3 +69,15 @@ async def test_one_rules_exclusion_does_not_let_another_merge_its_copy(rig, grou
     await world.copy()
     await drain(world, "B", "D")
     assert (await rig.progress(rule)).state == "STUCK" and await locked_at(rig, "set.0") == "D"
+
+
+async def test_clauses_that_differ_only_in_an_exclusion_have_different_heirs(rig):
+    world = await World(rig).fill(1)
+    uuids = [await rig.add_rule("box.set", words) for words in (r"B\D", "B")]
+    await drain(world, "B", "D|E")
+
+    async def heirs(tx):
+        return [company.party_of(await rules.take(tx, uuid, rig.author), tx.grid).words.inherited for uuid in uuids]
+
+    d, e = rig.store("D").id, rig.store("E").id
+    assert await rig.db.run(heirs) == [{e}, {d, e}]

@@ -316,6 +316,25 @@ async def test_a_rule_that_is_a_file_short_at_a_closed_store_keeps_its_copies_th
     assert await world.on_tape() == {(1, "T"), (2, "T")}
 
 
+async def test_a_copy_that_its_rule_no_longer_allows_is_kept_until_the_rule_is_met_again(rig):
+    world = await World(rig).fill(1)
+    await add_as(rig, await new_account(rig, "bob", {"*": None}), "set", "A")
+    await change_store(rig, "T", attributes={"tier": "1"})
+    await rig.add_rule("box.set", "tier=1")
+    await world.copy()
+    await erase(rig, "box.set")
+    await settle(rig)
+    await change_store(rig, "U", attributes={"tier": "1"})
+    await change_store(rig, "T", attributes={"tier": "2"})
+    await undo(rig, "box.set")
+    await settle(rig)
+    await world.reap()
+    assert await world.on_tape() == {(0, "T")}
+    await world.copy()
+    await world.reap()
+    assert await world.on_tape() == {(0, "U")}
+
+
 async def as_of_the_last_release(rig):
     fields = "uuid", "account", "terms", "expires_at", "subscription", "by_upload", "clause_ends"
     for id_, ended in await sql(rig, "SELECT did, ended FROM erasures"):

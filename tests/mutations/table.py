@@ -97,7 +97,7 @@ MUTATIONS = {
         "decisions/company.py",
         "grid.named_by(expression), grid.index.excluded(expression)",
         "grid.named_by(expression), Ids()",
-        "catalogue/test_excluded_heirs.py::test_one_rules_exclusion_does_not_let_another_merge_its_copy",
+        "catalogue/test_excluded_heirs.py::test_clauses_that_differ_only_in_an_exclusion_have_different_heirs",
     ),
     "older-choice-is-separate": Mutation(
         "decisions/company.py",
@@ -132,7 +132,7 @@ MUTATIONS = {
     "kept-until-met-again": skipping(
         DOOMING,
         "replica.store in wants.leaving",
-        "catalogue/test_undo_model.py::test_a_rule_that_is_a_file_short_at_a_closed_store_keeps_its_copies_there",
+        "catalogue/test_undo_model.py::test_a_copy_that_its_rule_no_longer_allows_is_kept_until_the_rule_is_met_again",
     ),
     "wanted-again": skipping(
         ENDING,

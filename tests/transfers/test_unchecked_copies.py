@@ -152,6 +152,8 @@ async def test_a_copy_that_is_found_later_is_read_before_another_goes_on_its_wor
     os.utime(path, ns=(written.st_atime_ns, written.st_mtime_ns))
     async with rig.running(mover):
         await rig.until(f"SELECT ({AT_B}) = '{{available}}'")
+    # No reading is on record. The reaper would hide a false one here, since it takes no writing for a reading.
+    assert await rig.value("SELECT read_at IS NULL FROM replicas WHERE store = $1", rig.store("B").id)
     # As if it had been waiting for another witness. A deletion that is newer than a copy has that read in any case.
     assert await rig.value("UPDATE tasks SET since = since - interval '1 minute' WHERE job = 'reap' RETURNING true")
     async with rig.running():
