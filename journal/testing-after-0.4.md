@@ -20,7 +20,7 @@ Each tester was a model that wrote none of the code. Each find has its page in [
 | Quota and events with a cell away | The second fixes | 5 | 4 |
 | Upgrades, recovery and new addresses | The second fixes | 3 | 2 |
 | Media, payers and groups | The second fixes | 8 | 3 |
-| A record of calls, with nodes' clocks, sick disks, take-overs and lost cells | 19888496 | 2 | 1 |
+| [A record of calls](record-check/COVERAGE.md), with nodes' clocks, sick disks, take-overs and lost cells | 19888496 | 2 | 1 |
 | The fixes of the last 25 finds, half of them only read | 19888496 | 4 | 2 |
 | Tape, caches, S3, downloads, the feed and the dashboard | 19888496 | 3 | 2 |
 | Rules and sign-in | The third fixes | 1 | 1 |
