@@ -10,7 +10,35 @@ NAME = re.compile(r"\b[tws]\d[og][:/][dcf]\w+(?:\.\d+)?|\b[0-9a-f]{32}\b")
 PATH = re.compile(r"\b([tws]\d[og])/\S*?\b(f\d+\.\d+)\.")
 READS = {"lookup", "download", "progress", "check", "intrude"}
 # These compare answers with earlier calls or events, which may have been lost.
-BY_LOST_WRITES = ["B1_listed", "B2_", "B3_U7", "R9", "R11", "R8", "R5", "R12", "E7", "F2_Q2", "AP1", "P1_", "U5_U6", "D5_D13", "D10", "D11", "D7", "E1_", "WH1", "U15", "F2_confirmed", "CL1", "C1_", "P2_", "R1_R6", "S12", "B6_"]
+BY_LOST_WRITES = [
+    "B1_listed",
+    "B2_",
+    "B3_U7",
+    "R9",
+    "R11",
+    "R8",
+    "R5",
+    "R12",
+    "E7",
+    "F2_Q2",
+    "AP1",
+    "P1_",
+    "U5_U6",
+    "D5_D13",
+    "D10",
+    "D11",
+    "D7",
+    "E1_",
+    "WH1",
+    "U15",
+    "F2_confirmed",
+    "CL1",
+    "C1_",
+    "P2_",
+    "R1_R6",
+    "S12",
+    "B6_",
+]
 BY_CALLED_OFF_ERASURES = ("D7",)
 
 
@@ -69,8 +97,6 @@ class Doubts:
             return False
         named = names(text)
         return bool(
-            (check.startswith(tuple(BY_LOST_WRITES))
-            and named & self.written)
-            or (check.startswith(BY_CALLED_OFF_ERASURES)
-            and named & self.ordered)
+            (check.startswith(tuple(BY_LOST_WRITES)) and named & self.written)
+            or (check.startswith(BY_CALLED_OFF_ERASURES) and named & self.ordered)
         )

@@ -65,7 +65,23 @@ PLENTY = 10**11
 LATE = {"attach", "detach", "attach_many", "close", "rule", "change", "remove", "erase", "undo", "metadata", "lifetime", "drain",
         "drain_cancel", "downtime", "downtime_end", "switch", "deletion_pause", "deletion_resume", "suspend", "limit", "link"}  # fmt: skip
 NOT_IN_A_CRISIS = set(
-    ["drain", "downtime", "pauses", "suspensions", "revocations", "newcomers", "dark", "late_tries", "hit_a_store", "hit_a_daemon", "cut_a_daemon", "clocks", "disks", "power_cuts", "floods"]
+    [
+        "drain",
+        "downtime",
+        "pauses",
+        "suspensions",
+        "revocations",
+        "newcomers",
+        "dark",
+        "late_tries",
+        "hit_a_store",
+        "hit_a_daemon",
+        "cut_a_daemon",
+        "clocks",
+        "disks",
+        "power_cuts",
+        "floods",
+    ]
 )
 DAEMONS = {"api", "registrar", "evaluator", "mover", "verifier", "expirer", "reaper", "steward", "auditor"}
 
@@ -755,7 +771,26 @@ class Run(Harms):
         follower = self.loop(self.follow, "feed", self.over)
         steps = [
             getattr(self, name)
-            for name in ["rebalance", "drain", "downtime", "attributes", "pauses", "audits", "quota", "watch", "suspensions", "reapply", "self_check", "late_tries", "revocations", "newcomers", "dark", "commands", "bystanders", "timers"]
+            for name in [
+                "rebalance",
+                "drain",
+                "downtime",
+                "attributes",
+                "pauses",
+                "audits",
+                "quota",
+                "watch",
+                "suspensions",
+                "reapply",
+                "self_check",
+                "late_tries",
+                "revocations",
+                "newcomers",
+                "dark",
+                "commands",
+                "bystanders",
+                "timers",
+            ]
             if self.has(name)
         ]
         steps += [getattr(self, name) for name in self.o.also] + [self.disaster] * bool(self.o.disaster)
