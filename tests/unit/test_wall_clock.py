@@ -26,6 +26,7 @@ MAY_READ_IT = {
     "views/feed.sql": "event ids are drawn from it after a restore",
     "cells/bulletins.sql": "A bulletin's age is added to the time of day that it gives.",
     "views/measures.sql": "PostgreSQL's own statistics are by it",
+    "db/stalls.py": "likewise",
 }
 ONE_CLOCK = "0420_one_clock.sql"
 

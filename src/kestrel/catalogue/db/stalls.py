@@ -12,7 +12,7 @@ from kestrel.catalogue.db.database import FENCE_DEADLINE
 ENDS_WITHIN = 2.0  # Seconds. It is well above `client_connection_check_interval`.
 _LOOKS = 10
 _THERE = "SELECT true FROM pg_stat_activity WHERE pid = $1"
-_OVERDUE = f"{_THERE} AND now() - xact_start > current_setting('transaction_timeout')::interval + '0.5 s'"
+_OVERDUE = f"{_THERE} AND wall_now() - xact_start > current_setting('transaction_timeout')::interval + '0.5 s'"
 
 
 async def is_overdue(session: Session) -> bool:
