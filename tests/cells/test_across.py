@@ -2,6 +2,7 @@
 
 import asyncio
 import signal
+from contextlib import ExitStack
 from datetime import UTC, datetime
 
 import asyncpg
@@ -161,10 +162,9 @@ async def test_a_cell_that_is_lost_after_the_decision_commits_when_it_is_back(po
 @pytest.mark.parametrize("step", ["verdict written", "all prepared"])
 async def test_a_step_that_no_standby_has_confirmed_is_not_built_on(dbs, admin, step):  # noqa: F811
     """Its wait is cancelled, so that it succeeds on a server that may be deposed."""
-    outage, waits = (
-        standby_away(admin),
+    waits = (
         "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep' "
-        "AND query ~ 'PREPARE TRANSACTION|; COMMIT'",  # Not the fence with which a slow crossing probes its cells.
+        "AND query ~ 'PREPARE TRANSACTION|; COMMIT'"  # Not the fence with which a slow crossing probes its cells.
     )
     tries = []
 
@@ -174,13 +174,14 @@ async def test_a_step_that_no_standby_has_confirmed_is_not_built_on(dbs, admin, 
             raise InvalidObject("the first try has failed")
 
     async def lose_standby():
-        outage.__enter__()
+        outage.enter_context(standby_away(admin))
 
     with after(step, lose_standby):
-        running = asyncio.create_task(dbs[0].run(writing(0, 1, 2, then=once)))
-        while not admin.execute(waits).rowcount:
-            await asyncio.sleep(0.01)
-        outage.__exit__(None, None, None)
+        with ExitStack() as outage:
+            running = asyncio.create_task(dbs[0].run(writing(0, 1, 2, then=once)))
+            while not admin.execute(waits).rowcount:
+                assert not running.done(), "it has ended without waiting for a standby"
+                await asyncio.sleep(0.01)
         with pytest.raises(ServiceUnavailable if step == "all prepared" else InvalidObject):
             await running
     assert await written(dbs) == [step == "all prepared", 0, 0]
