@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Mapping
+from contextvars import Context
 from typing import cast
 
 import httptools
@@ -145,7 +146,9 @@ class Wire(asyncio.Protocol):
     def _set_timer(self) -> None:
         if self._timer:
             self._timer.cancel()
-        self._timer, self._timer_due = self._loop.call_at(self._deadline, self._time_out), self._deadline
+        # It outlives the request at hand, so it must not keep that one's context.
+        self._timer = self._loop.call_at(self._deadline, self._time_out, context=Context())
+        self._timer_due = self._deadline
 
     def _time_out(self) -> None:
         self._timer = None
