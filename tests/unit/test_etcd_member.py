@@ -1,6 +1,7 @@
 import signal
 import subprocess
-from contextlib import suppress
+import time
+from contextlib import contextmanager
 from unittest.mock import AsyncMock
 
 import psutil
@@ -9,7 +10,6 @@ import pytest
 from kestrel.launcher import roster
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.ha import etcd
-from kestrel.launcher.ha import odometer as odometers
 from kestrel.launcher.ha.node import Address, Node
 from tests.support.cluster import wait_until
 
@@ -88,19 +88,63 @@ def test_the_count_goes_on_although_its_process_is_paused(tmp_path):
             odometer.kill()
 
 
-def test_a_snapshot_from_while_the_machines_folder_was_read_only_shows_as_old(tmp_path, monkeypatch):
-    (odometer := node_in(Directory(tmp_path)).odometer).advance()
+@contextmanager
+def unwritable(odometer):
+    """Every write fails, for root too. The record is then as its last write left it."""
+    (kept := odometer.record.with_name("kept")).hardlink_to(odometer.record)
+    (folder := odometer.record.with_name("full")).symlink_to(odometer.record.parent)
+    folder.rename(odometer.record)
+    yield
+    kept.rename(odometer.record)
 
-    def write(path, count, write=odometers._write):
-        if path == odometer.record:
-            raise OSError("Read-only file system")
-        write(path, count)
 
-    monkeypatch.setattr(odometers, "_write", write)
-    monkeypatch.setattr(odometers, "_EVERY", 0)
-    with suppress(StopIteration):
-        odometers._keep_counting(odometer, iter(range(3)).__next__)
+def stays_paused(member):
+    wait_until(lambda: member.status() == psutil.STATUS_STOPPED, 20)
+    time.sleep(1.2)
+    return member.status() == psutil.STATUS_STOPPED
+
+
+@pytest.mark.parametrize("end", [signal.SIGTERM, signal.SIGKILL], ids=["stop", "power cut"])
+def test_a_disk_is_sound_although_the_last_counts_could_not_be_recorded(tmp_path, end):
+    odometer = node_in(Directory(tmp_path)).odometer
+    with counting(tmp_path, "echo; exec sleep 600") as process:
+        process.stdout.readline()
+        with unwritable(odometer):
+            time.sleep(2)
+            process.send_signal(end)
+            process.wait(20)
+    assert not odometer.was_put_back()
+
+
+def test_a_member_does_nothing_that_a_snapshot_could_lack_while_its_count_cannot_be_recorded(tmp_path):
+    odometer = node_in(Directory(tmp_path)).odometer
+    with counting(tmp_path, "echo $$; exec sleep 600") as process:
+        try:
+            member = psutil.Process(int(process.stdout.readline()))
+            with unwritable(odometer):
+                assert stays_paused(member)
+                member.resume()
+                assert stays_paused(member)
+                snapshot = int.from_bytes(odometer.on_disk.read_bytes())
+            wait_until(lambda: member.status() != psutil.STATUS_STOPPED, 20)
+            wait_until(lambda: int.from_bytes(odometer.record.read_bytes()) > snapshot, 20)
+        finally:
+            process.kill()
+    assert not odometer.was_put_back()
+    odometer.on_disk.write_bytes(snapshot.to_bytes(8))
     assert odometer.was_put_back()
+
+
+def test_a_member_starts_only_once_its_count_is_recorded(tmp_path):
+    (odometer := node_in(Directory(tmp_path)).odometer).advance()
+    before = odometer.on_disk.read_bytes()
+    with unwritable(odometer):
+        process = counting(tmp_path, "true")
+        wait_until(lambda: odometer.on_disk.read_bytes() > before, 20)
+        with pytest.raises(subprocess.TimeoutExpired):
+            process.wait(1)
+    with process:
+        assert process.wait(20) == 0
 
 
 @pytest.mark.parametrize(("script", "status"), [("exit 2", 2), ("kill $$", -signal.SIGKILL)])

@@ -2,7 +2,8 @@
 
 While the member runs, a count goes up on its disk, and then in the machine's folder, which outlives that disk. Etcd
 itself finds an old disk only if it has a leader, and an old member and one that was away can elect one of their own.
-The process that counts runs the member as its tethered child, so the member cannot outlive it.
+The process that counts runs the member as its tethered child, so the member cannot outlive it. While the count
+cannot be recorded the member is paused: a disk that went on could not be told from a snapshot of that time.
 """
 
 import ctypes
@@ -24,6 +25,7 @@ from kestrel.launcher import tether
 
 _EVERY = 0.5
 _SIZE = 8
+_UNRECORDED = "The etcd member waits until {} can be written ({}).\n"
 
 
 @dataclass(frozen=True, slots=True)
@@ -40,14 +42,15 @@ class Odometer:
         record = _read(self.record)
         return bool(record) and _read(self.on_disk) not in (record, record + 1)
 
-    def advance(self, last: int = 0) -> int:
-        """Returns the count on the disk. That is never behind unless it has lost what it had synced."""
-        with suppress(OSError):  # A disk that is full or broken is left as far as it has come.
-            self.on_disk.parent.mkdir(0o700, parents=True, exist_ok=True)
-            count = (last or _read(self.record) or _read(self.on_disk) or time.time_ns()) + 1
-            _write(self.on_disk, count)
-            _write(self.record, last := count)
-        return last
+    def advance(self) -> None:
+        with suppress(OSError):
+            _write(self.record, self.count_on_disk())
+
+    def count_on_disk(self) -> int:
+        """Returns what is to be recorded. So a disk is never behind unless it has lost what it had synced."""
+        self.on_disk.parent.mkdir(0o700, parents=True, exist_ok=True)
+        _write(self.on_disk, count := (_read(self.record) or _read(self.on_disk) or time.time_ns()) + 1)
+        return count
 
     def remove(self) -> None:
         """From the disk, once the member's own files have gone."""
@@ -63,10 +66,15 @@ def _run(odometer: Odometer, member: list[str]) -> NoReturn:
     # The member inherits the lock. One that is slow to die would else keep its ports, and the next would give up.
     turn = os.open(odometer.lock, os.O_RDONLY | os.O_CREAT, 0o600)
     fcntl.flock(turn, fcntl.LOCK_EX)
-    odometer.advance()
-    child = subprocess.Popen(tether.command(*member), pass_fds=[turn])
-    signal.signal(signal.SIGTERM, lambda number, _: child.send_signal(number))
-    threading.Thread(target=_keep_counting, args=[odometer, _alarm()], daemon=True).start()
+    _count(odometer, lambda: None)
+    child, stopping = subprocess.Popen(tether.command(*member), pass_fds=[turn]), threading.Event()
+
+    def stop(*_: object) -> None:
+        stopping.set()
+        child.terminate()
+
+    signal.signal(signal.SIGTERM, stop)
+    threading.Thread(target=_keep_counting, args=[odometer, _alarm(), child, stopping], daemon=True).start()
     if (status := child.wait()) < 0:  # The supervisor tells a signal from a failure.
         os.kill(os.getpid(), signal.SIGKILL)
     os._exit(status)
@@ -83,16 +91,37 @@ def _alarm() -> Callable[[], object]:
     return lambda: system.timer_settime(timer, 0, times, None)
 
 
-def _keep_counting(odometer: Odometer, wind_alarm: Callable[[], object]) -> None:
-    """It goes on while the record cannot be written, so that no snapshot of that time matches the record."""
-    last = 0
+def _keep_counting(
+    odometer: Odometer, wind_alarm: Callable[[], object], member: subprocess.Popen[bytes], stopping: threading.Event
+) -> None:
+    def hold() -> None:
+        member.send_signal(signal.SIGKILL if stopping.is_set() else signal.SIGSTOP)
+
     while True:
         wind_alarm()
         time.sleep(_EVERY)
-        if last and _read(odometer.on_disk) == last:
-            last = odometer.advance(last)
-        elif not odometer.was_put_back():
-            last = odometer.advance()
+        if not odometer.was_put_back() and _count(odometer, hold):
+            member.send_signal(signal.SIGCONT)
+
+
+def _count(odometer: Odometer, hold: Callable[[], None]) -> bool:
+    """Calls `hold` for as long as the record cannot be written, and returns whether it did."""
+    try:
+        count = odometer.count_on_disk()
+    except OSError:  # A disk that is full or broken is left as far as it has come.
+        return False
+    held = False
+    while True:
+        try:
+            _write(odometer.record, count)
+            return held
+        except OSError as error:
+            hold()
+            if not held:
+                with suppress(OSError):  # The log is in the same folder.
+                    os.write(2, _UNRECORDED.format(odometer.record, error.strerror).encode())
+            held = True
+        time.sleep(_EVERY)
 
 
 def _read(path: Path) -> int:
