@@ -71,7 +71,6 @@ Each comes from reading, unless it says otherwise. None has a test.
 - A download never asks a data server again after 12 silences. `kestrel up` says that it is ready while cell 0 is closed.
 - Seen once: under overload with 500 callers on the same six files, 34 of 1,864 calls succeeded. That was before [the rings](bugs/crossings-wait-in-rings.md) were ended.
 - Seen once: a restore of a backup of 0.4 listed an untouched "delete after" as a change.
-- Seen once: an undo got 422 after 3.9 s, while a cell's node was starting. `commits_promptly` may count its wait against the call.
 - A second restore of a backup of 0.4 still revokes what nobody revoked. A lowered quota is listed, and not carried over.
 - `rucio upload` of existing files into a new dataset may leave a rule that no "delete after" ends. An undo that brings back only some rules takes all their kept placements.
 - A webhook that is added while a cell is away may miss that cell's events from just after its return.

@@ -10,6 +10,6 @@
 
 **Weighed.** A second try for all would run each call that is really too long twice, with its locks. Reading the process's state needs a superuser, which the API must not be.
 
-**Cost.** A 422 comes up to a second later, and such a call is looked at four times a second after its 19th. A pause that ends within the 20 s leaves no trace, so it still counts as the call's own time.
+**Cost.** A 422 comes up to a second later, and such a call is looked at four times a second after its 19th. A pause that ends within the 20 s leaves no trace, so it [still counts](short-pause-counts-against-call.md) as the call's own time.
 
 **Test.** `tests/api/test_stalled_sessions.py`, `test_unless_its_session_was_only_paused`, which pauses a real session. It replaces one that had no server, and so could not tell the cases apart.

@@ -4,15 +4,16 @@ import asyncio
 import os
 import signal
 import time
-from contextlib import suppress
+from contextlib import closing, suppress
 from functools import partial
 from types import SimpleNamespace
 
 import pytest
 
+from kestrel.api import merging
 from kestrel.api.loans import Loans
 from kestrel.catalogue.db import connections, database
-from kestrel.model.errors import TookTooLong
+from kestrel.model.errors import Overran, TookTooLong
 from tests.catalogue import conftest
 
 rig = conftest.rig
@@ -88,3 +89,95 @@ async def test_unless_its_session_was_only_paused(rig, monkeypatch, session):
             os.kill(tries[0], signal.SIGCONT)
         db.close()
     assert isinstance(outcome, TookTooLong) if session == "at work" else outcome == "done"
+
+
+@pytest.fixture
+def large_call(rig):
+    """Runs work with the database on behalf of a call that can ask for too much. Gives its result or its error."""
+    loans = Loans(SimpleNamespace(steady_since=lambda _: True))
+    call = SimpleNamespace(party="ada", route=SimpleNamespace(path="/"), require_caller=bool, light=False, slow=False)
+    call.overran, call.unbounded = False, True
+
+    def age(seconds):
+        [loan] = loans._running
+        loan.since -= seconds
+        return loan
+
+    async def run(work):
+        token = connections.BORROWER.set(partial(loans.lend, call))
+        try:
+            return (await asyncio.gather(work, return_exceptions=True))[0]
+        finally:
+            connections.BORROWER.reset(token)
+
+    with closing(database.Database(rig.db.url)) as db:
+        yield SimpleNamespace(db=db, run=run, age=age)
+
+
+def out_of_time_once(large_call, meanwhile=bool):
+    tries = []
+
+    async def work(tx):
+        tries.append(tx)
+        if len(tries) == 1:
+            large_call.age(database.DEADLINE).recall()
+            meanwhile()
+        return await tx.connection.fetchval("SELECT 'done'")
+
+    return work
+
+
+@pytest.mark.parametrize("way", ["read", "run"])
+async def test_it_is_refused_although_no_time_is_left_for_another_try(large_call, monkeypatch, way):
+    monkeypatch.setattr(database, "PATIENCE", 0)
+    assert isinstance(await large_call.run(getattr(large_call.db, way)(out_of_time_once(large_call))), TookTooLong)
+
+
+async def test_one_that_may_have_committed_is_told_to_try_again(large_call):
+    async def work(tx):
+        loan = large_call.age(database.DEADLINE)
+        tx.last_checks = lambda: loan.recall() or ""
+
+    assert "went away while saving" in str(await large_call.run(large_call.db.run(work)))
+
+
+async def test_a_pause_of_its_cell_is_not_held_against_it(large_call):
+    def pause():
+        large_call.db.pool.note_silence(True)
+        large_call.db.pool.note_silence(False)
+
+    assert await large_call.run(large_call.db.run(out_of_time_once(large_call, pause))) == "done"
+
+
+async def test_nor_is_a_session_that_its_cell_cannot_be_asked_about(large_call, monkeypatch):
+    pool = large_call.db.pool
+
+    async def connect(real=pool.connect):
+        if not isinstance(connections.BORROWER.get(), partial):  # It is not the call's own.
+            raise ConnectionRefusedError
+        return await real()
+
+    monkeypatch.setattr(pool, "connect", connect)
+    assert await large_call.run(large_call.db.run(out_of_time_once(large_call))) == "done"
+
+
+async def test_nor_is_its_wait_for_a_cell_to_commit_again(large_call, monkeypatch):
+    monkeypatch.setattr(database, "FENCE_DEADLINE", 0.2)
+    with monkeypatch.context() as starting:
+        starting.setattr(database, "FENCE", "SELECT pg_sleep(0.3)")
+        assert await large_call.run(large_call.db.commits_promptly()) is False
+    assert await large_call.run(large_call.db.read(lambda tx: tx.connection.fetchval("SELECT 'done'"))) == "done"
+
+
+async def test_a_batch_that_the_catalogue_ends_after_its_time_is_broken_up_and_not_repeated(rig, monkeypatch):
+    monkeypatch.setattr(merging, "SHARED_FOR", 0.1)
+    monkeypatch.setattr(connections.Pool, "allowance", 60)  # So that our own timer comes second.
+    tries = []
+
+    async def work(tx, items):
+        tries.append(items)
+        if len(tries) == 1:
+            await tx.connection.execute("SELECT pg_sleep(0.2); SELECT pg_terminate_backend(pg_backend_pid())")
+
+    with closing(database.Database(rig.db.url)) as db, pytest.raises(Overran):
+        await db.read(lambda tx: merging._briefly(db, work)(tx, []))

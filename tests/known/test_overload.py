@@ -1,6 +1,8 @@
 """Open bugs of an API that is flooded, or far from its catalogue."""
 
 import asyncio
+import os
+import signal
 import socket
 from contextlib import ExitStack, closing
 from itertools import filterfalse
@@ -9,17 +11,20 @@ from select import select
 import pytest
 
 from kestrel.api.lines import NARROWEST
+from kestrel.catalogue.db import connections, database
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.migrate import migrate
 from kestrel.launcher.ports import free_ports
 from kestrel.net.listener import is_established
 from kestrel.net.server import Server
+from tests.api import test_stalled_sessions
 from tests.api.test_heavy_calls import Heavy, sent
 from tests.drivers.test_server import handle
 from tests.support.api import locked, running_api
 from tests.support.relay import through_unix_socket
 
 pytestmark = pytest.mark.known
+rig, large_call = test_stalled_sessions.rig, test_stalled_sessions.large_call
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="k24-flood-behind-proxy-closes-connections")
@@ -51,3 +56,20 @@ async def test_the_distance_to_the_catalogue_is_known_behind_a_proxy(database_ur
         with closing(Database(url)) as db:
             await db.refresh_grid()
             assert db.pool.round_trip >= 0.05
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="short-pause-counts-against-call")
+async def test_a_short_pause_of_its_session_is_not_held_against_a_call(large_call, monkeypatch):
+    monkeypatch.setitem(connections.SESSION, "transaction_timeout", "2s")
+    tries = []
+
+    async def work(tx):
+        tries.append(pid := tx.connection.get_server_pid())
+        if len(tries) == 1:
+            large_call.age(database.DEADLINE)
+            os.kill(pid, signal.SIGSTOP)
+            await asyncio.sleep(1.5)
+            os.kill(pid, signal.SIGCONT)
+        return await tx.connection.fetchval("SELECT 'done' FROM pg_sleep(1)")
+
+    assert await large_call.run(large_call.db.run(work)) == "done"

@@ -42,7 +42,9 @@ class _Terms:
 
 
 def _ran_out(loan: Loan, terms: _Terms) -> bool:
-    return terms.call.unbounded and time.monotonic() - loan.since >= _NEARLY * terms.deadline
+    """A loan with a short deadline is not for work. It finds out whether a cell is there."""
+    lasted = time.monotonic() - loan.since
+    return terms.call.unbounded and terms.deadline >= DEADLINE and lasted >= _NEARLY * terms.deadline
 
 
 class Loans:
@@ -54,9 +56,9 @@ class Loans:
 
     @asynccontextmanager
     async def lend(self, call: Call, deadline: float, cell: int = 0) -> AsyncIterator[Loan]:
-        """Work that ran out of time would only do so again, so the next try is refused rather than made.
+        """Work that ran out of time would only do so again, so it is refused rather than repeated.
 
-        Only a call that can ask for too much is, and not if its session was paused. Any other is tried again.
+        Only a call that can ask for too much is, and not if its session or cell was paused. Any other is tried again.
         """
         if call.overran:
             raise TookTooLong(_TOO_LONG)
@@ -76,7 +78,9 @@ class Loans:
                 yield loan
             except ConnectionError as error:
                 if _ran_out(loan, terms) and self._outages.steady_since(loan.since):
-                    call.overran = not (await stalls.lingers(error) or terms.paused)
+                    call.overran |= not (await stalls.was_held_up(error, loan.since) or terms.paused)
+                    if call.overran and loan.repeatable():  # There may be no time left for a next try to say so.
+                        raise TookTooLong(_TOO_LONG) from error
                 raise
             finally:
                 del self._running[loan]

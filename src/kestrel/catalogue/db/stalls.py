@@ -4,6 +4,7 @@ One that runs obeys the server: it ends at `transaction_timeout`, and soon after
 """
 
 import asyncio
+import time
 from contextlib import suppress
 
 from kestrel.catalogue.db.connections import Lost, Session, for_everyone
@@ -16,24 +17,29 @@ _OVERDUE = f"{_THERE} AND wall_now() - xact_start > current_setting('transaction
 
 
 async def is_overdue(session: Session) -> bool:
-    return await _holds(session, _OVERDUE)
+    return bool(await _holds(session, _OVERDUE))
 
 
-async def lingers(error: BaseException | None) -> bool:
-    """Whether a session that was given up with this error, in any cell, has failed to notice."""
+async def was_held_up(error: BaseException | None, since: float) -> bool:
+    """Whether a session that was given up with this error has failed to notice, or its cell has been away."""
     sessions = []
     while error:
         sessions += [error.session] if isinstance(error, Lost) else []
         error = error.__cause__
-    for _ in range(_LOOKS):
-        if sessions:
-            await asyncio.sleep(ENDS_WITHIN / _LOOKS)
-            sessions = [one for one in sessions if await _holds(one, _THERE)]
+    return any(one.pool.silent_at > since for one in sessions) or await _linger(sessions)
+
+
+async def _linger(sessions: list[Session]) -> bool:
+    give_up = time.monotonic() + ENDS_WITHIN
+    while sessions and time.monotonic() < give_up:
+        await asyncio.sleep(ENDS_WITHIN / _LOOKS)
+        sessions = [one for one in sessions if await _holds(one, _THERE) is not False]
     return bool(sessions)
 
 
-async def _holds(session: Session, question: str) -> bool:
+async def _holds(session: Session, question: str) -> bool | None:
+    """None if its cell does not say."""
     with suppress(ConnectionError), for_everyone(queue=False):
         async with session.pool.borrow(FENCE_DEADLINE) as connection:
             return bool(await connection.fetchval(question, session.pid))
-    return False
+    return None
