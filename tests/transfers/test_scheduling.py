@@ -5,6 +5,7 @@ from statistics import median
 
 from kestrel.catalogue.erasure import restore
 from kestrel.daemons import evaluator, mover
+from kestrel.daemons.mover import store_leases
 from kestrel.storage.webdav.driver import WebDav
 from tests.support.rule_steps import add_as, new_account, sql
 
@@ -198,3 +199,43 @@ async def test_a_restore_under_a_running_mover_loses_no_queued_copy(start):
         await asyncio.sleep(0.5)
         await rig.db.run(put_back)
         await rig.until_state(rule)
+
+
+def hold_copies(monkeypatch):
+    """Until the event is set. The list gets, for each copy, how many were then in flight."""
+    going, seen, copy, go_on = [], [], WebDav.copy, asyncio.Event()
+
+    async def held(*arguments):
+        going.append(1)
+        seen.append(len(going))
+        try:
+            await go_on.wait()
+            await copy(*arguments)
+        finally:
+            going.pop()
+
+    monkeypatch.setattr(WebDav, "copy", held)
+    return seen, go_on
+
+
+async def test_a_mover_that_joins_leaves_the_slots_that_another_still_uses(start, monkeypatch):
+    rig = await start()
+    await rig.fill("set", "A", 20)
+    await rig.change("A", max_outbound=8)
+    seen, go_on = hold_copies(monkeypatch)
+    monkeypatch.setattr(store_leases, "BALANCE_EVERY", 600)  # The test hands the store over.
+    hand_over = """UPDATE leases
+        SET mover = (SELECT id FROM workers WHERE role = 'mover' EXCEPT SELECT mover FROM loans) WHERE store = $1"""
+    async with rig.running(evaluator, mover):
+        rules = [await rig.add_rule("set", "B", source_expression="A")]
+        await rig.until_true(lambda: 7 in seen)
+        async with rig.running(mover):
+            await rig.until("SELECT count(*) FROM loans")  # The first has counted it.
+            await rig.db.run(lambda tx: tx.execute(hand_over, tx.grid.store_named("C").id))
+            rules.append(await rig.add_rule("set", "C", source_expression="A"))
+            await rig.until("SELECT count(DISTINCT mover) = 2 FROM loans")
+            await asyncio.sleep(1)
+            go_on.set()
+            for rule in rules:
+                await rig.until_state(rule)
+    assert max(seen) <= 8

@@ -98,6 +98,15 @@ def standing_share(cap: int, movers: int) -> int:
     return cap if movers <= 1 else cap // (2 * movers)
 
 
+def loan_pool(cap: int, movers: int) -> int:
+    return cap - movers * standing_share(cap, movers)
+
+
+def free_share(cap: int, movers: int, lent: int) -> int:
+    """What is left of a standing share. Others may still run copies from when they were fewer, or the cap higher."""
+    return max(0, standing_share(cap, movers) - max(0, lent - loan_pool(cap, movers)))
+
+
 def renew_loan(pool: int, wish: Wish, earlier: Loan | None, others: Collection[Loan]) -> tuple[int, Loan]:
     """The slots in which a mover may start copies, and its new record. Each wish that is older is left a free slot."""
     age = abs(earlier.age) if earlier else 0.0  # The clock may have been set back.

@@ -19,12 +19,13 @@ class Roll(NamedTuple):
     movers: list[int]  # Those that are alive.
     ours: dict[int, Portion]  # By store.
     leased: int  # How many stores have only live movers.
+    lent: dict[int, int]  # By source, the slots that the others have beyond their standing shares.
 
 
 async def roll(tx: Tx, mover: int) -> Roll:
     row = await tx.row(SQL.roll, mover, SILENCE)
     assert row
-    return Roll(row["movers"], _portions(row["ours"]), row["leased"])
+    return Roll(row["movers"], _portions(row["ours"]), row["leased"], dict(row["lent"]))
 
 
 def _portions(rows: Iterable[Iterable[int]]) -> dict[int, Portion]:
@@ -68,7 +69,7 @@ async def borrow(tx: Tx, mover: int, movers: Collection[int], wishes: Mapping[in
     granted, rows = {}, []
     for store, wish in wishes.items():
         cap = tx.grid.stores[store].outbound_slots if store in tx.grid.stores else 0
-        pool = cap - len(movers) * balancing.standing_share(cap, len(movers))
+        pool = balancing.loan_pool(cap, len(movers))
         granted[store], record = balancing.renew_loan(pool, wish, earlier.get(store), others[store])
         rows.append((store, mover, *record))
     await tx.for_all(SQL.lend, rows)

@@ -1,7 +1,9 @@
 -- name: roll
 WITH alive AS (
     SELECT ARRAY(SELECT id FROM workers WHERE role = 'mover' AND seen_at > catalogue_now() - make_interval(secs => $2)) AS movers)
-SELECT movers, ours, leased FROM alive, LATERAL (
+SELECT movers, ours, leased, ARRAY(
+    SELECT ARRAY[store, sum(slots)::int] FROM loans WHERE store > 0 AND mover <> $1 AND mover = ANY(movers) GROUP BY store) AS lent
+FROM alive, LATERAL (
     SELECT coalesce(array_agg(ARRAY[store, coalesce(array_position(helpers, $1::bigint), 0), cardinality(helpers) + 1])
             FILTER (WHERE mover = $1::bigint OR $1 = ANY(helpers)), '{}') AS ours,
         count(*) FILTER (WHERE mover = ANY(movers) AND helpers <@ movers) AS leased

@@ -56,6 +56,7 @@ class StoreLeases:
         if now - self._renewed_at > ABSENCE:
             self._trusted_from = now + GRACE
         self._renewed_at = now
+        self._scheduler.note_lent(roll.lent)
         self._follow(roll)
         self._note_cut_recalls()
         if self._me not in roll.movers or now < self._trusted_from:

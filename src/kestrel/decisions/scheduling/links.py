@@ -35,6 +35,7 @@ class Links:
         self.recovered: dict[int, float] = {}  # When each store was last reopened.
         self.paces: dict[tuple[int, int], float] = {}  # By link: that of its latest lane, which it outlasts.
         self._grid = grid
+        self._lent: Mapping[int, int] = {}  # By source, to the other movers.
         self._portions: dict[int, Portion] = {}
         self._lanes: dict[tuple[int, int, int], Lane] = {}
         self._turns = count()
@@ -63,7 +64,7 @@ class Links:
         inlet, outlet = self.inlets[id_], self.outlets[id_]
         inlet.allowed = outlet.allowed = 0
         if store := self._grid.stores.get(id_):
-            ours = balancing.standing_share(store.outbound_slots, self.movers) + outlet.borrowed
+            ours = balancing.free_share(store.outbound_slots, self.movers, self._lent.get(id_, 0)) + outlet.borrowed
             inlet.allowed = self._portions.get(id_, WHOLE).slots(store.inbound_slots)
             outlet.allowed = min(ours, store.outbound_slots)
             if self._grid.cells:
@@ -98,6 +99,14 @@ class Links:
             self.movers = movers
             for store in self.inlets:
                 self._allow(store)
+
+    def note_lent(self, lent: Mapping[int, int]) -> list[Port]:
+        """Returns the outlets that have gained slots."""
+        before, self._lent = self._lent, lent
+        had = {id_: port.allowed for id_, port in self.outlets.items() if before.get(id_) != lent.get(id_)}
+        for store in had:
+            self._allow(store)
+        return [self.outlets[store] for store in had if self.outlets[store].allowed > had[store]]
 
     def pace(self, lane: Lane, now: float) -> float:
         """Zero if it has not been measured. A lane that is failing is as slow as can be."""

@@ -1,0 +1,20 @@
+# The copies of a silent mover pass a store's caps (K68)
+
+**Open.** [A mover that joins](k68-joining-mover-passes-max-outbound.md) was mended.
+
+**Found by** a review of the documented limits, by a model.
+
+**How it shows.** A mover is cut off from the catalogue with its copies running. Another takes its stores and its slots, so a store has both movers' copies until the first ones end. Nothing is lost.
+
+**Cause.** The others cannot tell it from one that has died, and no store says how many copies it is running.
+
+**Weighed, and not built.**
+- If its slots stayed taken, each death of a mover would stop its stores for as long as a copy can last.
+- If a mover stopped its copies when it lost the catalogue, each outage of the catalogue would throw away all long copies. One that is paused could not do even that.
+
+**The rest of K68** is from reading, and was neither reproduced nor changed.
+- A newcomer that takes a dead mover's stores in its first second or two may not yet see the copies of the others.
+- Checks, and the recalls of witnesses, are limited for each process. `max_inbound` and `max_outbound` count copies, and `transfer.recalls` the movers' recalls, which each can pass by one request.
+- A link's cap paces the starts of copies. The stores move the bytes, so Kestrel cannot slow one that has begun.
+
+**Test.** `tests/known/test_caps.py` is expected to fail.
