@@ -15,6 +15,9 @@ The mix's own load is such a client: its pool gives a connection to the call tha
 
 **Not fixed.** That page and [lines.md](../lines.md#clients-that-give-up) have what was tried in the server. On a quiet machine it now answers a little more than is due, but more tries still time out. Clients that back off, or time a try from when it is sent, should avoid it. That was not run.
 
+Refusing all of such a client's calls for 0.25 s after each of its hang-ups was tried too, side by side with the present code. Neither recovered.
+That was one run at a load of 140, where neither carried its 600 calls a second even before the pause, so it decides nothing.
+
 A [staged case](../fault-testing/staged-cases.md#what-failed-on-the-new-code) of the fault test once showed the like for changes of accounts alone, after an outage of the catalogue.
 
 **Test.** `tests/known/load/KH9-impatient-clients-after-long-pause.py`.

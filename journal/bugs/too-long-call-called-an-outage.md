@@ -11,6 +11,7 @@ With the real limits, that takes a late API or a lost connection.
 Reading the code showed a second way. The 422 came only with the next try, and there is none after 30 s. So a call that had first waited 10 s for its turn got 503 every time.
 
 **Fix.** A batch that loses its connection after its time has overrun too. A call that has run out of time is refused at once, unless it may have committed.
+The same look-up then got 422 in 25 calls of 25.
 
 **First guess.** We suspected the look at the session in `db/stalls.py`. A trace showed that the failing calls never got there.
 
