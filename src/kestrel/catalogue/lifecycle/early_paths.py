@@ -57,11 +57,16 @@ async def note_sizes(tx: Tx, sizes: Mapping[Unregistered, int]) -> None:
     await tx.for_all(SQL.note_sizes, [(one.file, one.incarnation, size) for one, size in sizes.items()])
 
 
-async def give_up(tx: Tx, upload: Upload) -> None:
-    """Has the bytes deleted that an account wrote for a file whose registration it is refused."""
+async def give_up(tx: Tx, upload: Upload, *, at_once: bool = True) -> None:
+    """Has the bytes deleted that an account wrote for a file whose registration it is refused.
+
+    Unless that is `at_once`, they go after a day, and the registration can be repeated meanwhile.
+    """
     store, now = tx.grid.store_named(upload.store).id, await tx.now()
-    for file, incarnation in await tx.rows(SQL.give_up, *upload.did, store, upload.author.account):
-        loose_paths.watch(tx, store, new_path(*upload.did, file, incarnation), now + KEPT, first_look=now)
+    written = await tx.rows(SQL.give_up if at_once else SQL.of_writer, *upload.did, store, upload.author.account)
+    for file, incarnation in written:
+        path = new_path(*upload.did, file, incarnation)
+        loose_paths.watch(tx, store, path, now + KEPT, first_look=now if at_once else None)
 
 
 async def reserve(tx: Tx, did: Did, store: Store, author: Author) -> str:

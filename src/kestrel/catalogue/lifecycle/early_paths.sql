@@ -20,7 +20,8 @@ RETURNING scope, name, expires_at, server;
 -- name: take
 WITH taken AS (DELETE FROM early_paths WHERE (scope, name, store) = ($1, $2, $3) RETURNING *)
 SELECT file, incarnation, server FROM taken t
-WHERE signed AND expires_at > catalogue_now() AND NOT EXISTS (SELECT FROM dids WHERE id = t.file) ORDER BY expires_at DESC LIMIT $4;
+WHERE signed AND expires_at > catalogue_now() AND NOT EXISTS (SELECT FROM dids WHERE id = t.file AND state = 'abandoned')
+ORDER BY expires_at DESC LIMIT $4;
 
 -- name: take_due
 -- Each is put off at once, by a quarter of its age. Most are registered before their first look.
@@ -40,6 +41,9 @@ SELECT account, store, sum(bytes)::bigint FROM (
     SELECT account, store, max(bytes) AS bytes FROM early_paths
     WHERE account = ANY($1::int[]) AND bytes > 0 AND expires_at > catalogue_now() GROUP BY account, store, scope, name) files
 GROUP BY account, store;
+
+-- name: of_writer
+SELECT file, incarnation FROM early_paths WHERE (scope, name, store) = ($1, $2, $3) AND account = $4;
 
 -- name: give_up
 DELETE FROM early_paths WHERE (scope, name, store) = ($1, $2, $3) AND account = $4 RETURNING file, incarnation;
