@@ -59,7 +59,6 @@ Each comes from reading, unless it says otherwise. None has a test.
 - Rucio's early paths, and uploads whose dataset needs a new part, still claim names without credit.
 - A restore of a backup of 0.4 whose part is ahead of its home can lose the repair of an owner's words. It also drops, and lists, a spread dataset's lifetime that 0.4 had put aside.
 - Seen once: after a cell 0 that had been put back was restored, `kestrel recover` brought back none of its three lost files.
-- A cell 0 that is put back, with no cell added since, probably denies the other cells' newer names.
 - A copy that gives way at a stop may be the only good one within its rule's `--source`. At S3, a deletion in flight might hit the key of a replaced upload.
 
 ### Wrong or stuck

@@ -8,6 +8,6 @@
 
 **Fix.** It is closed if it lacks any cell that has joined, and [no process that knows of that cell](put-back-cell-0-answers-before-closing.md) uses it meanwhile.
 
-**Cost.** A machine of cell 0 starts up to 3 s later while a planned cell has not joined. A cell's only disk that goes back to a time with the same cells is still not closed. That is beyond what a single server promises.
+**Cost.** A machine of cell 0 starts up to 3 s later while a planned cell has not joined. A disk that goes back to a time with the same cells was [dealt with later](put-back-cell-0-denies-newer-names.md).
 
 **Test.** `test_a_cell_0_that_is_put_back_to_before_a_later_cell_is_closed_until_it_is_restored` in `tests/launcher/test_restoring_cells.py`.

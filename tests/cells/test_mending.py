@@ -14,7 +14,7 @@ from urllib.parse import urlsplit
 import pytest
 
 from kestrel.catalogue.admin import handover
-from kestrel.catalogue.cells import comparison, grid_changes, lending
+from kestrel.catalogue.cells import comparison, grid_changes, lending, setbacks
 from kestrel.catalogue.db.across import Crossing
 from kestrel.catalogue.db.database import Database, not_answering
 from kestrel.catalogue.db.transaction import Tx
@@ -216,6 +216,24 @@ async def test_an_erasure_leaves_no_copy_of_the_metadata(spread):
     await spread.erase("d")
     await pass_window(spread)
     assert await spread.sql("SELECT did FROM metadata_copies WHERE metadata <> '{}'") == [[]] * 3
+
+
+@pytest.mark.parametrize("since", ["nothing", "a name", "a revision"])
+async def test_a_cell_0_that_was_put_back_shows_by_another_cell_until_it_is_mended(cells, backups, since):
+    async def is_behind(url, world):
+        traces = await world.rigs[1].db.read(setbacks.traces)
+        with mending.opened(url) as first:
+            return await first.read(partial(setbacks.lacks, earlier=traces))
+
+    await (world := World(cells)).create("old", cell=1)
+    await backups.take(world, 0)
+    if since == "a name":
+        await world.create("new", cell=1)
+    elif since == "a revision":
+        await change_grid(cells, "UPDATE accounts SET email = 'new'")
+    assert not await is_behind(cells[0].config.database_url, world)
+    assert await is_behind(url := backups._taken[0][0], world) == (since != "nothing")
+    assert not await is_behind(url, await backups.restore(world))
 
 
 async def test_a_cell_serves_nobody_until_all_that_go_back_with_it_have(cells, backups):

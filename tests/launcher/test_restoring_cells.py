@@ -327,3 +327,23 @@ def test_a_restore_takes_no_word_on_access_from_a_cell_0_that_was_closed_as_put_
     cluster.start()
     done = cluster.cli("restore", tmp_path / "backup", "--cell", 0, "--yes", timeout=280)
     assert "only root can sign in" in " ".join((done.stdout + done.stderr).split())
+
+
+def test_a_cell_0_that_is_put_back_behind_another_cells_names_is_closed_and_needs_no_older_backup(
+    start_cluster, tmp_path
+):
+    (cluster := start_cluster(SETTINGS, grid=GRID, cells=2)).stop()
+    subprocess.run(["cp", "-a", disk := cluster.dir / "catalogue", snapshot := tmp_path / "snapshot"], check=True)
+    cluster.start()
+    dataset = dataset_in(cluster, 1, "set")
+    cluster.stop()
+    shutil.rmtree(disk)
+    snapshot.rename(disk)
+    cluster.start()
+    assert cluster.sql("SELECT restored_with FROM this_cell", cell=0) == [{"restored_with": []}]
+    cluster.cli("backup", tmp_path / "backup")
+    cluster.cli("restore", tmp_path / "backup", "--cell", 0, "--yes", timeout=280)
+    assert names_in(cluster, dataset) == []
+    cluster.stop()
+    cluster.start()
+    cluster.check()

@@ -7,7 +7,7 @@ from functools import partial
 
 import asyncpg
 
-from kestrel.catalogue.cells import grid_changes, joining, opening
+from kestrel.catalogue.cells import grid_changes, joining, opening, setbacks
 from kestrel.catalogue.db.connections import CONNECTION_ERRORS
 from kestrel.catalogue.db.database import Database, side_by_side
 from kestrel.catalogue.db.migrate import migrate
@@ -20,6 +20,7 @@ from kestrel.launcher.group import Group
 from kestrel.launcher.plan import Plan
 from kestrel.launcher.postgres import OWNER, connected
 from kestrel.model.cells import Cell
+from kestrel.model.errors import KestrelError
 
 # A cell is asked about itself, so that one which is away keeps no other from starting.
 _JOINED = "SELECT EXISTS (SELECT FROM cells JOIN this_cell USING (id) WHERE id = $1)"
@@ -34,6 +35,7 @@ _UNMADE = (
     asyncpg.UndefinedTableError,
     asyncpg.UndefinedColumnError,
 )
+_PUT_BACK = "Cell 0 has gone back behind cell {}, and is closed. Restore it with: kestrel restore FOLDER --cell 0"
 _PATIENCE = 3.0  # Seconds.
 _READDRESS = """
 WITH later AS (
@@ -82,7 +84,33 @@ async def close_if_new(groups: Sequence[Group]) -> str | None:
         if joined and (why := await close_unless_listed(first, group.cell)):
             return why
     doubt.unlink(missing_ok=True)
+    compared = [group for group in groups[1:] if group.cell in listed]
+    return next(filter(None, await side_by_side(_close_if_soon_found_behind(first, one) for one in compared)), None)
+
+
+async def _close_if_soon_found_behind(first: Group, group: Group) -> str | None:
+    """A cell that is away, or has yet to be migrated, is compared when it is attended to."""
+    with suppress(TimeoutError, KestrelError):
+        async with asyncio.timeout(_PATIENCE):
+            return await close_if_behind(first, group)
     return None
+
+
+async def close_if_behind(first: Group, group: Group) -> str | None:
+    """Closes a cell 0 that lacks what it has given to this cell. Only its own machines ask."""
+    if not first.admin_url or not await says(group, _JOINED, group.cell):
+        return None
+    with mending.opened(group.url) as db:
+        if not (traces := await db.read(setbacks.traces)):
+            return None
+
+    async def close(tx: Tx) -> bool:
+        if behind := await setbacks.lacks(tx, traces):
+            await mending.close_for_good(tx)
+        return behind
+
+    with mending.opened(first.url) as db:
+        return _PUT_BACK.format(group.cell) if await db.run(close) else None
 
 
 async def _is_known_to_have_joined(group: Group) -> bool:

@@ -136,7 +136,8 @@ class OtherCells:
             await group.prepare(partial(migrate, group.url))
             return self._start_unattended(group)
         await self._admit(group)
-        if group.cell not in self._listed and (why := await cells.close_unless_listed(self._groups[0], group.cell)):
+        why = None if group.cell in self._listed else await cells.close_unless_listed(self._groups[0], group.cell)
+        if why := why or await cells.close_if_behind(self._groups[0], group):
             log.warning("%s", why)
             return self._start_unattended(group)
         backed_up = "backup.to" in plan.given_options and await backing_up.declare(plan, group.directory)
