@@ -58,7 +58,6 @@ Each comes from reading, unless it says otherwise. None has a test.
 - At XRootD, a connection that has used any good token can have other paths summed.
 - Rucio's early paths, and uploads whose dataset needs a new part, still claim names without credit.
 - A restore of a backup of 0.4 whose part is ahead of its home can lose the repair of an owner's words. It also drops, and lists, a spread dataset's lifetime that 0.4 had put aside.
-- Seen once: after a cell 0 that had been put back was restored, `kestrel recover` brought back none of its three lost files.
 - A copy that gives way at a stop may be the only good one within its rule's `--source`. At S3, a deletion in flight might hit the key of a replaced upload.
 
 ### Wrong or stuck
@@ -70,6 +69,6 @@ Each comes from reading, unless it says otherwise. None has a test.
 - A download never asks a data server again after 12 silences. `kestrel up` says that it is ready while cell 0 is closed.
 - Seen once: under overload with 500 callers on the same six files, 34 of 1,864 calls succeeded. That was before [the rings](bugs/crossings-wait-in-rings.md) were ended.
 - Seen once: a restore of a backup of 0.4 listed an untouched "delete after" as a change.
-- A second restore of a backup of 0.4 still revokes what nobody revoked. A lowered quota is listed, and not carried over.
+- A restore lists a quota that was lowered since, and does not carry it over.
 - `rucio upload` of existing files into a new dataset may leave a rule that no "delete after" ends. An undo that brings back only some rules takes all their kept placements.
 - A webhook that is added while a cell is away may miss that cell's events from just after its return.

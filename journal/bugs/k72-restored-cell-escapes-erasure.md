@@ -1,6 +1,6 @@
 # A lost cell's files outlive their dataset's erasure
 
-**Open.**
+**Open.** A fix was built, and left out.
 
 **Found by** a model that read the manual's limits and the journal against the promises.
 
@@ -8,8 +8,21 @@
 
 **Cause.** Nothing can say which of a lost cell's files were saved since its backup, so all are spared. A lost cell 0 suspends all accounts.
 
-**Weighed.** Letting the erasure stand, since its home confirms it. But a rule on one file, or its attachment to another dataset, is written only in the file's cell. The surviving cells look the same whether or not that was done, so this would erase saved files. `--trust-backup` is the operator's word that none was. A fix must copy each such saving to the erasure's home before it is acknowledged. Every attachment and every rule on a file would then need the homes of all its datasets, so a cell that is away would stop people from saving their files.
+A rule on one file, or its attachment to another dataset, is written only in the file's cell. The surviving cells look the same whether or not that was done.
+So an erasure that simply stood would take saved files, and any fix must tell another cell of a saving before it is acknowledged.
 
-For a lost cell 0, the accounts could stay active, since the other cells know their status. But the suspension is what keeps a removed member out once the issuer is trusted again, and only cell 0 knew of removals. Both cases keep data that was to go, and the owner can erase it again.
+**Tried.** Triggers on `contents` and `rules` noted the first saving of any file of a dataset in each cell, and sent that note to the dataset's home in the same crossing.
+The restore let an erasure take a lost cell's files if its home had no such note. On two cells and three:
+
+| Case | With it | Without |
+|---|---|---|
+| No file of the dataset was saved | All 7 files of the lost cell were erased | All stay |
+| One of its 6 files there was attached elsewhere | All 6 stayed | The same |
+| A file of a healthy cell gets a rule, or joins a dataset of that cell, while the home of its other dataset is away | **503** | Both succeed |
+
+So an outage of a cell that the call has no use for stops people from protecting their files, and the bug stays for any dataset of which a file was ever used elsewhere.
+A note for each file would mend that, and make every such attachment a crossing. And a way of saving that no trigger saw would erase saved data, where the bug only keeps too much.
+
+**Not tried.** For a lost cell 0, the accounts could stay active, since the other cells know their status. But the suspension is what keeps a removed member out once the issuer is trusted again, and only cell 0 knew of removals. Both cases keep data that was to go, and the owner can erase it again.
 
 **Test.** `tests/known/test_restores_and_imports.py`: `test_an_erasure_takes_its_files_in_a_cell_that_was_lost_meanwhile` is expected to fail. It covers only the first case.

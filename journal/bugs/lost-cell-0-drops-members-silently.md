@@ -6,8 +6,12 @@
 
 **Cause.** The other cells gave the account back, but only cell 0 has people. A name proves nothing, so no group leads into an account that exists.
 
-**Fix.** The restore lists each account that has no member, and says how to enter them. The refusal stays: nothing that survives says whose the account was.
+**Fix.** An account that a group makes records for whom, and every cell has that. When cell 0 gets it back, by a restore or a take-over, that person is its member again, by their group.
+A removal that a replaced catalogue knows of is then repeated. Without one, the account is suspended like all others. The restore lists the accounts that still have no member.
 
-**Cost.** The list also has accounts that never had a member.
+**Cost.** Whoever was entered by hand since the backup, or enrolled under 0.4, must be entered again. The list also has accounts that never had a member.
 
-**Test.** `test_one_cell_is_lost_and_comes_back_from_its_continuous_backup` in `tests/launcher/test_restoring_cells.py`.
+**Tried first.** The list alone, which left the person refused.
+
+**Test.** `test_an_account_that_cell_0_gets_back_is_still_that_of_whom_a_group_made_it_for` in `tests/cells/test_mending.py`,
+and for the list `test_one_cell_is_lost_and_comes_back_from_its_continuous_backup` in `tests/launcher/test_restoring_cells.py`.

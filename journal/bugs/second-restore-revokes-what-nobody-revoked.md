@@ -8,6 +8,8 @@
 
 **Fix.** A catalogue's word counts only on [what it changed](../what-a-restore-keeps.md).
 
-**Cost.** A row is written with each such change. With a backup of 0.4, or a catalogue missing, the record is not whole, and all that one lacks still counts as revoked.
+A backup of 0.4 has no such record. There the catalogue that served when it was taken counts whole, and each that a restore of 0.5 began counts for what it changed.
 
-**Test.** `test_a_second_restore_takes_only_what_somebody_took` in `tests/launcher/test_restore_grants_nothing.py`, which fails without the fix.
+**Cost.** A row is written with each such change. With a catalogue missing, or one that a restore of 0.4 began, the record is not whole, and all that one lacks still counts as revoked.
+
+**Test.** `test_a_second_restore_takes_only_what_somebody_took` in `tests/launcher/test_restore_grants_nothing.py`, and `test_a_second_restore_of_its_backups_takes_only_what_somebody_took` in `tests/launcher/test_last_release.py`.

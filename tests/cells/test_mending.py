@@ -21,6 +21,7 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.lifecycle import collections, uploads
 from kestrel.catalogue.names import claims, dids, homes, metadata
 from kestrel.catalogue.names.dids import Author
+from kestrel.catalogue.people import access, accounts, revocations
 from kestrel.catalogue.policy import rules
 from kestrel.catalogue.policy.shortfalls import Outlooks
 from kestrel.catalogue.restoring import differences, mending, newer, refilling, replaced, reprieves
@@ -29,6 +30,7 @@ from kestrel.launcher.postgres import connected, with_database
 from kestrel.model.errors import Conflict, ServiceUnavailable, UnsupportedOperation
 from kestrel.model.files import DidKind
 from kestrel.model.names import Did
+from tests.catalogue.test_enrolment import MEI, signs_in_as
 from tests.cells.spread import pass_window, uncommitted
 from tests.cells.test_against_one import answer, seen
 from tests.cells.test_waits import HOUR, NEARLY, WAIT, lifetime, rule
@@ -234,6 +236,27 @@ async def test_a_cell_0_that_was_put_back_shows_by_another_cell_until_it_is_mend
     assert not await is_behind(cells[0].config.database_url, world)
     assert await is_behind(url := backups._taken[0][0], world) == (since != "nothing")
     assert not await is_behind(url, await backups.restore(world))
+
+
+@pytest.mark.parametrize("since", ["joined", "suspended", "removed", "removed before the backup"])
+async def test_an_account_that_cell_0_gets_back_is_still_that_of_whom_a_group_made_it_for(cells, backups, since):
+    world, early = World(cells), since == "removed before the backup"
+    if not early:
+        await backups.take(world, 0)
+    assert await change_grid(cells, partial(signs_in_as, person=MEI)) == "mei"
+    if since == "suspended":
+        await change_grid(cells, partial(accounts.change, name="mei", status="suspended"))
+    elif since != "joined":
+        await change_grid(cells, partial(access.remove_members, leaving=[(MEI.identity, "mei")]))
+    if early:
+        await backups.take(world, 0)
+    witness, world = await world.db.read(revocations.read), await backups.restore(world)
+    if since == "removed":  # Only the replaced catalogue knows of that.
+        await change_grid(world.rigs, partial(revocations.repeat, newer=witness))
+    other = MEI._replace(identity=MEI.identity.replace("17", "18", 1))
+    found = [await change_grid(world.rigs, partial(signs_in_as, person=one, account="mei")) for one in (MEI, other)]
+    assert found == ["mei" if since == "joined" else None, None]
+    assert not await comparison.differences(world.db)
 
 
 async def test_a_cell_serves_nobody_until_all_that_go_back_with_it_have(cells, backups):

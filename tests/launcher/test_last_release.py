@@ -137,6 +137,30 @@ def test_a_restore_compares_with_its_catalogue_even_if_that_was_never_migrated(c
             assert old.execute("SELECT left(max(name), 4) FROM migrations").fetchall() == [(LAST_MIGRATION[commit],)]
 
 
+@pytest.mark.slow
+def test_a_second_restore_of_its_backups_takes_only_what_somebody_took(tmp_path):
+    def grant(name, rights):
+        cluster.client.post("/v1/apply", {"grid": f"[accounts.{name}]\n{rights}"})
+
+    given, taken = 'admin = true\nmembers = ["ada"]', "admin = false\nmembers = []"
+    with ReleasedCluster(tmp_path / "cluster", commit=RELEASE_0_4) as cluster:
+        cluster.cli("backup", tmp_path / "early")
+        for name in "kept", "before", "upgraded", "between":
+            grant(name, given)
+        cluster.cli("backup", tmp_path / "late")
+        grant("before", taken)
+        cluster.upgrade()
+        grant("upgraded", taken)
+        cluster.cli("restore", tmp_path / "early", "--yes")
+        grant("between", given)
+        grant("between", taken)
+        cluster.cli("restore", tmp_path / "late", "--yes")
+        joined = "id IN (SELECT account FROM memberships JOIN identities ON id = identity WHERE name = 'ada')"
+        for those in "admin", joined:
+            names = {row["name"] for row in cluster.sql(f"SELECT name FROM accounts WHERE {those}")}
+            assert names - {"root", "ada"} == {"kept"}, those
+
+
 def assert_knows_its_catalogue(cluster):
     [row] = cluster.sql("SELECT system_identifier::text FROM pg_control_system()")
     assert cluster.directory.catalogue_id.read_text().split() == [row["system_identifier"], "founded"]

@@ -335,7 +335,8 @@ def test_a_cell_0_that_is_put_back_behind_another_cells_names_is_closed_and_need
     (cluster := start_cluster(SETTINGS, grid=GRID, cells=2)).stop()
     subprocess.run(["cp", "-a", disk := cluster.dir / "catalogue", snapshot := tmp_path / "snapshot"], check=True)
     cluster.start()
-    dataset = dataset_in(cluster, 1, "set")
+    files = upload(cluster, tmp_path, dataset := dataset_in(cluster, 1, "set"), "file", [0, 1])
+    kept = [name for name, cell in cells_of(cluster, files).items() if cell]
     cluster.stop()
     shutil.rmtree(disk)
     snapshot.rename(disk)
@@ -343,7 +344,10 @@ def test_a_cell_0_that_is_put_back_behind_another_cells_names_is_closed_and_need
     assert cluster.sql("SELECT restored_with FROM this_cell", cell=0) == [{"restored_with": []}]
     cluster.cli("backup", tmp_path / "backup")
     cluster.cli("restore", tmp_path / "backup", "--cell", 0, "--yes", timeout=280)
-    assert names_in(cluster, dataset) == []
+    assert names_in(cluster, dataset) == dids(kept)
     cluster.stop()
     cluster.start()
+    assert "kestrel audit collect" in "".join(cluster.json("recover")["notes"])
+    cluster.cli("audit", "collect", "A")
+    cluster.wait_until(lambda: cluster.cli("recover") and registered(cluster) == set(files), 120, every=1)
     cluster.check()

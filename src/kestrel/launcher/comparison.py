@@ -93,8 +93,8 @@ async def _list_memberless(db: Database, note: Callable[[Lost], None]) -> list[s
     for name in (names := await db.read(lambda tx: tx.column(differences.SQL.memberless))):
         note(Lost("possible members", name, name, "it has none, so any who joined since the backup are lost"))
     return [
-        f"Accounts with no member: {len(names):,}. Whoever joined one since the backup, also by a group, is refused "
-        "until you enter them: kestrel account member ACCOUNT IDENTITY"
+        f"Accounts with no member: {len(names):,}. Whoever was entered in one by hand since the backup is refused "
+        "until you enter them again: kestrel account member ACCOUNT IDENTITY"
     ] * bool(names)
 
 

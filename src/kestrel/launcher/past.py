@@ -165,20 +165,24 @@ class Past:
         await tx.execute(_HAND_ON_MARKS, self._marks[line])  # With their access, so that they may be dropped.
         if tx.grid.cell:  # All the rest is of the grid.
             return []
-        whole = self._trusted or (self._live_is_read and self._all_are_read and not missing)
+        unbroken = self._live_is_read and self._all_are_read and not missing
+        # What these lack and have not changed, they never had, or the catalogue before them lacks too.
+        successors = [one for one in served[1:] if unbroken and last_changes.BEGINNING in one.changes]
         changes = dict(await last_changes.read(tx))
         witnesses = [one for one in self._later if one.founded_at == line] + served
-        notes = await self._hand_on_access(tx, witnesses, whole=whole)
+        notes = await self._hand_on_access(tx, witnesses, successors, whole=self._trusted or unbroken)
         site_notes = await self._hand_on_sites(tx, renew=missing or not self._live_is_read)
         for one in witnesses:  # What was carried over is no change of this catalogue's.
             changes |= last_changes.since(changes, one.changes)
-        await last_changes.write(tx, changes)
+        await last_changes.write(tx, changes | {last_changes.BEGINNING: await tx.wall()})
         if not self._trusted and (missing or not self._live_is_read):
             notes += await doubts.withhold_access(tx, self._fresh if stale else self._keys or self._fresh)
         await old_keys.complete(tx.connection)  # They may come from a catalogue that was never migrated.
         return list(dict.fromkeys(notes + site_notes))
 
-    async def _hand_on_access(self, tx: Tx, witnesses: list[revocations.Access], *, whole: bool) -> list[str]:
+    async def _hand_on_access(
+        self, tx: Tx, witnesses: list[revocations.Access], successors: list[revocations.Access], *, whole: bool
+    ) -> list[str]:
         """If the record of changes is not `whole`, all that a catalogue lacks may have been taken away."""
         notes, known = [], dict(self._changes)
         for rights in witnesses:
@@ -186,7 +190,7 @@ class Past:
             known |= changed
             # Stores know the keys of the catalogue that served last, unless the backup goes further.
             kinds = set(revocations.SECRETS if self._unseen and not self._is_basis(rights, self._later) else ())
-            if whole and last_changes.FIRST_TO_NOTE not in self._migrated:
+            if (whole and last_changes.FIRST_TO_NOTE not in self._migrated) or any(rights is one for one in successors):
                 kinds |= revocations.RIGHTS
             notes += await revocations.repeat(tx, rights.only(changed, present, kinds))
         return notes

@@ -11,7 +11,7 @@ from uuid import UUID
 
 from asyncpg import InvalidCatalogNameError
 
-from kestrel.catalogue.audit import findings
+from kestrel.catalogue.audit import dumps, findings
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import ledger, settings
 from kestrel.catalogue.grid.ledger import Restore
@@ -33,6 +33,7 @@ from kestrel.model.errors import Duplicate, FileConsistencyMismatch, KestrelErro
 from kestrel.model.files import File, ReplicaState
 from kestrel.model.names import Did, incarnation_of, replica_path
 from kestrel.model.node import NodeConfig
+from kestrel.model.settings import AUDIT_GRACE
 from kestrel.model.stores import Store
 from kestrel.model.tasks import Later
 from kestrel.model.units import format_duration
@@ -77,6 +78,7 @@ async def recover(config: NodeConfig, say: Callable[[str], None]) -> Recovered:
                 called = witnesses.called(partial(with_database, chosen.url(url)), ledgers[cell])
                 cells.append(await stack.enter_async_context(called))
             await recovery.from_catalogues(cells)
+            unjudged = await context.db.read(dumps.unjudged_since_restore)
             await recovery.from_dark_files(cells)
         for old in cells:
             for one, error in old.unreadable.items():
@@ -85,6 +87,12 @@ async def recover(config: NodeConfig, say: Callable[[str], None]) -> Recovered:
                 if one is old.restore or not (dropped or missing):
                     fate = "is gone" if missing else f"{one.replaced} cannot be read ({error})"
                     say(f"The replaced catalogue {fate}, {_ONLY_DARK}.")
+        if unjudged and any(old.has_gaps for old in cells):
+            recovery.result.notes.append(
+                f"Files that no catalogue here knows are found only by an audit, and none has ended since the restore "
+                f"at {', '.join(unjudged)}. Run `kestrel audit collect STORE`, and repeat this once that dump is "
+                f"judged, which is {format_duration(context.db.grid[AUDIT_GRACE])} later ({AUDIT_GRACE.key})."
+            )
         return recovery.result
     finally:
         await context.close()

@@ -12,7 +12,7 @@ from kestrel.decisions.dump_times import Span, require_plausible
 from kestrel.model.audit import Dump, DumpState
 from kestrel.model.errors import InvalidObject, NotFound, UnsupportedOperation
 from kestrel.model.events import Event
-from kestrel.model.settings import AUDIT_EVERY, AUDIT_GRACE
+from kestrel.model.settings import AUDIT_EVERY, AUDIT_GRACE, RESTORED_AT
 from kestrel.model.timeline import WallTime
 
 SQL = statements_beside(__file__)
@@ -42,6 +42,12 @@ async def begin(tx: Tx, store: int, name: str, taken_at: datetime | None = None,
         require_plausible(taken_at)
     await tx.execute(SQL.forget_abandoned, ABANDONED_AFTER)
     return int(await tx.value(SQL.begin, store, name, tx.actor, taken_at, prefix))
+
+
+async def unjudged_since_restore(tx: Tx) -> list[str]:
+    """The stores whose dark files are not all known yet."""
+    date = tx.grid[RESTORED_AT]
+    return await tx.column(SQL.stores_without_verdict, tx.grid.timeline.from_wall(date)) if date else []
 
 
 async def abandon(tx: Tx, id_: int) -> None:

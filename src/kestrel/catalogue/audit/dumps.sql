@@ -71,6 +71,12 @@ SELECT * FROM dumps WHERE state = 'waiting' AND store = $1 AND NOT searched ORDE
 UPDATE dumps SET searched = true, files = $2, missing = $3, differing = $4, note = $5, failure = NULL
 WHERE id = $1 AND state = 'waiting';
 
+-- name: stores_without_verdict
+SELECT name FROM stores s
+WHERE NOT EXISTS (SELECT FROM dumps WHERE store = s.id AND state = 'judged' AND received_at >= $1)
+    OR EXISTS (SELECT FROM dark_files WHERE store = s.id AND state = 'sighted' AND note IS NULL)
+ORDER BY name;
+
 -- name: has_newer
 SELECT EXISTS (SELECT FROM dumps WHERE store = $1 AND state = 'judged' AND latest > $2);
 

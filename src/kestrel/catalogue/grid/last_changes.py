@@ -16,6 +16,8 @@ _ADD = """INSERT INTO last_changes SELECT kind, ARRAY(SELECT jsonb_array_element
 Thing = tuple[str, ...]  # Its kind and its key.
 Changes = Mapping[Thing, datetime]
 
+BEGINNING: Thing = ("restore",)  # With this, they have been noted ever since a restore began the catalogue.
+
 
 async def read(tx: Tx) -> Changes:
     if not await tx.value("SELECT to_regclass('last_changes') IS NOT NULL"):  # An earlier release's catalogue.

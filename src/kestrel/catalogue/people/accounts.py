@@ -52,8 +52,8 @@ async def change(tx: Tx, name: str, **fields: Any) -> None:
     await save(tx, {name: fields})
 
 
-async def save(tx: Tx, changes: Mapping[str, Mapping[str, Any]]) -> None:
-    """Sets fields of `Account` on the named accounts, adding those that are new."""
+async def save(tx: Tx, changes: Mapping[str, Mapping[str, Any]], *, made_for: str | None = None) -> None:
+    """Sets fields of `Account` on the named accounts, adding those that are new. A group adds them for an identity."""
     await hold(tx)
     old = await find(tx, changes)
     added, changed = [], []
@@ -63,7 +63,7 @@ async def save(tx: Tx, changes: Mapping[str, Mapping[str, Any]]) -> None:
             raise UnsupportedOperation("The account root stays an active administrator, so that nobody is locked out.")
         columns = (name, account.kind, account.status, account.admin, account.email, account.share)
         if name not in old:
-            added.append(columns)
+            added.append((*columns, made_for))
             tx.events.append(Event("account.added", detail=name + (", an administrator" if account.admin else "")))
         elif account != old[name]:
             changed.append(columns)
@@ -87,5 +87,6 @@ async def set_label(tx: Tx, name: str, key: str, value: str | None) -> None:
 
 
 def _account(row: asyncpg.Record) -> Account:
+    fields = {key: value for key, value in row.items() if key != "made_for"}
     # The column has single precision, so 0.1 would otherwise never equal what was saved.
-    return replace(Account(**dict(row.items())), share=float(f"{row['share']:.6g}"))
+    return replace(Account(**fields), share=float(f"{row['share']:.6g}"))

@@ -65,11 +65,14 @@ async def take_latest_grid(db: Database, others: Iterable[Cell]) -> None:
                 exports = [max([*exports, await copying.export(tx)], key=lambda one: one.revision)]
 
     async def work(tx: Tx) -> None:
+        had = await tx.column(SQL.accounts)
         for latest in exports:
             _require_one_history(await copying.export(tx), latest, tx.grid.cell)
             tables = {name: rows for name, rows in latest.tables.items() if name != "cells"}
             await following.leap_to(tx, latest._replace(tables=tables))
         if not tx.grid.cell:
+            await tx.execute(SQL.add_people, had)
+            await tx.execute(SQL.add_members, had)
             await tx.connection.execute(SQL.leave_gap)
 
     await db.run(work, long=True)
