@@ -225,7 +225,7 @@ async def test_a_cell_0_that_was_put_back_shows_by_another_cell_until_it_is_mend
     async def is_behind(url, world):
         traces = await world.rigs[1].db.read(setbacks.traces)
         with mending.opened(url) as first:
-            return await first.read(partial(setbacks.lacks, earlier=traces))
+            return await first.read(partial(setbacks.lacks, theirs=traces))
 
     await (world := World(cells)).create("old", cell=1)
     await backups.take(world, 0)
@@ -257,6 +257,15 @@ async def test_an_account_that_cell_0_gets_back_is_still_that_of_whom_a_group_ma
     found = [await change_grid(world.rigs, partial(signs_in_as, person=one, account="mei")) for one in (MEI, other)]
     assert found == ["mei" if since == "joined" else None, None]
     assert not await comparison.differences(world.db)
+
+
+async def test_a_cell_that_is_of_a_time_that_a_restore_undid_does_not_pass_for_ahead_of_cell_0(cells, backups):
+    for cell in range(3):
+        await backups.take(world := World(cells), cell)
+    await world.create("undone", cell=1)
+    restored = await backups.restore(world)
+    traces = await world.rigs[1].db.read(setbacks.traces)
+    assert traces.claims and not await restored.db.read(partial(setbacks.lacks, theirs=traces))
 
 
 async def test_a_cell_serves_nobody_until_all_that_go_back_with_it_have(cells, backups):
