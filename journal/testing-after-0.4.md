@@ -58,14 +58,12 @@ Each comes from reading, unless it says otherwise. None has a test.
 - At XRootD, a connection that has used any good token can have other paths summed.
 - Rucio's early paths, and uploads whose dataset needs a new part, still claim names without credit.
 - A restore of a backup of 0.4 whose part is ahead of its home can lose the repair of an owner's words. It also drops, and lists, a spread dataset's lifetime that 0.4 had put aside.
-- A copy that gives way at a stop may be the only good one within its rule's `--source`. At S3, a deletion in flight might hit the key of a replaced upload.
 
 ### Wrong or stuck
 - Seen once: just after a cell's restore, an account was 2% over its limit. A drain may explain it.
 - Seen: stores passed their capacity by 8 to 13%, from copies that landed after a cut, or that a take-over had forgotten.
 - Seen, on a busy machine: beside readers of a spread dataset's totals, the slowest write took 9 s, against 1.3 s before they became crossings.
 - Seen: while a rule is stuck on its draining tape, a new file got no lock in 15 s, though a disk of the rule was open.
-- A repeated import may take a lifetime that was put off for an absent API for a person's change.
 - A download never asks a data server again after 12 silences. `kestrel up` says that it is ready while cell 0 is closed.
 - Seen once: under overload with 500 callers on the same six files, 34 of 1,864 calls succeeded. That was before [the rings](bugs/crossings-wait-in-rings.md) were ended.
 - Seen once: a restore of a backup of 0.4 listed an untouched "delete after" as a change.

@@ -8,7 +8,7 @@
 
 **Fix.** A page has `awaits_cell` when only a silent cell may have more. There, or at a 503 after the first page, the command prints, saves and exits with 75. A follower without a cursor is refused with 75 at the first answer that a cell is away. If the whole API is away it still waits, and says that it will follow from the API's return.
 
-**Cost.** A cell's failover can end either with 75, where they used to wait.
+**Cost.** A cell's failover can end either with 75, where they used to wait. [The refusal](new-follower-needs-every-cell.md) is a known issue.
 
 **Not taken.** Beginning without the absent cell. Its place at that moment is unknown, and it may be committing while it is cut off. Its head on its return would skip events, and its first event would replay its whole history.
 

@@ -93,6 +93,18 @@ def test_a_lifetime_follows_rucio_although_the_import_that_set_it_was_interrupte
     assert spelt_like(meta(rucio)["expired_at"], [], end) == (end or "")
 
 
+@pytest.mark.parametrize("by_04", [True, False])
+def test_a_lifetime_that_an_interrupted_import_of_04_may_have_left_is_reported(rucio, by_04):
+    assert rucio.run() == {}
+    job, did = Job(None, rucio.cluster.client, Ledger(print)), f"{rucio.name}:run"
+    if by_04:
+        del job.taken[descriptions.ALL_NOTED]
+    set_meta(rucio, lifetime=10 * 86400)
+    descriptions._follow_lifetimes(job, {did: meta(rucio) | {"expired_at": None}}, {did: meta(rucio)})
+    assert list(job.ledger.problems) == [f"lifetime of {did}"] * by_04
+    assert meta(rucio)["expired_at"]
+
+
 def test_an_outage_is_not_taken_for_a_change_of_a_lifetime(rucio):
     rucio.fields["run"] = {"expired_at": date(10 * DAY)}
     theirs = rucio.add_subscription({}, AT_B, lifetime=date(5 * DAY))
@@ -326,3 +338,17 @@ def test_a_filter_matches_an_unset_column_as_it_did_in_rucio(rucio):
     assert rucio.run() == rucio.run() == {}
     client.create_dataset(new)
     assert rucio.cluster.wait_until(lambda: [rule.where for rule in client.rules(new)]) == ["B"]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="import-takes-put-off-lifetime-for-a-change")
+def test_a_lifetime_that_was_put_off_for_an_absent_api_still_follows_rucio(rucio):
+    cluster = rucio.cluster
+    rucio.fields["run"] = {"expired_at": date(10 * DAY)}
+    rucio.run()
+    shown = meta(rucio)["expired_at"]
+    # As the expirer does once it is due, after an hour in which only daemons ran.
+    later = "due = due + interval '1 hour', timed_at = catalogue_now()"
+    cluster.sql(f"UPDATE erasures SET {later} WHERE did IN (SELECT id FROM dids WHERE scope = %s)", [rucio.name])
+    cluster.wait_until(lambda: meta(rucio)["expired_at"] != shown)
+    rucio.fields["run"] = {"expired_at": None}
+    assert rucio.run() == {}

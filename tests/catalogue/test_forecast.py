@@ -33,3 +33,8 @@ async def test_orders_that_have_lost_their_force_hide_none_that_has_it(rig):
     await rig.upload("last", "A", dataset="set")
     await erase(rig, "last", rig.author)
     assert (await said(rig)).count("is to be ERASED") == 1
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="search-for-erasures-gives-up")
+async def test_an_order_is_found_however_many_members_and_orders_there_are(rig, monkeypatch):
+    await test_an_order_on_one_of_many_files_is_not_lost_among_many_orders(rig, monkeypatch, (2,), "f4 is to be ERASED")

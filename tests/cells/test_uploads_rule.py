@@ -2,7 +2,9 @@
 
 import pytest
 
+from tests.support.old_data import migrate_again
 from tests.support.rig import did
+from tests.support.rule_steps import sql
 
 ADAS = {"account": "ada"}
 
@@ -49,3 +51,34 @@ async def test_only_rucios_call_states_an_uploads_rule_on_a_file_that_is_on_its_
     else:
         await (api.state("d", "A") if by == "where" else api.state("d", None, sentence="one permanent copy at A"))
     assert await is_ended_by_a_delete_after(api) == (by == "rucio")
+
+
+async def as_04_left_it(world, api, arrival, cell=1):
+    """A rule for A that came with its dataset, whose file was uploaded to that store."""
+    await world.claim("d", 1)
+    rule = {"copies": 1, "rse_expression": "A", "grouping": "DATASET"} | ADAS
+    await api("POST", "/dids", [did("d")._asdict() | {"type": "DATASET", "rules": [rule]} | ADAS])
+    world.ids["d"] = await world.id_of("d")
+    await world.upload("f", arrival, dataset="d", cell=cell)
+    await world.change("d", lambda tx: tx.execute("UPDATE rules SET awaits_upload = false"))
+
+
+@pytest.mark.parametrize(
+    ("arrival", "cell", "trimmed", "ended"),
+    [("A", 1, False, True), ("B", 1, False, False), ("A", 1, True, True), ("A", 2, False, True)],
+)
+async def test_an_upgrade_frees_a_rule_that_no_upload_followed(world, api, arrival, cell, trimmed, ended):
+    await as_04_left_it(world, api, arrival, cell)
+    if trimmed:
+        await sql(world.rig(1), "DELETE FROM event_batches")
+    for rig in world.rigs:
+        await migrate_again(rig, "rules_that_no_upload_followed")
+    assert await is_ended_by_a_delete_after(api) == ended
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="old-owners-rule-passes-for-uploads")
+async def test_an_upgrade_frees_such_a_rule_although_its_history_is_gone(world, api):
+    await as_04_left_it(world, api, "B")
+    await sql(world.rig(1), "DELETE FROM event_batches")
+    await migrate_again(world.rig(1), "rules_that_no_upload_followed")
+    assert not await is_ended_by_a_delete_after(api)

@@ -70,3 +70,10 @@ async def test_a_page_says_when_only_a_silent_cell_may_have_more(postgres_server
         assert not (await page(1000)).awaits_cell
         rig.db.cell(1).pool.note_silence(True)
         assert [(await page(limit)).awaits_cell for limit in (1, 1000)] == [False, True]
+
+
+@pytest.mark.xfail(raises=ServiceUnavailable, strict=True, reason="new-follower-needs-every-cell")
+async def test_a_follower_can_begin_while_a_cell_is_away(postgres_server, tmp_path):
+    async with running_cells(postgres_server, tmp_path, 2) as (rig, _):
+        rig.db.cell(1).pool.note_silence(True)
+        assert await feed.now(rig.db)

@@ -75,3 +75,19 @@ def test_a_job_that_has_just_got_its_url_is_not_replaced(cluster, mei, new_file,
     query = "SELECT expires_at FROM signed_uploads WHERE did = %s ORDER BY 1"
     first, second = (row["expires_at"] for row in cluster.sql(query, [f"mei:{path.name}"]))
     assert (second - first).total_seconds() >= 6
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="reaped-rucio-job-is-refused")
+def test_a_replaced_job_whose_right_bytes_were_cleaned_up_succeeds(cluster, mei, new_file, tight):
+    begin(cluster, mei, path := new_file(), "rucio")
+    slow = Job(cluster, mei, path)
+    cluster.sql("UPDATE signed_uploads SET expires_at = expires_at - interval '10s'")
+    Job(cluster, mei, path).write(ORIGINAL).claim().raise_for_status()
+    slow.write(ORIGINAL)
+
+    def cleaned_up():
+        cluster.sql("UPDATE loose_paths SET due = catalogue_now()")
+        return sum(path.name in str(one) for one in cluster.store_files(STORE)) == 1
+
+    cluster.wait_until(cleaned_up)
+    assert slow.claim().ok

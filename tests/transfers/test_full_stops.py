@@ -1,6 +1,7 @@
 """Files that cannot go on do not keep others from a stop, and a rule that no stop has room for says so."""
 
 import itertools
+from contextlib import suppress
 from datetime import timedelta
 
 import pytest
@@ -14,6 +15,7 @@ from kestrel.decisions import detours, transitions
 from kestrel.decisions.scheduling import headway, reviews
 from kestrel.model.files import NOBODY, Lock, ReplicaState
 from kestrel.model.links import Stall
+from kestrel.model.tasks import Later, Task
 from tests.support.rule_steps import sql
 
 STOPS = "SELECT count(*) FROM locks WHERE account = 0"
@@ -29,10 +31,10 @@ async def only_along(rig, *lines):
     await rig.link(("*", "*", {"off": True}), *((*pair, {"off": False}) for pair in ways))
 
 
-async def under_way(rig, dataset, origin, stop, goal):
+async def under_way(rig, dataset, origin, stop, goal, **terms):
     """A rule whose two files of 100 bytes have reached the stop."""
     ids, store = [file.id for file in await rig.fill(dataset, origin, 2)], rig.store(stop)
-    uuid = await rig.add_rule(dataset, goal)
+    uuid = await rig.add_rule(dataset, goal, **terms)
     await rig.evaluate()
     rule = await rig.value("SELECT id FROM rules WHERE uuid = $1", uuid)
 
@@ -165,6 +167,32 @@ async def test_a_copy_that_gives_way_stays_listed_until_its_witness_has_passed(s
         await rig.until("SELECT count(*) = 2 FROM replicas WHERE state = 'available'")
     assert [(await rig.file(f"set-{n}")).holders for n in (0, 1)] == [(rig.store(name).id,) for name in "BA"]
     assert not await rig.value("SELECT count(*) FROM events WHERE kind = 'file.lost'")
+
+
+@pytest.mark.parametrize("origin", ["sound", "rotten", "deleted"])
+async def test_a_copy_that_gives_way_goes_only_on_a_witness_that_its_rule_may_copy_from(start, origin):
+    async def reap(name):
+        task = Task(1, "reap", rig.store(name).id, 1, None, None, [file.id], file.bytes, file.seen_at, 0)
+        with suppress(Later):
+            await reaper.Reaper(rig.context).reap(task, file.id)
+
+    rig = await start(D={})
+    await only_along(rig, "ABC")
+    await under_way(rig, "set", "A", "B", "C", source_expression="A|B")
+    await rig.upload("set-0", "D", b"set-0".ljust(100))
+    await rig.add_rule("set-0", "D")
+    await rig.evaluate()
+    await rig.db.run(pause)
+    await review_all(rig)
+    await rig.advance(timedelta(days=30))
+    file = await rig.file("set-0")
+    assert await rig.value(STOPS) == 0 and len(file.holders) == 3
+    if origin == "rotten":
+        rig.sites["A"].plant(file.path(file.verified(rig.store("A").id)[0]), bytes(100))
+    if origin == "deleted":
+        await reap("A")
+    await reap("B")
+    assert set(rig.on_disk("set-0")) == {"sound": {"A", "D"}, "rotten": {"A", "B", "D"}, "deleted": {"B", "D"}}[origin]
 
 
 @pytest.mark.parametrize("cut", [False, True], ids=["unreadable", "cut off"])

@@ -9,7 +9,7 @@ from kestrel.catalogue.lifecycle.replicas import Scratch
 from kestrel.catalogue.policy import former_locks, pending
 from kestrel.decisions.dooming import Intent, Unvouched, Wants, Warrant, changed, doom
 from kestrel.decisions.sparing import stuck_rules, waiting_rules
-from kestrel.model.files import Replica
+from kestrel.model.files import File, Replica
 from kestrel.model.rules import Clause
 from kestrel.model.settings import DELETION_PAUSED
 from kestrel.model.tasks import Later
@@ -36,6 +36,13 @@ async def begin_readings(tx: Tx, wanted: list[tuple[Intent, Scratch]]) -> list[R
     return [
         next(begun) if isinstance(one, Unvouched) else one if isinstance(one, Later) else changed() for one in outcomes
     ]
+
+
+async def sources_instead(tx: Tx, file: File, stop: int) -> frozenset[int]:
+    """The stores that can serve every unmet rule which may copy the file from this one."""
+    rules = await tx.for_all(RULES, [(rule,) for rule in waiting_rules(file) | stuck_rules(file)])
+    allowed = (tx.grid.possible_sources(source or None) for _, source, _, _ in rules)
+    return tx.grid.possible_sources(None).intersection(*(stores for stores in allowed if stop in stores))
 
 
 async def _doom(tx: Tx, held: files.Held, intents: list[Intent]) -> list[Warrant | Later | None]:

@@ -15,6 +15,7 @@ from kestrel.model.errors import DataIdentifierNotFound
 from kestrel.model.metadata import encoded
 
 AT_ONCE = 100  # One DID may have a great deal of metadata.
+ALL_NOTED = "every lifetime"  # On record if no import has ever set one before noting it.
 
 Records = Mapping[str, dict[str, Any]]  # By DID.
 
@@ -55,12 +56,16 @@ def _description(job: Job, did: str, record: dict[str, Any]) -> dict[str, Any]:
 
 
 def _follow_lifetimes(job: Job, theirs: Records, ours: Records) -> None:
-    """Each is noted before it is set as well as after, so that no interruption makes it pass for Kestrel's own."""
+    """Each is noted before it is set as well as after, so that no interruption makes it pass for Kestrel's own.
+
+    Version 0.4 noted it only afterwards. So where that may have imported, one without a note is compared too.
+    """
     followed, changes, beforehand, shown = {}, {}, {}, {}
+    doubtful = set() if ALL_NOTED in job.taken else {did for did, one in ours.items() if one.get("expired_at")}
     dated = {
         thing: did
         for thing, did in ((f"lifetime of {did}", did) for did in theirs)
-        if theirs[did].get("expired_at") or job.taken.get(thing) or job.taken.get(f"next {thing}")
+        if theirs[did].get("expired_at") or job.taken.get(thing) or job.taken.get(f"next {thing}") or did in doubtful
     }
     if not dated:
         return

@@ -5,6 +5,7 @@ from typing import Any
 
 from kestrel.client.importing.accounts import AccountImport
 from kestrel.client.importing.data import DataImport
+from kestrel.client.importing.descriptions import ALL_NOTED
 from kestrel.client.importing.job import Job
 from kestrel.client.importing.rules import RuleImport
 from kestrel.client.importing.stores import StoreImport
@@ -46,6 +47,7 @@ def _record_what_no_import_has_touched(job: Job) -> None:
     """Every version's import has set that time, and so does a restore."""
     if {one["key"]: one["value"] for one in job.kestrel.get("/v1/settings")}[RESTORED_AT.key] == "never":
         job.taken.record(
+            ALL_NOTED,
             *(f"account {one['account']}" for one in job.kestrel.stream("GET", "/accounts")),
             *(f"store {one['name']}" for one in job.kestrel.get("/v1/stores")),
         )

@@ -1,0 +1,13 @@
+# A lifetime that an interrupted import of 0.4 had left was never looked at again
+
+**Found by** a model that read the upgrade notes, which only warned of it.
+
+**How it showed.** If Rucio had [since cancelled the lifetime](interrupted-import-keeps-cancelled-lifetime.md), the repeat exited with 0, and the data was erased once deletion was resumed.
+
+**Cause.** Version 0.4 noted a lifetime only after setting it, and the import passed over one that had no note and that Rucio lacked.
+
+**Fix.** Unless the catalogue's first import noted its lifetimes beforehand, every lifetime in Kestrel is compared with Rucio's. One that differs is reported, and the import exits with an error.
+
+**Cost.** In such a catalogue, and in one that was restored before its first import, a lifetime that a person gave to an imported DID only in Kestrel is reported at each repeat. Nothing recorded which it is, so the import cancels neither.
+
+**Test.** `tests/audit/test_import_whole.py`, `test_a_lifetime_that_an_interrupted_import_of_04_may_have_left_is_reported`.
