@@ -17,4 +17,4 @@ The reproducing script showed both forms before, and neither after. Writes also 
 
 **Not chosen.** Never to take back a lease that the standby has ended. If the standby's own port is closed, that would promote the one node which nobody can follow.
 
-**What is left.** A fault that reaches the second standby in the 2 s or so in which Patroni names neither is [the open case](half-cut-primary-keeps-lead.md).
+**What was left.** A fault that reaches the second standby in the 2 s or so in which Patroni names neither was [fixed later](half-cut-primary-keeps-lead.md).

@@ -1,5 +1,7 @@
 # A store that was down held up a deletion at another, with no reason given
 
+**Partly fixed.**
+
 **Found by** an independent test of the [last look](../last-look.md), by a model.
 
 **How it showed.** A file was adopted at three stores that named no site. While one was down, a spare copy at another was unlisted, and its bytes stayed.

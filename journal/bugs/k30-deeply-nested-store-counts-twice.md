@@ -1,5 +1,7 @@
 # A store deep within another counted as a second place
 
+**Partly fixed.**
+
 **Found by** a model that read the manual's limits and the journal against the promises.
 
 **How it showed.** Beyond the first 500 folders it was never found, so a rule for two copies could have both on one storage.

@@ -1,5 +1,7 @@
 # A dead webhook kept all history
 
+**Partly fixed.**
+
 **Found by** the writers of the webhooks, and shown by a model's independent test.
 
 **How it showed.** With one event waiting for a receiver that was gone, no event of any kind was trimmed.

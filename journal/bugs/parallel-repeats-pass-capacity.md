@@ -1,5 +1,7 @@
 # Repeats of an upload that overlapped wrote past a tight store's capacity
 
+**Partly fixed.**
+
 **Found by** an independent test of the fixes to uploads, by a model.
 
 **How it showed.** Four jobs sent the same 16 MB to a store of 20 MB. Its disk held 22 to 25 MB while they shared their paths, and 50 to 60 MB while each replaced the others'.
