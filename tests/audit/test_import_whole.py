@@ -340,6 +340,7 @@ def test_a_filter_matches_an_unset_column_as_it_did_in_rucio(rucio):
     assert rucio.cluster.wait_until(lambda: [rule.where for rule in client.rules(new)]) == ["B"]
 
 
+@pytest.mark.one_cell
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="import-takes-put-off-lifetime-for-a-change")
 def test_a_lifetime_that_was_put_off_for_an_absent_api_still_follows_rucio(rucio):
     cluster = rucio.cluster
