@@ -487,22 +487,85 @@ async def test_last_copies_that_have_filled_the_disk_stay_there(world):
     assert await sql(rig, "SELECT count(*) FROM drain_moves") == [(6,)] and await rest(world) == {"B"}
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="medium-changes-outside-drains")
-async def test_a_tape_copy_stays_on_tape_when_its_store_stops_matching(world):
-    for name in "BT":
-        await change_store(world.rig, name, attributes={"tier": "1"})
-    await keep(world, "set", "tier=1", at="T")
-    await change_store(world.rig, "T", attributes={"tier": "2"})
-    [(id_,)] = await sql(world.rig, "SELECT id FROM rules")
-    await world.rig.db.run(partial(revision.replace, id_=id_, after_change_to=world.rig.store("T").id))
-    assert all("T" in stores for stores in await rest(world))
+async def set_tier(world, names, tier):
+    for name in names:
+        await change_store(world.rig, name, attributes={"tier": tier})
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="dead-disk-takes-draining-tapes-copy-to-disk")
-async def test_a_dead_disks_copy_is_replaced_while_a_draining_tapes_copy_waits(world):
-    await keep(world, "set", "B|C|D|T", at="B|T", copies=2)
-    await drain(world, "T", to=None, move_rules=False)
-    await world.rig.db.run(partial(draining.start, name="B", destination=None, move_rules=False, dead=True))
+async def declare_dead(world, name):
+    await world.rig.db.run(partial(draining.start, name=name, destination=None, move_rules=False, dead=True))
     await world.rig.db.refresh_grid()
     await draining.advance(world.rig.db)
-    assert all("T" in stores and {"C", "D"} & set(stores) for stores in await rest(world))
+
+
+@GROUPINGS
+@pytest.mark.parametrize(("way_out", "after"), [("another tape", "U"), ("it matches again", "T"), ("its owner", "B")])
+async def test_a_tape_copy_stays_on_tape_when_its_store_stops_matching(world, grouping, way_out, after):
+    await set_tier(world, "BT", "1")
+    rule = await keep(world, "box.set", "tier=1", at="T", grouping=grouping)
+    await set_tier(world, "T", "2")
+    for _ in range(2):
+        assert await rest(world) == {"T"} and "no other tape" in (await world.rig.progress(rule)).error
+    if way_out == "its owner":
+        await world.rig.db.run(revising(rule, "B"))
+    else:
+        await set_tier(world, after, "1")
+    assert await rest(world) == {after} and (await world.rig.progress(rule)).state == "OK"
+
+
+@GROUPINGS
+async def test_so_it_does_when_a_draining_tape_stops_matching(world, grouping):
+    await set_tier(world, "BT", "1")
+    await keep(world, "box.set", "tier=1", at="T", grouping=grouping)
+    await drain(world, "T", to=None, move_rules=False)
+    await set_tier(world, "T", "2")
+    for _ in range(2):
+        assert await rest(world) == {"T"}
+
+
+@GROUPINGS
+async def test_two_tapes_that_stop_matching_at_once_need_two_others(world, grouping):
+    await change_store(world.rig, "E", tape=True)
+    await set_tier(world, "BCETU", "1")
+    await keep(world, "box.set", "tier=1", at="T|U", copies=2, grouping=grouping)
+    await set_tier(world, "TU", "2")
+    for _ in range(2):
+        assert all({"T", "U"} <= set(stores) for stores in await rest(world))
+
+
+@GROUPINGS
+@pytest.mark.parametrize("order", ["drain first", "death first", "no quota at first"])
+async def test_a_dead_disks_copy_is_replaced_while_a_draining_tapes_copy_waits(world, grouping, order):
+    rig = world.rig
+    rule = await keep(world, "box.set", "B|C|D|T", at="B|T", copies=2, grouping=grouping)
+    for name in "CD" * (order == "no quota at first"):
+        await rig.set_quota(name, 0)
+    if order == "death first":
+        await declare_dead(world, "B")
+    await drain(world, "T", to=None, move_rules=False)
+    if order != "death first":
+        await declare_dead(world, "B")
+    await rest(world)
+    for name in "CD":
+        await rig.set_quota(name, None)
+    for _ in range(2):
+        assert {stores.replace("B", "") for stores in await rest(world)} <= {"CT", "DT"}
+    await drain(world, "T", to="U")
+    assert {stores.replace("B", "") for stores in await rest(world)} <= {"CU", "DU"}
+    assert (await rig.progress(rule)).state == "OK"
+
+
+@GROUPINGS
+@pytest.mark.parametrize(("where", "old", "late"), [("B|T", "T", "B"), ("B|T|U", "U", "U")])
+async def test_what_is_on_a_full_tape_stays_on_tape_and_the_rest_gets_its_copy(world, grouping, where, old, late):
+    rule = await keep(world, "box.set", where, at="T", grouping=grouping)
+    world.ids.append((await world.rig.upload("late", "A", DATA, "set")).id)
+    await settle(world.rig)
+    await give_up_on(world, rule, "T")
+    await rest(world)
+    *others, last = await world.copies()
+    assert (await world.rig.progress(rule)).state == "OK"
+    if grouping is Grouping.NONE:
+        assert others == [{"T"}] * 6 and len(last) == 1
+    else:
+        assert others == [{old}] * 6 and last == {late}

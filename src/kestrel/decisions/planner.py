@@ -202,7 +202,7 @@ def _joining(snapshot: Snapshot, placer: Placer) -> Plan:
         try:
             made.placements[unit.id] = placer.place(unit, snapshot.whole_budget or snapshot.budget)
         except REFUSALS as refusal:
-            made.placements[unit.id], made.shortfall = placer.salvage(unit), refusal.message
+            made.placements[unit.id], made.shortfall = placer.salvage(unit, made.budget), refusal.message
     return made
 
 

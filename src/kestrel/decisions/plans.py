@@ -74,7 +74,7 @@ def unit_of(kind: DidKind, grouping: Grouping) -> Grouping:
 def from_totals(grouping: Grouping, units: list[Unit], budget: Budget, placer: Placer, *, anyhow: bool = False) -> Plan:
     """An upper bound: shared files count twice, and files that go alone could all go to the same stores.
 
-    With `anyhow`, what cannot be placed keeps the stores that still serve, and has nothing reserved.
+    With `anyhow`, what cannot be placed keeps the stores that still serve, and has nothing reserved there.
     """
     made = Plan(budget.copy(), counted=units[0].counted if units else None)
 
@@ -84,8 +84,9 @@ def from_totals(grouping: Grouping, units: list[Unit], budget: Budget, placer: P
         except (InsufficientAccountLimit, InsufficientTargetRSEs) as refusal:
             if not anyhow:
                 raise
-            made.shortfall, kept = made.shortfall or refusal.message, placer.salvage(unit)
-            return made.add(replace(unit, paid=dict.fromkeys(kept, unit.bytes)), kept)
+            made.shortfall, kept = made.shortfall or refusal.message, placer.salvage(unit, made.budget)
+            paid = dict.fromkeys(set(kept).intersection(unit.current), unit.bytes)
+            return made.add(replace(unit, paid={**unit.paid, **paid}), kept)
 
     if grouping is Grouping.ALL:
         made.stores = place(merged(units))

@@ -5,7 +5,7 @@ A trigger records each such change. The evaluator sweeps the store's rules in pa
 concerns. Until the sweep has passed one of them, and while that is set aside, it is not reported OK.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import replace
 from typing import Any, NamedTuple
 
@@ -18,7 +18,7 @@ from kestrel.catalogue.policy.rule_rows import moves_of
 from kestrel.decisions.placement import weight_of
 from kestrel.model.expressions import StoreIndex
 from kestrel.model.grid import Grid
-from kestrel.model.rules import Clause, Moves, Reason, divided, granted
+from kestrel.model.rules import Clause, Moves, Reason, Rule, divided, granted
 
 SQL = statements_beside(__file__)
 
@@ -34,14 +34,13 @@ class Drift:
         self._index = StoreIndex([self._before])
 
     def concerns(
-        self, clauses: Iterable[Mapping[str, Any]], weight: str | None, stores: list[int] | None, moves: Moves
+        self, clauses: Iterable[Clause], weight: str | None, stores: Sequence[int] | None, moves: Moves
     ) -> bool:
-        """Takes those columns of a rule."""
         if any(move.reason is Reason.DRAIN and move.source == self._now.id for move in moves):
             return True
         if stores is not None and self._now.id not in stores and not divided(moves):
             return False
-        return any(self._left(Clause(**clause), weight, moves) for clause in clauses)
+        return any(self._left(clause, weight, moves) for clause in clauses)
 
     def _left(self, clause: Clause, weight: str | None, moves: Moves) -> bool:
         now, heir = self._now, self._now.id in granted(moves, clause)
@@ -52,6 +51,20 @@ class Drift:
             or weight_of(now, weight) is None
             or clause.place_of(now) != clause.place_of(self._before)
         )
+
+
+def clauses_of(column: Iterable[Mapping[str, Any]]) -> Iterable[Clause]:
+    return (Clause(**one) for one in column)
+
+
+async def tapes_of(tx: Tx, rule: Rule) -> set[int]:
+    """The tapes whose changes concern the rule, and whose sweeps have yet to end."""
+    return {
+        store
+        for store, *before in (await tx.rows(SQL.of_tapes) if tx.grid.tapes else ())
+        if store in tx.grid.tapes
+        and Drift(tx.grid, store, *before).concerns(rule.terms.clauses, rule.terms.weight, rule.stores, rule.moves)
+    }
 
 
 class Page(NamedTuple):
@@ -67,7 +80,7 @@ async def _rules_from(tx: Tx, change: asyncpg.Record, most: int | None) -> dict[
     _, first, *before = change
     drift = Drift(tx.grid, *before)
     return {
-        rule: not ended and drift.concerns(clauses, weight, stores, moves_of(moves))
+        rule: not ended and drift.concerns(clauses_of(clauses), weight, stores, moves_of(moves))
         for rule, ended, clauses, weight, stores, moves in await tx.rows(SQL.rules_at, change["store"], first, most)
     }
 

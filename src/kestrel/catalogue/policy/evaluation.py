@@ -178,10 +178,11 @@ class _Coverage:
             unit = replace(unit, barred=kept_off.barred, taken=taken, awaited=awaited, contested=kept_off.contested)
         left = [store for store in held if store in rule.avoid or store not in placer.stores]
         self._purse.refund_unmet(rule.account, lot, left)
+        budget = self._purse.budgets[rule.account]
         try:
-            chosen = placer.place(unit, self._purse.budgets[rule.account])
+            chosen = placer.place(unit, budget)
         except KestrelError as refusal:
-            self._shortfalls[rule.id], chosen = refusal.message, placer.salvage(unit)
+            self._shortfalls[rule.id], chosen = refusal.message, placer.salvage(unit, budget)
         self._purse.refund_unmet(rule.account, lot, left, undo=True)
         if rule.avoid:  # Or all that has no room where it is would go on to the same store.
             placer.filling = Counter(placer.filling) + Counter(dict.fromkeys(set(chosen) - {*present, *current}, size))

@@ -11,7 +11,7 @@ from kestrel.catalogue.names import parts
 from kestrel.catalogue.policy import pending, planning
 from kestrel.decisions.placement import Stores, Unit
 from kestrel.model.counts import LockStatus
-from kestrel.model.rules import Rule
+from kestrel.model.rules import MoveState, Rule
 
 SQL = statements_beside(__file__)
 
@@ -20,7 +20,9 @@ async def as_one(tx: Tx, rule: Rule) -> Unit:
     """All that lies beneath a rule that keeps it together, by the rule's own totals."""
     current = rule.stores or ()
     files, size = await _one_copy(tx, rule, rule.terms.copies - len(current))
-    present = {store: size for store in current if store not in rule.avoid}
+    # Nothing tells how much lies at the stores that it is leaving, so some may.
+    present = {move.source: 0 for move in rule.moves if move.source and move.state is not MoveState.DONE}
+    present |= {store: size for store in current if store not in rule.avoid}
     return Unit(rule.did, files, size, present, current, dict.fromkeys(current, size), placed=True)
 
 

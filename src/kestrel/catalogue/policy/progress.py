@@ -14,7 +14,7 @@ from kestrel.catalogue.db.transaction import Away, Gate, Retry, Tx, side_by_side
 from kestrel.catalogue.names import parts
 from kestrel.catalogue.policy import drift, moves, piecemeal, rule_rows
 from kestrel.catalogue.policy.buffers import NOT_ARCHIVED
-from kestrel.catalogue.policy.drift import ANNOUNCER, Drift
+from kestrel.catalogue.policy.drift import ANNOUNCER, Drift, clauses_of
 from kestrel.catalogue.queues.aside import WHOLE, Share
 from kestrel.decisions import moving
 from kestrel.decisions.closures import Closures, closures
@@ -142,7 +142,9 @@ def _progress(row: asyncpg.Record, grid: Grid, closed: Closures) -> Progress:
         or due
         or row["unfollowed"] is not None
         or any(
-            Drift(grid, store, tape, json.loads(attributes)).concerns(json.loads(clauses), weight, stores, record)
+            Drift(grid, store, tape, json.loads(attributes)).concerns(
+                clauses_of(json.loads(clauses)), weight, stores, record
+            )
             for store, tape, attributes, clauses, weight, stores in row["drifts"] or ()
         )
     )

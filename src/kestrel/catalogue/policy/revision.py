@@ -18,6 +18,7 @@ from kestrel.catalogue.db.transaction import Retry, Tx
 from kestrel.catalogue.names import parts
 from kestrel.catalogue.policy import (
     crowding,
+    drift,
     moves,
     pending,
     piecemeal,
@@ -176,8 +177,8 @@ async def replace(
             rule = changed(rule, shortfall=await part.value(SQL.shortfall, id_))
     keeps_avoiding = not avoid and rule.due
     record = rule.moves if keeps_avoiding else moving.avoiding(rule.moves, avoid, clock.of(tx.grid.cell).now())
-    if after_change_to in tx.grid.stores.keys() - tx.grid.closed and not _allows(tx, rule, after_change_to):
-        record = moving.begun(record, Reason.DRIFT, after_change_to, await tx.now())
+    for store in await _drifted(tx, rule, after_change_to):
+        record = moving.begun(record, Reason.DRIFT, store, await tx.now())
     new = changed(rule, moves=moving.resumed(record, rule.terms, tx.grid))
     if set(avoid).intersection(rule.avoid) and (shares := await crowding.to_shed(tx, new)) is not None:
         new = changed(new, moves=moving.shedding(new.moves, shares))
@@ -186,8 +187,16 @@ async def replace(
     return await _place_again(tx, rule, new, Task.FOLLOW, counter=counter) is not None
 
 
-def _allows(tx: Tx, rule: Rule, store: int) -> bool:
-    return store in planning.placer_for(rule, tx.grid).stores
+async def _drifted(tx: Tx, rule: Rule, changed_store: int) -> list[int]:
+    """Those outside its terms now: of that store, the tapes that are yet to be swept, and those that it waits at."""
+    grid = tx.grid
+    waiting = {move.source for move in rule.moves if move.reason is Reason.DRAIN and move.state is not MoveState.DONE}
+    if not (asked := grid.stores.keys() & {changed_store} | grid.tapes & waiting | await drift.tapes_of(tx, rule)):
+        return []
+    placer = planning.placer_for(rule, grid)
+    outside = asked - placer.stores.keys()
+    excluded = (grid.index.excluded(clause.expression) for clause in rule.terms.clauses)
+    return sorted(outside - grid.closed | (outside & grid.tapes).difference(placer.allowed, *excluded))
 
 
 async def _divide(tx: Tx, rule: Rule, outgrown: set[int]) -> Rule:
