@@ -257,3 +257,35 @@ async def test_a_grid_files_change_of_an_entry_does_not_undo_its_own_quota(rig):
     text = f"""[accounts.mei]\nquotas = {{ "*" = "2B" }}\n[settings]\n"oidc.groups" = '{entries}'"""
     await rig.db.run(lambda tx: apply.apply(tx, parse_grid_file(text.encode())))
     assert await limits_after_call(rig, groups) == {"*": 2}
+
+
+@pytest.mark.parametrize(("later", "after"), [({"*": "10B"}, {"*": 10}), ({"*": "60B"}, {"*": 60}), ({}, {})])
+@pytest.mark.parametrize("by_hand", [10, 3])
+async def test_a_quota_that_is_held_at_its_old_size_yields_only_to_a_later_change(rig, by_hand, later, after):
+    async def offer(quotas):
+        await rig.set("oidc.groups", msgspec.json.encode(groups := [GroupTerms("/exp", quotas=quotas)]).decode())
+        return groups
+
+    await limits_after_call(rig, await offer({"*": "10B"}))
+    groups = await offer({"*": "50B"})
+    await rig.db.run(lambda tx: limits.set_limits(tx, {("mei", "*"): by_hand}))
+    assert await limits_after_call(rig, groups) == {"*": by_hand}
+    assert await limits_after_call(rig, await offer(later)) == after
+
+
+@pytest.mark.parametrize(("entry_first", "after"), [(True, 3), (False, 50)])
+async def test_a_groups_first_call_keeps_a_quota_that_is_newer_than_its_entry(rig, entry_first, after):
+    async def call(tx):
+        await enrolment.enrol(tx, MEI)
+        return (await limits.of(tx, [id_ := (await accounts.named(tx, "higgs")).id]))[id_]
+
+    steps = [
+        lambda: rig.set(
+            "oidc.groups", '[{"group": "/exp/higgs", "account": "higgs", "quotas": {"*": "50B", "A": "9B"}}]'
+        ),
+        lambda: rig.db.run(lambda tx: limits.set_limits(tx, {("higgs", "*"): 3})),
+    ]
+    await rig.db.run(lambda tx: accounts.save(tx, {"higgs": {"kind": "group"}}))
+    for step in steps if entry_first else reversed(steps):
+        await step()
+    assert await rig.db.run(call) == {"*": after, "A": 9}

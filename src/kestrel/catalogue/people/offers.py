@@ -17,8 +17,10 @@ from kestrel.model.units import parse_limit
 OFFERED = "oidc.offers"  # All entries, as a person last met them. They tell an entry's change from a token's.
 GIVEN = "oidc.quotas"  # The limits that follow its groups, as they last were. One that differs was set by hand.
 INHERITED = "oidc.inherited"  # The bytes of those that came from retired accounts.
-_NOTED = """SELECT id, name, kind = 'user', (SELECT value FROM settings WHERE key = $3) FROM accounts
-    WHERE id IN (SELECT account FROM account_labels WHERE account = ANY($1::int[]) AND key = ANY($2::text[]))"""
+BY_HAND = -1  # In a person's `GIVEN`, in place of a size. No limit equals it.
+_ENTRIES = "SELECT value FROM settings WHERE key = $1"
+_FOLLOWING = """SELECT id, name, kind = 'user' FROM accounts a WHERE id = ANY($1::int[])
+    AND (name = ANY($3::text[]) OR EXISTS (SELECT FROM account_labels WHERE account = a.id AND key = ANY($2::text[])))"""
 
 Offers = list[GroupTerms]
 Quotas = dict[str, int | None]
@@ -49,18 +51,23 @@ async def note_set_by_hand(tx: Tx, limits: Iterable[tuple[int, str]]) -> None:
     expressions = defaultdict(set)
     for account, expression in limits:
         expressions[account].add(expression)
-    for account, name, personal, groups in await tx.rows(_NOTED, list(expressions), [OFFERED, GIVEN], OIDC_GROUPS.key):
-        labels, entries = await accounts.labels(tx, account), OIDC_GROUPS.parse(groups or OIDC_GROUPS.default)
-        by_hand = expressions[account]
-        if personal and (noted := read(labels, OFFERED, Offers)) is not None:
-            if (offers := _caught_up(noted, [one for one in entries if not one.account], by_hand)) != noted:
+    entries = OIDC_GROUPS.parse(await tx.value(_ENTRIES, OIDC_GROUPS.key) or OIDC_GROUPS.default)
+    shared = [one.account for one in entries if one.account]
+    for account, name, personal in await tx.rows(_FOLLOWING, list(expressions), [OFFERED, GIVEN], shared):
+        labels, by_hand = await accounts.labels(tx, account), expressions[account]
+        given = read(labels, GIVEN, Quotas) or {}
+        if personal:
+            met = given | dict.fromkeys(sorted(by_hand), BY_HAND)
+            noted = read(labels, OFFERED, Offers)
+            own = [one for one in entries if not one.account]
+            if noted is not None and (offers := _caught_up(noted, own, by_hand)) != noted:
                 await tx.execute(accounts.SQL.set_label, account, OFFERED, msgspec.json.encode(offers).decode())
-        elif not personal and (given := read(labels, GIVEN, Quotas)) is not None:
+        else:
             due = with_inherited(largest(one for one in entries if one.account == name), labels)
             met = {where: size for where, size in given.items() if where not in by_hand}
             met |= {where: size for where, size in due.items() if where in by_hand}
-            if met != given:
-                await tx.execute(accounts.SQL.set_label, account, GIVEN, json.dumps(met))
+        if met != given:
+            await tx.execute(accounts.SQL.set_label, account, GIVEN, json.dumps(met))
 
 
 def _caught_up(noted: Offers, present: Offers, expressions: set[str]) -> Offers:
