@@ -18,7 +18,7 @@ from kestrel.catalogue.grid import settings, space_reports, store_removal, store
 from kestrel.catalogue.lifecycle import uploads
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.people import accounts, scopes
-from kestrel.catalogue.policy import limits, planning, subscriptions
+from kestrel.catalogue.policy import limits, planning, revision, rules, subscriptions
 from kestrel.catalogue.queues import health
 from kestrel.daemons import evaluator, steward
 from kestrel.launcher.cells import _READDRESS
@@ -334,6 +334,27 @@ async def test_an_order_stands_or_lapses_in_home_and_part_alike(cells, busy, los
         await world.advance(2 * world.db.grid[ERASURE_WINDOW])
         await world.expire()
     assert [await world.exists(name) for name in "df"] == [lost_since] * 2
+
+
+@pytest.mark.parametrize("busy", [0, 1, 2])
+@pytest.mark.parametrize("subject", ["d", "f"])
+async def test_an_order_ends_a_rule_that_was_given_to_its_account_before(cells, subject, busy):
+    async def giving(tx):
+        await revision.revise(tx, await rules.take(tx, rule, Author(1, admin=True)), account=account)
+
+    world = World(cells)
+    bob = await new_account(cells[0], "bob", {"*": None})
+    await change_grid(cells, setting_status("active"))
+    await world.create("d", cell=1)
+    await world.upload("f", "A", dataset="d", cell=2)
+    rule = await world.add_rule(subject, "A")
+    await sql(cells[busy], "SELECT setval('orders_and_rights', 5000)")
+    revisions = await world.sql("SELECT revision FROM this_cell")
+    for account in bob, world.author.account:
+        await world.change_rule(rule, giving)
+    assert (await world.erase(subject)).ended_rules == [rule.hex]
+    assert await world.sql("SELECT revision FROM this_cell") == revisions
+    assert await world.sql("SELECT id FROM rules WHERE NOT ended") == [[]] * 3
 
 
 async def test_what_a_cell_numbers_after_a_crossing_is_later_than_the_order_that_it_brought(cells):
