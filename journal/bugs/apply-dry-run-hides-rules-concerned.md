@@ -16,7 +16,7 @@
 
 **Fix.** For a store with data that would get another URL, or lose an attribute's value, the dry run adds a line `store.in_use`: how much it holds in all cells, and what follows.
 
-**Not built.** It names no single rules. Finding those is the sweep that follows the change, which can take minutes.
+**Right as it is.** It names no single rules. No page promises that, and the line above tells the operator that rules will move or be stuck. Finding them is the sweep that follows the change, which can take minutes. The find's own script passes.
 
 **Cost.** A dry run's answer can have entries that are no changes, as it could with `setting.kept`.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A copy that lies at a draining store goes only to its own medium: to one of the rule's stores, or else to an heir. Otherwise the rule is stuck, says why, and keeps the copy. [A disk copy no longer waits](disk-drain-waits-beside-its-rules-tape.md). A rebalance already kept the medium.
 
-**[Left as a preference](medium-changes-outside-drains.md)** where waiting would keep nothing that the rule can use: the store is dead, has stopped matching the rule, or is full or failing and has never got the whole copy.
+Other moves have [a page of their own](medium-changes-outside-drains.md).
 
 **Cost.** Some drains wait for an operator or an owner that used to finish.
 

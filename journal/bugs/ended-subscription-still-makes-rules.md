@@ -8,8 +8,9 @@
 
 **Fix.** A lifetime of 0 is confirmed in the same change, and so is an end that has passed when the subscription is renewed.
 For any other end, a cell asks cell 0 before it matches a batch or makes its rules. If cell 0 does not answer, matches after the cell's own copy of the end wait, and say why.
+A cell that was itself down reaches its copy late, and at first went by that. It now counts its own outages since the subscription was made as time that has passed.
 
 **Cost.** One read of cell 0 for each batch, while a subscription has a lifetime. A match that waited is tried again up to 9 minutes after cell 0 is back.
-If the subscription had ended, that match goes on waiting, and a renewal serves it. A cell that was itself down, and then cannot reach cell 0, has a later copy of the end and goes by that.
+If the subscription had ended, that match goes on waiting, and a renewal serves it. After outages of its own, a cell's matches begin to wait that much earlier.
 
-**Test.** `tests/cells/test_clocks_apart.py`, `test_a_subscription_that_is_ended_makes_no_more_rules_in_any_cell` and the four after it. They failed without the fixes.
+**Test.** `tests/cells/test_clocks_apart.py`, `test_a_subscription_that_is_ended_makes_no_more_rules_in_any_cell` and the five after it. They failed without the fixes.

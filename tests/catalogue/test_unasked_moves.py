@@ -569,3 +569,30 @@ async def test_what_is_on_a_full_tape_stays_on_tape_and_the_rest_gets_its_copy(w
         assert others == [{"T"}] * 6 and len(last) == 1
     else:
         assert others == [{old}] * 6 and last == {late}
+
+
+@GROUPINGS
+@pytest.mark.parametrize("drained", [True, False], ids=["drained", "changed"])
+async def test_a_new_file_gets_its_copy_while_the_older_ones_wait_on_tape(world, grouping, drained):
+    await set_tier(world, "BT", "1")
+    rule = await keep(world, "box.set", "tier=1", at="T", grouping=grouping)
+    await (drain(world, "T", to=None, move_rules=False) if drained else set_tier(world, "T", "2"))
+    await rest(world)
+    world.ids.append((await world.rig.upload("late", "A", DATA, "set")).id)
+    for _ in range(2):
+        await rest(world)
+        assert await world.copies() == [{"T"}] * 6 + [{"B"}] and (await world.rig.progress(rule)).state == "STUCK"
+    await set_tier(world, "U", "1")
+    assert await rest(world) == ({"B", "U"} if grouping is Grouping.NONE else {"U"})
+    assert (await world.rig.progress(rule)).state == "OK"
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="medium-changes-outside-drains")
+async def test_a_dead_tapes_copy_returns_to_tape_once_there_is_one(world):
+    await set_tier(world, "BT", "1")
+    await keep(world, "set", "tier=1", at="T")
+    await keep(world, "other", "C", at="C")
+    await declare_dead(world, "T")
+    await rest(world)
+    await set_tier(world, "U", "1")
+    assert all("U" in stores for stores in await rest(world))

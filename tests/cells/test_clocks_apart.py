@@ -221,6 +221,16 @@ async def test_without_cell_0_a_match_after_the_likely_end_waits_for_its_word(wo
     assert ("raw2" in await ruled(world.rig(1))) != ended
 
 
+@pytest.mark.parametrize(("down_for", "served"), [(HOUR / 4, {"raw"}), (HOUR, set())])
+async def test_so_it_does_in_a_cell_that_was_down_until_after_the_end(world, postgres_server, down_for, served):
+    await subscribe(world, "one copy at A", lifetime=HOUR / 2)
+    await outage(world, 1, down_for)
+    await world.rig(1).leap(down_for)
+    await world.create("raw", cell=1)
+    async with silent(postgres_server, world, 0):
+        assert set(await ruled(world.rig(1))) == served
+
+
 @pytest.mark.parametrize("change", ["added", "switched on"])
 async def test_a_cell_that_has_missed_a_subscription_takes_no_collection_until_it_has_that(world, change):
     fields = {"filter": {"pattern": "raw"}, "rules": [Template("one copy at A")]}

@@ -15,7 +15,7 @@ from kestrel.catalogue.policy.apartness import Apartness
 from kestrel.catalogue.policy.arrivals import Arrivals, Choices, covering
 from kestrel.catalogue.policy.former_locks import FormerLocks
 from kestrel.catalogue.queues.aside import WHOLE, Share
-from kestrel.decisions import company, leaving, making_way
+from kestrel.decisions import company, leaving, making_way, moving
 from kestrel.decisions.company import Company, Hindrance
 from kestrel.decisions.locking import Purse, Relocking
 from kestrel.decisions.placement import Placer, Stores, Unit, one_fewer
@@ -80,7 +80,9 @@ class _Coverage:
         self._grid, self._rules, self._above = tx.grid, found, above
         self._purse, self._former, self._apart = purse, former, apart
         self._arrivals = Arrivals(found, above, former, apart)
+        self._on_tape = {id_ for id_, rule in found.items() if moving.may_wait_on_tape(rule, tx.grid)}
         self.by_file = {id_ for id_, rule in found.items() if rule.each_file_alone or divided(rule.moves)}
+        self.by_file |= self._on_tape
         self._placers: dict[int, Placer] = {}
         self._free: dict[int, int] = {}
         self._runs: dict[int, list[tuple[int, Stores]]] = {}
@@ -96,9 +98,9 @@ class _Coverage:
         found, above = await covering(tx, seeds, everything, named)
         tx.stirred.update(found)
         releasing = bool(everything or named - found.keys())
-        moving = apartness.some_move(tx.grid, found.values(), held.values())
-        former = await FormerLocks.read(tx, held.values(), found, releasing=releasing, moving=moving)
-        apart = await Apartness.read(tx, found, held.values(), former, moving=moving)
+        some_move = apartness.some_move(tx.grid, found.values(), held.values())
+        former = await FormerLocks.read(tx, held.values(), found, releasing=releasing, moving=some_move)
+        apart = await Apartness.read(tx, found, held.values(), former, moving=some_move)
         if apart and (more := {id_ for id_, rule in apart.rules.items() if making_way.yields(rule)} - found.keys()):
             yielding, theirs = await covering(tx, seeds, (), more)
             found |= yielding
@@ -117,12 +119,22 @@ class _Coverage:
             self._placers[rule.id] = planning.placer_for(rule, self._grid, self._free)
         return self._placers[rule.id]
 
-    def _as_it_applies(self, id_: int, chosen: Collection[Stores | None]) -> Rule:
-        """To files whose datasets have all been divided, a rule is as one that places each file alone."""
+    def _as_it_applies(self, id_: int, chosen: Collection[Stores | None], file: File) -> Rule:
+        """To files whose datasets have all been divided, a rule is as one that places each file alone.
+
+        So it is, for the time being, to those that join a dataset whose older files wait for a tape.
+        """
         rule = self._rules[id_]
-        if id_ in self.by_file and all(divided(rule.moves).intersection(stores or ()) for stores in chosen):
+        outgrown = id_ in self.by_file and all(divided(rule.moves).intersection(stores or ()) for stores in chosen)
+        if outgrown or (id_ in self._on_tape and self._has_nothing_to_wait_for(rule, chosen, file)):
             return replace(rule, stores=None, terms=replace(rule.terms, grouping=Grouping.NONE))
         return rule
+
+    def _has_nothing_to_wait_for(self, rule: Rule, chosen: Collection[Stores | None], file: File) -> bool:
+        """Whether its datasets lack stores, though it has no copy of its own at a store that the rule must leave."""
+        locked_at = {lock.store for lock in file.locks if lock.rule == rule.id and lock.store > 0}
+        short = all(len(stores or ()) < rule.terms.copies for stores in chosen)
+        return short and locked_at <= self._placer(rule).stores.keys()
 
     def _apply_file_by_file(
         self, relocking: Relocking, rule: Rule, homes: Iterable[Stores | None], kept_off: Unit | None, *, counted: bool
@@ -240,7 +252,7 @@ class _Coverage:
             self._apply_apart(self._apart, others, relocking, routes, choices, promised)
         else:
             for id_, chosen in choices.items():
-                self._apply(relocking, self._as_it_applies(id_, chosen), chosen, promised)
+                self._apply(relocking, self._as_it_applies(id_, chosen, alike[0]), chosen, promised)
         relocking.finish()
         if self._apart and others:
             self._apart.conclude(others, before, alike[0].locks)
@@ -253,7 +265,7 @@ class _Coverage:
         if not (self._grid.closed and any(making_way.yields(self._rules[id_]) for id_ in locking)):
             return set()
         others, above = apart.company(alike), {id_: self._rules[id_] for route in routes.values() for id_ in route}
-        for rule in (self._as_it_applies(*choice) for choice in choices.items()):
+        for rule in (self._as_it_applies(*choice, alike[0]) for choice in choices.items()):
             if not (needed := self._needed(apart, others, rule, alike[0], routes)):
                 continue
             if moved := making_way.Way(self._grid, rule, alike, others, above, self._placer, self._purse).clear(needed):
@@ -315,7 +327,7 @@ class _Coverage:
 
         file = relocking.files[0]
         short = {lock.rule for lock in file.locks if lock.store < 0}
-        asked = sorted((self._as_it_applies(*choice) for choice in choices.items()), key=freedom)
+        asked = sorted((self._as_it_applies(*choice, file) for choice in choices.items()), key=freedom)
         undecided = {apart.party(rule).words: rule for rule in asked if rule.each_file_alone}
         for rule in asked:
             chosen = _chosen(rule, routes)

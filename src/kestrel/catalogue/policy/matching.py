@@ -16,7 +16,7 @@ from collections import Counter
 from collections.abc import AsyncIterator, Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
 from datetime import datetime
-from functools import cache, lru_cache
+from functools import cache, partial, lru_cache
 
 from kestrel.catalogue.db.statements import array_text, statements_beside
 from kestrel.catalogue.db.transaction import Tx
@@ -197,8 +197,9 @@ async def _live(tx: Tx, ids: set[int]) -> tuple[dict[int, Subscription], dict[in
     rows = await tx.rows(SQL.live, list(ids))
     why = dict.fromkeys(ids, "The subscription is inactive or has expired.")
     if (ended := await subscriptions.ended_unheard(tx, rows)) is None:
-        now = await tx.now()
-        ended = {row["id"]: row["expires_at"] for row in rows if row["expires_at"] and row["expires_at"] <= now}
+        age = partial(tx.grid.timeline.age, now=await tx.now())  # Cell 0's clock may have run while this one stood.
+        ends = ((row["id"], row["created_at"], row["expires_at"]) for row in rows if row["expires_at"])
+        ended = {id_: end for id_, start, end in ends if end - start <= age(start)}
         why |= dict.fromkeys(ended, "The subscription may have expired. Only cell 0 knows, and it is not answering.")
     return {row["id"]: subscriptions.from_row(row) for row in rows if row["id"] not in ended}, why
 
