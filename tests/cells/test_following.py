@@ -339,7 +339,7 @@ async def test_an_order_stands_or_lapses_in_home_and_part_alike(cells, busy, los
 @pytest.mark.parametrize("busy", [0, 1, 2])
 @pytest.mark.parametrize("subject", ["d", "f"])
 async def test_an_order_ends_a_rule_that_was_given_to_its_account_before(cells, subject, busy):
-    async def giving(tx):
+    async def giving(tx, account):
         await revision.revise(tx, await rules.take(tx, rule, Author(1, admin=True)), account=account)
 
     world = World(cells)
@@ -351,7 +351,7 @@ async def test_an_order_ends_a_rule_that_was_given_to_its_account_before(cells, 
     await sql(cells[busy], "SELECT setval('orders_and_rights', 5000)")
     revisions = await world.sql("SELECT revision FROM this_cell")
     for account in bob, world.author.account:
-        await world.change_rule(rule, giving)
+        await world.change_rule(rule, partial(giving, account=account))
     assert (await world.erase(subject)).ended_rules == [rule.hex]
     assert await world.sql("SELECT revision FROM this_cell") == revisions
     assert await world.sql("SELECT id FROM rules WHERE NOT ended") == [[]] * 3

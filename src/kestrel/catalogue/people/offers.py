@@ -20,7 +20,8 @@ INHERITED = "oidc.inherited"  # The bytes of those that came from retired accoun
 BY_HAND = -1  # In a person's `GIVEN`, in place of a size. No limit equals it.
 _ENTRIES = "SELECT value FROM settings WHERE key = $1"
 _FOLLOWING = """SELECT id, name, kind = 'user' FROM accounts a WHERE id = ANY($1::int[])
-    AND (name = ANY($3::text[]) OR EXISTS (SELECT FROM account_labels WHERE account = a.id AND key = ANY($2::text[])))"""
+    AND (name = ANY($3::text[])
+         OR EXISTS (SELECT FROM account_labels WHERE account = a.id AND key = ANY($2::text[])))"""
 
 Offers = list[GroupTerms]
 Quotas = dict[str, int | None]
