@@ -115,9 +115,9 @@ async def test_cells_that_went_back_agree_again_and_the_others_lose_nothing(post
         for cell, names in enumerate(await world.sql("SELECT name FROM dids d, this_cell c WHERE d.id >> 48 = c.id")):
             assert await homes.locate(world.db, map(did, names)) == dict.fromkeys(map(did, names), cell)
         for _, (what, act) in zip(range(25), steps, strict=False):
-            await seen(world)
+            await seen(world, set())
             print(what, "->", await answer(act, world))
-        await seen(world)
+        await seen(world, set())
         assert not await world.breaches()
 
 
