@@ -324,6 +324,20 @@ async def test_the_rescue_of_a_written_off_file_does_not_rest_in_the_middle_of_a
     assert waits
 
 
+async def test_a_lost_file_comes_back_from_the_tape_of_a_dcache(rig):
+    verifier = Verifier(rig.context)
+    await rig.upload("f", "T")
+    while not (await step(rig, verifier.confirm_on_tape, "T")).available:
+        await asyncio.sleep(0.1)
+    await Doubts(rig).state_kind("T", "dcache")
+    await declare_bad(rig, "T")
+
+    async def is_back():
+        return (await step(rig, verifier.rescue, "T")).available
+
+    await eventually(is_back)
+
+
 async def is_forgotten(rig):
     await draining.advance(rig.db)
     return not (await step(rig, Verifier(rig.context).rescue, "A")).replicas

@@ -49,6 +49,17 @@ async def test_no_store_is_told_to_pull_from_one_that_redirects_to_plain_http(st
     assert rig.files_at("B")
 
 
+@pytest.mark.parametrize("source", ["A", "B"])
+async def test_no_copy_succeeds_at_a_store_that_nobody_may_read(start, monkeypatch, source):
+    """One within the store is how a large witness is read."""
+    rig = await start(A=speaking("eos"))
+    file = await rig.upload("f", source)
+    monkeypatch.setattr(store_habits, "LOOPBACK", re.compile("no host"))
+    with pytest.raises(StorageError, match="without TLS") as failure:
+        await rig.context.driver.copy(rig.store(source), file.path(*file.available), rig.store("A"), "t/copy")
+    assert failure.value.store == rig.store("A").id
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="token-and-bytes-without-tls")
 async def test_a_program_that_follows_any_redirect_reads_over_tls(start, monkeypatch):
     rig = await start(A=speaking("eos"))

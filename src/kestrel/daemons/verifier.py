@@ -299,7 +299,7 @@ class Verifier:
         unsafe = replica.state is ReplicaState.DELETING or replica.signed
         verdict = Verdict.READ
         if self._context.db.grid.stores[replica.store].tape:
-            locality = await (self._locality if unsafe else self._proven_locality)(file, replica)
+            locality = await self._locality(file, replica)
             if not unsafe and locality.on_tape:
                 verdict = Verdict.ON_TAPE
             await self.recalls.require_on_disk(file, replica, locality)

@@ -167,8 +167,7 @@ class WebDav:
         destination = await self._marked(destination)
         if not (is_s3(source) or source.id == destination.id or await self.session.can_name(source, source_path)):
             return await self.carry(self, source, source_path, destination, path, progress, not_after or inf)
-        if source.id != destination.id:
-            await self._require_tls(source, source_path)
+        await self._require_tls(source, source_path)
         pull = Pull(self.session, source, source_path, destination, path, progress, self.stall, token, not_after)
         if not is_redirector(destination):
             return await self._pull(pull)
@@ -182,11 +181,11 @@ class WebDav:
                 self._redirectors.forget(destination, root)
             raise
 
-    async def _require_tls(self, source: Store, path: str) -> None:
-        """A destination follows any redirect. We follow none to plain http, so we go first."""
-        if habits_of(source).plain_data_servers and not may_go_plain(source):
-            url, first_byte = url_of(source, path), {"Range": "bytes=0-0"}
-            with await self.session.reading(source, "GET", url, first_byte, self.session.timeout) as reply:
+    async def _require_tls(self, store: Store, path: str) -> None:
+        """A store that pulls follows any redirect, and a checksum is given with none. Only a reading shows one."""
+        if habits_of(store).plain_data_servers and not may_go_plain(store):
+            url, first_byte = url_of(store, path), {"Range": "bytes=0-0"}
+            with await self.session.reading(store, "GET", url, first_byte, self.session.timeout) as reply:
                 await answer_of(reply)
 
     async def carry(
@@ -266,6 +265,7 @@ class WebDav:
             refused = await pull.attempt()
         if refused:
             raise pull.refused(refused)
+        await self._require_tls(destination, path)
 
     async def delete(self, store: Store, path: str, expires: float) -> bool:
         require_file_path(store, path)

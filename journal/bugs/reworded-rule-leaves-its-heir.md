@@ -1,0 +1,14 @@
+# On several cells, a new rule can send a drained rule back to its store
+
+**Open.**
+
+**Found by:** seed 202 of the comparison of three cells with one, run by a model
+
+**How it shows:** A rule for C is drained to B. A rule for B is stated, and the drain is cancelled. A new rule for C then gives the old one the words `C&*`.
+On one cell the old rule stays at B. With its dataset spread, it goes back to C. Nothing is lost, and C is the store that its owner named.
+
+**Cause:** A part evaluates its files again when it receives a changed rule. It finds that the rule shares its heir with a later one, and has it placed again. With one cell, new words start no evaluation.
+
+**Why it stays:** It was found late, and no code was tried. Changes to how drained rules keep apart have bred worse bugs than this.
+
+**Test:** `test_so_they_do_through_outages_and_the_operators_changes[202]`, expected to fail.
