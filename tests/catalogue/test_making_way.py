@@ -10,6 +10,7 @@ from kestrel.model.rules import Grouping
 from tests.catalogue.test_undo_model import World
 from tests.support.rig import running_rig
 from tests.support.rule_steps import settle, sql
+from tests.support.tapes import DATA
 
 
 async def test_drains_meet_all_rules_if_their_heirs_allow_it(database_url, tmp_path):
@@ -66,3 +67,32 @@ async def test_a_rule_that_has_arrived_moves_on_and_no_file_lacks_a_copy(databas
         await world.reap()
         assert [stores - {"A"} for stores in await world.copies()] == [{"E", "F"}] * 6
         assert [(await rig.progress(rule)).state for rule in stated] == ["OK"] * 2
+
+
+@pytest.mark.parametrize("grouping", list(Grouping))
+async def test_way_is_made_for_a_file_that_joins_after_the_drains(database_url, tmp_path, grouping):
+    async def rest():
+        for _ in range(3):
+            await settle(rig)
+            await world.copy()
+            await world.reap()
+            stuck = await sql(rig, "SELECT id FROM rules WHERE shortfall IS NOT NULL")
+            await evaluator.replace_all(rig.db, [id_ for (id_,) in stuck])
+        assert [(await rig.progress(rule)).state for rule in stated] == ["OK"] * 2
+        assert all(stores - {"A"} == {"E", "F"} for stores in await world.copies())
+
+    async with running_rig(database_url, tmp_path, {name: {} for name in "ABCEF"}) as rig:
+        world = await World(rig).fill(2)
+        stated = [
+            await rig.add_rule("set", "B|E", grouping=Grouping.NONE),
+            await rig.add_rule("set", "C", grouping=grouping),
+        ]
+        await world.copy()
+        for store, heirs in ("B", "E|F"), ("C", "E"):
+            await rig.db.run(partial(draining.start, name=store, destination=heirs, move_rules=True, dead=False))
+            await rig.db.refresh_grid()
+            await draining.advance(rig.db)
+            await world.copy()
+        await rest()
+        world.ids.append((await rig.upload("late", "A", DATA, "set")).id)
+        await rest()

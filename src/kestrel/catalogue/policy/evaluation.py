@@ -279,9 +279,10 @@ class _Coverage:
         """Others' stores, without one of which the rule has nowhere to go. None while a way is being made."""
         if others.being_vacated or not (seat := others.seats.get(rule.id)):
             return set()
-        if not (seat.had & self._grid.closed or rule.has_move(Reason.DRAIN, MoveState.DUE, MoveState.MOVING)):
-            return set()
         chosen, short = _chosen(rule, routes), any(lock.rule == rule.id and lock.store < 0 for lock in file.locks)
+        states = MoveState if short else (MoveState.DUE, MoveState.MOVING)  # A file may join once the drain is over.
+        if not (seat.had & self._grid.closed or rule.has_move(Reason.DRAIN, *states)):
+            return set()
         found = apart.hindrance(others, rule, chosen, short=short)
         if not rule.each_file_alone:
             notes = apart.clashes[rule.id]
