@@ -64,7 +64,7 @@ Each comes from reading, unless it says otherwise. None has a test.
 - Seen: stores passed their capacity by 8 to 13%, from copies that landed after a cut, or that a take-over had forgotten.
 - Seen, on a busy machine: beside readers of a spread dataset's totals, the slowest write took 9 s, against 1.3 s before they became crossings.
 - A container's rule that is stuck at a disk and a tape [may take either medium](bugs/tape-copy-follows-disks-heir.md) for a dataset that lies at both. Two tries did not show it.
-- A download never asks a data server again after 12 silences. `kestrel up` says that it is ready while cell 0 is closed.
+- A download never asks a data server again after 12 silences.
 - Seen once: under overload with 500 callers on the same six files, 34 of 1,864 calls succeeded. That was before [the rings](bugs/crossings-wait-in-rings.md) were ended.
 - Seen once: a restore of a backup of 0.4 listed an untouched "delete after" as a change.
 - A restore lists a quota that was lowered since, and does not carry it over.

@@ -121,7 +121,7 @@ class Cluster:
     def start(self, *options, settings=None, **running):
         """After `stop`, this resumes. The cluster never outlives this process."""
         pairs = [f"--set={key}={value}" for key, value in (settings or {}).items()]
-        self.cli("up", "--detach", f"--until-exit-of={os.getpid()}", *pairs, *options, timeout=280, **running)
+        return self.cli("up", "--detach", f"--until-exit-of={os.getpid()}", *pairs, *options, timeout=280, **running)
 
     def stop(self):
         self.cli("down", timeout=280)

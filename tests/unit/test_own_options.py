@@ -13,13 +13,13 @@ def start(tmp_path, monkeypatch):
     """Deploys if it is given the file's `backup.to`, starts a machine, and returns what that has for it."""
 
     async def run(machine, on_ready, owner):
-        on_ready()
+        on_ready(None)
 
     def start(in_file=None, **settings):
         if in_file is not None:
             home = write(tmp_path, MACHINES.replace('backup.to = ""', f'backup.to = "{in_file}"'))
             start.machine = home.machine("127.0.0.11")
-        up.up(start.machine, Request(settings=settings), lambda plan: None, detach=False, owner=None)
+        up.up(start.machine, Request(settings=settings), lambda *_: None, detach=False, owner=None)
         return Plan.load(start.machine).given_options["backup.to"]
 
     monkeypatch.setattr(up.Machine, "run", run)

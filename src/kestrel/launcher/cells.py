@@ -57,6 +57,14 @@ async def awaits_restore(first: Group, group: Group) -> str | None:
     return None
 
 
+async def why_closed(groups: Sequence[Group]) -> str | None:
+    """Of cell 0, if there are several and it answers soon."""
+    with suppress(TimeoutError, asyncpg.PostgresError):
+        async with asyncio.timeout(_PATIENCE):
+            return await awaits_restore(groups[0], groups[0]) if len(groups) > 1 else None
+    return None
+
+
 def how_to_refill(cell: int) -> str:
     return f"Cell {cell} is empty. Restore it with: kestrel restore FOLDER --cell {cell}"
 

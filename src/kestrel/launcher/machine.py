@@ -29,9 +29,10 @@ class Machine:
         self._directory, self._plan, self._changes = directory, plan, changes
         self._groups = needed_at_start(plan, directory)
         self._awaited = "the catalogue"
+        self._closed: str | None = None
 
-    async def run(self, on_ready: Callable[[], None], owner: Running | None) -> None:
-        """Runs until SIGTERM or SIGINT, or until `owner` has ended."""
+    async def run(self, on_ready: Callable[[str | None], None], owner: Running | None) -> None:
+        """Runs until SIGTERM or SIGINT, or until `owner` has ended. `on_ready` is told why cell 0 is closed."""
         clear_leftovers(self._directory, self._plan)
         if self._groups:
             belonging.note_earlier_release(self._directory)
@@ -51,7 +52,7 @@ class Machine:
                 await self._start_or_fail(supervisor, others, stopped)
                 others.watch_plan()
                 supervisor.declare_ready()
-                on_ready()
+                on_ready(self._closed)
                 reporting = asyncio.create_task(vitals.keep_reporting(self._directory)) if self._groups else stopped
                 await stopped
                 reporting.cancel()
@@ -99,6 +100,8 @@ class Machine:
             task.result()
         if serving not in done:
             self._start_unattended(supervisor, cells.how_to_refill(0))
+        else:
+            self._closed = await cells.why_closed(self._groups)
 
     async def _serve(self, supervisor: Supervisor, others: OtherCells, stores: list[Program], backed_up: bool) -> None:
         plan, directory = self._plan, self._directory
@@ -118,6 +121,7 @@ class Machine:
     def _start_unattended(self, supervisor: Supervisor, why: str) -> None:
         """While cell 0 awaits a restore. The processes wait for that by themselves."""
         log.warning("%s", why)
+        self._closed = why
         for each in backing_up.programs, programs.services:
             supervisor.start([program for group in self._groups for program in each(self._plan, group.directory)])
 

@@ -10,7 +10,7 @@ from contextlib import ExitStack
 
 import asyncpg
 
-from kestrel.launcher import local
+from kestrel.launcher import cells, local
 from kestrel.launcher.credentials import issue_certificates, write_client_config
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
@@ -23,12 +23,19 @@ from kestrel.model.errors import KestrelError
 
 
 def up(
-    directory: Directory, request: local.Request, announce: Callable[[Plan], None], *, detach: bool, owner: int | None
+    directory: Directory,
+    request: local.Request,
+    announce: Callable[[Plan, str | None], None],
+    *,
+    detach: bool,
+    owner: int | None,
 ) -> None:
+    """`announce` is also told why cell 0 is closed, if it is."""
     running = Roster.load(directory)
     changes_nothing = request == local.Request(ha=request.ha, cells=request.cells)
     if detach and running.ready and running.find_supervisor() and changes_nothing:
-        return announce(local.revise(Plan.load(directory), request)[0])
+        plan, _ = local.revise(Plan.load(directory), request)
+        return announce(plan, asyncio.run(cells.why_closed(plan.groups(directory))))
     previous = Plan.load(directory) if directory.plan.exists() else None
     own_options = OwnOptions(directory, previous)
     if previous and previous.deployed:
@@ -41,10 +48,10 @@ def up(
     if let_go is None:
         return
 
-    def on_ready() -> None:
+    def on_ready(closed: str | None) -> None:
         if plan.deployed:
             own_options.save(plan.given_options, request.settings)
-        announce(plan)
+        announce(plan, closed)
         let_go()
 
     logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%Y-%m-%d %H:%M:%S")
