@@ -1,5 +1,7 @@
 # After a take-over, one replacement gave only an asynchronous copy (K8)
 
+**Partly fixed.**
+
 **Found by** a review of the documented limits, by a model, and reproduced by an independent test of old and empty disks, by a model.
 
 **How it showed.** The survivor was cut from its one replacement, acknowledged 20 rules, and was lost with them.
@@ -10,9 +12,9 @@
 
 **Cost.** Calls get 503 while that one replacement is down, until it or the other runs, or the operator takes over again.
 
-**Test.** `test_an_interim_outlasts_old_and_broken_disks` in `tests/launcher/test_take_over.py`.
+**Test.** `test_commits_wait_for_the_first_replacement_and_outlive_the_survivor` in `tests/launcher/test_take_over.py`.
 
-**What no fix can reach.** Until the first replacement has joined:
+**Open: before the first replacement is in step.** While the survivor serves alone, no fix can exist:
 
 1. Two of three disks are lost, so a write that is acknowledged is on one.
 2. If that is lost too, no node has the write. So the survivor must either acknowledge nothing, or risk it.
@@ -20,3 +22,9 @@
 
 Making commits wait for `backup.to` would add a disk only where that is set and has outlived the site, and a folder that hangs would stop the catalogue.
 `test_what_is_acknowledged_after_a_take_over_outlives_the_survivor` in `tests/known/test_catalogue_nodes.py` is expected to fail.
+
+**Open: a busy checkpointer.** PostgreSQL turns the wait on only when that process has read the setting, which it may not do until its checkpoint ends.
+With it paused, a commit was acknowledged after the replacement had been in step and was lost. `test_commits_wait_for_the_first_replacement_although_the_checkpointer_is_busy`, in the same file, is expected to fail.
+
+Two ways were weighed, and not built. Naming the replacements from the start, with `synchronous_commit = local` until one is in step, does nothing: each of Kestrel's connections sets that to `on`.
+Restarting the survivor at that moment would close the gap, but would end the other replacement's clone, which may have run for hours.

@@ -6,15 +6,19 @@
 
 **How it showed.** The old side acknowledged 20 rules, denied 5 of the new side's, and gave its 20 up when it rejoined.
 
-**Why no design avoids it.**
+**Why no design avoids it.** Call the survivor's site Y, and everything else X. Each store, backup folder, API machine and any further voter is in one of them. Two things are [promised](../../docs/lost-site.md):
 
-1. If C dies, A and B must serve with no word from C, for as long as it takes. That is the one ordinary fault.
-2. If C is cut off and told to take over, A, B and the API beside them receive exactly what they do in 1. So they serve.
-3. C cannot refuse instead: it receives the same whether A and B have burnt, or are cut off.
+1. If Y burns, X has two nodes, and must acknowledge writes with no operator, for as long as it takes.
+2. If X burns, Y must acknowledge writes once it is told to take over.
 
-Only the operator can tell these apart, which is step 1 of a take-over.
+Now cut X from Y, and tell Y to take over. X starts from the same state and receives the same as in 1, so it acknowledges writes. Y does as in 2, and so does too.
+Nothing in this depends on what the two sides store or ask each other. A lease that runs out does not help, since X must outlast it in 1, and Y in 2.
 
-**Weighed, and not built.** A lease at the stores or in the backup folder is a fourth voter. If A and B need it, its outage and one node's stop the service. If they do not, the loss stays whenever it is on C's side.
+Nor can both sides' writes be kept when they meet. Each may have acknowledged the same new name with other bytes, and only one can have it.
+
+So a fix must give up 1, and need an operator for the loss of one site, or give up 2, and have no take-over. Otherwise only the operator can tell a cut from a fire, which is step 1 of a take-over.
+
+**Weighed, and not built.** The proof leaves out a cut that is not whole, where both sides still reach a store.
 Closing the API when a store shows another cluster's claim would only shorten the time, and would let a trial that was resumed by mistake stop the real cluster.
 
 **What was narrowed.** Old nodes now hear of a take-over from [an heir that does not serve yet](take-over-does-not-look-again.md), and a machine that has met the new side [never goes back](restarted-api-forgets-take-over.md).

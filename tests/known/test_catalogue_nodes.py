@@ -1,13 +1,18 @@
 """Open bugs of the replicated catalogue and its backup."""
 
+import asyncio
 import os
 import time
-from contextlib import ExitStack, suppress
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import ExitStack, closing, suppress
 
 import psycopg
 import pytest
 
 from kestrel.launcher.directory import Directory
+from kestrel.launcher.plan import Plan
+from kestrel.model.node import NodeConfig
+from kestrel.runner.context import Context
 from tests.launcher.test_continuous_backup import backed_up  # noqa: F401
 from tests.launcher.test_take_over import lose_all_but, site  # noqa: F401
 from tests.support.backups import backup_problems, now, wait_until_backed_up, write_wal
@@ -110,6 +115,43 @@ def test_what_is_acknowledged_after_a_take_over_outlives_the_survivor(site):  # 
     site.nodes[other].cli("take-over", "--yes")
     if not site.nodes[other].sql("SELECT FROM pg_tables WHERE tablename = 'acknowledged'"):
         pytest.fail("It was on that disk alone.")
+
+
+@pytest.mark.xfail(raises=FAILS, strict=True, reason="k08-interim-commits-on-one-disk")
+def test_commits_wait_for_the_first_replacement_although_the_checkpointer_is_busy(site):  # noqa: F811
+    heir, first, _ = site.roles()
+    (machine := lose_all_but(site, heir)).cli("take-over", "--yes")
+    checkpointer = Nodes(machine).child(heir, "checkpointer")
+
+    def commit():
+        return machine.sql("SELECT pg_logical_emit_message(true, '', '')")
+
+    with machine.paused(f"{heir}-patroni"):  # Or it would see the replacement before the checkpointer is held.
+        site.replace(first)
+        site.boot(first)
+        wait_until(lambda: machine.sql("SELECT FROM pg_stat_replication WHERE application_name LIKE 'catalogue%'"), 120)
+        checkpointer.suspend()
+    wait_until(lambda: machine.sql("SELECT FROM pg_stat_replication WHERE sync_state = 'quorum'"), 30)
+    site.lose(first)
+    with ThreadPoolExecutor(1) as threads:
+        done = wait([threads.submit(commit)], 5).done
+        site.lose(heir)
+    if done and done.pop().result():
+        pytest.fail("It was acknowledged from one disk.")
+
+
+@pytest.mark.xfail(raises=FAILS, strict=True, reason="container-trusts-put-back-cell-0")
+def test_a_process_with_no_folder_does_not_answer_from_a_cell_0_that_has_gone_back(start_cluster):
+    cluster = start_cluster(grid="[stores.ONE]", cells=2)
+
+    async def connects():
+        url = Plan.load(cluster.directory).database_url(cluster.directory)
+        with closing(db := Context("api", NodeConfig(url)).db), suppress(ConnectionError):
+            return bool(await db.pool.connect())
+
+    cluster.sql("ALTER TABLE cells DISABLE TRIGGER USER; DELETE FROM cells", cell=0)  # As before cell 1 joined.
+    if asyncio.run(connects()):
+        pytest.fail("It takes cell 0 for the whole catalogue.")
 
 
 @pytest.mark.xfail(raises=FAILS, reason="k45-second-failure-stops-writes")

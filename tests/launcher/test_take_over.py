@@ -282,6 +282,28 @@ def test_three_disks_that_move_to_new_folders_stay_in_their_era(site, tmp_path):
 
 
 @pytest.mark.slow
+def test_commits_wait_for_the_first_replacement_and_outlive_the_survivor(site):
+    heir, first, _ = site.roles()
+    (machine := lose_all_but(site, heir)).cli(*VOUCHED)
+    site.replace(first)
+    site.boot(first)
+    wait_until(lambda: machine.sql("SELECT FROM pg_stat_replication WHERE sync_state = 'quorum'"), 120)
+    machine.sql("CREATE TABLE acknowledged ()")
+    site.lose(first)
+    with ThreadPoolExecutor(1) as threads:
+        try:
+            writing = threads.submit(machine.sql, "CREATE TABLE awaited ()")
+            held = "SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query LIKE 'CREATE TABLE awaited%'"
+            wait_until(lambda: writing.done() or machine.sql(held))
+            assert not writing.done()
+        finally:
+            site.lose(heir)
+    site.boot(first)
+    site.nodes[first].cli("take-over", "--yes")
+    assert site.nodes[first].sql("SELECT FROM pg_tables WHERE tablename = 'acknowledged'")
+
+
+@pytest.mark.slow
 def test_an_interim_outlasts_old_and_broken_disks(site, tmp_path):
     heir, first, second = site.roles()
     (machine := lose_all_but(site, heir)).cli(*VOUCHED)
