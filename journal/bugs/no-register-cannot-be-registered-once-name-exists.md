@@ -1,17 +1,17 @@
 # What `--no-register` wrote cannot be registered once the name exists
 
-**Fixed.**
+**Partly fixed.**
 
 **Found by:** an independent test of uploads and storage, by a model
 
-**How it showed:** A file was written to B with `--no-register`, and then registered or uploaded at A. `add_replicas` at B was refused for good, though the bytes lay there.
+**How it shows:** A file is written to B with `--no-register`, and then registered or uploaded at A. `add_replicas` at B is refused, though the bytes lie there.
 
-**Cause:** A path holds its file's id. An early path was taken only while no file had that id, and a plain upload drew a new one.
+**Cause:** A path holds its file's id. An early path was taken only while no file had that id, and a plain upload draws a new one.
 
-**Fix:** A new file gets the id of its name's early paths, and those can be taken until the file is given up. They end with a file that is given up, so that no id serves two files.
+**Fix:** An early path can be taken until its file is given up. So what was written early to two stores can be registered at both. It costs nothing.
 
-**Cost:** One look-up in `early_paths` for each new file. If the plain upload is given up, the early write can no longer be registered: the call is refused, and the bytes are left to the audit.
+**Open:** After a plain upload to A, the call is still refused.
 
-**Tried:** The paths' deletion as a part of the statement that drops the file. Statements are joined into one, where PostgreSQL allows no nested `WITH` that writes.
+**Tried:** A new file took the id of its name's early paths. That passed the test, and [bred a bug](failed-try-elsewhere-forfeits-early-write.md), so it was undone.
 
-**Test:** `test_it_can_be_registered_though_another_store_has_the_file_by_then`, whose two cases failed without the fix, and `test_the_id_of_a_file_that_was_given_up_is_not_used_again`, which fails if the paths are kept.
+**Test:** `test_it_can_be_registered_though_another_store_has_the_file_by_then`. Both cases failed without the fix, and one is expected to fail.

@@ -8,8 +8,10 @@
 
 **Cause:** [The fix for `--no-register`](no-register-upload-succeeds-and-is-deleted.md). A path became loose in the transaction of its registration, which a refusal rolls back. Only a refusal for quota was handled.
 
-**Fix:** Every refusal but a 503 makes the account's paths for that file loose. For lack of quota or room the bytes go at once. Otherwise they go after a day, and the registration can be repeated until then.
+**Fix:** Every refusal but a 503 makes the account's paths for that file loose. For lack of quota the bytes go at once. Otherwise they go after a day, and the registration can be repeated until then.
 
-**Cost:** One more write for a refused registration.
+**Cost:** One more write for a refused registration. For that day the bytes [have no payer](unregistered-bytes-stay-unpaid.md), as in 0.4.
 
-**Test:** `tests/rucio/test_unregistered.py`: `test_it_goes_at_once_if_its_registration_is_refused_for_room` and `test_it_is_kept_for_a_day_after_another_refusal_and_can_still_be_registered`. Both failed without the fix.
+**Tried:** Deleting them at once for lack of room too. [That took a file that fitted](second-try-deletes-early-write-that-fits.md).
+
+**Test:** `tests/rucio/test_unregistered.py`: `test_it_is_kept_for_a_day_after_a_refusal_and_can_still_be_registered`. It failed without the fix.

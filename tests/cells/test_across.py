@@ -189,6 +189,22 @@ async def test_a_step_that_no_standby_has_confirmed_is_not_built_on(dbs, admin, 
     assert await written(dbs) == [step == "all prepared"] * 3
 
 
+async def test_a_reader_that_loses_a_deadlock_reads_again(dbs):
+    waiting = "SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'advisory'"
+    reading = []
+
+    async def write(tx):
+        await tx.execute("SET LOCAL deadlock_timeout = '1min'")
+        await tx.lock(Gate.FOLLOWING, [2])
+        reading.append(asyncio.create_task(dbs[1].read(lambda tx: tx.lock(Gate.FOLLOWING, [1, 2], shared=True))))
+        while not await dbs[1].read(lambda tx: tx.value(waiting)):
+            await asyncio.sleep(0.01)
+        await tx.lock(Gate.FOLLOWING, [1])
+
+    await dbs[1].run(write)
+    assert await asyncio.gather(*reading) == [None]
+
+
 async def test_two_crossings_that_wait_for_each_other_both_finish(dbs):
     begun = [asyncio.Event(), asyncio.Event()]
 

@@ -15,7 +15,10 @@ def stated(path):
     return did(path) | {"bytes": len(data), "adler32": f"{zlib.adler32(data):08x}"}
 
 
-@pytest.mark.parametrize("first", ["registered afterwards", "uploaded plainly"])
+OTHER_ID = pytest.mark.xfail(strict=True, raises=RucioError, reason="no-register-cannot-be-registered-once-name-exists")
+
+
+@pytest.mark.parametrize("first", ["registered afterwards", pytest.param("uploaded plainly", marks=OTHER_ID)])
 def test_it_can_be_registered_though_another_store_has_the_file_by_then(cluster, mei, new_file, first):
     mei.upload([item(path := new_file(), rse="CHICAGO_DISK", no_register=True)])
     if first == "uploaded plainly":
@@ -28,26 +31,28 @@ def test_it_can_be_registered_though_another_store_has_the_file_by_then(cluster,
     assert stored(cluster, "CHICAGO_DISK", path) == [path.read_bytes()]
 
 
-def test_it_goes_at_once_if_its_registration_is_refused_for_room(cluster, mei, new_file):
-    path = new_file()
-    cluster.cli("store", "set", "MUMBAI_DISK", "--capacity", "1kB")
-    try:
-        with pytest.raises(RucioError, match="free, and"):
-            mei.upload([item(path, rse="MUMBAI_DISK", register_after_upload=True)])
-    finally:
-        cluster.cli("store", "set", "MUMBAI_DISK", "--capacity", "1TB")
-    assert any(one.op == "put" and path.name in one.path for one in cluster.store_log("MUMBAI_DISK"))
-    cluster.wait_until(lambda: not any(one.name.startswith(path.name) for one in cluster.store_files("MUMBAI_DISK")))
+def test_it_can_be_registered_though_a_try_at_another_store_has_failed(cluster, mei, new_file):
+    mei.upload([item(path := new_file(), rse="CHICAGO_DISK", no_register=True)])
+    with cluster.faulty("SAOPAULO_DISK", "corrupt"), pytest.raises(RucioError, match=r"^NoFilesUploaded"):
+        mei.upload([item(path, rse="SAOPAULO_DISK")])
+    mei.add_replicas("CHICAGO_DISK", [stated(path)])
+    assert replicas(mei, path)["rses"].keys() == {"CHICAGO_DISK"}
 
 
-def test_it_is_kept_for_a_day_after_another_refusal_and_can_still_be_registered(cluster, mei, new_file):
+@pytest.mark.parametrize(
+    ("close", "reopen", "refusal"),
+    [("--no-write", "--write", "not open for writing"), ("--capacity=1kB", "--capacity=1TB", "free, and")],
+)
+def test_it_is_kept_for_a_day_after_a_refusal_and_can_still_be_registered(
+    cluster, mei, new_file, close, reopen, refusal
+):
     mei.upload([item(path := new_file(), rse="TOKYO_DISK", no_register=True)])
-    cluster.cli("store", "set", "TOKYO_DISK", "--no-write")
+    cluster.cli("store", "set", "TOKYO_DISK", close)
     try:
-        with pytest.raises(RucioError, match="not open for writing"):
+        with pytest.raises(RucioError, match=refusal):
             mei.add_replicas("TOKYO_DISK", [stated(path)])
     finally:
-        cluster.cli("store", "set", "TOKYO_DISK", "--write")
+        cluster.cli("store", "set", "TOKYO_DISK", reopen)
     [loose] = cluster.sql("SELECT due - catalogue_now() AS wait FROM loose_paths WHERE path ~ %s", [path.name])
     assert timedelta(hours=23) < loose["wait"] < timedelta(hours=26)
     mei.add_replicas("TOKYO_DISK", [stated(path)])

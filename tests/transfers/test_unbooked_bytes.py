@@ -102,19 +102,3 @@ async def test_an_upload_lies_once_at_a_store_that_allows_no_deletion(start):
 
     async with rig.running(reaper):
         await eventually(lies_once, timeout=3)
-
-
-async def test_the_id_of_a_file_that_was_given_up_is_not_used_again(start):
-    """A late claim for the first file would be taken for one about the second."""
-    rig = await start()
-    await rig.db.run(partial(early_paths.reserve, did=did("f"), store=rig.store("B"), author=rig.author))
-    first, _, path = await written(rig)
-    path.unlink()
-    await rig.advance(timedelta(hours=20))
-    async with rig.running(verifier, reaper):
-
-        async def is_gone():
-            return not await rig.value("SELECT count(*) FROM dids WHERE id = $1", first.id)
-
-        await eventually(is_gone)
-    assert (await written(rig))[0].id != first.id

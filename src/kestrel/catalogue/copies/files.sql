@@ -57,10 +57,6 @@ WHERE (c.file, c.dataset) = (old.file, old.dataset);
 -- name: note_changed
 INSERT INTO changed_files (files) VALUES ($1::bigint[]);
 
--- name: drop_early_paths
--- One would give this id to another file, which a late claim would take for this one.
-DELETE FROM early_paths WHERE file = ANY($1::bigint[]);
-
 -- name: drop_files
 DELETE FROM dids WHERE id = ANY($1::bigint[]);
 

@@ -485,6 +485,8 @@ class Database:
                 outcome = await work(tx)
             except (KestrelError, Retry) as refusal:
                 outcome = refusal
+            except asyncpg.DeadlockDetectedError as conflict:  # It waited at a gate.
+                return Retry(str(conflict))
             except KeyError:  # Perhaps a store that is newer than our grid.
                 if await self._is_current(connection, "", tx.grid):
                     raise

@@ -3,12 +3,8 @@ SELECT scope, name, id, kind::text, md5, owner
 FROM unnest($1::text[], $2::text[]) wanted (scope, name) JOIN dids USING (scope, name) WHERE state <> 'abandoned';
 
 -- name: register
--- A file gets the id that its early paths have, so that they can still be registered.
 INSERT INTO dids (id, scope, name, bytes, adler32, owner, md5, guid, kind, state)
-SELECT coalesce(id, (
-    SELECT file FROM early_paths e WHERE (e.scope, e.name) = (new.scope, new.name) AND expires_at > catalogue_now()
-        AND NOT EXISTS (SELECT FROM dids WHERE id = e.file) LIMIT 1),
-    nextval('dids_id_seq')), scope, name, bytes, adler32, owner, md5, guid, 'file', 'provisional'
+SELECT coalesce(id, nextval('dids_id_seq')), scope, name, bytes, adler32, owner, md5, guid, 'file', 'provisional'
 FROM unnest($1::bigint[], $2::text[], $3::text[], $4::bigint[], $5::bigint[], $6::int[], $7::bytea[], $8::uuid[])
     new (id, scope, name, bytes, adler32, owner, md5, guid)
 ON CONFLICT (scope, name) WHERE state <> 'abandoned' DO NOTHING
