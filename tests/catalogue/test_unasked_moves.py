@@ -81,6 +81,25 @@ async def test_with_no_heir_it_keeps_its_old_copy_until_the_other_rule_ends(worl
     assert (await world.rig.progress(rule)).state == "OK" and await rest(world) == {"B"}
 
 
+@GROUPINGS
+@pytest.mark.parametrize(("ends_at", "after"), [("D", "DE"), ("E", "CE")])
+async def test_a_drain_takes_no_copy_that_another_rule_has_yet_to_leave(world, grouping, ends_at, after):
+    await keep(world, "box.set", "C", at="C", grouping=grouping)
+    other = await keep(world, "other", "E", at="E")
+    await world.rig.db.run(revising(other, "D"))
+    await settle(world.rig)
+    await world.rig.db.run(partial(draining.start, name="C", destination="E", move_rules=True, dead=False))
+    await world.rig.db.refresh_grid()
+    for _ in range(2):
+        await settle(world.rig)
+        await world.retry_stuck()
+        await world.reap()
+        assert await world.copies() == [{"C", "E"}] * 6
+    await world.rig.db.run(revising(other, ends_at))
+    await rest(world)
+    assert await rest(world) == {after}
+
+
 @pytest.mark.parametrize("freed", "BC")
 async def test_a_stuck_rule_goes_to_whichever_heir_comes_free(world, freed):
     rule = await keep(world, "set", "D", at="D")
