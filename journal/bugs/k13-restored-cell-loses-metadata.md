@@ -1,16 +1,19 @@
-# A restored cell got a dataset's newer rule back, and showed its old metadata
+# A restored cell got a dataset's newer rule back, and silently showed its old metadata
 
-**Found by** a reading of the manual's limits, and then shown on real processes, by a model.
+**Partly fixed:** the loss is reported, and cannot be prevented.
 
-**Cause.** Only a collection's home had its metadata, so the mending had nothing to take it from.
+**Found by** a reading of the manual's limits, and then shown on real processes, by a model. The list of losses was empty.
 
-**Fix.** Each part keeps a copy, which is sent in the same crossing as the change. A home that went back takes it with the other shared rows.
-It has a table of its own, or searches and sums of `events` would meet a collection once in each cell. Digests say where it differs. The upgrade sends what 0.4 had stored.
+**Cause.** Only a collection's home has its metadata. When that cell is lost, no survivor has the writes since its backup.
 
-**Cost.** A change to a spread collection's metadata is a crossing, and gets a 503 while one of its cells is away, like any other change to it. Each such other change digests the metadata.
-Subscriptions are not shown the metadata that came back, since they would remake rules that were removed. A file, or a collection in one cell, loses its writes since the backup as before.
+**Fix.** The restore says so, and lists each collection that is otherwise up to date as a `possible metadata change`.
 
-**Tried first.** Listing each spread collection of a lost cell as a `possible metadata change`. That saved nothing, and is gone.
-A copy that may lag, so that no change waits for a cell, was weighed: a restore could then put older metadata over newer.
+**Cost.** The list names every spread collection of that cell, changed or not.
 
-**Test.** `test_a_home_gets_the_newer_metadata_back_from_a_part` and the four after it in `tests/cells/test_mending.py`.
+**Why no restore can do better.** Take two histories that differ only in one value of metadata, written after the backup's end. Once all the home's disks are lost, the backup and every other cell are the same in both. So a restore shows the same value in both, and is wrong in one.
+
+**Tried, and undone.** Each part kept a copy of its collection's metadata, sent in the change's own crossing (025cae89). The find's script passed.
+But each change then needed all of the collection's cells, and got 503 while one was away. A collection or file in one cell still lost it, like every write since a lost cell's backup.
+A copy that may lag was weighed: a restore could then put older metadata over newer.
+
+**Test.** `test_a_lost_home_calls_off_an_erasure_that_it_got_from_a_part_and_gives_its_rules_back` in `tests/launcher/test_restoring_cells.py`. The find's script demands the metadata itself, and still fails. A copy that also accepts the dataset's row in the list passes.

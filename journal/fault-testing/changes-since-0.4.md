@@ -13,7 +13,7 @@ It saw each mended test pass. The other verdicts come from reading alone.
 | `faults/bucket.py`, `test_s3_main_job.py`: S3 has no settling time | Yes, that was its default. **They do not cover the new default** of ten minutes |
 | `upload.trust_two_sites` is on in `test_saving.py`, `test_second_sites.py`, `test_xrootd_upload_faults.py`, the mix's `--settling` and five scripts of finds | Yes, it is 0.4's behaviour. **They no longer speak for the default** |
 | `test_overlap.py`: separate sites, and two dark files are `held`, not `adopted` | Yes, the bytes must still stay. Those two no longer reach the reaper's check, which the next two tests do |
-| The script of `k13-restored-cell-loses-metadata` passes if the loss is reported | **No.** The metadata was still lost, so only the original counts. That passes since the fix |
+| The script of `k13-restored-cell-loses-metadata` passes if the loss is reported | **No.** The metadata is still lost, so only the original counts |
 | The script of `minted-token-outlives-revocation`: its issuer gives `auth_time` | **Narrower.** An issuer that gives none is left to `api/test_ways_back_in.py` |
 | The scripts of `k03-store-added-unmounted-loses-files` and `drain-silences-rule-complete` | Yes. The mount point is bare as before, and the feed is read past its first page |
 | `test_sick_node.py` may cut the WAL inside a record | Stricter. It used to avoid that |

@@ -16,7 +16,7 @@ No new loss was found in Kestrel.
 | One doubtful copy excused all missing events of its file at that store | **Fixed** | Each missing event needs a doubtful copy of its own, and arrivals no longer hide deletions. Made-up records, and seed 3411 |
 | A collection without a rule was taken for the lost cell's | **Fixed** | The census reads the events of births. Under seed 3411, 28 of 77 homes were unknown, and now one is, from the instant of the loss |
 | `test_quick_uploads.py` ran its kills and timings only beside stores that sync | **Restored** | They also run on 0.4's stores, with `upload.trust_two_sites` |
-| The adapted script of `k13-restored-cell-loses-metadata` | Not as strict | It does not count, and is removed. The original passes since the fix |
+| The adapted script of `k13-restored-cell-loses-metadata` | Not as strict | It does not count, and the bug stays among the known issues |
 | `test_a_call_at_the_limit_succeeds` counts CPU time (`372b5dfc`) | **Restored** | It has all real time-outs again, and passed three times in a row at a load of 140 to 185. At a load of about 100 the slowest call took 16 s, and no transaction was idle for over a sixth of its limit. At 200 a dry run passed its 20 s, so [a large write now has time for its size](../bugs/call-at-the-limit-runs-out-of-time.md) |
 | Crowds meet lines that cannot widen (`02b8a4de`), and two cases run on one cell only | **Restored**, the crowd by a further test | The count of exactly five refusals needs lines that keep their width. A crowd of 100 now also meets the lines as shipped. Both other cases run on three cells too |
 | A call may wait for a lost cell that its refusals name (`d13d283a`) | **Mostly restored** | `faults/needs.py` works out from the record whether the call may need that cell, by the manual's table. If not, its refusals are no excuse. In two records, 2,282 calls blamed an absent cell in ten or more seconds, and each may have needed it. A name whose cell is not in the record is still excused, and so is a kind of call that the table does not place |

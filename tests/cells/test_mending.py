@@ -1,6 +1,5 @@
 """Any cells go back to any moments of a random history. Once mended they agree, and the history goes on."""
 
-import asyncio
 import os
 import random
 import zlib
@@ -19,7 +18,7 @@ from kestrel.catalogue.db.across import Crossing
 from kestrel.catalogue.db.database import Database, not_answering
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.lifecycle import collections, uploads
-from kestrel.catalogue.names import claims, dids, homes, metadata
+from kestrel.catalogue.names import claims, homes
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.people import access, accounts, revocations
 from kestrel.catalogue.policy import rules
@@ -31,7 +30,6 @@ from kestrel.model.errors import Conflict, ServiceUnavailable, UnsupportedOperat
 from kestrel.model.files import DidKind
 from kestrel.model.names import Did
 from tests.catalogue.test_enrolment import MEI, signs_in_as
-from tests.cells.spread import pass_window, uncommitted
 from tests.cells.test_against_one import answer, seen
 from tests.cells.test_waits import HOUR, NEARLY, WAIT, lifetime, rule
 from tests.support.cells import cell_at, change_grid, running_cells
@@ -134,90 +132,6 @@ async def test_a_home_gets_back_what_it_had_spread_and_gives_none_of_its_ids_out
     await world.add_rule("e", "B")
     await world.evaluate()
     assert await world.locked_at("f") == {"A", "B"} and not await world.breaches()
-
-
-async def describe(world, name, unseen=False, **values):
-    async def work(tx):
-        entry = (await dids.find_part(tx, [did(name)]))[did(name)]
-        if unseen:
-            await metadata.put_unseen(tx, {entry.id: values}, world.author)
-        else:
-            await metadata.put(tx, entry, values, world.author)
-
-    await world.change(name, work)
-
-
-DESCRIBED = "SELECT key || ' = ' || value FROM metadata ORDER BY 1"
-
-
-@pytest.mark.parametrize("backed_up", ["before it was made", "before it spread", "once it had spread"])
-@pytest.mark.parametrize("last", ["set", "imported", "emptied"])
-async def test_a_home_gets_the_newer_metadata_back_from_a_part(cells, backups, backed_up, last):
-    world = World(cells)
-    steps = {
-        "before it was made": [
-            partial(world.create, "d", cell=1),
-            partial(describe, world, "d", quality="good", old=1),
-        ],
-        "before it spread": [partial(world.upload, "f", "A", dataset="d", cell=2)],
-        "once it had spread": [partial(describe, world, "d", quality="bad", old=None)],
-    }
-    for moment, acts in steps.items():
-        if moment == backed_up:
-            await backups.take(world, 1)
-        for act in acts:
-            await act()
-    expected = ['quality = "bad"']
-    if last == "imported":
-        await describe(world, "d", unseen=True, weight="0.12345678901234567890")
-        expected.append("weight = 0.12345678901234567890")
-    elif last == "emptied":
-        await describe(world, "d", quality=None)
-        expected = []
-    world = await backups.restore(world)
-    assert await world.sql(DESCRIBED) == [[], expected, []] and not await world.differences()
-
-
-async def test_metadata_from_before_a_spreading_comes_back_and_a_part_that_went_back_gets_it_anew(cells, backups):
-    await backups.take(world := World(cells), 1)
-    await world.create("d", cell=1)
-    await describe(world, "d", quality="good")
-    await world.upload("f", "A", dataset="d", cell=2)
-    await backups.take(world, 2)
-    await world.upload("g", "A", dataset="d", cell=0)
-    await describe(world, "d", campaign="mc27")
-    world = await backups.restore(world)
-    assert (await world.sql(DESCRIBED))[1] == ['campaign = "mc27"', 'quality = "good"']
-    assert not await world.differences()
-
-
-async def test_a_part_that_has_no_copy_of_the_metadata_takes_none_from_its_home(cells, backups):
-    await (world := World(cells)).create("d", cell=1)
-    await describe(world, "d", quality="good")
-    await world.upload("f", "A", dataset="d", cell=2)
-    await sql(world.rigs[2], "DELETE FROM metadata_copies")  # As 0.4 left it.
-    await backups.take(world, 1)
-    assert (await (await backups.restore(world)).sql(DESCRIBED))[1] == ['quality = "good"']
-
-
-async def test_a_spreading_waits_for_metadata_that_is_being_set(world):
-    await world.create("d", cell=1)
-
-    async def work(tx):
-        await metadata.put(tx, (await dids.find_part(tx, [did("d")]))[did("d")], {"quality": "bad"}, world.author)
-
-    async with uncommitted(world.rigs[1].db, work):
-        upload = asyncio.create_task(world.upload("f", "A", dataset="d", cell=2))
-        await asyncio.wait([upload], timeout=0.5)
-    await upload
-    assert await sql(world.rigs[2], "SELECT metadata FROM metadata_copies") == [({"quality": "bad"},)]
-
-
-async def test_an_erasure_leaves_no_copy_of_the_metadata(spread):
-    await describe(spread, "d", quality="good")
-    await spread.erase("d")
-    await pass_window(spread)
-    assert await spread.sql("SELECT did FROM metadata_copies WHERE metadata <> '{}'") == [[]] * 3
 
 
 @pytest.mark.parametrize("since", ["nothing", "a name", "a revision"])

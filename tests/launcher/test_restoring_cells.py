@@ -14,6 +14,7 @@ from kestrel.launcher import restore, restore_source
 from kestrel.launcher.plan import Plan
 from kestrel.model.errors import DataIdentifierNotFound
 from tests.launcher.test_after_restore import GRID, SETTINGS, names_in, on_disk, resume
+from tests.launcher.test_restoring_again import listed
 from tests.support.backups import backup_problems, now
 from tests.support.crossings import frozen_crossing
 
@@ -253,12 +254,11 @@ def test_a_lost_home_calls_off_an_erasure_that_it_got_from_a_part_and_gives_its_
     upload(cluster, tmp_path, dataset := dataset_in(cluster, 2, "set"), "file")
     cluster.cli("backup", tmp_path / "backup")
     rule = cluster.json("rule", "add", dataset, "--copies", "1", "--where", "A|B", "--wait")["id"]
-    cluster.cli("metadata", "set", dataset, "campaign=mc27")
     erase(cluster, dataset)
     lose(cluster, 1, 2)
     restored = cluster.json("restore", tmp_path / "backup", "--cell", 1, "--cell", 2, "--yes")
     notes = restored["notes"]
-    assert "mc27" in cluster.cli("metadata", "show", dataset).stdout
+    assert [row[1] for row in listed(restored) if row[0] == "possible metadata change"] == [dataset]
     cluster.cli("rule", "wait", rule)
     assert not cluster.json("erase", "--list") and not [note for note in notes if "now keeps" in note]
     cluster.check()

@@ -76,8 +76,9 @@ async def _compare(
         for db in restored:
             async with called[db]() as listing:
                 await listing.each(partial(_list_losses, db, note))
-            if not db.grid.cell and len(restored) < len(db.grid.cells) and sparing[db].has_gaps:
-                notes += await _list_memberless(db, note)
+            if (further := db.grid.cells.keys() - {one.grid.cell for one in restored}) and sparing[db].has_gaps:
+                notes += await _doubt_metadata(db, further, note)
+                notes += [] if db.grid.cell else await _list_memberless(db, note)
             of = f" of cell {db.grid.cell}" * bool(db.grid.cells)
             notes += [
                 f"The replaced catalogue {old.replaced}{of} cannot be read ({why}), "
@@ -86,6 +87,17 @@ async def _compare(
                 if not old.replaced.endswith(MISSING)
             ]
     return notes
+
+
+async def _doubt_metadata(db: Database, further: set[int], note: Callable[[Lost], None]) -> list[str]:
+    count = 0
+    async for thing in differences.doubtful_metadata(db, further):
+        note(thing)
+        count += 1
+    return [
+        f"Collections of cell {db.grid.cell} that are up to date from other cells, but for their metadata: {count:,}. "
+        "That is as in the backup, and any change since is lost. Have their owners check it."
+    ] * bool(count)
 
 
 async def _list_memberless(db: Database, note: Callable[[Lost], None]) -> list[str]:

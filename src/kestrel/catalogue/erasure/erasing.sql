@@ -72,7 +72,6 @@ spent AS (
     WHERE did = ANY(ARRAY(TABLE collection)) AND EXISTS (SELECT FROM cells WHERE id > 0) ON CONFLICT DO NOTHING),
 queued AS (DELETE FROM queued_orders WHERE did = ANY($1)),
 described AS (DELETE FROM metadata WHERE did = ANY($1)),
-copied AS (DELETE FROM metadata_copies WHERE did = ANY($1)),
 imported AS (DELETE FROM imported_dids WHERE did = ANY($1)),
 counted AS (DELETE FROM counters WHERE kind IN ('content', 'present') AND subject = ANY($1))
 DELETE FROM erasures WHERE did = ANY($1);

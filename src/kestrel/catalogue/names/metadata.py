@@ -14,7 +14,6 @@ from kestrel.catalogue.names import parts
 from kestrel.catalogue.names.dids import Author, Entry
 from kestrel.model.errors import KeyNotFound, RequestTooLarge
 from kestrel.model.events import Event
-from kestrel.model.files import DidKind
 from kestrel.model.metadata import MOST_KEYS, encoded
 
 SQL = statements_beside(__file__)
@@ -82,8 +81,6 @@ async def put(tx: Tx, entry: Entry, values: Mapping[str, object], author: Author
         await tx.execute(SQL.remove, entry.id, removed)
     if (after := await tx.value(SQL.count, entry.id)) > before:
         check_count(after)
-    if entry.kind is not DidKind.FILE:
-        await _send_to_parts(tx, [entry.id])
     await _offer(tx, entry.id, anew=False)
     tx.events.append(_change(entry.id, {key: value for _, key, value in rows}, author))
 
@@ -92,15 +89,6 @@ async def put_unseen(tx: Tx, values: Mapping[int, Mapping[str, str]], author: Au
     """Sets values that `encoded` has passed, on many DIDs. Subscriptions are not told."""
     await tx.for_all(SQL.put, sorted((id_, *pair) for id_, own in values.items() for pair in own.items()))
     tx.events += [_change(id_, own, author) for id_, own in values.items() if own]
-    await _send_to_parts(tx, [id_ for id_, own in values.items() if own])
-
-
-async def _send_to_parts(tx: Tx, ids: list[int]) -> None:
-    """As the guard on a collection's shared rows would, but once for all its keys."""
-    if tx.grid.cells and ids:
-        await tx.execute(SQL.hold_parts, Gate.PARTS, ids)
-        if await tx.column(SQL.note_unsent, ids):
-            tx.expect_parts()
 
 
 def _change(id_: int, values: Mapping[str, str], author: Author) -> Event:

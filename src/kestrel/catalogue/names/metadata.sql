@@ -12,12 +12,6 @@ ON CONFLICT (did, key) DO UPDATE SET value = excluded.value;
 -- name: remove
 DELETE FROM metadata WHERE did = $1 AND key = ANY($2::text[]);
 
--- name: hold_parts
-SELECT pg_advisory_xact_lock_shared($1::int, (id & 2147483647)::int) FROM collections WHERE id = ANY($2::bigint[]);
-
--- name: note_unsent
-INSERT INTO unsent SELECT DISTINCT collection FROM parts WHERE collection = ANY($1::bigint[]) RETURNING collection;
-
 -- name: count
 SELECT count(*) FROM metadata WHERE did = $1;
 

@@ -50,11 +50,11 @@ async def _compare(tx: Tx, ids: list[int]) -> list[str]:
 
 async def _differences(home: Tx, part: Tx, ids: set[int]) -> list[str]:
     found = []
-    for one in await rows.differences(home, part, (*rows.SHARED, rows.METADATA), ids):
+    for one in await rows.differences(home, part, rows.SHARED, ids):
         for row in *one.differing(within=timedelta.max), *one.gone:
             key = tuple(row[name] for name in one.table.key.split())
             ours, theirs = one.home.get(key), one.part.get(key)
-            # A part asks for a placement when it needs one. What 0.4 did not copy comes with the next change.
-            if theirs or one.table not in (rows.PLACEMENTS, rows.QUEUED, rows.METADATA):
+            # A part asks for a placement when it needs one. An order that 0.4 queued comes with the next change.
+            if theirs or one.table not in (rows.PLACEMENTS, rows.QUEUED):
                 found.append(f"{one.table.name}: cell {home.grid.cell} has {ours}, cell {part.grid.cell} {theirs}.")
     return found

@@ -24,7 +24,6 @@ SQL = statements_beside(__file__)
 
 DECISIVE = "account", "clauses", "grouping", "weight", "stores"  # For a rule's locks.
 AT_ONCE = 2000  # Collections. The other cells' transactions are idle meanwhile.
-DESCRIBED_AT_ONCE = 200  # One collection may have 400 kB of metadata.
 
 
 async def send(tx: Tx) -> None:
@@ -90,9 +89,8 @@ async def take_upward(source: Tx, home: Tx, ids: list[int]) -> None:
 
 async def _follow_own(home: Tx, part: Tx, ids: list[int], known: rows.Readings | None = None) -> None:
     await part.lock(Gate.FOLLOWING, ids)
-    tables = rows.DIDS, rows.COLLECTIONS, rows.ERASURES, rows.QUEUED, rows.RULES, rows.CLASHES, rows.METADATA
-    found = await rows.differences(home, part, tables, ids, known)
-    names, status, erasures, queued, stated, clashes, described = found
+    tables = rows.DIDS, rows.COLLECTIONS, rows.ERASURES, rows.QUEUED, rows.RULES, rows.CLASHES
+    names, status, erasures, queued, stated, clashes = await rows.differences(home, part, tables, ids, known)
     # Nothing joins or leaves a part that is closed, or whose window has opened, by rows that it has yet to commit.
     shut = {row["id"] for row in (*names.differing(["state"]), *status.differing())}
     shut.update(row["did"] for row in erasures.differing(["stage"]) if row["stage"] == "window")
@@ -106,17 +104,7 @@ async def _follow_own(home: Tx, part: Tx, ids: list[int], known: rows.Readings |
     await rows.drop(part, rows.CLASHES, (row for row in clashes.gone if row["rule"] in live))
     await _end_rules(home, part, [row["id"] for row in stated.gone])
     await _put_rules(home, part, stated)
-    await _put_metadata(home, part, [row["did"] for row in described.differing()])
     await erasing.erase_collections(part, [row["id"] for row in names.differing(["state"]) if row["state"] == "erased"])
-
-
-async def _put_metadata(source: Tx, target: Tx, ids: list[int]) -> None:
-    """It travels as text, which keeps each number as it was written."""
-    for start in range(0, len(ids), DESCRIBED_AT_ONCE):
-        found = await source.rows(SQL.metadata, ids[start : start + DESCRIBED_AT_ONCE])
-        own = [tuple(row) for row in found if parts.is_home(target, row[0])]
-        await target.for_all(SQL.replace_metadata, own)
-        await target.for_all(SQL.copy_metadata, (tuple(row) for row in found if not parts.is_home(target, row[0])))
 
 
 async def _end_rules(home: Tx, part: Tx, ids: list[int]) -> None:

@@ -32,18 +32,6 @@ SELECT id FROM dids WHERE id = ANY($1::bigint[]) AND state::text = 'erased';
 -- name: above
 SELECT DISTINCT ancestor FROM above($1::bigint[]);
 
--- name: metadata
-SELECT did, metadata::text FROM known_metadata WHERE did = ANY($1::bigint[]);
-
--- name: copy_metadata
-INSERT INTO metadata_copies SELECT did, whole::jsonb FROM unnest($1::bigint[], $2::text[]) new (did, whole)
-ON CONFLICT (did) DO UPDATE SET metadata = excluded.metadata;
-
--- name: replace_metadata
-WITH new AS (SELECT did, key, value FROM unnest($1::bigint[], $2::text[]) given (did, whole), jsonb_each(whole::jsonb)),
-removed AS (DELETE FROM metadata WHERE did = ANY($1) AND (did, key) NOT IN (SELECT did, key FROM new))
-INSERT INTO metadata (did, key, value) TABLE new ON CONFLICT (did, key) DO UPDATE SET value = excluded.value;
-
 -- name: owed
 SELECT collection FROM owed_to_parts;
 

@@ -82,8 +82,6 @@ PLACEMENTS = Table(
     past="chosen_at",
 )
 SHARED = DIDS, COLLECTIONS, ERASURES, QUEUED, RULES, CLASHES, LINKS, PLACEMENTS
-# A view, which only says where the metadata differs.
-METADATA = Table("known_metadata", key="did", of="did = ANY($1)", copied="digest")
 
 
 class Difference(NamedTuple):

@@ -1,7 +1,7 @@
 """What a replaced catalogue has otherwise than the backup, of things that carry no date. It takes a pass over both."""
 
 import json
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Collection
 from datetime import datetime
 from functools import partial
 
@@ -140,6 +140,15 @@ async def _attachments(db: Database, replaced: Replaced, page: str) -> AsyncIter
         for scope, name, member in lacking:
             if collection := found.get(Did(scope, name)):
                 yield Lost("attachment", str(collection.did), owners[collection.owner], member)
+        after = rows[-1][:2]
+
+
+async def doubtful_metadata(db: Database, further: Collection[int]) -> AsyncIterator[Lost]:
+    """For a cell that was lost. The cells that went `further` gave its collections all that is newer, but for that."""
+    after: tuple[object, ...] = (0, 0)
+    while rows := await db.read(partial(_page, statement=SQL.spread, after=after, more=(list(further),))):
+        for _, _, name, owner in rows:
+            yield Lost("possible metadata change", str(name), str(owner), "its metadata is as in the backup")
         after = rows[-1][:2]
 
 

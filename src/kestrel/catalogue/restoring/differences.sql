@@ -45,6 +45,12 @@ SELECT d.scope || ':' || d.name, (SELECT name FROM accounts WHERE id = d.owner),
 FROM unnest($1::text[], $2::text[]) w (scope, name) JOIN names d USING (scope, name)
 WHERE NOT EXISTS (SELECT FROM write_offs WHERE file = d.id);
 
+-- name: spread
+-- This cell's collections that have a part in one of the cells $4.
+SELECT DISTINCT p.collection, 0, d.scope || ':' || d.name, a.name
+FROM parts p JOIN names d ON d.id = p.collection JOIN accounts a ON a.id = d.owner
+WHERE (p.collection, 0) > ($1, $2) AND p.cell = ANY($4::int[]) AND p.collection >> 48 = (SELECT id FROM this_cell) ORDER BY 1 LIMIT $3;
+
 -- name: closed
 SELECT d.id, 0, d.scope, d.name FROM collections c JOIN names d USING (id)
 WHERE (c.id, 0) > ($1, $2) AND NOT c.open ORDER BY c.id LIMIT $3;

@@ -13,18 +13,6 @@ CREATE INDEX unsent_collection ON unsent (collection);
 -- Those that a migration has changed. It can reach no other cell, so the steward sends them.
 CREATE TABLE owed_to_parts (collection bigint PRIMARY KEY);
 
--- The metadata of other cells' collections that have a part here. Only a home that has gone back reads it.
-CREATE TABLE metadata_copies (did bigint PRIMARY KEY, metadata jsonb NOT NULL);
-
--- Each collection's whole metadata, as this cell knows it. A part that 0.4 made has no row until it gets a copy.
-CREATE VIEW known_metadata AS
-SELECT did, metadata, sha256(convert_to(metadata::text, 'UTF8')) AS digest FROM (
-    SELECT id AS did, CASE WHEN id >> 48 = (SELECT id FROM this_cell)
-        THEN (SELECT coalesce(jsonb_object_agg(key, value), '{}') FROM metadata WHERE did = c.id)
-        ELSE (SELECT metadata FROM metadata_copies WHERE did = c.id) END AS metadata
-    FROM collections c) known
-WHERE metadata IS NOT NULL;
-
 CREATE FUNCTION require_sent() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
     IF EXISTS (SELECT FROM unsent WHERE collection = NEW.collection) THEN
