@@ -195,6 +195,26 @@ async def test_a_copy_that_gives_way_goes_only_on_a_witness_that_its_rule_may_co
     assert set(rig.on_disk("set-0")) == {"sound": {"A", "D"}, "rotten": {"A", "B", "D"}, "deleted": {"B", "D"}}[origin]
 
 
+@pytest.mark.parametrize("rotten", [None, "A", "D"])
+async def test_it_goes_on_a_witness_for_each_rule_if_their_sources_differ(start, rotten):
+    rig = await start(D={}, E={})
+    await only_along(rig, "ABC", "DBE")
+    await under_way(rig, "set", "A", "B", "C", source_expression="A|B")
+    await rig.upload("set-0", "D", b"set-0".ljust(100))
+    await rig.add_rule("set-0", "E", source_expression="D|B")
+    await rig.evaluate()
+    await rig.db.run(pause)
+    await review_all(rig)
+    await rig.advance(timedelta(days=30))
+    file = await rig.file("set-0")
+    if rotten:
+        rig.sites[rotten].plant(file.path(file.verified(rig.store(rotten).id)[0]), bytes(100))
+    task = Task(1, "reap", rig.store("B").id, 1, None, None, [file.id], file.bytes, file.seen_at, 0)
+    with suppress(Later):
+        await reaper.Reaper(rig.context).reap(task, file.id)
+    assert ("B" in rig.on_disk("set-0")) == bool(rotten)
+
+
 @pytest.mark.parametrize("cut", [False, True], ids=["unreadable", "cut off"])
 async def test_a_stop_stays_if_the_file_could_not_be_brought_there_again(start, cut):
     rig = await start()
