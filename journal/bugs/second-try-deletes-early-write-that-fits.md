@@ -1,6 +1,6 @@
 # An early write that fitted its store was deleted, since it was written twice
 
-**Fixed.**
+**Partly fixed.**
 
 **Found by:** an independent test of the last fixes to uploads, by a model
 
@@ -8,8 +8,10 @@
 
 **Cause:** [A fix](refused-early-writes-stay-past-capacity.md) took a refusal for room for proof that the file cannot fit. But each try takes room.
 
-**Fix:** Such a refusal is like any other: the bytes stay for a day, and the registration can be repeated. It is still refused while the store has no room for both writes, which do lie there.
+**Fix:** Such a refusal is like any other: the bytes stay for a day, and the registration can be repeated.
+
+**Open:** It is still refused while the store has no room for every try, even one that wrote nothing. No fix was tried, since two fixes to these paths had just bred bugs.
 
 **Cost:** A full store keeps refused writes for a day, as in 0.4.
 
-**Test:** `test_it_is_kept_for_a_day_after_a_refusal_and_can_still_be_registered`, with a full store. It failed before.
+**Test:** `test_it_is_kept_for_a_day_after_a_refusal_and_can_still_be_registered`, with a full store. It failed before. `test_an_early_try_that_wrote_nothing_takes_no_room` is expected to fail.
