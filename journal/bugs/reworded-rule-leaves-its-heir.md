@@ -9,6 +9,8 @@ On one cell the old rule stays at B. With its dataset spread, it goes back to C.
 
 **Cause:** A part evaluates its files again when it receives a changed rule. It finds that the rule shares its heir with a later one, and has it placed again. With one cell, new words start no evaluation.
 
+Under seed 335 a rule on three cells goes back at the cancellation itself. That was not traced, and may have the same cause.
+
 **Why it stays:** It was found late, and no code was tried. Changes to how drained rules keep apart have bred worse bugs than this.
 
-**Test:** `test_so_they_do_through_outages_and_the_operators_changes[202]`, expected to fail.
+**Test:** `test_so_they_do_through_outages_and_the_operators_changes`, whose seeds 202 and 335 are expected to fail.

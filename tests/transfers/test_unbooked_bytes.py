@@ -74,7 +74,7 @@ async def test_writes_that_are_never_registered_do_not_pile_up_beyond_the_quota(
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="second-try-deletes-early-write-that-fits")
 async def test_an_early_try_that_wrote_nothing_takes_no_room(start):
     rig = await start()
-    await rig.change("A", capacity=150)
+    await rig.change("A", capacity=250)  # One write, and the copy that seals it.
     where = {"store": rig.store("A"), "author": rig.author}
     for _ in range(2):
         path = await rig.db.run(partial(early_paths.reserve, did=did("f"), **where))
