@@ -1,6 +1,7 @@
 """A rule that chose first in a drain moves on, if a later one has nowhere else to go."""
 
 from functools import partial
+from unittest.mock import patch
 
 import pytest
 
@@ -9,7 +10,7 @@ from kestrel.daemons import evaluator
 from kestrel.model.rules import Grouping
 from tests.catalogue.test_undo_model import World
 from tests.support.rig import running_rig
-from tests.support.rule_steps import settle, sql
+from tests.support.rule_steps import revising, settle, sql
 from tests.support.tapes import DATA
 
 
@@ -96,3 +97,32 @@ async def test_way_is_made_for_a_file_that_joins_after_the_drains(database_url, 
         await rest()
         world.ids.append((await rig.upload("late", "A", DATA, "set")).id)
         await rest()
+
+
+@pytest.mark.parametrize("grouping", [Grouping.DATASET, Grouping.ALL])
+async def test_a_drained_rules_second_choice_costs_no_file_a_copy(database_url, tmp_path, grouping):
+    """Copies are made and deleted between any two of its choices."""
+    async with running_rig(database_url, tmp_path, {name: {} for name in "ABDEF"}) as rig:
+        await rig.set("upload.keep", "0s")
+        world = await World(rig).fill(16)
+        stated = [
+            await rig.add_rule("set", "B", grouping=Grouping.NONE),
+            await rig.add_rule("set", "D", grouping=grouping),
+        ]
+        await world.copy()
+        await rig.db.run(revising(stated[1], "D|F"))
+        for store, heirs in ("B", "E|F"), ("D", "E"):
+            await world.copy()
+            await world.reap()
+            await rig.db.run(partial(draining.start, name=store, destination=heirs, move_rules=True, dead=False))
+            await rig.db.refresh_grid()
+        for _ in range(8):
+            if not await evaluator.follow_stores(rig.db):
+                stuck = await sql(rig, "SELECT id FROM rules WHERE shortfall IS NOT NULL")
+                await evaluator.replace_all(rig.db, [id_ for (id_,) in stuck])
+            await rig.evaluate()
+            with patch("tests.catalogue.test_undo_model.settle", lambda rig: rig.evaluate()):
+                await world.copy()
+                await world.reap()
+            assert min(len(stores - {"A"}) for stores in await world.copies()) >= 2
+        assert [(await rig.progress(rule)).state for rule in stated] == ["OK"] * 2

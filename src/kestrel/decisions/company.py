@@ -146,10 +146,12 @@ def origin(
         or store not in grid.stores
         or (store in grid.closed and (store in own or store in inherited))
     )
-    if found or not short:
+    # A file may have reached the rule's first choice in a drain. That copy still stands for the drained one.
+    second_choice = found.isdisjoint(grid.closed) and not found.isdisjoint(clashed)
+    if not second_choice and (found or not short):
         return found
     under_way = (move for move in of.moves if move.reason is Reason.DRAIN and move.state is not MoveState.DONE)
-    return grid.closed.intersection(move.source for move in under_way)
+    return found | grid.closed.intersection(move.source for move in under_way)
 
 
 class Company:
