@@ -19,7 +19,7 @@ For 0.4, the command was run from this tree with the Python of a checkout of `19
 | `busy-store` | **Fails.** 16 of 16 copies and 12 of 16 deletions waited | The [source](../bugs/busy-source-is-never-left.md) and the [witness](../bugs/busy-witness-holds-up-deletions.md) were never left | **Failed 2 of 3**, for another reason. After a fix it passed 3 of 3 |
 | `rot` | **Fails.** Four rotten tape copies were never replaced, and two files were lost | One was [listed again unread](../bugs/rotten-tape-copy-is-listed-again.md), or [never read](../bugs/failing-tape-copy-stays-listed.md) | Passed 4 of 4 |
 | `replacement-first` | **Fails.** 838 times an answer lacked an acknowledged file, and five files were lost. The sound node was rewound, and the run broke off | [The replacement voted](../bugs/replacement-votes-with-stale-node.md) | Passed 4 of 4 |
-| `old-disk-with-backup` | **Fails**, twice. The old disk led, with corrupt indexes. In one run 1,117 calls got 500, and 680 times an acknowledged rule was missing | [It rejoined with a hole](../bugs/old-primary-disk-rejoins-with-a-hole.md) | Passed once, and **failed once** for another reason, with nothing lost |
+| `old-disk-with-backup` | **Fails**, twice. The old disk led, with corrupt indexes. In one run 1,117 calls got 500, and 680 times an acknowledged rule was missing | [It rejoined with a hole](../bugs/old-primary-disk-rejoins-with-a-hole.md) | Passed once, and **failed twice** for another reason, with nothing lost. After a fix it passed its one run |
 | `drains` | **Fails**, twice. All 15 files went from two copies to one, and a rebalance never finished | [Merged copies](../bugs/k62-drain-merges-two-copies.md), and [a closed link](../bugs/rebalance-over-closed-link-sticks-rule.md) | Passed 3 of 3 |
 
 The new code in the table is `2f4a82bb` or earlier. `make faults` runs no case, because of the last runs below.
@@ -28,7 +28,7 @@ The new code in the table is `2f4a82bb` or earlier. `make faults` runs no case, 
 
 - **`busy-store`: over 80 rules were not OK in the end.** They waited for uploads that [were checked many times over](../bugs/busy-store-multiplies-upload-checks.md).
 - **`old-disk-with-backup`: 30 changes of accounts got no answer for a minute, while other writes did.** They had piled up in an outage of 50 s. Each locks the table of accounts, and their locks' holders were other API calls.
-  Two or three new accounts were made a second, about as many as were asked for, so the backlog lasted two minutes. We take it for a form of [an open bug](../bugs/KH9-impatient-clients-after-long-pause.md). **It is not fixed.**
+  Two or three new accounts were made a second, about as many as were asked for, so the backlog lasted two minutes. A second run failed alike. New accounts [no longer take that lock](../bugs/account-changes-starve-after-outage.md).
 - **The last runs of `drains`, `rot` and `replacement-first`, after `867bc7fc`: a rule for `OLD|TAPE` stayed stuck in a drain.** The usual load states it. A drain no longer moves a disk copy to a tape that the rule allows, and the checker demands that it finish. The third run was cut short.
   At a load of about 150, `rot` also had one change of an account unanswered, and `replacement-first` took no write for 35 calm seconds. That was not traced.
 

@@ -97,7 +97,7 @@ async def _of_own_account(tx: Tx, seat: Seat, account: int, groups: Offers, labe
 
 async def enrol(tx: Tx, person: Person) -> list[Seat]:
     """A change of the grid."""
-    await accounts.hold(tx)
+    await accounts.hold_names(tx)
     for seat in (found := await seats(tx, person)):
         name, given = seat.account, seat.given or {}
         if seat.given is None:

@@ -7,10 +7,10 @@ from typing import Any
 import asyncpg
 
 from kestrel.catalogue.db.statements import statements_beside
-from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.db.transaction import Retry, Tx
 from kestrel.catalogue.grid import differences
 from kestrel.model.accounts import ROOT, Account, checked_account
-from kestrel.model.errors import AccountNotFound, UnsupportedOperation
+from kestrel.model.errors import AccountNotFound, Duplicate, UnsupportedOperation
 from kestrel.model.events import Event
 
 SQL = statements_beside(__file__)
@@ -43,8 +43,20 @@ async def everyone(tx: Tx) -> list[Account]:
 
 
 async def hold(tx: Tx) -> None:
-    """Nobody else adds or changes an account until this transaction ends. Readers are not held up."""
+    """Nobody else changes an account until this transaction ends. Readers and `add` are not held up."""
     await tx.execute(SQL.hold)
+
+
+async def hold_names(tx: Tx) -> None:
+    """Like `hold`, and a name that is free stays so."""
+    await tx.execute(SQL.hold_names)
+
+
+async def add(tx: Tx, name: str, kind: str, email: str | None) -> None:
+    """It has no rights and no members yet, so it waits for no change of another account."""
+    if found := (await find(tx, [name])).get(name):
+        raise Duplicate(f"The account {name} exists already, and is {found.status}.")
+    await _write(tx, {name: {"kind": kind, "email": email}}, {})
 
 
 async def change(tx: Tx, name: str, **fields: Any) -> None:
@@ -55,7 +67,12 @@ async def change(tx: Tx, name: str, **fields: Any) -> None:
 async def save(tx: Tx, changes: Mapping[str, Mapping[str, Any]], *, made_for: str | None = None) -> None:
     """Sets fields of `Account` on the named accounts, adding those that are new. A group adds them for an identity."""
     await hold(tx)
-    old = await find(tx, changes)
+    await _write(tx, changes, await find(tx, changes), made_for)
+
+
+async def _write(
+    tx: Tx, changes: Mapping[str, Mapping[str, Any]], old: Mapping[str, Account], made_for: str | None = None
+) -> None:
     added, changed = [], []
     for name, fields in changes.items():
         account = replace(old.get(name) or Account(0, checked_account(name)), **fields)
@@ -68,7 +85,8 @@ async def save(tx: Tx, changes: Mapping[str, Mapping[str, Any]], *, made_for: st
         elif account != old[name]:
             changed.append(columns)
             tx.events.append(Event("account.changed", detail=f"{name}: {differences.between(old[name], account)}"))
-    await tx.for_all(SQL.add, added)
+    if len(await tx.for_all(SQL.add, added)) < len(added):
+        raise Retry("an account's name was taken meanwhile")
     await tx.for_all(SQL.save, changed)
 
 

@@ -9,7 +9,8 @@ SELECT id, name FROM accounts WHERE id = ANY($1::int[]);
 
 -- name: add
 INSERT INTO accounts (name, kind, status, admin, email, share, made_for)
-SELECT * FROM unnest($1::text[], $2::text[], $3::text[], $4::bool[], $5::text[], $6::real[], $7::text[]);
+SELECT * FROM unnest($1::text[], $2::text[], $3::text[], $4::bool[], $5::text[], $6::real[], $7::text[])
+ON CONFLICT (name) DO NOTHING RETURNING name;
 
 -- name: save
 UPDATE accounts a SET kind = n.kind, status = n.status, admin = n.admin, email = n.email, share = n.share
@@ -18,6 +19,10 @@ FROM unnest($1::text[], $2::text[], $3::text[], $4::bool[], $5::text[], $6::real
 WHERE a.name = n.name;
 
 -- name: hold
+-- This mode excludes itself, and no INSERT.
+LOCK accounts IN SHARE UPDATE EXCLUSIVE MODE;
+
+-- name: hold_names
 LOCK accounts IN SHARE ROW EXCLUSIVE MODE;
 
 -- name: labels

@@ -96,13 +96,7 @@ async def show_account(call: Call, account: str) -> AccountInfo:
 
 @route("POST", "/accounts/{account}", Who.ADMIN, status=201)
 async def add_account(call: Call, account: str, body: NewAccount) -> None:
-    async def work(tx: Tx) -> None:
-        await accounts.hold(tx)
-        if found := (await accounts.find(tx, [account])).get(account):
-            raise Duplicate(f"The account {account} exists already, and is {found.status}.")
-        await accounts.save(tx, {account: {"kind": body.type.lower(), "email": body.email}})
-
-    await call.change_grid(work)
+    await call.change_grid(lambda tx: accounts.add(tx, account, body.type.lower(), body.email))
 
 
 @route("PUT", "/accounts/{account}", Who.ADMIN)
@@ -145,11 +139,13 @@ async def remove_account_attribute(call: Call, account: str, key: str) -> None:
 
 
 async def _set_attribute(tx: Tx, account: str, key: str, text: str | None) -> None:
-    if key == "admin":
-        async with access.keeping_an_administrator(tx):
-            await accounts.change(tx, account, admin=text is not None and (text == "1" or parse_flag(text)))
-    else:
+    if key != "admin":
         await accounts.set_label(tx, account, key, text)
+    elif text is not None and (text == "1" or parse_flag(text)):
+        await accounts.change(tx, account, admin=True)
+    else:
+        async with access.keeping_an_administrator(tx):
+            await accounts.change(tx, account, admin=False)
 
 
 @route("GET", "/accounts/{account}/identities", Who.USER)
