@@ -392,6 +392,18 @@ async def test_moved_bytes_with_another_md5_are_neither_listed_nor_rescued(grid)
         await verifier.Verifier(rig.context).rescue(Mock(store=upload.store, since=file.seen_at), file.id)
 
 
+@pytest.mark.parametrize("moved", [False, True])
+async def test_a_pending_upload_that_is_lost_takes_no_more_room_than_it_had(grid, moved):
+    rig = await grid()
+    await rig.change("A", capacity=3 * len(SMALL))
+    file, upload = await sent(rig)
+    upload = (await rig.step(file, upload, Promised(written=True))).still(upload)
+    assert await free(rig) == 2 * len(SMALL)
+    file = await rig.fail_upload(file, upload, lies_at=upload.attempt.final if moved else None)
+    assert file.lost and {one.incarnation for one in file.replicas} == {upload.incarnation, upload.attempt.final}
+    assert await free(rig) == 2 * len(SMALL)
+
+
 async def test_a_store_that_refuses_the_move_has_the_upload_copied(grid, monkeypatch):
     rig = await grid()
     seal = WebDav.seal

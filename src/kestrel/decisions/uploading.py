@@ -184,7 +184,8 @@ def _give_up(file: File, upload: Replica, attempt: Attempt, event: Event) -> Non
     lies_at = event.lies_at if isinstance(event, Faulty) else event.final if isinstance(event, Verified) else None
     lost, scant = attempt.stage is Stage.LOST, isinstance(event, Faulty) and event.scant
     if lies_at == attempt.final or attempt.copying_until or (lost and attempts.may_be_sealed(attempt)):
-        _leave(file, file.sealed(upload), attempt, takes_room=not scant)
+        booked = lost and attempts.was_moved(attempt)  # Its bytes lie at one path at most, and the bad one keeps room.
+        _leave(file, file.sealed(upload), attempt, takes_room=not (scant or booked))
     if lost:
         file.state = DidState.REGISTERED
         file.change(upload, state=ReplicaState.BAD, read_at=file.seen_at, keep_until=None, attempt=attempt)

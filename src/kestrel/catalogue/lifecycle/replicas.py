@@ -97,7 +97,8 @@ def _apply(tx: Tx, file: File, replica: Replica, observation: Observation) -> st
         # A client's path or a scratch copy must not read as the end of the replica beside it.
         others = [one for one in file.replicas if one.store == replica.store and one.verified_at]
         beside = (observation.unlisted or replica.signed) and (others or file.verified(replica.store))
-        if beside or (replica.signed and replica.read_at and file.available):
+        written = replica.read_at or replica.stage is Stage.LOST
+        if beside or (replica.signed and written and file.available):
             return None
         return "replica.deleted" if verdict is Verdict.GONE else "replica.forgotten"
     if verdict is Verdict.SETTLED:
