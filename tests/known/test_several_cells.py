@@ -6,12 +6,14 @@ import pytest
 
 from kestrel.catalogue.cells import lending
 from kestrel.catalogue.db import database
-from tests.cells import conftest
-from tests.cells.test_quota import take
+from tests.cells import conftest, test_mending
+from tests.cells.test_quota import standing, take
 from tests.cells.test_stranded_branches import stranded
 from tests.cells.test_totals import length_during_a_change
+from tests.support.world import World
 
 cells, world, spread = conftest.cells, conftest.world, conftest.spread
+backups = test_mending.backups
 
 
 @pytest.mark.known
@@ -44,3 +46,22 @@ async def test_a_spread_containers_totals_have_all_of_a_change_or_none(spread, m
     await spread.container("all", cell=0)
     await spread.attach("all", "d")
     assert await length_during_a_change(spread, monkeypatch, "all") in (3, 5)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="restored-cell-passes-quota")
+async def test_quota_that_a_lost_cell_gave_back_is_not_used_twice_after_its_restore(cells, backups):
+    world = World(cells)
+    for cell in 1, 2:
+        await world.create(f"d{cell}", cell=cell)
+        await world.upload(f"f{cell}", "A", b"x" * 100, dataset=f"d{cell}", cell=cell)
+    await cells[0].set_quota("B", 100)
+    first = await world.add_rule("d2", "B")
+    await world.evaluate()
+    await backups.take(world, 2)
+    await world.remove_rule(first)
+    await world.evaluate()
+    await world.add_rule("d1", "B")
+    await world.evaluate()
+    world = await backups.restore(world)
+    await world.evaluate()
+    assert (await standing(world))[0][cells[0].store("B").id] <= 100
