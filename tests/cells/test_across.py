@@ -2,13 +2,12 @@
 
 import asyncio
 import signal
-from contextlib import ExitStack
 from datetime import UTC, datetime
 
 import asyncpg
 import pytest
 
-from kestrel.catalogue.db import across, database, migrate, verdicts
+from kestrel.catalogue.db import across, connections, database, migrate, verdicts
 from kestrel.catalogue.db.transaction import Gate
 from kestrel.catalogue.grid import store_removal
 from kestrel.daemons import evaluator
@@ -160,24 +159,31 @@ async def test_a_cell_that_is_lost_after_the_decision_commits_when_it_is_back(po
 
 
 @pytest.mark.parametrize("step", ["verdict written", "all prepared"])
-async def test_a_step_that_no_standby_has_confirmed_is_not_built_on(dbs, admin, step):  # noqa: F811
-    """Its wait is cancelled, so that it succeeds on a server that may be deposed."""
+async def test_a_step_that_no_standby_has_confirmed_is_not_built_on(dbs, admin, step, monkeypatch):  # noqa: F811
+    """Its wait is cancelled, so that it succeeds on a server that may be deposed.
+
+    Losing the standby can take longer than a crossing may be idle. So that comes first, and counts from the step on.
+    """
     waits = (
         "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep' "
-        "AND query ~ 'PREPARE TRANSACTION|; COMMIT'"  # Not the fence with which a slow crossing probes its cells.
+        "AND query ~ 'PREPARE TRANSACTION|; COMMIT'"
     )
-    tries = []
+    tries, usual = [], connections.SESSION["synchronous_commit"]
+    monkeypatch.setitem(connections.SESSION, "synchronous_commit", "local")
+    for cell in range(3):
+        dbs[0].cell(cell).pool.drop_idle()
 
     async def once(tx):
         tries.append(tx)
         if len(tries) > 1:
             raise InvalidObject("the first try has failed")
 
-    async def lose_standby():
-        outage.enter_context(standby_away(admin))
+    async def need_standby():
+        for tx in tries[0].crossing.members if step == "verdict written" else tries:
+            await tx.execute("SELECT set_config('synchronous_commit', $1, true)", usual)
 
-    with after(step, lose_standby):
-        with ExitStack() as outage:
+    with after(step, need_standby):
+        with standby_away(admin):
             running = asyncio.create_task(dbs[0].run(writing(0, 1, 2, then=once)))
             while not admin.execute(waits).rowcount:
                 assert not running.done(), "it has ended without waiting for a standby"
@@ -190,19 +196,29 @@ async def test_a_step_that_no_standby_has_confirmed_is_not_built_on(dbs, admin, 
 
 
 async def test_a_reader_that_loses_a_deadlock_reads_again(dbs):
-    waiting = "SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'advisory'"
-    reading = []
+    """A waiter looks for a deadlock only once. So a third gate holds the reader back until the writer waits."""
+    waiting = """SELECT count(*) FROM pg_locks JOIN pg_database d ON d.oid = database
+        WHERE datname = current_database() AND locktype = 'advisory' AND NOT granted"""
+    running, tries = [], []
+
+    async def read(tx):
+        tries.append(tx)
+        await tx.lock(Gate.FOLLOWING, [1, 2, 3], shared=True)
 
     async def write(tx):
         await tx.execute("SET LOCAL deadlock_timeout = '1min'")
-        await tx.lock(Gate.FOLLOWING, [2])
-        reading.append(asyncio.create_task(dbs[1].read(lambda tx: tx.lock(Gate.FOLLOWING, [1, 2], shared=True))))
-        while not await dbs[1].read(lambda tx: tx.value(waiting)):
-            await asyncio.sleep(0.01)
+        await tx.lock(Gate.FOLLOWING, [3])
         await tx.lock(Gate.FOLLOWING, [1])
 
-    await dbs[1].run(write)
-    assert await asyncio.gather(*reading) == [None]
+    async def hold_back(tx):
+        await tx.lock(Gate.FOLLOWING, [2])
+        for way, work in (dbs[1].read, read), (dbs[1].run, write):
+            running.append(asyncio.create_task(way(work)))
+            while await tx.value(waiting) < len(running):
+                await asyncio.sleep(0.01)
+
+    await dbs[1].run(hold_back)
+    assert await asyncio.gather(*running) == [None, None] and len(tries) == 2
 
 
 async def test_two_crossings_that_wait_for_each_other_both_finish(dbs):

@@ -12,6 +12,7 @@ from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 from uuid import uuid4
 
+import psycopg
 import pytest
 
 from kestrel.catalogue.db.primary import ERA, Lookout, Server
@@ -288,6 +289,8 @@ def test_commits_wait_for_the_first_replacement_and_outlive_the_survivor(site):
     site.replace(first)
     site.boot(first)
     wait_until(lambda: machine.sql("SELECT FROM pg_stat_replication WHERE sync_state = 'quorum'"), 120)
+    with psycopg.connect(Nodes(machine).admin_url(heir), autocommit=True) as admin:
+        admin.execute("CHECKPOINT")  # The checkpointer has then read the setting. K8 is about the time before.
     machine.sql("CREATE TABLE acknowledged ()")
     site.lose(first)
     with ThreadPoolExecutor(1) as threads:
