@@ -83,6 +83,48 @@ A third model, which wrote none of them, read these. It ran each test that it me
 | `test_unasked_moves.py`: a drained disk's copy may go to its rule's own tape | **No, by design,** and only for lack of a disk. Both outcomes are exact |
 | `test_single_failures.py`: the test that a refused upload leaves no rule is expected to fail | **No.** Its fix was undone, and [the bug is open](../bugs/refused-upload-leaves-its-rule.md) |
 
+## From b4b784c2 to a1db254e
+
+A fourth model, which wrote none of them, read these. It ran the tests that it mended, and the mutations that it names. The other verdicts come from reading alone.
+
+| Change | As strict? |
+|---|---|
+| `test_wall_clock.py` lets `db/stalls.py` read the time of day | Yes. It is the one new entry, and is compared with `xact_start`, which is by that clock. The ban on `now()` is unchanged |
+| `test_xrootd_main_job.py`: `xrdcp` trusts the cluster's CA | Yes. A signed URL now insists on TLS, and the certificate is still checked |
+| `test_dark_evidence.py` and `test_audits.py` expect the error itself, not a group | Stricter. Both name its type, and the second also its cell |
+| `test_against_one.py` does not count the old copies of a rule that once had a choice of stores | **Narrower, and right.** Luck decides whether such a rule has a copy to leave. Its state and its other locks are still compared, and so is all of every other rule |
+| Seed 202 of that file is expected to fail | Yes. It is an added seed, for [an open bug](../bugs/reworded-rule-leaves-its-heir.md) |
+| `test_mending.py` passes an empty set to `seen` | Yes. It uses only that function's assertions. Its tests of copied metadata went with their fix, and K13's script is back |
+| `test_across.py` ends the standby's absence however its test ends | Stricter: it fails where it hung. It could still fail by chance, as below |
+| `test_unregistered.py`: one case is expected to fail, and a write that is refused for room stays for a day | **No.** Both fixes were undone, and `test_unbooked_bytes.py` lost the test of one. [The first](../bugs/no-register-cannot-be-registered-once-name-exists.md) is open again, and the second [deleted writes that fitted](../bugs/second-try-deletes-early-write-that-fits.md) |
+| `test_etcd_member.py`: three tests replace that of a snapshot from a read-only time | Stricter. They run real processes. That snapshot must still show as old, and a sound disk must not |
+| Two expected failures of `test_unasked_moves.py`, on tape copies in drains, became tests | Stricter: every grouping, exact stores, and a way out. A dead tape's copy keeps an expected failure |
+| `exclusions-tell-clauses-apart` and `kept-until-met-again` name new tests, and that of `adopted-copy-is-unread` has another assertion | Yes. The mutations are unchanged, and all three were caught. The old tests stay |
+| The scripts of `hand-set-quota-still-undone` and `sound-disks-shut-out-after-record-failed` went | Each has tests of its case |
+| `test_deployed_cells.py`, `test_own_options.py`, `under_way`, `Cluster.start` | As strict or stricter |
+| `journal/record-check`, against the checker that first judged 0.4 | It has more checks, and excuses for the clocks and disasters that it adds. **Four excuses also apply to the old faults.** Three are right: a member that is erased with its monotonic collection, an erased upload that is abandoned, and an order that lapses in a suspension. **The fourth hides a breach:** copies that land after a cut may pass a store's capacity. [That is a lead](../testing-after-0.4.md), with no test |
+
+The tests added since 12bbbf39 were read for races. Those that depend on timing or on a random choice, but for the slow ones, also passed three times at a load of about 100 on 32 cores. Three were mended:
+
+| Test | How it could fail | Now |
+|---|---|---|
+| `test_a_reader_that_loses_a_deadlock_reads_again` | PostgreSQL looks for a deadlock once, a second into a wait. The writer had to be waiting by then | A third gate holds the reader back. The test counts its tries, and fails without the fix |
+| `test_a_step_that_no_standby_has_confirmed_is_not_built_on` | It made a checkpoint inside a crossing, which may be idle for 3 s | The standby goes first, and is needed from the step on. `unreplicated-prepare` and `unreplicated-verdict` are still caught |
+| `test_commits_wait_for_the_first_replacement_and_outlive_the_survivor` | Commits wait only once the checkpointer has read the setting. It was not seen to fail | It awaits a checkpoint. The time before is [an open bug](../bugs/k08-interim-commits-on-one-disk.md), with its own test |
+
+## Scripts of version 0.4's bugs whose set-up had to change
+
+The same model read these six against their originals. No verdict or time limit has changed.
+
+| Script | Change | Why | As strict? |
+|---|---|---|---|
+| `k03-store-added-unmounted-loses-files` | It removes `.kestrel-mounted`, and a site that is asked for it makes it on its disk | The tests' XRootD has that folder, and a bare mount point has none | Yes. Without the removal, which 0.4 does not need, it shows the bug there |
+| `drain-silences-rule-complete` | It follows the feed's cursor | The event may lie beyond the first page | Yes. It shows the bug on 0.4 |
+| `rucio-claim-confirms-other-bytes` | It sets `upload.trust_two_sites` | Both stores settle for ten minutes, and by default an upload now waits for that | Yes. With a second store that syncs, in place of the setting, it shows the bug on 0.4 and is clean at b4ff02cd |
+| `refused-bytes-are-listed-under-first-md5` | Likewise | Likewise | Yes, by the same two runs |
+| `saving-copy-deleted-on-unread-witness` | Likewise | Its power cut must come after the upload is confirmed, and before it has settled | Yes, that is 0.4's behaviour. At b4ff02cd the spoilt copy is found bad, and the tape's stays |
+| `k80-stuck-store-stalls-others-uploads` | Likewise | Its stores all settle for ten minutes, and it waits for 90 s | **Narrower.** It no longer speaks for the default. Its test does, with guards that sync |
+
 ## Scripts of version 0.2's bugs whose set-up had to change
 At 19888496, 177 of those 182 scripts were clean as they stand. One showed [a new bug](../bugs/written-off-file-rests-through-its-recall.md). These four were clean once changed:
 
