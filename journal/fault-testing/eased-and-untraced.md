@@ -48,7 +48,7 @@ No new loss was found in Kestrel.
 | A process seemed to outlive a rolling restart (`ba022927`) | The change is sound | One that did would have the same id and start, and still fail the test. Read only |
 | `test_dumps_are_collected_from_the_store` and `test_arrears.py` timed out | Not reproduced | The first passed on five fresh clusters. Repeated on one cluster, it failed at its second or third go. The one failure that was read timed out waiting for exactly one loss. We infer that the earlier goes' losses spoil that count, but did not trace it. The second passed 2 cases. The status after a take-over was not reached |
 | Two new API processes answered 503 in CI | **Fixed**, for an inferred cause | Forcing [slow new connections](../bugs/new-api-takes-slow-connecting-for-outage.md) gave the same answer |
-| `test_work_that_runs_out_of_time_is_not_repeated_or_called_an_outage` failed once on three cells | Not traced | Its last read got 503 for 422, on a busy machine. It passed when run alone |
+| `test_work_that_runs_out_of_time_is_not_repeated_or_called_an_outage` failed once on three cells | **Fixed** | Its last read got 503 for 422, on a busy machine. That was [reproduced and traced](../bugs/too-long-call-called-an-outage.md) |
 | Seed 41001 and others from before 0.3 | Not reproduced | Their records are gone. With `--seconds 200 -k 0.3`, seed 41001 had 124 faults and a restore, and no breach. That is shorter than the first run. The 99 old reports of P4 cannot be judged, and two new runs of the mix had none |
 
 ## Why the quorum lost writes
