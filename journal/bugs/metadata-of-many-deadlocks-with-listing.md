@@ -8,6 +8,6 @@
 
 **Cause:** [An attempt](k13-restored-cell-loses-metadata.md) had made each such change a crossing, which takes its datasets' gates. A read that lost a deadlock was not repeated.
 
-**Fix:** [Reads are repeated](listing-deadlocks-with-drain.md), after which the tester's script was clean. The attempt was then undone too. That page has the cost.
+**Fix:** The attempt is undone, after which the tester's script was clean. Such [reads are now repeated](listing-deadlocks-with-drain.md) too. Neither costs anything here.
 
 **Test:** `test_a_reader_that_loses_a_deadlock_reads_again`.
