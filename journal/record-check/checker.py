@@ -54,7 +54,7 @@ def done(call):
 
 
 def unsure(call):
-    return call.status in (0, 429) or call.status >= 500 or (call.status == 401 and bool(call.failed))
+    return call.status in (0, 429) or call.status >= 500 or (call.status == 401 and bool(call.failed or call.cut_off))
 
 
 def stores_for(where, hot=("D1", "D2", "D3")):
@@ -89,6 +89,11 @@ class Facts:
         for entry in entries:
             self.by[entry["op"]].append(Entry(entry))
         self.calls = [one for some in self.by.values() for one in some if one.route]
+        for call in (call for call in self.calls if call.status == 401):  # Ended in progress, maybe after its commit.
+            call["cut_off"] = any(
+                one.account == call.who and call.began < one.ended and one.began < call.ended
+                for one in self.by["suspend"]
+            )
         self.census, self.zero = self.by["census"][0], self.by["start"][0].began
         self.events, self.kinds, self.about = [], defaultdict(list), defaultdict(list)
         self.skews = [one for one in self.by["fault"] if one.role == "clock" and one.cell is not None]
@@ -126,6 +131,8 @@ class Facts:
                 moments += [(at + 2 * skew.began) / 3 - 3] * (skew.began < at < skew.ended + skew.ahead + 12)
             elif skew.began - 12 < at - skew.ahead < skew.ended + 12:
                 moments.append(max(at - skew.ahead - 2, skew.began - 2))
+                if skew.ahead < -10:  # Until its jump ahead is noticed, stamps stand at the old clock's time plus 10 s.
+                    moments.append(max(min(at - skew.ahead, skew.ended) - 2, skew.began - 2))
             moments += [
                 step - 2
                 for step in (skew.began, skew.ended)
@@ -136,6 +143,10 @@ class Facts:
     def undone(self, moment):
         """Whether it is of the seconds that a disaster took back."""
         return self.disaster and self.disaster.since and self.disaster.since - 1 < moment < self.disaster.lost + 3
+
+    def taken_back(self, event):
+        """Surely, by `restore --to`."""
+        return self.disaster and self.disaster.rewound and not event.era and event.began > self.disaster.reached + 1
 
     def gain(self, began, ended):
         """CL2: by how much wrong clocks may have shortened a wait. A clock that is behind jumps ahead when it is put right."""
@@ -403,7 +414,8 @@ def B2_acknowledged_rules_are_shown_and_others_are_not(f):
 @check
 def B3_no_last_copy_is_deleted(f):
     for moment, store, path, did in f.deletions:
-        if f.confirmed.get(did, NEVER) < moment and not (did in f.gone and f.gone[did].began <= moment):
+        ends = [e for e in f.about[did] if e.kind == "file.erased" and e.began <= moment]  # A restore may undo one.
+        if f.confirmed.get(did, NEVER) < moment and all(f.taken_back(e) and moment > f.disaster.back for e in ends):
             yield not f.holding(did, moment, moment) and f"{did} at {store}, at {f.t(moment)}"
 
 
@@ -585,7 +597,7 @@ def AP1_U11_each_copy_is_for_a_live_rule_that_is_not_paused(f):
             sent[file["did"]].append(call.ended)
     for call in f.by["command_upload"]:
         for did in call.dids:
-            sent[did] += [call.began, call.ended]
+            sent[did] += [call.ended, *range(int(call.began), int(call.ended) + 1)]
     pauses = defaultdict(list)
     for call in f.by["change"]:
         if "paused" in call.body and done(call):
@@ -665,6 +677,7 @@ def P1_a_repeat_succeeds_if_its_first_try_did(f):
         if (
             call.route[:3] != "GET"
             and call.op not in ("lookup", "download", "check")
+            and not (isinstance(call.body, dict) and call.body.get("dry_run"))  # It never took effect.
             and any(text.startswith("thrown away: 20") for _, _, text in call.failed)
         ):
             first = next(text for _, _, text in call.failed if text.startswith("thrown away: 20"))
@@ -682,18 +695,34 @@ def P7_no_call_ends_in_an_internal_error_or_unanswered(f):
         yield (
             (unsure(call) or call.status == 422)
             and call.status != 401
+            and not (call.stock and call.status == 0)  # Rucio's client gives up after three tries.
             and f"{call.route} {call.body} at {f.t(call.began)}: {call.status} {str(call.answer)[:200]}"
         )
 
 
-@check
-def Q6_use_stays_within_limits(f):
-    """Undos and drains may pass a limit, and ending rules leave held copies, so only `used` is judged."""
+def excesses(f):
+    """(text, whether it came back with a restored cell and has not grown since).
+
+    Undos and drains may pass a limit, and ending rules leave held copies, so only `used` is judged.
+    """
+    one, first = f.disaster, {}
+    alone = one and one.since and not one.rewound and f.by["start"][0].options["cells"] > 1
     for call in filter(done, f.by["quotas"]):
         for row in call.answer:
-            yield (
-                (row["limit"] is not None and row["used"] > row["limit"]) or min(row["used"], row["held"]) < 0
-            ) and f"{row} at {f.t(call.ended)}"
+            after = alone and call.ended > one.lost
+            came_back = after and 0 < row["used"] <= first.setdefault((row["account"], row["expression"]), row["used"])
+            wrong = (row["limit"] is not None and row["used"] > row["limit"]) or min(row["used"], row["held"]) < 0
+            yield wrong and f"{row} at {f.t(call.ended)}", came_back and row["held"] >= 0
+
+
+@check
+def Q6_use_stays_within_limits(f):
+    yield from (not came_back and text for text, came_back in excesses(f))
+
+
+@check
+def Q6_restored_cell_passes_quota(f):
+    yield from (came_back and text for text, came_back in excesses(f))
 
 
 @check
@@ -703,7 +732,7 @@ def S5_capacities_hold(f):
         s for s in STORES if "capacity" in STORES[s] and "capacity" not in f.by["start"][0].options["without"]
     ):
         late = lambda did, a: any(o.kind == "cut" and o.peers == "stores" and o.ended - 1 < a < o.ended + 40 for o in f.by["fault"]) and not any(
-            e.kind == "replica.copied" and e.store == store and a - 1 < e.ended < a + 5 for e in f.about[did])  # LEADS.md: late copies.  # fmt: skip
+            e.kind == "replica.copied" and e.store == store and a - 1 < e.ended < a + 5 for e in f.about[did])  # late-bytes-pass-capacity.  # fmt: skip
         steps = [
             (t, sign * len(content(did)))
             for did, spans in f.bytes.items()
@@ -727,8 +756,10 @@ def S11_a_store_in_downtime_is_not_offered(f):
         for call in (
             call for call in f.by["download"] if done(call) and start.ended < call.last and call.ended < until
         ):
-            yield (
-                any(s["store"] == start.store for file in call.answer for s in file["sources"])
+            behind = min([0, *(o.ahead for o in f.skews if o.began < call.ended and call.last < o.ended + 2)])
+            yield (  # clocks.md: a downtime goes by the primary's time of day, right or wrong.
+                datetime.fromisoformat(start.answer["start"]).timestamp() < call.last + behind
+                and any(s["store"] == start.store for file in call.answer for s in file["sources"])
                 and f"{start.store} at {f.t(call.ended)}"
             )
 
@@ -800,7 +831,7 @@ def U5_U6_a_rule_ends_only_by_order_and_not_early(f):
 
 
 def orders(f, did, before):
-    """The earliest moments from which an order on that name may have run, for each that was not surely taken back."""
+    """(when it was given at the earliest, its delay) for each order on that name that was not surely taken back."""
     undos = [c for c in f.by["undo"] + f.by["lifetime"] if c.did == did and done(c) and c.ended < before]
     for call in f.by["erase"] + f.by["make"] + f.by["held_erase"]:
         if call.op == "held_erase":
@@ -812,7 +843,7 @@ def orders(f, did, before):
                 [],
             )
         if named and not any(undo.began > call.ended for undo in undos + back):
-            yield call.began + (call.body or {}).get("lifetime", 0)
+            yield call.began, (call.body or {}).get("lifetime", 0)
     for call in f.by["lifetime"]:
         if (
             call.did == did
@@ -820,18 +851,18 @@ def orders(f, did, before):
             and (done(call) or unsure(call))
             and not any(undo.began > call.ended for undo in undos)
         ):
-            yield call.began + call.body["value"]
+            yield call.began, call.body["value"]
     for rule in {event.rule for event in f.about[did] if event.rule}:
         for call, _ in f.terms[rule]:
             body = call.route and (call.body["rules"][0] if call.op == "rule" else call.body)
             if body and SENTENCES.get(body.get("sentence"), (0, None))[1]:
-                yield call.began + 6
+                yield call.began, 6
 
 
 @check
 def D5_D13_data_ends_only_by_order_after_a_window(f):
     for did, end in f.gone.items():
-        own = any(began + WINDOW - f.gain(began, end.ended) <= end.ended for began in orders(f, did, end.began))
+        own = any(at + delay + WINDOW - f.gain(at, end.ended) <= end.ended for at, delay in orders(f, did, end.began))
         fathers = [p for p in f.parents[did] if ":f" in did and p in f.gone and p.split(":")[0] == did.split(":")[0]
                    and did in f.members(p, f.gone[p].began, f.gone[p].ended, False)]  # fmt: skip
         yield not own and not fathers and f"{did} erased at {f.t(end.began)} with no order"
@@ -958,7 +989,14 @@ def B6_S2_U22_CE6_others_trouble_holds_up_no_bystander(f):
             not any(o.began <= second <= o.ended + 5 for o in needed)
             for second in range(int(one.began), int(one.ended))
         )
-        yield left > STALL and f"{one.rule} in cell {one.cell}, from {f.t(one.began)} to {f.t(one.ended)}"
+        expired = any(  # clocks.md: the primary's clock breaks the tie with our one machine. The rule waits for that upload.
+            put.did.startswith("s0o:f999999.") and put.status in (401, 403) and one.began < put.began < one.ended
+            and any(o.ahead < -30 and o.began < put.ended and one.began < o.ended + 5 for o in f.by["fault"] if o.role == "clock")
+            for put in f.by["put"]
+        )  # fmt: skip
+        yield (
+            left > STALL and not expired and f"{one.rule} in cell {one.cell}, from {f.t(one.began)} to {f.t(one.ended)}"
+        )
 
 
 @check
@@ -1031,7 +1069,13 @@ def R1_R6_right_bytes_pass_and_wrong_ones_fail(f):
 def C1_C3_C5_C11_the_commands_keep_their_word(f):
     """Their files count as confirmed members in all other checks."""
     for call in {call.did: call for call in f.by["command_upload"]}.values():
-        yield call.code != 0 and not call.nothing_left and f"{' '.join(call.words)} never succeeded: {call.said[-300:]}"
+        patient = call.store != "S1"  # That one may be full, and gets only two tries.
+        yield (
+            patient
+            and call.code != 0
+            and not call.nothing_left
+            and f"{' '.join(call.words)} never succeeded: {call.said[-300:]}"
+        )
     for call in f.by["command_upload"] + f.by["command_download"]:
         yield (
             call.words[0] == "kestrel"
@@ -1188,6 +1232,7 @@ def TO_K_RC_a_take_over_or_restore_protects_as_it_says(f):
         yield not one.complete and not f.by["cursor_expired"] and "the old cursor was not refused"
         yield (
             one.reached
+            and not one.rewound
             and one.began - one.reached > 10
             and not any(
                 o.role == "catalogue" and o.ended > one.reached - 10 and o.began < one.began for o in f.by["fault"]
@@ -1250,7 +1295,99 @@ def RC2_RC3_K13_what_a_disaster_must_keep_and_call_off(f):
             )
 
 
+@check
+def K1_K7_K8_K9_K11_a_restore_to_a_moment_keeps_what_it_says(f):
+    """Nothing is excused here."""
+    if not (story := f.disaster and f.disaster.rewound and Entry(f.disaster.rewound)):
+        return
+    have, rules = replicas(f), {rule["id"]: rule for rule in f.census.rules}
+    yield f.disaster.reached > story.moment + 0.01 and f"it went {f.disaster.reached - story.moment} s too far"
+    yield set(story.counts) != {1} and f"the counters are {story.counts}, and were all 1 at that moment"
+    yield f.disaster.old_token == 200 and "an old token works"
+    yield f.disaster.account != "ACTIVE" and f"an account that nobody touched is {f.disaster.account}"
+    yield story.leaver != "SUSPENDED" and f"a suspended account is {story.leaver}"
+    for rule in filter(None, [story.older, story.extended, story.undone and story.restated]):
+        yield (rule not in rules or rules[rule]["expires_at"]) and f"{rule} has ended, or is to"
+    yield story.newer in rules and f"{story.newer} is newer than the moment"
+    yield story.newer not in story.listed.replace("-", "") and f"lost-DATE.csv lacks {story.newer}"
+    for did in (story.undone or []) + (story.saved or []):
+        there = have.get(did) if ":f" in did else f.census.collections[did]["info"]
+        yield not there and f"{did} was saved from its erasure, and has gone"
+    members = set(map(did_of, f.census.collections[story.late]["files"] or ()))
+    for did in f.confirmed.keys() & story.late_files:
+        yield (not have.get(did) or did not in members) and f"{did} is not back in {story.late}"
+
+
+@check
+def B3_D2_no_deletion_relies_on_a_copy_that_had_long_gone(f):
+    """The stores' logs do not show our own damage, so the other checks take such a copy for good. A token lives for 10 s."""
+    taken = {(one.store, one.path): one.ended for one in reversed(f.by["damaged"])}
+    for moment, store, path, did in f.deletions:
+        if (
+            did in f.damaged
+            and (store, path) not in taken
+            and f.confirmed.get(did, NEVER) < moment
+            and did not in f.gone
+        ):
+            ends = [taken.get((s, p), NEVER) for s, p, a, b in f.bytes[did] if a <= moment + 0.05 and moment < b]
+            stalled = sum(
+                o.ended - o.began for o in f.by["fault"] if o.name == store and o.began < moment < o.ended + 3
+            )
+            yield (
+                ends
+                and max(ends) < moment - 15 - stalled
+                and f"{did} left {store} at {f.t(moment)}; the others had gone by {f.t(max(ends))}"
+            )
+
+
+def overdrafts(f):
+    """(text, whether lost uploads explain it). To the byte, until a repair may have overdrawn (N23), or a disaster has brought replicas back."""
+    until = min(f.by["capacity"][0].began, (f.disaster and f.disaster.since) or NEVER)
+    arrived = lambda e: any(
+        o.kind in ("replica.uploaded", "replica.copied") and o.store == e.store and o.id < e.id for o in f.about[e.did]
+    )
+    unseen = [e for e in f.kinds["replica.bad"] if not arrived(e)]
+    for call in (call for call in f.by["stores"] if done(call) and call.ended < until):
+        for store in (store for store in call.answer if store["capacity"] and store["used_bytes"] is not None):
+            here = lambda events: [e for e in events if e.store == store["name"] and e.began < call.ended]
+            over = store["used_bytes"] - store["capacity"]
+            over -= bool(here(f.kinds["replica.bad"])) * (store["capacity"] // 100 + 20000)
+            text = (
+                over > 0 and f"{store['name']} uses {store['used_bytes']} of {store['capacity']} at {f.t(call.ended)}"
+            )
+            yield text, over <= sum(len(content(e.did)) for e in here(unseen))
+
+
+@check
+def S5_UP10_CE5_no_store_is_shown_over_its_capacity(f):
+    yield from (not explained and text for text, explained in overdrafts(f))
+
+
+@check
+def S5_lost_upload_takes_room_twice(f):
+    yield from (explained and text for text, explained in overdrafts(f))
+
+
+@check
+def OS2_OS3_an_s3_url_dies_with_its_upload_and_the_secret_is_never_shown(f):
+    """Whether a late part has changed its object is for the checks of bytes and paths to say too."""
+    for one in f.by["late_put"]:
+        yield done(one) and f"{one.did} took another part at {f.t(one.ended)}"
+    yield f.by["logged"][0].secrets and f"the secret is in {f.by['logged'][0].secrets}"
+    for one in [*f.calls, *f.by["events"], *f.by["operator"], f.census]:
+        yield "be-shown-anywhere" in json.dumps(one) and f"the secret is in {one.route or one.op}"
+
+
 # The feed, webhooks and subscriptions
+
+
+@check
+def U15_U21_a_subscription_gives_rules_just_while_it_lives(f):
+    for one in f.by["campaign"]:
+        if not (f.disaster and f.disaster.since and one.began < f.disaster.open and f.disaster.since < one.ended):
+            for did, (least, most) in one.due.items():
+                got = [e.rule for e in f.about[did] if e.kind == "rule.added" and e.detail.endswith(" for prod")]
+                yield not least * (not one.cut_short) <= len(got) <= most and f"{did} got {got}, not {least} to {most}"
 
 
 @check
@@ -1374,9 +1511,22 @@ def U15_subscriptions_give_each_match_its_rule_once(f):
 # The end
 
 
-def replicas(f):
+def still_hidden(f):
+    """clocks.md: the date becomes a duration. So a primary that is behind makes it longer by as much."""
+    stood = sum(ended - began for _, began, ended in stalls(f) if ended - began > 10)
     return {
-        did: {s for s, state in file["states"].items() if state == "AVAILABLE"}
+        (call.did, call.store)
+        for call in filter(done, f.by["unlist"])
+        for skew in f.skews
+        if "expires_at" in call.body and skew.ahead < 0 and skew.began < call.ended and call.began < skew.ended + 2
+        if f.census.began < datetime.fromisoformat(call.body["expires_at"] + "Z").timestamp() - skew.ahead + stood
+    }
+
+
+def replicas(f):
+    hidden = {(*place, "TEMPORARY_UNAVAILABLE") for place in still_hidden(f)}
+    return {
+        did: {s for s, state in file["states"].items() if state == "AVAILABLE" or (did, s, state) in hidden}
         for did, file in f.census.files.items()
         if file
     }
@@ -1432,7 +1582,9 @@ def F2_confirmed_files_and_members_survive(f):
             f.census.files.get(did) or f.census.collections.get(did, {}).get("info")
         ) and f"{did} is erased, and shown"
     for did, one in f.census.collections.items():
-        yield not one["info"] and did not in f.gone and f"{did} has vanished"
+        tries = [call for call in f.by["command_upload"] if call.did == did]
+        refused = tries and all(call.code for call in tries) and not f.about[did]  # Its store was down or full.
+        yield not one["info"] and did not in f.gone and not refused and f"{did} has vanished"
         for key, ask in ("members", f.members), ("files", f.files):
             listed = set(map(did_of, one[key] or ()))
             wrong = ask(did, now, now, True) - listed, listed - ask(did, now, now, False)
@@ -1466,6 +1618,8 @@ def U1_U4_locks_are_just_what_the_rules_ask(f):
             else set(STORES)
         )
         versions = [f.clauses(version, NEVER) for version in f.versions(rule["id"], f.census.began, NEVER)]
+        if any(f.undone(call.ended) for call, _ in f.terms[rule["id"]]):  # Its last change may have been lost.
+            versions += [f.clauses(version, NEVER) for version in f.versions(rule["id"], f.disaster.since - 1, NEVER)]
         for file, stores in places.items():
             alone = ":c" not in did or rule["grouping"] != "DATASET" or len(f.parents[file]) < 2
             wrong = not stores <= have.get(file, set()) & allowed or (alone and len(stores) != rule["copies"])
@@ -1570,8 +1724,9 @@ def Q4_Q6_US2_the_books_are_right(f):
         if ":c" not in did
         for file in one["files"] or ()
     ]
-    for did, file in members + [(did, did) for did in subjects - {file for _, file in members} if ":f" in did]:
-        scopes[did.split(":")[0]] += len(content(file)) * len(have.get(file, ()))
+    loose = [(did, did) for did in subjects - {file for _, file in members} if ":f" in did]
+    for scope, file in {(did.split(":")[0], file) for did, file in members + loose}:  # accounting.md: "each once".
+        scopes[scope] += len(content(file)) * len(have.get(file, ()))
     yield from (
         series("scope").get(scope, 0) != due and f"usage of scope {scope}: {series('scope').get(scope)}, not {due}"
         for scope, due in scopes.items()
@@ -1626,7 +1781,10 @@ def D7_an_erasure_waits_only_for_a_reason(f):
                 c.account == did.split(":")[0] and c.began < end.ended + 5 and end.began < c.ended + 5
                 for c in f.by["suspend"]
             )  # D14.
-            yield alone and file not in f.gone and not lapsed and f"{file} has outlived {did}"
+            left = any(  # The dataset was still there to answer, however early its event may be dated.
+                done(c) and c.did == did and file in c.members and c.ended > end.began - 0.01 for c in f.by["detach"]
+            )
+            yield alone and file not in f.gone and not lapsed and not left and f"{file} has outlived {did}"
 
 
 @check
@@ -1679,4 +1837,15 @@ if __name__ == "__main__":
                 *breaches[: int(next(filter(str.isdigit, sys.argv[2:]), 4))],
                 sep="\n    ",
             )
-    sys.exit(any(breaches for name, (_, breaches) in verdicts.items() if not name.startswith("E10")))
+    for text, count in Counter(f"{one.step}: {one.said}" for one in facts.by["slip"]).items():
+        print(f"The load slipped {count} times in {text}")
+    print("Rucio's client:", dict(Counter(call.status for call in facts.calls if call.stock)), "S3:",
+          dict(Counter(line["op"] for log in facts.by["store_log"] if log.store == "S1" for line in log.lines)))  # fmt: skip
+    allowed = ("E10", *facts.by["start"][0].options.get("allow", ()))
+    breached = any(breaches for name, (_, breaches) in verdicts.items() if not name.startswith(allowed))
+    idle = [
+        name for name, (cases, _) in verdicts.items() if not cases and name.startswith(("B1_l", "B2", "B3_no", "R9"))
+    ]
+    sys.exit(
+        1 if breached else 2 if idle or len(facts.by["slip"]) > 50 else 0
+    )  # A load that did nothing proves nothing.

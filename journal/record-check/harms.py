@@ -35,6 +35,7 @@ def node_name(cell, number):
 class Harms:
     def prepare_harms(self):
         self.nodes, self.crisis, self.survived = threading.Lock(), threading.Event(), threading.Event()
+        self.idle = threading.Event()
         self.cut_short, self.decks, self.links, self.signing_in, self.failure = set(), {}, [], False, None
         if not {"clocks", "disks"} & set(self.o.also):
             return {}
@@ -235,7 +236,7 @@ class Harms:
     def operate(self, *words, patience=0):
         first = time.time()
         while True:
-            began, done = time.time(), self.lab.k(*words, check=False, timeout=200)
+            began, done = time.time(), self.lab.k(*words, check=False, timeout=400)
             self.note(
                 "operator",
                 began,
@@ -265,10 +266,15 @@ class Harms:
                     enough = self.arrivals + 5
                     until(lambda: self.arrivals > enough, 20)
                 self.signing_in, old = True, self.tokens["s0o"]
-                facts = (self.lose_cells if self.o.disaster == "lost-cell" else self.take_over)(r, cells)
+                facts = {"lost-cell": self.lose_cells, "rewind": self.rewind}.get(self.o.disaster, self.take_over)(
+                    r, cells
+                )
                 back = time.time()
                 facts |= self.give_access_back(old)
                 self.signing_in = False
+                self.idle.clear()
+                if "rewound" in facts:
+                    self.after_rewinding(facts["rewound"])
                 self.switch_on(facts.pop("holds", ()))
                 if not facts["complete"]:
                     self.clear_the_way()
@@ -281,7 +287,7 @@ class Harms:
                     back=back,
                     resuming=resuming,
                     resumed=resumed,
-                    trusted=self.o.trust,
+                    trusted=self.o.trust or "rewound" in facts,
                     **facts,
                 )
                 self.note(
@@ -382,11 +388,11 @@ class Harms:
         facts = {"old_token": self.api.call("GET", "/dids/s0o/dstill", headers={"X-Rucio-Auth-Token": old})[0],
                  "account": (self.call("view", "GET", "/accounts/s0o", quiet=True) or {}).get("status"),
                  "paused": self.call("view", "GET", "/v1/status", quiet=True)["deletion_paused"]}  # fmt: skip
-        names = [*self.accounts, "s0o", "s0g", "subs"]
+        names = [*self.accounts, "s0o", "prod", "s0g", "subs"]
         for account in names:
             self.call("readmit", "PUT", f"/accounts/{account}", {"status": "ACTIVE"})
         if facts["account"] != "ACTIVE":
-            for name in "s0o", "s0g":
+            for name in "s0o", "s0g", "t1o", "t1g":
                 self.call("readmit", "PUT", "/v1/password", {"username": name, "password": PASSWORD})
         self.tokens |= self.call("mint", "POST", "/v1/tokens", {"accounts": names[:-2]}, quiet=True)["tokens"]
         return facts | {"open": time.time()}
@@ -418,5 +424,8 @@ class Harms:
         for store in self.call("view", "GET", "/v1/stores", quiet=True):
             until(lambda: self.call("collect", "POST", f"/v1/audit/{store['name']}/collect"), 10)
         until(lambda: min(dumps("last_judged")) > before or time.sleep(1), 50)
-        if self.operate("recover", "--json").returncode:
+        done = self.operate("recover", "--json")  # The load may have closed a dataset, and no repeat helps there.
+        if done.returncode and not (
+            done.stdout and all("is closed" in why for why in json.loads(done.stdout)["failed"].values())
+        ):
             self.operate("recover", "--json")

@@ -34,6 +34,7 @@ sys.dont_write_bytecode = True
 import cuts
 from harms import SETTLING, Harms, signal_all
 from lab import PASSWORD, Lab, name_in, named, path, until
+from stories import Stories, in_rucios_words
 
 WINDOW, SECRET = 8, "a-secret-that-is-long-enough-for-a-webhook"
 STORES = {
@@ -41,6 +42,7 @@ STORES = {
     "SMALL": dict(continent="asia", capacity=600_000), "CACHE": dict(continent="europe", capacity=500_000, cache=True),
     "X1": dict(continent="europe"), "X2": dict(continent="asia", settling=f"{SETTLING}s"),
     "T1": dict(continent="europe", type="tape"), "T2": dict(continent="asia", type="tape"),
+    "S1": dict(continent="asia", capacity=900_000),  # S3: see bucket.py.
     "H1": dict(continent="america"), "H2": dict(continent="america"),  # No fault or operator touches these two.
 }  # fmt: skip
 TROUBLED = [store for store in STORES if store[0] != "H"]
@@ -48,6 +50,7 @@ WHERE = [
     ("D1", 1), ("D2", 1), ("D3", 1), ("X1", 1), ("X2", 1), ("T1", 1), ("CACHE", 1), ("SMALL", 1), ("SMALL|D3", 1),
     ("SMALL|CACHE", 1), ("X1|D1", 2), ("X1|X2|D3", 2), ("type=disk", 3), ("type=disk", 2), ("type=tape", 2), ("*", 3),
     ("continent=asia&type=disk", 2), ("continent=europe", 2), ("hot=yes", 1), ("hot=yes", 2), ("D1|D2|D3", 2),
+    ("S1", 1), ("S1|D1", 2), ("S1|T1", 2), ("S1|SMALL", 1),
 ]  # fmt: skip
 SENTENCES = {  # The clauses are (stores, copies, seconds); then the seconds after which the data is erased.
     "one copy on tape, and one on disk in Asia": (
@@ -81,6 +84,7 @@ NOT_IN_A_CRISIS = set(
         "disks",
         "power_cuts",
         "floods",
+        "campaigns",
     ]
 )
 DAEMONS = {"api", "registrar", "evaluator", "mover", "verifier", "expirer", "reaper", "steward", "auditor"}
@@ -95,7 +99,7 @@ def adler(data):
     return f"{zlib.adler32(data):08x}"
 
 
-class Run(Harms):
+class Run(Harms, Stories):
     def __init__(self, options):
         self.o, self.stopping, self.over = options, threading.Event(), threading.Event()
         self.folder = Path(options.folder).resolve()
@@ -103,7 +107,7 @@ class Run(Harms):
         self.file = os.open(self.folder / "record.jsonl", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
         names = [f"t{n}" for n in range(options.tame)] + [f"w{n}" for n in range(options.wild)]
         self.sent, self.revoked, self.serial = [], [], iter(range(10**9))
-        self.spared, self.arrivals = set(), 0
+        self.spared, self.arrivals, self.helpers, self.lab = set(), 0, [], None
         self.worlds = [World(self, name) for name in names]
         self.accounts = [account for world in self.worlds for account in world.accounts]
         self.tight = [world.accounts[0] for world in self.worlds[::3]] if self.has("quota") else []
@@ -116,16 +120,16 @@ class Run(Harms):
         line = {"op": op, "began": began or time.time(), "ended": time.time()} | facts
         os.write(self.file, json.dumps(line).encode() + b"\n")
 
+    def store_terms(self, name):
+        terms = {"site": name.lower() + "site"} | STORES[name]
+        if "capacity" in terms:
+            terms["capacity"] = f"{terms['capacity']}B" if self.has("capacity") else "unlimited"
+        text = f"[stores.{name}]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in terms.items())
+        return text + f'attributes = {{ hot = "{"no" if name == "D3" else "yes"}" }}\n' * (name[0] == "D")
+
     def grid(self):
-        text = ""
-        for name, terms in STORES.items():
-            terms = {"site": name.lower() + "site"} | terms
-            if "capacity" in terms:
-                terms["capacity"] = f"{terms['capacity']}B" if self.has("capacity") else "unlimited"
-            text += f"[stores.{name}]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in terms.items())
-            if name[0] == "D":
-                text += f'attributes = {{ hot = "{"no" if name == "D3" else "yes"}" }}\n'
-        for account in [*self.accounts, *self.still.accounts, "subs"]:
+        text = "".join(self.store_terms(name) for name in STORES if name != "S1")
+        for account in [*self.accounts, *self.still.accounts, "subs", "prod"]:
             limits = TIGHT if account in self.tight else {"*": PLENTY}
             quotas = ", ".join(f'"{where}" = "{size}B"' for where, size in limits.items())
             text += f'[accounts.{account}]\npassword = "{PASSWORD}"\nscopes = ["{account}"]\nquotas = {{ {quotas} }}\n'
@@ -194,9 +198,11 @@ class Run(Harms):
             source = random.Random(f"{self.o.seed}/{seed}")
             while not (end or self.stopping).is_set():
                 try:
-                    time.sleep(0.5) if self.crisis.is_set() and step.__name__ in NOT_IN_A_CRISIS else step(source)
+                    resting = self.crisis.is_set() and step.__name__ in NOT_IN_A_CRISIS
+                    resting |= self.idle.is_set() and seed != "feed" and not step.__qualname__.startswith("Run.probe")
+                    time.sleep(0.5) if resting else step(source)
                 except Exception:
-                    traceback.print_exc()
+                    self.note("slip", step=step.__name__, said=traceback.format_exc(-2))
                     time.sleep(0.5)
 
         thread = threading.Thread(target=go, daemon=True)
@@ -254,7 +260,7 @@ class Run(Harms):
 
     def rebalance(self, r):
         self.rest(r, 1, 4)
-        store = r.choice(["D1", "D2", "D3", "SMALL", "X1", "X2", "T1"])
+        store = r.choice(["D1", "D2", "D3", "SMALL", "X1", "X2", "T1", "S1"])
         self.call(
             "rebalance", "PUT", f"/v1/stores/{store}/rebalance", {"bytes": r.choice([1, 20_000, 80_000])}, store=store
         )
@@ -262,7 +268,10 @@ class Run(Harms):
     def drain(self, r):
         self.rest(r, 5, 15)
         store = r.choice(["X1"] if "replace_store" in self.o.also else ["X1", "X2"])
-        body = {"to": r.choice(["D1|D2|D3", "D3", "D1|D2"]), "move_rules": self.has("heirs") and r.random() < 0.6}
+        body = {
+            "to": r.choice(["D1|D2|D3", "D3", "D1|D2", "S1|D3"]),
+            "move_rules": self.has("heirs") and r.random() < 0.6,
+        }
         self.call("drain", "PUT", f"/v1/stores/{store}/drain", body, store=store)
         for _ in range(r.randrange(2, 12)):
             self.rest(r, 1, 3)
@@ -515,7 +524,7 @@ class Run(Harms):
         (top / "rucio.cfg").write_text(f"[client]\nrucio_host = {self.lab.url}\nauth_host = {self.lab.url}\nauth_type = userpass\n"
                                        f"account = s0o\nusername = s0o\npassword = {PASSWORD}\nca_cert = {self.lab.ca}\n")  # fmt: skip
         names = [f"f{next(self.still.serial)}.{self.o.seed}" for _ in range(3)]
-        dids, store = [f"s0o:{name}" for name in names], r.choice(["D1", "D2", "D3"])
+        dids, store = [f"s0o:{name}" for name in names], r.choice(["D1", "D2", "D3", "S1"])
         for name, did in zip(names, dids):
             (top / name).write_bytes(content(did))
 
@@ -551,12 +560,17 @@ class Run(Harms):
             return ended.returncode == 0 or nothing_left
 
         words = r.choice([("kestrel", "upload", *names, "--to", store, "--dataset", dataset),
-                          ("rucio", "--legacy", "upload", "--rse", store, "--scope", "s0o", dataset, *names)])  # fmt: skip
+                          ("rucio", "--legacy", "upload", "--rse", store, "--scope", "s0o", dataset, *names),
+                          ("rucio", "--legacy", "upload", "--register-after-upload", "--rse", store, "--scope", "s0o", dataset, *names)])  # fmt: skip
         self.uploaded.append((dataset, dids))
-        if any(command("command_upload", *words) or time.sleep(3) for _ in range(15)):
+        if any(command("command_upload", *words) or time.sleep(3) for _ in range(2 if store == "S1" else 15)):
             self.call("members", "GET", f"/dids/{path(dataset)}/dids", did=dataset)
             self.call("rules_on", "GET", f"/dids/{path(dataset)}/rules", did=dataset, uploaded=True)
-            command("command_download", "kestrel", "download", dataset, "--to", "got")
+            fetches = (
+                ("kestrel", "download", dataset, "--to", "got"),
+                ("rucio", "--legacy", "download", dataset, "--dir", "got"),
+            )
+            command("command_download", *r.choice(fetches))
 
     def bystanders(self, r):
         """An upload and a rule that need only one cell, cell 0 and two healthy stores."""
@@ -718,7 +732,7 @@ class Run(Harms):
         self.rest(r, 4, 12)
         if self.crisis.is_set():
             return
-        store, began = r.choice(TROUBLED), time.time()
+        store, began = r.choice([store for store in TROUBLED if store != "S1"]), time.time()
         kind = r.choice(
             [
                 "down",
@@ -744,11 +758,12 @@ class Run(Harms):
         options += ["--set", "processes.registrar=1", "--set", "standin.sync=false"]
         if self.o.cells > 1:
             options += ["--cells", self.o.cells, "--set", f"cells.births={self.o.births}"]
-        if self.o.disaster == "lost-cell":
+        if self.o.disaster in ("lost-cell", "rewind"):
             options += ["--set", f"backup.to={self.folder / 'backup'}"]
         self.lab = Lab(self.grid(), options, self.folder / "cluster")
         self.lab.preload = self.prepare_harms()
         self.lab.start()
+        self.start_helpers(self.store_terms("S1"))
         self.zero = time.time()
         self.api, self.cursor = self.lab.root, "start"
         self.tokens = self.api.ok("POST", "/v1/tokens", {"accounts": [*self.accounts, "s0o", "root"]})["tokens"]
@@ -790,13 +805,14 @@ class Run(Harms):
                 "commands",
                 "bystanders",
                 "timers",
+                "campaigns",
             ]
             if self.has(name)
         ]
         steps += [getattr(self, name) for name in self.o.also] + [self.disaster] * bool(self.o.disaster)
         light = [self.hit_a_daemon] + [self.cut_a_daemon] * cuts.inside()
-        steps += {"none": [], "light": light, "nodes": [self.hit_the_catalogue], "stores": [self.hit_a_store],
-                  "all": [*light, self.hit_the_catalogue, self.hit_a_store]}[self.o.faults]  # fmt: skip
+        steps += {"none": [], "light": light, "nodes": [self.hit_the_catalogue], "stores": [self.hit_a_store, self.hit_the_bucket],
+                  "all": [*light, self.hit_the_catalogue, self.hit_a_store, self.hit_the_bucket]}[self.o.faults]  # fmt: skip
         steps += [self.probe(cell) for cell in range(self.o.cells)]
         steps += [world.step for world in self.worlds for _ in range(1 if world.name[0] == "t" else 3)]
         threads = [self.loop(step, number) for number, step in enumerate(steps)]
@@ -832,7 +848,7 @@ class Run(Harms):
             "capacity",
             "POST",
             "/v1/apply",
-            {"grid": '[stores.SMALL]\ncapacity = "1GB"\n[stores.CACHE]\ncapacity = "1GB"\n'},
+            {"grid": "".join(f'[stores.{store}]\ncapacity = "1GB"\n' for store in ("SMALL", "CACHE", "S1"))},
         )
         for rule in self.call("rules", "GET", "/rules/", quiet=True):
             if rule["paused"] or rule["locked"]:
@@ -914,8 +930,12 @@ class Run(Harms):
         views["drain"] = self.o.final_drain and ask("/v1/stores/X1/drain")
         views["rebalances"] = {store: ask(f"/v1/stores/{store}/rebalance") for store in STORES}
         views["losses"] = {store: ask(f"/v1/audit/{store}/losses") for store in STORES}
-        found = {}
-        for store in STORES:
+        views["bucket"] = self.bucket.ask("list")
+        found = {"S1": views["bucket"].pop("found")}
+        self.note(
+            "store_log", store="S1", lines=[json.loads(line) for line in (self.folder / "bucket/log.jsonl").open()]
+        )
+        for store in STORES.keys() - {"S1"}:
             top = self.lab.dir / "stores" / store
             every = [one for one in (top / "files").rglob("*") if one.is_file()]
             found[store] = {
@@ -934,7 +954,10 @@ class Run(Harms):
                   files=files, views=views, found=found, feed=again)  # fmt: skip
         errors = [line[:3000] for log in (self.lab.dir / "logs").glob("*.log") for line in log.open(errors="replace")
                   if line.startswith('{"time') and ('"error"' in line[:80].lower() or "Traceback" in line)]  # fmt: skip
-        self.note("logged", errors=errors)
+        secret = lambda log: "be-shown-anywhere" in log.read_text(errors="replace")
+        self.note(
+            "logged", errors=errors, secrets=[log.name for log in (self.lab.dir / "logs").glob("*.log") if secret(log)]
+        )
 
 
 class World:
@@ -965,8 +988,12 @@ class World:
         getattr(self, op)(r)
         time.sleep(r.uniform(0, self.run.o.think))
 
-    def call(self, *arguments, **about):
-        return self.run.call(*arguments, world=self.name, **about)
+    def call(self, op, method, route, body=None, **about):
+        """The second tame world uses Rucio's client wherever that can say the same."""
+        stock = self.name == "t1" and about.get("who") in self.accounts and self.run.has("stock")
+        if words := stock and in_rucios_words(op, body, about):
+            return self.run.by_stock_client(words, op, method, route, body, world=self.name, **about)
+        return self.run.call(op, method, route, body, world=self.name, **about)
 
     def somebody(self, r):
         return self.accounts[self.run.has("guests") and r.random() < 0.2]
@@ -996,7 +1023,7 @@ class World:
         tickets = self.call(
             "start_upload", "POST", "/v1/uploads", {"store": store, "dataset": dataset, "files": files}, who=who
         )
-        attempts, written = {}, True
+        attempts, written, states = {}, True, None
         for ticket in tickets or ():
             did = ticket["did"]
             if ticket["error"]:
@@ -1008,9 +1035,10 @@ class World:
             if ticket["url"]:
                 began, data = time.time(), content(did)[::-1] if spoil else content(did)
                 status, _ = self.run.at_store("PUT", ticket["url"], data)
-                self.run.note(
-                    "put", began, did=did, store=store, url=ticket["url"].split("?")[0], status=status, spoilt=spoil
-                )
+                url = ticket["url"].split("?")[0] + ".part" * (
+                    "partNumber=" in ticket["url"]
+                )  # A part is not the object.
+                self.run.note("put", began, did=did, store=store, url=url, status=status, spoilt=spoil)
                 written &= 200 <= status < 300
             if ticket["attempt"]:
                 attempts[ticket["attempt"]] = did
@@ -1029,12 +1057,20 @@ class World:
                 attempts = {
                     one["attempt"]: attempts[one["attempt"]] for one in states or () if one["state"] == "pending"
                 }
+        for ticket in tickets if tickets and store == "S1" and written and not attempts and states else ():
+            if ticket["url"] and any(
+                one["attempt"] == ticket["attempt"] and one["state"] == "available" for one in states
+            ):
+                status, _ = self.run.at_store("PUT", ticket["url"], content(ticket["did"])[::-1])
+                self.run.note("late_put", did=ticket["did"], status=status)
 
     def upload(self, r):
         dataset = self.pick(r)
         who = dataset.split(":")[0]
         dids = [f"{who}:f{next(self.serial)}.{self.run.o.seed}" for _ in range(r.randrange(1, 5))]
-        store = r.choice(["D1", "D2", "D3", "X1", "X2", "D1", "D2", "D3", "X1", "X2", "SMALL", "CACHE", "T1"])
+        store = r.choice(
+            ["D1", "D2", "D3", "X1", "X2", "D1", "D2", "D3", "X1", "X2", "SMALL", "CACHE", "T1", "S1", "S1"]
+        )
         self.send(
             r, who, store, dataset if r.random() < 0.93 else None, dids, self.run.has("spoil") and r.random() < 0.03
         )
@@ -1162,7 +1198,7 @@ class World:
             if urls := found[0]["rses"][store]:
                 where = urllib.parse.unquote(urls[0].split("/data/")[1])
                 self.run.note("damaged", did=did, store=store, path=where)
-                (self.run.lab.dir / "stores" / store / "files" / where).unlink(missing_ok=True)
+                self.run.take(store, where)
                 self.call("suspect", "POST", "/v1/suspects", {"replicas": [{"did": did, "store": store}]})
 
     def bulk(self, r):
@@ -1251,7 +1287,7 @@ class World:
                 path=(place := urllib.parse.unquote(url.split("/data/")[1])),
                 wholly=True,
             )
-            (self.run.lab.dir / "stores" / where["rse"] / "files" / place).unlink(missing_ok=True)
+            self.run.take(where["rse"], place)
             self.call("suspect", "POST", "/v1/suspects", {"replicas": [{"did": did, "store": where["rse"]}]})
             self.destroyed.append(did)
 
@@ -1337,11 +1373,16 @@ def main():
             "floods",
         ],
     )
-    parser.add_argument("--disaster", choices=["take-over", "take-over-vouched", "take-over-behind", "lost-cell"])
+    parser.add_argument(
+        "--disaster", choices=["take-over", "take-over-vouched", "take-over-behind", "lost-cell", "rewind"]
+    )
     parser.add_argument("--lose", nargs="*", type=int, help="the cells that the disaster meets; by default all")
     parser.add_argument("--trust", action="store_true", help="--trust-survivor or --trust-backup")
+    parser.add_argument("--allow", nargs="*", default=[], help="checks of known bugs, which are shown and fail nothing")
     parser.add_argument("--set", nargs="*", default=[], help="KEY=VALUE")
     options = parser.parse_args()
+    if not cuts.inside() and subprocess.run([sys.executable, Path(__file__).with_name("bucket.py")]).returncode:
+        return 2
     if "cuts" not in options.without and not cuts.enter():
         print("Nothing will be cut off: that takes root, unshare and nft.")
     temporary = not options.folder and tempfile.mkdtemp(prefix="kestrel-load-")
@@ -1356,7 +1397,9 @@ def main():
     finally:
         run.stopping.set()
         run.over.set()
-        if not run.o.keep:
+        for helper in run.helpers:
+            helper.close()
+        if run.lab and not run.o.keep:
             run.lab.k("down", "--dir", run.lab.dir, check=False)
     code = subprocess.run([sys.executable, Path(__file__).with_name("checker.py"), run.folder]).returncode
     if temporary and not code and not options.keep:

@@ -105,6 +105,20 @@ async def test_an_undo_gives_a_rule_the_time_that_it_had_left(rig, jump):
     assert left == pytest.approx(HOUR, abs=NEARLY)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stamps-after-jump-have-old-date")
+async def test_what_happens_just_after_a_jump_ahead_is_dated_by_the_new_clock(rig):
+    async def before_it_is_noticed(tx):
+        await tx.execute("UPDATE clock SET moment = catalogue_clock(), reading = wall_clock() - $1::interval", HOUR)
+        await tx.execute("UPDATE clock_gaps SET wall = wall - $1::interval", HOUR)
+        stamp = await tx.value("SELECT catalogue_clock()")
+        await tx.execute("SELECT keep_time()")
+        return stamp
+
+    stamp = await rig.db.run(before_it_is_noticed)
+    await rig.db.refresh_grid()
+    assert abs(rig.db.grid.timeline.to_wall(stamp) - datetime.now(UTC)) < NEARLY
+
+
 async def test_an_outage_moves_the_dates_to_come_and_not_those_that_are_past(rig):
     made = await rig.db.read(Tx.now)
     await rig.leap(timedelta(days=3))  # So all that came before was three days ago.

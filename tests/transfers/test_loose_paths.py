@@ -4,11 +4,11 @@ import asyncio
 from contextlib import suppress
 from datetime import timedelta
 from functools import partial
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from kestrel.catalogue.copies import files, loose_paths
+from kestrel.catalogue.copies import files, loose_paths, space
 from kestrel.catalogue.lifecycle import early_paths, replicas
 from kestrel.catalogue.lifecycle.uploads import Upload
 from kestrel.daemons import mover, reaper
@@ -75,6 +75,45 @@ async def test_a_clients_path_is_watched_until_its_token_has_ended(start, abando
         await rig.until("SELECT count(*) = $1 FROM replicas", int(not abandoned))
     await sweep_now(rig, tokens_over=True)
     assert await rig.value("SELECT count(*) FROM loose_paths") == 0
+
+
+async def found_in_full_store(rig, data):
+    """Another file has taken the room of a failed upload, at whose final path the sweeper then finds this."""
+    file, upload = await rig.start_upload("failed", "A", b"physics")
+    await rig.fail_upload(file, upload)
+    await rig.db.run(AsyncMock(side_effect=lambda tx: loose_paths.watch_copy(tx, file, file.sealed(upload))))
+    await rig.upload("other", "A", b"physics")
+    await rig.change("A", capacity=await used_at(rig))
+    late = rig.sites["A"].plant(file.path(file.sealed(upload)), data)
+    await sweep_now(rig)
+    return late
+
+
+async def used_at(rig):
+    return (await rig.db.read(lambda tx: space.written(tx, [rig.store("A").id])))[rig.store("A").id]
+
+
+async def test_a_write_that_was_only_begun_takes_no_room_and_is_deleted(start):
+    """As S3 shows one whose answer was lost."""
+    rig = await start()
+    late = await found_in_full_store(rig, b"")
+    assert await used_at(rig) == rig.store("A").capacity
+    assert not await rig.breaches()
+    async with rig.running(reaper):
+        await rig.until_true(lambda: not late.exists())
+
+
+async def test_bytes_that_land_late_take_room(start):
+    rig = await start()
+    await found_in_full_store(rig, b"physics")
+    assert await used_at(rig) == rig.store("A").capacity + len(b"physics")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="late-bytes-pass-capacity")
+async def test_bytes_that_land_late_stay_within_the_capacity(start):
+    rig = await start()
+    await found_in_full_store(rig, b"physics")
+    assert await used_at(rig) <= rig.store("A").capacity
 
 
 async def test_what_is_written_early_goes_when_its_registration_is_refused(start):

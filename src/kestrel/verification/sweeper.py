@@ -50,7 +50,8 @@ async def _sweep_store(context: Context, store: Store, due: list[Loose]) -> None
         empty = [loose for loose, node in zip(due, nodes, strict=True) if node is None and not store.lost_markers]
         await db.run(lambda tx: loose_paths.end(tx, empty))
         if found:
-            fileless, expires = await db.run(lambda tx: late_bytes.hand_over(tx, store.id, found))
+            hollow = {path for path, node in found.items() if node.bytes == 0}
+            fileless, expires = await db.run(lambda tx: late_bytes.hand_over(tx, store.id, found, hollow))
             for path in fileless:
                 judged = Judged(Doomed(store.id, path, found[path].bytes or 0, None), ours=True, open_to_client=True)
                 await LastLook(context).delete(judged, expires.timestamp())

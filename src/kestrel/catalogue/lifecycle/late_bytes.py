@@ -11,9 +11,12 @@ from kestrel.model.settings import DELETE_TOKEN_LIFE, DELETION_PAUSED
 from kestrel.model.timeline import WallTime
 
 
-async def hand_over(tx: Tx, store: int, found: Collection[str]) -> tuple[list[str], WallTime]:
+async def hand_over(
+    tx: Tx, store: int, found: Collection[str], hollow: Collection[str] = ()
+) -> tuple[list[str], WallTime]:
     """Lists each as a replica that is being deleted, which needs a witness. An earlier DELETE may yet land there too.
 
+    Those that are `hollow` showed no bytes, as a write that was only begun does.
     Returns those that belong to no file, and until when the caller may delete them.
     Invariant: never a path that a replica has. An operator or the audit may have adopted it, under another incarnation.
     """
@@ -23,17 +26,21 @@ async def hand_over(tx: Tx, store: int, found: Collection[str]) -> tuple[list[st
         claims = [paths.Claim(path) for path in suffixes.keys() - await paths.in_use(tx, store, suffixes)]
         for path, standing in (await paths.claim(tx, store, claims) if store in tx.grid.stores else {}).items():
             id_, incarnation = suffixes[path]
-            if standing is not paths.Standing.IN_USE and not _list(held.get(id_), store, path, incarnation):
+            if standing is paths.Standing.IN_USE:
+                continue
+            if not _list(held.get(id_), store, path, incarnation, hollow=path in hollow):
                 fileless.append(path)
     allowed = fileless and not tx.grid[DELETION_PAUSED] and tx.grid.stores[store].open_for_deletion(now)
     return fileless if allowed else [], tx.grid.timeline.to_wall(now) + tx.grid[DELETE_TOKEN_LIFE]
 
 
-def _list(file: File | None, store: int, path: str, incarnation: int) -> bool:
+def _list(file: File | None, store: int, path: str, incarnation: int, *, hollow: bool) -> bool:
     """A restore may have given its id to another file."""
     plain = file and file.path(Replica(incarnation, store, ReplicaState.DELETING))
     if not (file and plain and plain.split("/")[::2] == path.split("/")[::2]):
         return False
     folder = None if path == plain else path.split("/")[1]
-    transitions.begin(file, store, ReplicaState.DELETING, incarnation=incarnation, folder=folder)
+    replica = transitions.begin(file, store, ReplicaState.DELETING, incarnation=incarnation, folder=folder)
+    if hollow and not replica.signed:  # A client may be writing its path. See `sparing.was_good`.
+        file.change(replica, read_at=None)  # So it takes no room, which others may have taken by now.
     return True
