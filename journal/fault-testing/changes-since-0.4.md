@@ -83,7 +83,7 @@ A third model, which wrote none of them, read these. It ran each test that it me
 | `test_unasked_moves.py`: a drained disk's copy may go to its rule's own tape | **No, by design,** and only for lack of a disk. Both outcomes are exact |
 | `test_single_failures.py`: the test that a refused upload leaves no rule is expected to fail | **No.** Its fix was undone, and [the bug is open](../bugs/refused-upload-leaves-its-rule.md) |
 
-## From b4b784c2 to a1db254e
+## From b4b784c2 to 9e72bcb3
 
 A fourth model, which wrote none of them, read these. It ran the tests that it mended, and the mutations that it names. The other verdicts come from reading alone.
 
@@ -93,7 +93,7 @@ A fourth model, which wrote none of them, read these. It ran the tests that it m
 | `test_xrootd_main_job.py`: `xrdcp` trusts the cluster's CA | Yes. A signed URL now insists on TLS, and the certificate is still checked |
 | `test_dark_evidence.py` and `test_audits.py` expect the error itself, not a group | Stricter. Both name its type, and the second also its cell |
 | `test_against_one.py` does not count the old copies of a rule that once had a choice of stores | **Narrower, and right.** Luck decides whether such a rule has a copy to leave. Its state and its other locks are still compared, and so is all of every other rule |
-| Seed 202 of that file is expected to fail | Yes. It is an added seed, for [an open bug](../bugs/reworded-rule-leaves-its-heir.md) |
+| Seeds 202 and 335 of that file are expected to fail | Yes. They are added seeds, for [an open bug](../bugs/reworded-rule-leaves-its-heir.md) |
 | `test_mending.py` passes an empty set to `seen` | Yes. It uses only that function's assertions. Its tests of copied metadata went with their fix, and K13's script is back |
 | `test_across.py` ends the standby's absence however its test ends | Stricter: it fails where it hung. It could still fail by chance, as below |
 | `test_unregistered.py`: one case is expected to fail, and a write that is refused for room stays for a day | **No.** Both fixes were undone, and `test_unbooked_bytes.py` lost the test of one. [The first](../bugs/no-register-cannot-be-registered-once-name-exists.md) is open again, and the second [deleted writes that fitted](../bugs/second-try-deletes-early-write-that-fits.md) |
@@ -101,16 +101,18 @@ A fourth model, which wrote none of them, read these. It ran the tests that it m
 | Two expected failures of `test_unasked_moves.py`, on tape copies in drains, became tests | Stricter: every grouping, exact stores, and a way out. A dead tape's copy keeps an expected failure |
 | `exclusions-tell-clauses-apart` and `kept-until-met-again` name new tests, and that of `adopted-copy-is-unread` has another assertion | Yes. The mutations are unchanged, and all three were caught. The old tests stay |
 | The scripts of `hand-set-quota-still-undone` and `sound-disks-shut-out-after-record-failed` went | Each has tests of its case |
+| The expected failure of `test_unbooked_bytes.py` has room for 250 bytes, not 150 | Yes. One write and the copy that seals it need 200, and it still fails |
 | `test_deployed_cells.py`, `test_own_options.py`, `under_way`, `Cluster.start` | As strict or stricter |
 | `journal/record-check`, against the checker that first judged 0.4 | It has more checks, and excuses for the clocks and disasters that it adds. **Four excuses also apply to the old faults.** Three are right: a member that is erased with its monotonic collection, an erased upload that is abandoned, and an order that lapses in a suspension. **The fourth hides a breach:** copies that land after a cut may pass a store's capacity. [That is a lead](../testing-after-0.4.md), with no test |
 
-The tests added since 12bbbf39 were read for races. Those that depend on timing or on a random choice, but for the slow ones, also passed three times at a load of about 100 on 32 cores. Three were mended:
+The tests added since 12bbbf39 were read for races. About 100 of their cases, chosen for their timing or random choices, also ran three times or more at a load of about 100 on 32 cores. None failed. Four tests were mended all the same:
 
 | Test | How it could fail | Now |
 |---|---|---|
 | `test_a_reader_that_loses_a_deadlock_reads_again` | PostgreSQL looks for a deadlock once, a second into a wait. The writer had to be waiting by then | A third gate holds the reader back. The test counts its tries, and fails without the fix |
 | `test_a_step_that_no_standby_has_confirmed_is_not_built_on` | It made a checkpoint inside a crossing, which may be idle for 3 s | The standby goes first, and is needed from the step on. `unreplicated-prepare` and `unreplicated-verdict` are still caught |
 | `test_commits_wait_for_the_first_replacement_and_outlive_the_survivor` | Commits wait only once the checkpointer has read the setting. It was not seen to fail | It awaits a checkpoint. The time before is [an open bug](../bugs/k08-interim-commits-on-one-disk.md), with its own test |
+| `test_a_group_gives_nobody_an_account_that_is_added_while_it_chooses_a_name` | It slept for a second in a transaction that may be idle for three. It was not seen to fail | It awaits its rival's wait for the lock, and fails with the weaker lock |
 
 ## Scripts of version 0.4's bugs whose set-up had to change
 

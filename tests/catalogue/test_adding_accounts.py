@@ -9,7 +9,7 @@ from kestrel.catalogue.admin import enrolment
 from kestrel.catalogue.people import access, accounts
 from kestrel.model.errors import Duplicate
 from tests.catalogue.test_enrolment import MEI, signs_in_as
-from tests.catalogue.test_races import uncommitted
+from tests.catalogue.test_races import blocked_or_done, uncommitted
 from tests.support.rig import eventually
 from tests.support.rule_steps import sql
 
@@ -54,8 +54,8 @@ async def test_a_group_gives_nobody_an_account_that_is_added_while_it_chooses_a_
 
     async def overtaken(tx, person):
         found = await seats(tx, person)
-        racing.append(asyncio.create_task(rig.db.run(adding("mei"))))
-        await asyncio.wait(racing, timeout=1)
+        await tx.execute("SET LOCAL idle_in_transaction_session_timeout = 0")
+        racing.append(await blocked_or_done(rig, adding("mei")))
         return found
 
     monkeypatch.setattr(enrolment, "seats", overtaken)
