@@ -17,6 +17,7 @@ from kestrel.catalogue.cells import comparison, grid_changes, lending, setbacks
 from kestrel.catalogue.db.across import Crossing
 from kestrel.catalogue.db.database import Database, not_answering
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.grid import store_removal
 from kestrel.catalogue.lifecycle import collections, uploads
 from kestrel.catalogue.names import claims, homes
 from kestrel.catalogue.names.dids import Author
@@ -180,6 +181,52 @@ async def test_a_cell_that_is_of_a_time_that_a_restore_undid_does_not_pass_for_a
     restored = await backups.restore(world)
     traces = await world.rigs[1].db.read(setbacks.traces)
     assert traces.claims and not await restored.db.read(partial(setbacks.lacks, theirs=traces))
+
+
+@pytest.mark.parametrize("added_again", [False, True])
+async def test_a_cell_0_that_went_back_keeps_a_removed_store_that_it_uses(cells, backups, added_again):
+    await (world := World(cells)).upload("f", "B")
+    await backups.take(world, 0)
+    was = world.db.grid.store_named("B")
+    await cells[0].db.run(lambda tx: tx.connection.execute("TRUNCATE dids, rules, counters, store_rules CASCADE"))
+    await change_grid(cells, "UPDATE stores SET draining = true, heirs = 'A', heirs_at = now() WHERE name = 'B'")
+    await store_removal.remove(world.db, "B", partial(change_grid, cells))
+    if added_again:
+        await change_grid(cells, f"INSERT INTO stores (name, url) VALUES ('B', '{was.url}')")
+    world = await backups.restore(world)
+    name, url = (f"B_FORMER_{was.id}", "") if added_again else ("B", was.url)
+    for rig in world.rigs:
+        store = rig.db.grid.stores[was.id]
+        assert (store.name, store.url, store.draining, store.heirs) == (name, url, True, "A") and not rig.db.grid.former
+    await world.evaluate()
+    assert await world.exists("f") and not await comparison.differences(world.db) and not await world.breaches()
+
+
+async def made_twice(cells, backups):
+    """In cell 1, and in cell 2 by a directory that had gone back. Returns what the mending says, and its cells."""
+    await backups.take(world := World(cells), 0)
+    await world.create("d", cell=1)
+    await cells[0].db.run(lambda tx: tx.execute("TRUNCATE directory"))
+    for rig in cells:
+        rig.db.directory.forget([did("d")])
+    await world.create("d", cell=2)
+    urls = await backups.put_back(world)
+    with mending.opened(urls[0]) as db:
+        return await mending.mend(db), urls
+
+
+async def test_a_name_that_was_made_twice_is_reported_and_keeps_no_cell_closed(cells, backups):
+    hidden, urls = await made_twice(cells, backups)
+    assert [one.name for one in hidden] == [str(did("d"))]
+    with mending.opened(urls[0]) as db:
+        assert not await db.read(mending.closure)
+    assert (await World(cells).sql("SELECT name FROM dids"))[1:] == [["d"], ["d"]]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="name-made-twice-hides-the-first")
+async def test_a_directory_that_went_back_gives_no_name_out_twice(cells, backups):
+    hidden, _ = await made_twice(cells, backups)
+    assert not hidden
 
 
 async def test_a_cell_serves_nobody_until_all_that_go_back_with_it_have(cells, backups):

@@ -351,3 +351,29 @@ def test_a_cell_0_that_is_put_back_behind_another_cells_names_is_closed_and_need
     cluster.cli("audit", "collect", "A")
     cluster.wait_until(lambda: cluster.cli("recover") and registered(cluster) == set(files), 120, every=1)
     cluster.check()
+
+
+def test_cell_0_is_restored_alone_to_before_the_removal_of_a_store(start_cluster, tmp_path):
+    cluster = start_cluster(SETTINGS, grid=GRID, cells=2)
+    names = upload(cluster, tmp_path, dataset := dataset_in(cluster, 0, "set"), "file", [0, 1])
+    cluster.cli("backup", tmp_path / "backup")
+    cluster.cli("store", "drain", "A", "--to", "B", "--move-rules")
+
+    def is_removed():
+        cluster.advance(timedelta(days=1))  # Past the uploads' tokens.
+        return cluster.cli("store", "remove", "A", check=False).returncode == 0
+
+    def is_recovered():
+        cluster.cli("recover", check=False)
+        return len(cluster.sql("SELECT FROM replicas r JOIN stores s ON s.id = r.store AND s.name = 'B'")) == len(names)
+
+    cluster.wait_until(is_removed, 60, every=1)
+    lose(cluster, 0)
+    assert "It is back as A" in str(cluster.json("restore", tmp_path / "backup", "--cell", 0, "--yes")["notes"])
+    cluster.cli("audit", "collect", "B")
+    cluster.wait_until(is_recovered, 60, every=1)
+    cluster.client.download(dataset, to=tmp_path / "back")
+    cluster.wait_until(lambda: resume(cluster).returncode == 0, every=1)
+    cluster.cli("store", "drain", "A", "--to", "B", "--move-rules")
+    cluster.wait_until(is_removed, 60, every=1)
+    cluster.check()

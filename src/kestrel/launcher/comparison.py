@@ -45,15 +45,22 @@ async def compare(url: str, directory: Directory) -> Comparison:
     """
     with mending.opened(url) as first:
         await first.read(mending.closure)
-        await taking_over.mend(first)
+        hidden = await taking_over.mend(first)
         uncompared = await first.everywhere(lambda db: db.read(ledger.uncompared))
         if not (restored := {first.cell(cell): restores for cell, restores in uncompared.items() if restores}):
             return Comparison([], Counter(), None)
         latest = max(restores[-1].at for restores in restored.values())
         path, counts = directory.root / f"lost-{latest:%Y%m%d_%H%M%S}.csv", Counter[str]()
         with _listing(path, counts) as note:
+            for name in hidden:
+                note(name)
             urls = {db: first.grid.cells[db.grid.cell].url(url) if db.grid.cell else url for db in restored}
             notes = await _compare(restored, urls, note)
+            notes += [
+                f"Names that were made twice while the directory lacked them: {len(hidden):,}, such as {one.name}. "
+                "Each leads to one of the two. The other is kept, and kestrel check reports it."
+                for one in hidden[:1]
+            ]
         for db, restores in restored.items():
             await db.run(partial(ledger.note_compared, restores=restores))
     return Comparison(notes, counts, str(path))

@@ -201,11 +201,11 @@ async def _take_over(
 
     with closing(Database(staged_url, "restore", size=1)) as database:
         await database.run(past.hand_on_clock, long=True)
-    await cells.take_latest_grid(directory.cell, staged_url)
+    kept = await cells.take_latest_grid(directory.cell, staged_url)
     with closing(Database(staged_url, "restore", size=1)) as database:  # Its first write sets that clock going.
         if not directory.cell:  # Their kinds tell for how long deletion must pause.
             await database.run(partial(_move_stand_ins, plan=plan))
-        return await database.run(work, long=True)
+        return kept + await database.run(work, long=True)
 
 
 async def _in_later_cell(tx: Tx, unconfirmed: set[int]) -> list[str]:

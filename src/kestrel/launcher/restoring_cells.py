@@ -110,12 +110,13 @@ class Fellowship:
                 f"Restore all cells from it. {_UNCHANGED}"
             )
 
-    async def take_latest_grid(self, cell: int, url: str) -> None:
+    async def take_latest_grid(self, cell: int, url: str) -> list[str]:
         """Just before its swap. Cell 0 comes last, so for that all others are in place."""
         if self.several:
             others = [one for one in self._urls if one != cell and not (cell and one in self.fellows)]
             with mending.opened(url) as db:
-                await mending.take_latest_grid(db, [self._places[one] for one in others])
+                return await mending.take_latest_grid(db, [self._places[one] for one in others])
+        return []
 
     async def void_orphans(self, cell: int) -> None:
         """Those of its prepared branches that no steward can settle, since their leader is lost or has gone back."""

@@ -3,7 +3,7 @@
 None is skipped, even if a later one undoes it. So the cell's own triggers see a right that was lost and given back.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from datetime import datetime, timedelta
 from functools import partial
 from itertools import groupby
@@ -59,12 +59,16 @@ async def catch_up(db: Database, first: Database, wanted: int) -> None:
             await db.run(partial(leap_to, wanted=whole), long=True)
 
 
-async def leap_to(tx: Tx, wanted: Export) -> None:
+async def leap_to(tx: Tx, wanted: Export, kept_stores: Container[int] = ()) -> None:
     """Takes another cell's grid, if that is later, where the changes in between are not known."""
+
+    def applies(change: Change) -> bool:
+        return change.table not in ("stores", "former_stores") or change.row["id"] not in kept_stores
+
     await tx.execute(SQL.begin)
     if (ours := await copying.export(tx)).revision < wanted.revision:
         await tx.execute(SQL.enter, wanted.revision)
-        for run in _runs(copying.changes(ours, wanted)):
+        for run in _runs(filter(applies, copying.changes(ours, wanted))):
             for store in (one.was["id"] for one in run if one.table == "stores" and not one.becomes):
                 await store_removal.clear(tx, tx.grid.stores[store])
             await _repeat(tx, run)

@@ -53,7 +53,7 @@ async def _outlast_writers(db: Database, name: str) -> None:
 async def _close(tx: Tx, name: str) -> None:
     store = tx.grid.store_named(name)
     for each in await tx.everywhere():
-        await _refuse_if_used(each, store)
+        await refuse_if_used(each, store)
     await stores.change(tx, name, draining=True)
 
 
@@ -63,7 +63,7 @@ async def _remove(tx: Tx, name: str, this_try: tries.Try | None) -> None:
     for each in everywhere:
         async with each.impatient():
             await each.lock(Gate.STORE, [store.id])
-        await _refuse_if_used(each, store)
+        await refuse_if_used(each, store)
     if not (await stores.hold(tx)).get(name, store).draining:
         raise UnsupportedOperation(f"{name} was opened for writing again meanwhile.")
     for each in everywhere:
@@ -77,7 +77,7 @@ async def _remove(tx: Tx, name: str, this_try: tries.Try | None) -> None:
 async def clear(tx: Tx, store: Store) -> None:
     """For a cell that was restored to before the store's removal."""
     try:
-        await _refuse_if_used(tx, store)
+        await refuse_if_used(tx, store)
     except UnsupportedOperation as refusal:
         raise UnsupportedOperation(
             f"The other cells have removed a store that the backup of cell {tx.grid.cell} needs. {refusal.message} "
@@ -86,7 +86,7 @@ async def clear(tx: Tx, store: Store) -> None:
     await tx.execute(SQL.clear, store.id)
 
 
-async def _refuse_if_used(tx: Tx, store: Store) -> None:
+async def refuse_if_used(tx: Tx, store: Store) -> None:
     rules, locks = await tx.value(SQL.rules_using, store.id), await tx.value(SQL.locks, store.id)
     replicas, _ = (await stores.contents(tx, [store.id]))[store.id]
     if replicas or locks or rules:

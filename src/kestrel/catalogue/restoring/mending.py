@@ -27,7 +27,8 @@ from kestrel.catalogue.erasure import restore
 from kestrel.catalogue.grid import store_removal
 from kestrel.catalogue.parts.following import send
 from kestrel.catalogue.parts.mending import Mender
-from kestrel.catalogue.restoring import retirements
+from kestrel.catalogue.restoring import removed_stores, retirements
+from kestrel.catalogue.restoring.newer import Lost
 from kestrel.model.cells import ID_BITS, Cell
 from kestrel.model.directory import Name, mark_of
 from kestrel.model.errors import Conflict, ServiceUnavailable
@@ -53,10 +54,11 @@ def opened(url: str) -> Iterator[Database]:
         yield db
 
 
-async def take_latest_grid(db: Database, others: Iterable[Cell]) -> None:
+async def take_latest_grid(db: Database, others: Iterable[Cell]) -> list[str]:
     """For a backup that has been loaded, since the others' rows may name stores and accounts that it lacks.
 
     Cell 0 then leaves a gap in its revisions, so that each cell copies its grid whole, whatever it has followed so far.
+    Returns notes for the operator.
     """
     exports: list[copying.Export] = []
     for cell in others:
@@ -64,18 +66,21 @@ async def take_latest_grid(db: Database, others: Iterable[Cell]) -> None:
             async with other.snapshot() as tx:
                 exports = [max([*exports, await copying.export(tx)], key=lambda one: one.revision)]
 
-    async def work(tx: Tx) -> None:
-        had = await tx.column(SQL.accounts)
+    async def work(tx: Tx) -> list[str]:
+        had, kept = await tx.column(SQL.accounts), dict[int, str]()
         for latest in exports:
-            _require_one_history(await copying.export(tx), latest, tx.grid.cell)
+            _require_one_history(ours := await copying.export(tx), latest, tx.grid.cell)
+            if not tx.grid.cell and ours.revision < latest.revision:
+                kept = await removed_stores.keep(tx, latest)
             tables = {name: rows for name, rows in latest.tables.items() if name != "cells"}
-            await following.leap_to(tx, latest._replace(tables=tables))
+            await following.leap_to(tx, latest._replace(tables=tables), kept)
         if not tx.grid.cell:
             await tx.execute(SQL.add_people, had)
             await tx.execute(SQL.add_members, had)
             await tx.connection.execute(SQL.leave_gap)
+        return list(kept.values())
 
-    await db.run(work, long=True)
+    return await db.run(work, long=True)
 
 
 def _require_one_history(ours: copying.Export, theirs: copying.Export, cell: int) -> None:
@@ -120,18 +125,22 @@ async def awaited(db: Database) -> list[int]:
     return sorted(set(closed).union(*(one.fellows for one in closed.values())) - done)
 
 
-async def mend(db: Database) -> None:
-    """`db` is cell 0, as `opened` gives it. A failover in any cell ends a try, and must not leave these closed."""
+async def mend(db: Database) -> list[Lost]:
+    """`db` is cell 0, as `opened` gives it. A failover in any cell ends a try, and must not leave these closed.
+
+    Returns the names that two cells have.
+    """
     for _ in range(TRIES - 1):
         with suppress(ServiceUnavailable, *CONNECTION_ERRORS):
             return await _mend(db)
-    await _mend(db)
+    return await _mend(db)
 
 
-async def _mend(db: Database) -> None:
+async def _mend(db: Database) -> list[Lost]:
+    hidden: list[list[Lost]] = []
     async with _alone(db), AsyncExitStack() as stack:
         if not (closed := await _closed(db)):
-            return
+            return []
         if left := await awaited(db):
             raise Conflict(f"The restore has yet to be run for cell {', '.join(map(str, left))}.")
         await _settle_crossings(db, closed)
@@ -142,11 +151,12 @@ async def _mend(db: Database) -> None:
         await Mender(db, {cell: one.reached for cell, one in closed.items()}).mend_all()
         if any(not cell or db.grid.cells[cell].directory for cell in closed):
             apart = any(cell.id and cell.directory for cell in db.grid.cells.values())  # Or cell 0's rows are claims.
-            await side_by_side(_claim_again(db.cell(cell)) for cell in db.grid.cells if cell or apart)
+            hidden = await side_by_side(_claim_again(db.cell(cell)) for cell in db.grid.cells if cell or apart)
         await path_cells.refill(db)
         await lending.anew(db)
         await retirements.repeat(db)
         await db.run(_open)
+    return list(chain(*hidden))
 
 
 @asynccontextmanager
@@ -218,9 +228,12 @@ async def _execute(statement: str, arguments: list[Any], tx: Tx) -> list[asyncpg
     return await tx.rows(statement, *arguments)
 
 
-async def _claim_again(db: Database) -> None:
-    """Gives a directory that went back all the names of this cell, once none is being made on a claim that it lost."""
-    cell, since = db.grid.cell, await db.read(Tx.wall)
+async def _claim_again(db: Database) -> list[Lost]:
+    """Gives a directory that went back all the names of this cell, once none is being made on a claim that it lost.
+
+    Returns those that it had given to another cell meanwhile. Their rows stay, and no restore could part the two.
+    """
+    cell, since, hidden = db.grid.cell, await db.read(Tx.wall), list[Lost]()
     while await db.read(lambda tx: tx.value(store_removal.SQL.older_transactions, since)):
         await asyncio.sleep(0.1)
     # An early path becomes a file, so it is read before that.
@@ -228,9 +241,11 @@ async def _claim_again(db: Database) -> None:
         while rows := await db.run(partial(_execute, statement, [after, A_STATEMENT]), long=True):
             names: list[Name] = [Did(*name) if name else key for key, *name in rows if name or mark_of(key) != cell]
             found = await db.insist(partial(db.directory.ask, dict.fromkeys(names, cell)))
-            if stray := next((name for name in names if isinstance(name, Did) and found[name] != cell), None):
-                raise Conflict(f"Both cell {cell} and cell {found[stray]} have {stray}. Restore all cells together.")
+            for name in (name for name in names if isinstance(name, Did) and found[name] != cell):
+                detail = f"it leads to the one in cell {found[name]}, which hides the one in cell {cell}"
+                hidden.append(Lost("hidden name", str(name), "", detail))
             after = rows[-1][0]
+    return hidden
 
 
 async def _open(tx: Tx) -> None:

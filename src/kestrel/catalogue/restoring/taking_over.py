@@ -6,6 +6,7 @@ from kestrel.catalogue.erasure import restore
 from kestrel.catalogue.grid import ledger, settings
 from kestrel.catalogue.people import access
 from kestrel.catalogue.restoring import doubts, markers, mending
+from kestrel.catalogue.restoring.newer import Lost
 from kestrel.model.events import Event
 from kestrel.model.settings import RESTORED_AT, TAKEN_OVER_AT
 from kestrel.model.timeline import WallTime
@@ -32,7 +33,7 @@ async def doubt(tx: Tx, era: int, reached: WallTime, *, trusted: bool) -> None:
         await _withhold_access(tx)
 
 
-async def mend(first: Database) -> None:
+async def mend(first: Database) -> list[Lost]:
     """Like `mending.mend`, with what take-overs have left to it."""
     owed = await first.everywhere(lambda db: db.read(_owed))
     closed = await first.read(mending.closure)
@@ -40,9 +41,10 @@ async def mend(first: Database) -> None:
         await mending.take_latest_grid(first, [cell for cell in first.grid.cells.values() if cell.id])
         if not own.trusted:
             await first.run(_withhold_access, long=True)
-    await mending.mend(first)
+    hidden = await mending.mend(first)
     if first.grid.cells and any(owed.values()):
         await first.run(claim)
+    return hidden
 
 
 async def _owed(tx: Tx) -> ledger.Restore | None:
