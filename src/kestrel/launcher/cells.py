@@ -1,6 +1,7 @@
 """Makes the groups of a plan the cells of one catalogue. Each step may be repeated."""
 
 import asyncio
+import time
 from collections.abc import Collection, Sequence
 from contextlib import closing, suppress
 from functools import partial
@@ -9,7 +10,7 @@ import asyncpg
 
 from kestrel.catalogue.cells import grid_changes, joining, opening, setbacks
 from kestrel.catalogue.db.connections import CONNECTION_ERRORS
-from kestrel.catalogue.db.database import Database, side_by_side
+from kestrel.catalogue.db.database import DEADLINE, Database, side_by_side
 from kestrel.catalogue.db.migrate import migrate
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.restoring import mending
@@ -20,7 +21,7 @@ from kestrel.launcher.group import Group
 from kestrel.launcher.plan import Plan
 from kestrel.launcher.postgres import OWNER, connected
 from kestrel.model.cells import Cell
-from kestrel.model.errors import KestrelError
+from kestrel.model.errors import KestrelError, ServiceUnavailable
 
 # A cell is asked about itself, so that one which is away keeps no other from starting.
 _JOINED = "SELECT EXISTS (SELECT FROM cells JOIN this_cell USING (id) WHERE id = $1)"
@@ -163,7 +164,7 @@ async def says(group: Group, question: str, *arguments: object) -> bool:
                 return bool(await connection.fetchval(question, *arguments, timeout=5))
         except _UNMADE:
             return False
-        except (asyncpg.InterfaceError, *CONNECTION_ERRORS):
+        except (asyncpg.InterfaceError, asyncpg.InternalClientError, *CONNECTION_ERRORS):
             await asyncio.sleep(0.05)
 
 
@@ -213,9 +214,17 @@ async def join(first: Group, new: Group, plan: Plan) -> None:
 
 
 async def spread(first: Group) -> None:
-    with closing(_database(first)) as db:
-        await db.refresh_grid()
-        await grid_changes.spread(db)
+    """It outlasts a restart of cell 0's server."""
+    give_up = time.monotonic() + 2 * DEADLINE
+    while True:
+        try:
+            with closing(_database(first)) as db:
+                await db.refresh_grid()
+                return await grid_changes.spread(db)
+        except ServiceUnavailable:
+            if time.monotonic() > give_up:
+                raise
+        await asyncio.sleep(0.5)
 
 
 async def open_if_new(first: Group, cell: int) -> None:

@@ -112,7 +112,7 @@ async def wait_until_founded(url: str) -> None:
 
 async def wait_until(url: str, condition: str, *arguments: object) -> None:
     while True:
-        with suppress(asyncpg.PostgresError, asyncpg.InterfaceError, *CONNECTION_ERRORS):
+        with suppress(asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.InternalClientError, *CONNECTION_ERRORS):
             async with connected(url) as connection:
                 if await connection.fetchval(condition, *arguments, timeout=5):
                     return
