@@ -8,6 +8,6 @@
 
 **Fix.** Its witness must lie at a store that every unmet rule which may copy from the stop may copy from too. The commit requires that witness to be still listed, and from then on it is kept as the source.
 
-**Cost.** One read for each such deletion. Rules with no source in common [each get a witness](stop-of-two-sources-never-gives-way.md).
+**Cost.** One read for each such deletion. If two rules have no other source in common, [the copy stays](stop-of-two-sources-never-gives-way.md) until one of them is met.
 
 **Test.** `tests/transfers/test_full_stops.py`, `test_a_copy_that_gives_way_goes_only_on_a_witness_that_its_rule_may_copy_from`. Both cases failed without the fix.

@@ -195,7 +195,10 @@ async def test_a_copy_that_gives_way_goes_only_on_a_witness_that_its_rule_may_co
     assert set(rig.on_disk("set-0")) == {"sound": {"A", "D"}, "rotten": {"A", "B", "D"}, "deleted": {"B", "D"}}[origin]
 
 
-@pytest.mark.parametrize("rotten", [None, "A", "D"])
+NO_COMMON_SOURCE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="stop-of-two-sources-never-gives-way")
+
+
+@pytest.mark.parametrize("rotten", [pytest.param(None, marks=NO_COMMON_SOURCE), "A", "D"])
 async def test_it_goes_on_a_witness_for_each_rule_if_their_sources_differ(start, rotten):
     rig = await start(D={}, E={})
     await only_along(rig, "ABC", "DBE")

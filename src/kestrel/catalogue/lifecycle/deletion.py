@@ -38,11 +38,11 @@ async def begin_readings(tx: Tx, wanted: list[tuple[Intent, Scratch]]) -> list[R
     ]
 
 
-async def sources_instead(tx: Tx, file: File, stop: int) -> set[frozenset[int]]:
-    """The sources of each unmet rule which may copy the file from this store."""
+async def sources_instead(tx: Tx, file: File, stop: int) -> frozenset[int]:
+    """The stores that can serve every unmet rule which may copy the file from this one."""
     rules = await tx.for_all(RULES, [(rule,) for rule in waiting_rules(file) | stuck_rules(file)])
     allowed = (tx.grid.possible_sources(source or None) for _, source, _, _ in rules)
-    return {stores for stores in allowed if stop in stores} or {tx.grid.possible_sources(None)}
+    return tx.grid.possible_sources(None).intersection(*(stores for stores in allowed if stop in stores))
 
 
 async def _doom(tx: Tx, held: files.Held, intents: list[Intent]) -> list[Warrant | Later | None]:
