@@ -59,7 +59,7 @@ async def _restart(supervisor: Supervisor, name: str) -> None:
 
 async def _look(url: str, sizing: Sizing, which: str) -> _Server:
     while True:
-        with suppress(asyncpg.InterfaceError, *CONNECTION_ERRORS):
+        with suppress(asyncpg.InterfaceError, asyncpg.InternalClientError, *CONNECTION_ERRORS):
             connection = await asyncpg.connect(f"{url}&target_session_attrs={which}", timeout=5)
             try:
                 [row] = await connection.fetch(_LOOK, list(sizing.limits), list(sizing.limits.values()), timeout=5)

@@ -31,7 +31,7 @@ _NOTE_ON_OWNER = "SELECT shobj_description(oid, 'pg_authid') FROM pg_roles WHERE
 async def system_of(url: str) -> str:
     """Waits for a primary, and returns its system identifier."""
     while True:
-        with suppress(asyncpg.InterfaceError, *CONNECTION_ERRORS):
+        with suppress(asyncpg.InterfaceError, asyncpg.InternalClientError, *CONNECTION_ERRORS):
             async with connected(url) as connection:
                 return str(await connection.fetchval(SYSTEM, timeout=5))
         await asyncio.sleep(0.05)

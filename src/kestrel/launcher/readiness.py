@@ -44,7 +44,7 @@ async def api_is_serving(plan: Plan, directory: Directory, process: psutil.Proce
 
 async def _working(plan: Plan, directory: Directory) -> set[int]:
     """The processes of this machine that have reported to the catalogue."""
-    with suppress(asyncpg.InterfaceError, *CONNECTION_ERRORS):
+    with suppress(asyncpg.InterfaceError, asyncpg.InternalClientError, *CONNECTION_ERRORS):
         async with connected(plan.database_url(directory)) as connection:
             rows = await connection.fetch("SELECT pid FROM workers WHERE host = $1", socket.gethostname(), timeout=5)
             return {row["pid"] for row in rows}
