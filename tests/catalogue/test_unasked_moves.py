@@ -1,5 +1,6 @@
 """A move that the owner did not ask for keeps each file's number of copies, their medium, and one payer for each."""
 
+from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 
@@ -10,7 +11,7 @@ from kestrel.catalogue.admin.rebalancing import choosing, starting
 from kestrel.catalogue.grid import store_removal
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy import revision, rules
-from kestrel.model.errors import InsufficientAccountLimit
+from kestrel.model.errors import InsufficientAccountLimit, InsufficientTargetRSEs
 from kestrel.model.rules import Clause, Grouping, RuleRequest, Terms
 from kestrel.model.sentences import parse_sentence
 from kestrel.standin.spec import TapeSpec
@@ -604,6 +605,43 @@ async def test_a_new_file_gets_its_copy_while_the_older_ones_wait_on_tape(world,
     await set_tier(world, "U", "1")
     assert await rest(world) == ({"B", "U"} if grouping is Grouping.NONE else {"U"})
     assert (await world.rig.progress(rule)).state == "OK"
+
+
+@pytest.mark.parametrize("grouping", [Grouping.DATASET, Grouping.ALL])
+@pytest.mark.parametrize("drained", [True, False], ids=["drained", "changed"])
+async def test_a_new_file_gets_the_disk_that_its_waiting_dataset_has(world, grouping, drained):
+    await set_tier(world, "BT", "1")
+    await keep(world, "box.set", "tier=1", at="B|T", copies=2, grouping=grouping)
+    await (drain(world, "T", to=None, move_rules=False) if drained else set_tier(world, "T", "2"))
+    await rest(world)
+    world.ids.append((await world.rig.upload("late", "A", DATA, "set")).id)
+    await rest(world)
+    *others, last = await world.copies()
+    assert others == [{"B", "T"}] * 6 and "B" in last
+
+
+@GROUPINGS
+async def test_a_tape_whose_drain_is_cancelled_stands_for_no_other(world, grouping):
+    await keep(world, "box.set", "B|C|T|U", at="T|U", copies=2, grouping=grouping)
+    for name in "TU":
+        await drain(world, name, to="B", move_rules=False)
+    assert await rest(world) == {"TU"}
+    await world.rig.db.run(partial(draining.cancel, name="T"))
+    await world.rig.db.refresh_grid()
+    for _ in range(2):
+        assert await rest(world) == {"TU"}
+
+
+@GROUPINGS
+async def test_asking_for_more_copies_costs_no_waiting_tape_copy(world, grouping):
+    await set_tier(world, "BCT", "1")
+    rule = await keep(world, "box.set", "tier=1", at="T", grouping=grouping)
+    await set_tier(world, "T", "2")
+    await rest(world)
+    with suppress(InsufficientTargetRSEs):
+        await world.rig.db.run(revising(rule, "tier=1", copies=2))
+    for _ in range(2):
+        assert all("T" in stores for stores in await rest(world))
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="medium-changes-outside-drains")

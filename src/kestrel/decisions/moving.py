@@ -92,7 +92,9 @@ def reworded(moves: Moves, old: Terms, new: Terms, grid: Grid) -> Moves:
     if new.grouping is not old.grouping:
         moves = without(moves, Reason.DIVIDED)
     if new.clauses != old.clauses:
-        moves = without(moves, Reason.REBALANCE, Reason.DRIFT, Reason.LAPSE)
+        moves = without(moves, Reason.REBALANCE, Reason.LAPSE)
+    if not {clause.expression for clause in old.clauses} <= {clause.expression for clause in new.clauses}:
+        moves = without(moves, Reason.DRIFT)
     kept = narrower or {clause.words for clause in old.clauses} & {clause.words for clause in new.clauses}
     return tuple(move for move in moves if move.reason is not Reason.FULL and (kept or move.reason is not Reason.DRAIN))
 

@@ -194,6 +194,8 @@ class _Coverage:
         try:
             chosen = placer.place(unit, budget)
         except KestrelError as refusal:
+            if rule.id in self._on_tape:  # It still gets the stores that its dataset has.
+                unit = replace(unit, current=current | set(home).difference(unit.barred))
             self._shortfalls[rule.id], chosen = refusal.message, placer.salvage(unit, budget)
         self._purse.refund_unmet(rule.account, lot, left, undo=True)
         if rule.avoid:  # Or all that has no room where it is would go on to the same store.
