@@ -644,6 +644,35 @@ async def test_asking_for_more_copies_costs_no_waiting_tape_copy(world, grouping
         assert all("T" in stores for stores in await rest(world))
 
 
+@GROUPINGS
+@pytest.mark.parametrize("trouble", ["full", "changed"])
+async def test_a_tape_copy_waits_if_its_new_tape_is_of_no_use(world, grouping, trouble):
+    rig = world.rig
+    await set_tier(world, "BCTU", "1")
+    rule = await keep(world, "box.set", "tier=1", at="B|T", copies=2, grouping=grouping)
+    await rig.db.run(partial(draining.start, name="T", destination=None, move_rules=False, dead=False))
+    await rig.db.refresh_grid()
+    await settle(rig)
+    await (give_up_on(world, rule, "U") if trouble == "full" else set_tier(world, "U", "2"))
+    await world.retry_stuck()
+    await world.copy(lambda _, store: store.name != "U")
+    await world.reap()
+    assert await world.copies() == [{"B", "T"}] * 6
+    await set_tier(world, "U", "1")
+    assert await rest(world) == {"BU"} and (await rig.progress(rule)).state == "OK"
+
+
+@GROUPINGS
+async def test_one_tapes_heir_does_not_stand_for_the_next_tape_too(world, grouping):
+    await change_store(world.rig, "E", tape=True)
+    await keep(world, "box.set", "B|T|U", at="T|U", copies=2, grouping=grouping)
+    await drain(world, "T", to="E")
+    assert await rest(world) == {"EU"}
+    await drain(world, "U", to="B", move_rules=False)
+    for _ in range(2):
+        assert await rest(world) == {"EU"}
+
+
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="medium-changes-outside-drains")
 async def test_a_dead_tapes_copy_returns_to_tape_once_there_is_one(world):
     await set_tier(world, "BT", "1")
