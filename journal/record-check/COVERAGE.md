@@ -13,8 +13,8 @@ Each call draws a new seed and prints it. `--seed N` fixes choices, not timing.
 `0 of 0` means that a check had no case. `E10` lists logged errors as leads, and fails nothing.
 It needs `cc`, and SeaweedFS, which the checkout's tests install from conda-forge. Cuts need root and `nft`; without them it says so and goes on.
 
-Two bugs have checks of their own, which fail if chance meets them. While they are open, add
-`--allow S5_lost_upload_takes_room_twice Q6_restored_cell_passes_quota`.
+[One open bug](../bugs/restored-cell-passes-quota.md) has a check of its own, which fails if chance meets it. To pass it, add
+`--allow Q6_restored_cell_passes_quota`.
 
 | Run | Faults |
 |---|---|
@@ -89,6 +89,7 @@ The checker was tried on a clean record with planted faults: late bytes at S3, e
 | A jump could shorten a lifetime only after its end | clocks.md lets it take 10 s from any wait that is running. It still counts only once for a lifetime and its window |
 | A file was in its dataset at the erasure if it was at that event's earliest date | Its detaching got 200 later than that date, so the dataset was still there |
 | A replica that was hidden for 8 s was back at the census | Its date was 3,008 s off by the primary's clock, and clocks.md says that it becomes a duration |
+| Nothing changed between the count of usage and the census | An upload's spare copy of 6,040 bytes was deleted after the count, which was just that much higher. Only that exact difference passes |
 
 ## Runs on 12bbbf39
 
@@ -105,7 +106,7 @@ The load average was 80 to 180 on 32 cores. Some verdicts are by the checker as 
 | 2507 | `three-rewound`, 518 s | Clean |
 | 2508 | `one-take-over`, 374 s | Clean |
 | 2508 | `one-rewound`, 340 s | **[`begun-write-takes-room-in-full-store`](../bugs/begun-write-takes-room-in-full-store.md)**, by `S5_UP10_CE5`. That check is unchanged, and still fails on this record |
-| 2509 | `one-take-over`, 383 s | **[`stamps-after-jump-have-old-date`](../bugs/stamps-after-jump-have-old-date.md)**. Eight checks failed, as traced below. With the last four mends above, none does |
+| 2509 | `one-take-over`, 383 s | **[`stamps-after-jump-have-old-date`](../bugs/stamps-after-jump-have-old-date.md)**. Eight checks failed, as traced below. With the four mends above that concern clocks and erasures, none does |
 | 2509 | `one-rewound` | Clean |
 
 Only seed 2509 ran by `check.py one`, and with the final checker. The others were started by name, and `check.py three` was not run as such.
@@ -123,6 +124,14 @@ The cell's clock was 3,000 s behind from 9.9 to 16.9 s, and 40 s behind from 66.
 
 No check judges an event's date, so the mended checker passes that open bug. It still found five faults that were planted in this record:
 a rule and a container that ended over 10 s early, and no call for the erasure, the detaching or the hiding.
+
+## Runs on 96662594
+By `check.py one --seed 2510`, at a load average of about 100.
+
+| Run | Result |
+|---|---|
+| `one-take-over`, 416 s | Failed `Q4_Q6_US2` once, which the last mend above answers. That spare copy went 60 s after the file's last copy was made |
+| `one-rewound`, 491 s | Clean. One lead from `E10`: matching a new collection hit the foreign key of a subscription that had gone, and was set aside |
 
 ## Not judged
 

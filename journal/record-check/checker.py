@@ -1713,9 +1713,22 @@ def Q4_Q6_US2_the_books_are_right(f):
             and f"{did} at {stores}, locked at {locks[did]}, is held {paid[did]} times"
         )
     series = lambda by: {one["name"]: one["bytes"][-1] for one in views[f"usage?by={by}&limit=100"]["series"]}
+
+    def usage(by, name, due):
+        """Its figure, less the copies that were deleted between its count and the census, if that is the difference."""
+        counted, said = datetime.fromisoformat(views[f"usage?by={by}&limit=100"]["counted_at"]), series(by).get(name, 0)
+        since = sum(
+            len(content(e.did))
+            for e in f.kinds["replica.deleted"]
+            if datetime.fromisoformat(e.at) > counted
+            and counted.timestamp() < e.ended
+            and name == (e.store if by == "store" else e.did.split(":")[0])
+        )
+        return due if said == due + since else said
+
     for store in views["stores"]:
         sizes = [len(content(did)) for did, stores in have.items() if store["name"] in stores]
-        said = store["files"], store["bytes"], store["used_bytes"], series("store").get(store["name"], 0)
+        said = store["files"], store["bytes"], store["used_bytes"], usage("store", store["name"], sum(sizes))
         yield said != (len(sizes), *[sum(sizes)] * 3) and f"{store['name']}: {said}, not {len(sizes), sum(sizes)}"
     scopes, subjects = Counter(), {did_of(rule) for rule in f.census.rules}
     members = [
@@ -1728,7 +1741,7 @@ def Q4_Q6_US2_the_books_are_right(f):
     for scope, file in {(did.split(":")[0], file) for did, file in members + loose}:  # accounting.md: "each once".
         scopes[scope] += len(content(file)) * len(have.get(file, ()))
     yield from (
-        series("scope").get(scope, 0) != due and f"usage of scope {scope}: {series('scope').get(scope)}, not {due}"
+        usage("scope", scope, due) != due and f"usage of scope {scope}: {series('scope').get(scope)}, not {due}"
         for scope, due in scopes.items()
     )
     copies, by_link, by_activity = (
@@ -1742,8 +1755,7 @@ def Q4_Q6_US2_the_books_are_right(f):
     for account in {account for account, _ in used + held}:
         due = sum(size for (who, _), size in (used + held).items() if who == account)
         yield (
-            series("account").get(account, 0) != due
-            and f"usage of {account}: {series('account').get(account)}, not {due}"
+            usage("account", account, due) != due and f"usage of {account}: {series('account').get(account)}, not {due}"
         )
 
 
