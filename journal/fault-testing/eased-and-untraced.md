@@ -51,6 +51,16 @@ No new loss was found in Kestrel.
 | `test_work_that_runs_out_of_time_is_not_repeated_or_called_an_outage` failed once on three cells | **Fixed** | Its last read got 503 for 422, on a busy machine. That was [reproduced and traced](../bugs/too-long-call-called-an-outage.md) |
 | Seed 41001 and others from before 0.3 | Not reproduced | Their records are gone. With `--seconds 200 -k 0.3`, seed 41001 had 124 faults and a restore, and no breach. That is shorter than the first run. The 99 old reports of P4 cannot be judged, and two new runs of the mix had none |
 
+## Mutations that were missed
+
+Each is caught again. No check had become redundant, and no bug was found in Kestrel.
+
+| Mutation | Outcome | Why, and what was run |
+|---|---|---|
+| `allowance-lapses-with-limit`, `allowance-lapses-with-stores`, `account-held-until-commit`, `no-room-for-sharers` | **The mutations are fixed** | Each edited a function that a later migration replaces, and so took nothing out. They now edit the last definition, and their tests are unchanged. `test_no_later_migration_replaces_a_mutated_function` fails on exactly these four of the old table |
+| `room-of-all-cells` | **Restored**, by a further case | Since `09077de1`, brief work that lacks an allowance is planned again, and then sees the full store without its claim. Work of over 5 s still borrows in its own transaction, and needs the claim. `either_way` now forces that too, also in two tests of quota. They passed five times |
+| `rule-taken-in-parts` | **Restored**, by a further test | Since `bc2abc74`, cancelling a rule's reservations also takes it in its parts, and the old test places a dataset only after that. The first lock still guards the reading of the datasets. The new test places one between the two, and without that lock the file stays at the old store. It passed five times |
+
 ## Why the quorum lost writes
 
 [The patch](../replacing-a-standby/quorum.patch) on `040cc91d`, under `python -m benchmarks.failover --rounds 6 --only frozen`, lost 263 of 46,623 writes and gave one stale read.

@@ -24,9 +24,11 @@ async def world(cells):
     assert not await world.breaches()
 
 
-@pytest.fixture(params=[-1, 3600], ids=["borrows first", "tries first"])
+@pytest.fixture(params=[(-1, 3600), (3600, 3600), (-1, -1)], ids=["borrows first", "tries first", "is not repeated"])
 def either_way(request, monkeypatch):
-    monkeypatch.setattr(database, "CHEAP_TO_REPEAT", request.param)
+    """Work that lacks an allowance is planned again once cell 0 has lent it, unless it took too long for that."""
+    monkeypatch.setattr(database, "CHEAP_TO_REPEAT", request.param[0])
+    monkeypatch.setattr(database, "WORTH_REPEATING", request.param[1])
 
 
 @pytest.fixture

@@ -8,7 +8,7 @@ import pytest
 
 from kestrel.catalogue.admin import draining
 from kestrel.catalogue.copies import files
-from kestrel.catalogue.policy import drift, evaluation, planning, revision, shortfalls
+from kestrel.catalogue.policy import drift, evaluation, planning, quotas, revision, shortfalls
 from kestrel.daemons import evaluator, mover, reaper, verifier
 from kestrel.decisions import transitions
 from kestrel.model.files import ReplicaState
@@ -83,6 +83,34 @@ async def test_a_revision_meets_a_placing_under_the_old_terms_in_another_cell(wo
         placing = asyncio.create_task(world.rig(1).evaluate())
         await asyncio.wait([placing], timeout=2)
     await placing
+    await world.evaluate()
+    assert await world.locked_at("f") == {"B"}
+
+
+async def test_a_revision_that_has_read_its_datasets_meets_a_placing_in_another_cell(world):
+    await world.container("c")
+    await world.spread("c", 1)
+    rule = await world.add_rule("c", "A")
+    await world.create("d", cell=1)
+    await world.upload("f", "A", dataset="d", cell=1)
+    await world.evaluate()
+    cancel, placings = quotas.cancel_in_all_parts, []
+    waiting = "SELECT 1 FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND datname = current_database()"
+
+    async def blocked_or_done():
+        return placings[0].done() or (await world.sql(waiting))[1]
+
+    async def after_a_placing(tx, old):
+        """Cancelling takes the rule in its parts too, but only after the datasets have been read."""
+        if not placings:
+            await world.rig(1).attach("c", "d")
+            placings.append(asyncio.create_task(world.rig(1).evaluate()))
+            await eventually(blocked_or_done)
+        return await cancel(tx, old)
+
+    with patch.object(quotas, "cancel_in_all_parts", after_a_placing):
+        await world.db.run(revising(rule, "B"))
+    await placings[0]
     await world.evaluate()
     assert await world.locked_at("f") == {"B"}
 

@@ -33,6 +33,7 @@ OF_PATHS, OF_AUDITS = "cells/test_paths.py::test_", "cells/test_audits.py::test_
 OF_RULE_ROUTES = "cells/test_rule_routes.py::test_"
 OF_NAMES, OF_READING = "cells/test_names_api.py::test_", "cells/test_reading_parts.py::test_"
 ALLOWANCES, OF_QUOTA = "catalogue/migrations/0730_allowances.sql", "cells/test_quota.py::test_"
+LACKING = "catalogue/migrations/1663_allowances_for_more_stores.sql"
 OF_PLACING = "cells/test_placing_parts.py::test_"
 CONNECTIONS, DATABASE = "catalogue/db/connections.py", "catalogue/db/database.py"
 STANDBY = "catalogue/test_standby_away.py::test_an_answer_waits_for_the_standby_even_if_the_wait_is_cancelled"
@@ -700,7 +701,7 @@ MUTATIONS = {
         "catalogue/policy/placements.py",
         "await part.execute(SQL.take_rule, rule.id)",
         "pass",
-        OF_PLACING + "a_revision_meets_a_placing_under_the_old_terms_in_another_cell",
+        OF_PLACING + "a_revision_that_has_read_its_datasets_meets_a_placing_in_another_cell",
     ),
     "part-asks-for-placement": Mutation(
         "catalogue/policy/arrivals.py",
@@ -1247,11 +1248,11 @@ MUTATIONS = {
         f"{OF_QUOTA}one_cell_can_use_the_whole_limit_and_no_more",
     ),
     "allowance-lapses-with-limit": Mutation(
-        ALLOWANCES, " AND a.whole <= c.whole", "", f"{OF_QUOTA}a_lowered_limit_makes_allowances_lapse"
+        LACKING, " AND a.whole <= c.whole", "", f"{OF_QUOTA}a_lowered_limit_makes_allowances_lapse"
     ),
     "allowance-lapses-with-stores": Mutation(
-        ALLOWANCES,
-        "AND a.stores IS NOT DISTINCT FROM c.stores",
+        LACKING,
+        "AND coalesce(a.stores @> c.stores, a.stores IS NULL)",
         "",
         f"{OF_QUOTA}a_store_that_comes_under_a_limit_makes_allowances_lapse",
     ),
@@ -1291,13 +1292,13 @@ MUTATIONS = {
         "catalogue/test_races.py::test_a_charge_is_judged_by_the_limits_as_they_are_when_it_commits",
     ),
     "account-held-until-commit": Mutation(
-        "catalogue/migrations/0100_held_bytes.sql",
+        "catalogue/migrations/0600_cells.sql",
         "pg_advisory_xact_lock(",
         "pg_advisory_xact_lock_shared(",
         "catalogue/test_races.py::test_a_charge_waits_for_one_that_has_passed_its_last_check_and_has_yet_to_commit",
     ),
     "no-room-for-sharers": Mutation(
-        "catalogue/migrations/0100_held_bytes.sql",
+        "catalogue/migrations/0600_cells.sql",
         "THEN most / 8",
         "THEN 0",
         "catalogue/test_races.py::test_charges_that_share_a_lock_leave_room_for_those_that_they_cannot_see",
