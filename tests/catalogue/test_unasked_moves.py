@@ -8,10 +8,13 @@ import pytest
 
 from kestrel.catalogue.admin import draining
 from kestrel.catalogue.admin.rebalancing import choosing, starting
+from kestrel.catalogue.copies import files
 from kestrel.catalogue.grid import store_removal
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy import revision, rules
+from kestrel.decisions import transitions
 from kestrel.model.errors import InsufficientAccountLimit, InsufficientTargetRSEs
+from kestrel.model.files import ReplicaState
 from kestrel.model.rules import Clause, Grouping, RuleRequest, Terms
 from kestrel.model.sentences import parse_sentence
 from kestrel.standin.spec import TapeSpec
@@ -671,6 +674,22 @@ async def test_one_tapes_heir_does_not_stand_for_the_next_tape_too(world, groupi
     await drain(world, "U", to="B", move_rules=False)
     for _ in range(2):
         assert await rest(world) == {"EU"}
+
+
+@GROUPINGS
+async def test_a_copy_that_is_lost_on_a_waiting_tape_is_made_on_disk(world, grouping):
+    async def lose(tx):
+        async with files.hold(tx, world.ids[-1:]) as held:
+            [file] = held.values()
+            transitions.condemn(file, *file.at(world.rig.store("T").id, ReplicaState.AVAILABLE))
+
+    await set_tier(world, "BCT", "1")
+    await keep(world, "box.set", "tier=1", at="B|T", copies=2, grouping=grouping)
+    await set_tier(world, "T", "2")
+    await rest(world)
+    await world.rig.db.run(lose)
+    await rest(world)
+    assert await world.copies() == [{"B", "T"}] * 5 + [{"B", "C"}]
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="medium-changes-outside-drains")

@@ -132,7 +132,7 @@ class _Coverage:
 
     def _has_nothing_to_wait_for(self, rule: Rule, chosen: Collection[Stores | None], file: File) -> bool:
         """Whether its datasets lack stores, though it has no copy of its own at a store that the rule must leave."""
-        locked_at = {lock.store for lock in file.locks if lock.rule == rule.id and lock.store > 0}
+        locked_at = {lock.store for lock in file.locks if lock.rule == rule.id}.intersection(file.holders)
         short = all(len(stores or ()) < rule.terms.copies for stores in chosen)
         return short and locked_at <= self._placer(rule).stores.keys()
 
@@ -209,7 +209,7 @@ class _Coverage:
         """Files that agree in this get the same locks."""
         alone = file.id if file.id in self._above or not file.datasets else None
         history = self._purse.joinings.likeness(file.id), self._former.likeness(file)
-        return alone, file.locks, file.datasets, file.state in LIVE, history
+        return alone, file.locks, file.datasets, file.state in LIVE, history, file.holders if self._on_tape else ()
 
     def _routes(self, file: File) -> dict[int, dict[int, Stores | None]]:
         return {did: self._above[did] for did in (file.id, *file.datasets) if did in self._above and file.state in LIVE}
