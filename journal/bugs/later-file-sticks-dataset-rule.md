@@ -8,4 +8,4 @@
 
 **Cause.** Not found. Probably the stuck rule is not woken once [a way is made](no-way-is-made-for-later-files.md). No fix was tried.
 
-**Test.** `tests/known/records/later-file-sticks-dataset-rule.py`. It depends on timing.
+**Test.** `tests/known/records/later-file-sticks-dataset-rule.py`. It depends on timing: it showed for its finder, and not in one later run.
