@@ -83,7 +83,7 @@ A third model, which wrote none of them, read these. It ran each test that it me
 | `test_unasked_moves.py`: a drained disk's copy may go to its rule's own tape | **No, by design,** and only for lack of a disk. Both outcomes are exact |
 | `test_single_failures.py`: the test that a refused upload leaves no rule is expected to fail | **No.** Its fix was undone, and [the bug is open](../bugs/refused-upload-leaves-its-rule.md) |
 
-## From b4b784c2 to 9e72bcb3
+## From b4b784c2 to 3002ac07
 
 A fourth model, which wrote none of them, read these. It ran the tests that it mended, and the mutations that it names. The other verdicts come from reading alone.
 
@@ -103,7 +103,11 @@ A fourth model, which wrote none of them, read these. It ran the tests that it m
 | The scripts of `hand-set-quota-still-undone` and `sound-disks-shut-out-after-record-failed` went | Each has tests of its case |
 | The expected failure of `test_unbooked_bytes.py` has room for 250 bytes, not 150 | Yes. One write and the copy that seals it need 200, and it still fails |
 | `test_deployed_cells.py`, `test_own_options.py`, `under_way`, `Cluster.start` | As strict or stricter |
-| `journal/record-check`, against the checker that first judged 0.4 | It has more checks, and excuses for the clocks and disasters that it adds. **Four excuses also apply to the old faults.** Three are right: a member that is erased with its monotonic collection, an erased upload that is abandoned, and an order that lapses in a suspension. **The fourth hides a breach:** copies that land after a cut may pass a store's capacity. [That is a lead](../testing-after-0.4.md), with no test |
+| `journal/record-check`, against the checker that first judged 0.4 | It has more checks, and excuses for the clocks and disasters that it adds. **Four excuses also apply to the old faults.** Three are right: a member that is erased with its monotonic collection, an erased upload that is abandoned, and an order that lapses in a suspension. **The fourth hides a breach:** copies that land after a cut may pass a store's capacity. That is [an open bug](../bugs/late-bytes-pass-capacity.md), with an expected failure |
+| Its checker was changed again, after runs that it had failed | **Looser in over a dozen places,** though it gained checks too. [Its page](../record-check/COVERAGE.md) gives the reasons, which were read but not checked against the records. One passes [an open bug](../bugs/stamps-after-jump-have-old-date.md), and a command's upload to S3 may fail |
+| `test_full_stops.py`: one case of rules with different sources is expected to fail | **No.** Its fix was undone, and [the bug is open](../bugs/stop-of-two-sources-never-gives-way.md) |
+| Four mutations move to the migrations that now define their functions, and `rule-taken-in-parts` names a new test | Stricter. The four took nothing out before, which `test_table.py` now rules out. All five were caught |
+| The fixture `either_way` has a third way | Stricter. The first two no longer depend on how long the work takes |
 
 The tests added since 12bbbf39 were read for races. About 100 of their cases, chosen for their timing or random choices, also ran three times or more at a load of about 100 on 32 cores. None failed. Four tests were mended all the same:
 
