@@ -4,7 +4,9 @@ import os
 import secrets
 import zlib
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from contextlib import suppress
 from datetime import timedelta
+from functools import partial
 from typing import TYPE_CHECKING
 
 from kestrel.decisions.store_kinds import trust_in
@@ -25,6 +27,7 @@ if TYPE_CHECKING:
 
 FOLDER = ".kestrel-test"  # No scope starts with a dot.
 _UNSIGNED_LOOKS = 10
+_REWRITES = 5
 _LARGEST = 256 << 20  # Bytes, of a file for a store that takes no small ones.
 ADVICE = {
     Failure.UNREACHABLE: "Check the URL, the firewall, and that the store's certificate names its host and is trusted.",
@@ -53,6 +56,7 @@ async def check_store(driver: "WebDav", store: Store, peer: Store | None = None)
         steps |= {"tape API": trial.tape} if store.tape else {}
         steps |= {"tokens required": trial.tokens_required, "tokens expire": trial.tokens_expire}
         steps |= {"Rucio's client": trial.unsigned_looks}
+        steps |= {name: partial(trial.while_on_disk, steps[name]) for name in ("read", "signed URL", "copy")}
         checks += [await run_step(name, step) for name, step in steps.items()]
     return [*checks, await run_step("delete", trial.delete)]
 
@@ -100,6 +104,25 @@ class _Trial:
     async def write(self) -> None:
         self._path, self._data = await put_large_enough(self._driver, self._store, lambda: self._new_path(self._store))
 
+    async def while_on_disk(self, step: Callable[[], Awaitable[None]]) -> None:
+        """For a step that reads the file. A tape may have archived it by then, so it is written anew."""
+        for _ in range(_REWRITES if self._store.tape else 0):
+            try:
+                return await step()
+            except (StorageError, Wrong):
+                if not await self._has_left_buffer():
+                    raise
+            await self.write()
+        await step()
+
+    async def _has_left_buffer(self) -> bool:
+        with suppress(StorageError):
+            return await self._locality() is Locality.TAPE
+        return False
+
+    async def _locality(self) -> Locality:
+        return (await self._driver.tape(self._store).localities(self._store, [self._path]))[self._path]
+
     async def checksum(self) -> None:
         self._expect_intact(await self._driver.stat(self._store, self._path))
 
@@ -141,9 +164,8 @@ class _Trial:
         await prove_out_of_reach(self._driver, place, listed, self._new_path(place), self._data)
 
     async def tape(self) -> None:
-        localities = await self._driver.tape(self._store).localities(self._store, [self._path])
-        if localities[self._path] in (Locality.UNAVAILABLE, Locality.LOST):
-            raise Wrong(f"The tape API calls a new file {localities[self._path]}: does it use the paths of the URL?")
+        if (locality := await self._locality()) in (Locality.UNAVAILABLE, Locality.LOST):
+            raise Wrong(f"The tape API calls a new file {locality}: does it use the paths of the URL?")
 
     async def tokens_required(self) -> None:
         path = self._new_path(self._store)
