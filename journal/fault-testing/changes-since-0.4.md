@@ -83,7 +83,7 @@ A third model, which wrote none of them, read these. It ran each test that it me
 | `test_unasked_moves.py`: a drained disk's copy may go to its rule's own tape | **No, by design,** and only for lack of a disk. Both outcomes are exact |
 | `test_single_failures.py`: the test that a refused upload leaves no rule is expected to fail | **No.** Its fix was undone, and [the bug is open](../bugs/refused-upload-leaves-its-rule.md) |
 
-## From b4b784c2 to 3002ac07
+## From b4b784c2 to 19485e95
 
 A fourth model, which wrote none of them, read these. It ran the tests that it mended, and the mutations that it names. The other verdicts come from reading alone.
 
