@@ -1,17 +1,14 @@
 # What `--no-register` wrote cannot be registered once the name exists
 
-**Partly fixed.**
+**Open.**
 
 **Found by:** an independent test of uploads and storage, by a model
 
 **How it shows:** A file is written to B with `--no-register`, and then registered or uploaded at A. `add_replicas` at B is refused, though the bytes lie there.
 
-**Cause:** A path holds its file's id. An early path was taken only while no file had that id, and a plain upload draws a new one.
+**Cause:** A path holds its file's id. An early path is taken only while no file has that id, and a plain upload draws a new one.
 
-**Fix:** An early path can be taken until its file is given up. So what was written early to two stores can be registered at both. It costs nothing.
+**Tried:** Two changes each passed their test, bred a bug, and were undone. A new file took the id of its name's early paths, and [a failed try then forfeited them](failed-try-elsewhere-forfeits-early-write.md).
+An early path could be taken while its file existed, which [gave a 500](early-registration-beside-failing-one-gets-500.md).
 
-**Open:** After a plain upload to A, the call is still refused.
-
-**Tried:** A new file took the id of its name's early paths. That passed the test, and [bred a bug](failed-try-elsewhere-forfeits-early-write.md), so it was undone.
-
-**Test:** `test_it_can_be_registered_though_another_store_has_the_file_by_then`. Both cases failed without the fix, and one is expected to fail.
+**Test:** `test_it_can_be_registered_though_another_store_has_the_file_by_then`, expected to fail.

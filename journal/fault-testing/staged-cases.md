@@ -22,7 +22,7 @@ For 0.4, the command was run from this tree with the Python of a checkout of `19
 | `old-disk-with-backup` | **Fails**, twice. The old disk led, with corrupt indexes. In one run 1,117 calls got 500, and 680 times an acknowledged rule was missing | [It rejoined with a hole](../bugs/old-primary-disk-rejoins-with-a-hole.md) | Passed once, and **failed twice** for another reason, with nothing lost. After a fix it passed its one run |
 | `drains` | **Fails**, twice. All 15 files went from two copies to one, and a rebalance never finished | [Merged copies](../bugs/k62-drain-merges-two-copies.md), and [a closed link](../bugs/rebalance-over-closed-link-sticks-rule.md) | Passed 3 of 3 |
 
-The new code in the table is `2f4a82bb` or earlier. `make faults` runs no case, because of the last runs below.
+The new code in the table is `2f4a82bb` or earlier. At `12bbbf39` each case ran once: six passed, and `old-disk-with-backup` failed as below. `make faults` runs no case.
 
 ## What failed on the new code
 

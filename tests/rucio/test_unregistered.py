@@ -15,10 +15,8 @@ def stated(path):
     return did(path) | {"bytes": len(data), "adler32": f"{zlib.adler32(data):08x}"}
 
 
-OTHER_ID = pytest.mark.xfail(strict=True, raises=RucioError, reason="no-register-cannot-be-registered-once-name-exists")
-
-
-@pytest.mark.parametrize("first", ["registered afterwards", pytest.param("uploaded plainly", marks=OTHER_ID)])
+@pytest.mark.xfail(strict=True, raises=RucioError, reason="no-register-cannot-be-registered-once-name-exists")
+@pytest.mark.parametrize("first", ["registered afterwards", "uploaded plainly"])
 def test_it_can_be_registered_though_another_store_has_the_file_by_then(cluster, mei, new_file, first):
     mei.upload([item(path := new_file(), rse="CHICAGO_DISK", no_register=True)])
     if first == "uploaded plainly":

@@ -101,9 +101,7 @@ async def enrol(tx: Tx, person: Person) -> list[Seat]:
     for seat in (found := await seats(tx, person)):
         name, given = seat.account, seat.given or {}
         if seat.given is None:
-            await accounts.save(
-                tx, {name: {"kind": seat.kind}}, made_for=person.identity if seat.kind == "user" else None
-            )
+            await accounts.save(tx, {name: {"kind": seat.kind}})
             if len(scope := f"{seat.kind}.{name}") <= LONGEST_SCOPE and not await dids.scope_owners(tx, [scope]):
                 await scopes.add(tx, scope, name)
         if not seat.taken:

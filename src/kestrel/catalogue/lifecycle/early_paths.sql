@@ -20,8 +20,7 @@ RETURNING scope, name, expires_at, server;
 -- name: take
 WITH taken AS (DELETE FROM early_paths WHERE (scope, name, store) = ($1, $2, $3) RETURNING *)
 SELECT file, incarnation, server FROM taken t
-WHERE signed AND expires_at > catalogue_now() AND NOT EXISTS (SELECT FROM dids WHERE id = t.file AND state = 'abandoned')
-ORDER BY expires_at DESC LIMIT $4;
+WHERE signed AND expires_at > catalogue_now() AND NOT EXISTS (SELECT FROM dids WHERE id = t.file) ORDER BY expires_at DESC LIMIT $4;
 
 -- name: take_due
 -- Each is put off at once, by a quarter of its age. Most are registered before their first look.

@@ -64,15 +64,13 @@ async def change(tx: Tx, name: str, **fields: Any) -> None:
     await save(tx, {name: fields})
 
 
-async def save(tx: Tx, changes: Mapping[str, Mapping[str, Any]], *, made_for: str | None = None) -> None:
-    """Sets fields of `Account` on the named accounts, adding those that are new. A group adds them for an identity."""
+async def save(tx: Tx, changes: Mapping[str, Mapping[str, Any]]) -> None:
+    """Sets fields of `Account` on the named accounts, adding those that are new."""
     await hold(tx)
-    await _write(tx, changes, await find(tx, changes), made_for)
+    await _write(tx, changes, await find(tx, changes))
 
 
-async def _write(
-    tx: Tx, changes: Mapping[str, Mapping[str, Any]], old: Mapping[str, Account], made_for: str | None = None
-) -> None:
+async def _write(tx: Tx, changes: Mapping[str, Mapping[str, Any]], old: Mapping[str, Account]) -> None:
     added, changed = [], []
     for name, fields in changes.items():
         account = replace(old.get(name) or Account(0, checked_account(name)), **fields)
@@ -80,7 +78,7 @@ async def _write(
             raise UnsupportedOperation("The account root stays an active administrator, so that nobody is locked out.")
         columns = (name, account.kind, account.status, account.admin, account.email, account.share)
         if name not in old:
-            added.append((*columns, made_for))
+            added.append(columns)
             tx.events.append(Event("account.added", detail=name + (", an administrator" if account.admin else "")))
         elif account != old[name]:
             changed.append(columns)
@@ -105,6 +103,5 @@ async def set_label(tx: Tx, name: str, key: str, value: str | None) -> None:
 
 
 def _account(row: asyncpg.Record) -> Account:
-    fields = {key: value for key, value in row.items() if key != "made_for"}
     # The column has single precision, so 0.1 would otherwise never equal what was saved.
-    return replace(Account(**fields), share=float(f"{row['share']:.6g}"))
+    return replace(Account(**dict(row.items())), share=float(f"{row['share']:.6g}"))

@@ -8,8 +8,8 @@ SELECT * FROM accounts WHERE status <> 'deleted' ORDER BY name;
 SELECT id, name FROM accounts WHERE id = ANY($1::int[]);
 
 -- name: add
-INSERT INTO accounts (name, kind, status, admin, email, share, made_for)
-SELECT * FROM unnest($1::text[], $2::text[], $3::text[], $4::bool[], $5::text[], $6::real[], $7::text[])
+INSERT INTO accounts (name, kind, status, admin, email, share)
+SELECT * FROM unnest($1::text[], $2::text[], $3::text[], $4::bool[], $5::text[], $6::real[])
 ON CONFLICT (name) DO NOTHING RETURNING name;
 
 -- name: save

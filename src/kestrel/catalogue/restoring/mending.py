@@ -67,7 +67,7 @@ async def take_latest_grid(db: Database, others: Iterable[Cell]) -> list[str]:
                 exports = [max([*exports, await copying.export(tx)], key=lambda one: one.revision)]
 
     async def work(tx: Tx) -> list[str]:
-        had, kept = await tx.column(SQL.accounts), dict[int, str]()
+        kept: dict[int, str] = {}
         for latest in exports:
             _require_one_history(ours := await copying.export(tx), latest, tx.grid.cell)
             if not tx.grid.cell and ours.revision < latest.revision:
@@ -75,8 +75,6 @@ async def take_latest_grid(db: Database, others: Iterable[Cell]) -> list[str]:
             tables = {name: rows for name, rows in latest.tables.items() if name != "cells"}
             await following.leap_to(tx, latest._replace(tables=tables), kept)
         if not tx.grid.cell:
-            await tx.execute(SQL.add_people, had)
-            await tx.execute(SQL.add_members, had)
             await tx.connection.execute(SQL.leave_gap)
         return list(kept.values())
 

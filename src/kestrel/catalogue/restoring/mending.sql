@@ -41,19 +41,6 @@ WHERE id > $1 AND id < (SELECT id + 1::bigint << 48 FROM this_cell) AND state <>
 -- name: rule_ids
 SELECT uuid FROM stated_rules WHERE uuid > $1 ORDER BY uuid LIMIT $2;
 
--- name: accounts
-SELECT id FROM accounts;
-
--- name: add_people
--- With the next, for the accounts that are not among $1. No group leads into an account that exists.
-INSERT INTO identities (name) SELECT made_for FROM accounts
-WHERE made_for IS NOT NULL AND status <> 'deleted' AND id NOT IN (SELECT unnest($1::int[])) ON CONFLICT DO NOTHING;
-
--- name: add_members
-INSERT INTO memberships (identity, account, preferred, by_group)
-SELECT i.id, a.id, NOT EXISTS (SELECT FROM memberships WHERE identity = i.id AND NOT by_group), true
-FROM accounts a JOIN identities i ON i.name = a.made_for WHERE a.status <> 'deleted' AND a.id NOT IN (SELECT unnest($1::int[]));
-
 -- name: leave_gap
 DELETE FROM grid_changes;
 SELECT enter_revision(greatest(revision, next_serial() >> 32) + 1000) FROM this_cell;

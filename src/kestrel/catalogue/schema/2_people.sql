@@ -8,8 +8,7 @@ CREATE TABLE accounts (
     admin      boolean NOT NULL DEFAULT false,
     email      text,
     share      real NOT NULL DEFAULT 1 CHECK (share > 0),  -- Its weight when accounts compete for a store.
-    created_at timestamptz NOT NULL DEFAULT catalogue_now(),
-    made_for   text  -- The identity for which a group made it. Every cell has this, and only cell 0 the members.
+    created_at timestamptz NOT NULL DEFAULT catalogue_now()
 );
 
 CREATE TABLE scopes (name text PRIMARY KEY, account integer NOT NULL REFERENCES accounts);

@@ -1,0 +1,15 @@
+# Registering an early write while its twin at another store failed got a 500
+
+**Fixed.**
+
+**Found by:** an independent test of the last fixes to uploads, by a model
+
+**How it showed:** One name was written early to A and B, and A's bytes were wrong. About one registration at B in 100 got 500 while A's was failing.
+
+**Cause:** [An attempt](no-register-cannot-be-registered-once-name-exists.md) let a path be taken while its file existed. That file was then given up, and its id was inserted again.
+
+**Fix:** The attempt is undone.
+
+**Cost:** The bug that it cured is open again.
+
+**Test:** None of its own, since the code is gone.

@@ -1,0 +1,11 @@
+# A failed early write at one store forfeits the good one at another
+
+**Open.**
+
+**Found by:** an independent test of the last fixes to uploads, by a model
+
+**How it shows:** A file is written to A and B with `--no-register`. Its registration at A fails, and then B's good bytes cannot be registered.
+
+**Cause:** Both paths have one id, which ends with the failed file. No fix was tried, since [those to its neighbour](no-register-cannot-be-registered-once-name-exists.md) bred bugs.
+
+**Test:** `tests/known/early/failed-early-write-forfeits-the-other.py`.

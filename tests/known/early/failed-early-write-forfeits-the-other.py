@@ -1,0 +1,29 @@
+"""`rucio upload --no-register` writes a file to A and B. A garbles it, and then B's good bytes cannot be registered.
+
+In the control B is registered first.
+"""
+
+import time
+
+from lab import CONTROL, GRID, Cluster, Job, run
+
+
+def main(folder):
+    with Cluster(
+        folder / "cluster", grid='stores.A = { settling = "0s" }\nstores.B = { settling = "0s" }' + GRID
+    ) as cluster:
+        job = Job(cluster, folder)
+        path = job.make("f")
+        assert job.upload(path, "A", "--no-register") and job.upload(path, "B", "--no-register")
+        [garbled] = cluster.directory.store_root("A").glob("ann/*/*")
+        garbled.write_bytes(bytes(1000))
+        if CONTROL:
+            return not job.register(path, "B")
+        assert not job.register(path, "A")
+        if job.register(path, "B"):
+            return False
+        time.sleep(20)
+        return not job.register(path, "B")
+
+
+run(main)
