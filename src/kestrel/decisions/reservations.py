@@ -27,15 +27,23 @@ class Piece(NamedTuple):
     placed: Counter[int]
 
 
-def apportion(cost: Mapping[int, int], pieces: Mapping[int, Piece], home: int) -> dict[int, Counter[int]]:
-    """Each cell's part of the cost, by store. They add up to it exactly."""
+def apportion(
+    cost: Mapping[int, int], pieces: Mapping[int, Piece], carried: Mapping[int, Piece], home: int
+) -> dict[int, Counter[int]]:
+    """Each cell's part of the cost, by store. They add up to it exactly.
+
+    Invariant: what is `carried` over from an earlier plan stays in its cell, with the files that it was promised to.
+    """
     shares: dict[int, Counter[int]] = defaultdict(Counter)
     for store, size in cost.items():
+        for cell, old in carried.items():
+            shares[cell][store] = kept = min(size, old.unpaid[store])
+            size -= kept
         weights = +Counter({cell: piece.unpaid[store] for cell, piece in pieces.items()})
         weights = weights or +Counter({cell: piece.placed[store] for cell, piece in pieces.items()}) or Counter([home])
         left, total = size, weights.total()
         for cell, weight in weights.items():
-            shares[cell][store] = share = left * weight // total
+            shares[cell][store] += (share := left * weight // total)
             left, total = left - share, total - weight
     return shares
 

@@ -212,7 +212,8 @@ def _planned(snapshot: Snapshot) -> Plan:
     made = planner.plan(snapshot)
     if snapshot.units and snapshot.units[0].pieces:
         alone = snapshot.grouping is Grouping.NONE
-        made.pieces = plans.pieces_of(made, snapshot.units, snapshot.groups or (), snapshot.given, alone=alone)
+        groups = () if made.carries_over else snapshot.groups or ()  # Its totals gave what it costs besides.
+        made.pieces = plans.pieces_of(made, snapshot.units, groups, snapshot.given, alone=alone)
     return made
 
 

@@ -236,11 +236,10 @@ async def reserve(
     home = tx.grid.cell
     pieces = dict(plan.pieces)
     pieces[home] = pieces.get(home, Piece(None, Counter(), Counter()))._replace(counted=plan.counted)
-    for cell, old in earlier.pieces.items() if earlier and plan.carries_over else ():
-        new = pieces.get(cell, old)
-        pieces[cell] = Piece(old.counted, new.unpaid | old.unpaid, new.placed)  # Nothing for files that came since.
-    for cell, cost in (apportion(plan.cost, pieces, home) if len(pieces) > 1 else {home: plan.cost}).items():
-        there, counted = await tx.at(cell), pieces[cell].counted
+    carried = earlier.pieces if earlier and plan.carries_over else {}
+    for cell, cost in apportion(plan.cost, pieces, carried, home).items():
+        counted = (carried.get(cell) or pieces[cell]).counted  # Nothing for files that came since.
+        there = await tx.at(cell)
         there.added[account] += sum(cost.values())
         there.defer(SQL.reserve, ((rule, store, account, size, counted) for store, size in cost.items() if size))
         if tx.grid.cells:
