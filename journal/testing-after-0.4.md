@@ -62,7 +62,7 @@ An outage there stops a cell's clock, and no call is made during it. No rule has
 | Run | Outcome |
 |---|---|
 | The fault test, seed 1840, 60 s | **Failed:** no write for 32 calm seconds. A second primary was cut off while the first was still starting after its rewind. Both then needed a rewind, so no standby was named for 22 s after the cut. That is like [K45](bugs/k45-second-failure-stops-writes.md). Why the first write took 11 s more was not traced |
-| CI | **Three tests failed.** One showed [a bug](bugs/store-test-fails-quick-tape.md). In the fault test no story got as far as spoiling a replica, so it had no case of P6. And an upload by the command of 0.3 took 10.3 s of its 10. We put those two down to the load, and changed neither |
+| CI | **Three tests failed.** One showed [a bug](bugs/store-test-fails-quick-tape.md). In the fault test no story got as far as spoiling a replica, so it had no case of P6. And an upload by the command of 0.3 took 10.3 s of its 10. We put those two down to the load. The fault test [now always has that case](bugs/starved-fault-run-has-no-case-of-p6.md) |
 | `make mutations` | 286 of 317 have a verdict. Nine were missed, and are caught again. The last 31 were not run |
 
 ## Leads

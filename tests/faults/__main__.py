@@ -178,6 +178,14 @@ def census(record, client, patience, restored, lost_cell, **_):
 
 @main.command()
 @OF_A_MACHINE
+@click.option("--patience", default=240.0)
+def feeds(record, client, patience, **_):
+    """At every site, after all have done the census: read the rest of the events."""
+    machine.read_feeds_again(client, record, patience)
+
+
+@main.command()
+@OF_A_MACHINE
 @RESTORED
 def gather(folder, record, restored, **_):
     """At every site, after all have done the census: add the stores' logs and disks to the record."""

@@ -63,10 +63,16 @@ async def take_census(user, lines, patience, *, lost_cell=False):
     await each(lambda name: user.list_rules(name, final=True), subscribed)
     tried = [call.about for call in calls if call.op == ONCE]
     await each(lambda about: single_tries.ask(user.session, about["write"], about["did"]), tried)
-    pages = sorted((call for call in calls if call.op == "events" and call.done), key=lambda call: call.sent)
-    for reader, cursor in {call.about["reader"]: call.answer["cursor"] for call in pages}.items():
-        await _finish_feed(user, reader, cursor, time.monotonic() + patience)
+    await finish_feeds(user, lines, patience)
     await user.session.call("check", "POST", "/v1/check")
+
+
+async def finish_feeds(user, lines, patience):
+    """Each reader goes on from its last page."""
+    pages = (line for line in lines if isinstance(line, Call) and line.op == "events" and line.done)
+    cursors = {call.about["reader"]: call.answer["cursor"] for call in sorted(pages, key=lambda call: call.sent)}
+    for reader, cursor in cursors.items():
+        await _finish_feed(user, reader, cursor, time.monotonic() + patience)
 
 
 async def _look_for(user, name):

@@ -188,6 +188,7 @@ def run_here(
                         bring_back(lost_cell, start + seconds - LOST_CELL_SECONDS)
                         playing.result()
                 step("census", layout["stores"], f"--patience={patience}", *["--lost-cell"] * (lost_cell is not None))
+                step("feeds", layout["stores"], f"--patience={patience}")
             finally:  # The record of a run that broke off needs the stores' side too.
                 step("gather", layout["stores"])
                 gather_bucket()

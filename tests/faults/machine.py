@@ -9,7 +9,7 @@ from collections import Counter
 from kestrel.standin.log import read_log
 from tests.faults import restoring
 from tests.faults.bystanders import Bystander
-from tests.faults.census import take_census
+from tests.faults.census import finish_feeds, take_census
 from tests.faults.crossing_stories import CrossingStories
 from tests.faults.deployment import store_names
 from tests.faults.layout import cells_of
@@ -41,6 +41,7 @@ def start_users(machine, layout, config_file, record, *, k, seed, until, timed, 
             stories = [side.tell(until), operator.act(until, without)] if audits else []
             await asyncio.gather(workload.run(share / count, until, audits=audits), *stories)
             if audits:
+                await workload.see_a_replica_spoilt()
                 await workload.see_a_dark_file_go()
 
         _as_user(config_file, record, play, proxy="proxy" not in without, signs_in_again=signs_in_again)
@@ -84,6 +85,12 @@ def start_story(story, machine, layout, config_file, record, *, seed, start):
 def census(config_file, record, patience, lost_cell):
     lines = read_record(record, "users")
     _as_user(config_file, record, lambda user: take_census(user, lines, patience, lost_cell=lost_cell))
+
+
+def read_feeds_again(config_file, record, patience):
+    """A site's census may end while the other's last copies still change, and an event comes after its change."""
+    lines = read_record(record, "users")
+    _as_user(config_file, record, lambda user: finish_feeds(user, lines, patience))
 
 
 def census_after_restore(config_file, record, patience):

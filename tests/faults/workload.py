@@ -20,6 +20,7 @@ SIGN_INS_A_SECOND = 2  # Likewise.
 PAUSE_SECONDS = 135  # Deletions may go on landing until its `quiet_at`, which is 110 s away.
 DRAIN_SECONDS = 90  # A drain that takes longer is cancelled half way.
 AUDIT_RESTS = (7, 7, 15, 30, 60, 120)  # Seconds between the dumps after the last fault. A slow auditor catches up.
+SPOILING_TRIES = 5  # Stories after the last fault, at a site that has spoilt no replica.
 MOST_AT_ONCE = 1000
 SMALL = (1024, 16384)
 LARGE = (2**20 + 1, 2_000_000)  # Over `verify.read_directly`, so that their stores check them.
@@ -37,6 +38,7 @@ class Workload:
         self._recent = deque(maxlen=2000)
         self._sizes = {}
         self._dark, self._shown_once = [], set()
+        self._has_spoilt = False
 
     async def run(self, k, until, *, audits):
         """Datasets that are still in hand 20 s after the end are dropped, as by a client that dies."""
@@ -246,6 +248,17 @@ class Workload:
                 if how == "quietly rotten":
                     os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
                 os.fsync(opened.fileno())  # Or a power loss would heal it.
+            self._has_spoilt = True
+
+    async def see_a_replica_spoilt(self):
+        """On a starved machine no story may have come so far, and P6 would have nothing to judge."""
+        user, home = self._user, min(self._roots)
+        for _ in range(SPOILING_TRIES):
+            if self._has_spoilt:
+                return
+            keeper = await user.create(name := self._name("set")) and await user.add_rule(name, [home])
+            if keeper and (file := await self._upload(name, home)):
+                await self._damage(name, [file], home, keeper)
 
     async def _follow_feed(self, until):
         cursor = "start"
