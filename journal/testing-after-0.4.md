@@ -70,21 +70,24 @@ Each comes from reading, unless it says otherwise. None has a test.
 
 ### Could lose data or let someone in
 - Nodes compare positions in the WAL, not contents. A snapshot that was once started by hand can pass, or seem ahead. A disk that is swapped in the second before Patroni starts is not checked.
-- A write between the last look and the DELETE is not seen. Links between stores that name different sites are not sought.
-- One person with two names at two issuers gets two accounts.
 - At XRootD, a connection that has used any good token can have other paths summed.
-- Rucio's early paths, and uploads whose dataset needs a new part, still claim names without credit.
 - A restore of a backup of 0.4 whose part is ahead of its home can lose the repair of an owner's words. It also drops, and lists, a spread dataset's lifetime that 0.4 had put aside.
 
 ### Wrong or stuck
 - Seen: a drain that is stuck on a failing heir often ignores a healthy one that is added later.
-- Seen once: matching a new collection was set aside for a foreign key of `matches`, probably as its subscription was removed.
 - Seen: stores passed their capacity by 8 to 13%, from copies that landed after a cut, or that a take-over had forgotten.
 - Seen, on a busy machine: beside readers of a spread dataset's totals, the slowest write took 9 s, against 1.3 s before they became crossings.
 - A container's rule that is stuck at a disk and a tape [may take either medium](bugs/tape-copy-follows-disks-heir.md) for a dataset that lies at both. Two tries did not show it.
-- A download never asks a data server again after 12 silences.
 - Seen once: under overload with 500 callers on the same six files, 34 of 1,864 calls succeeded. That was before [the rings](bugs/crossings-wait-in-rings.md) were ended.
 - Seen once: a restore of a backup of 0.4 listed an untouched "delete after" as a change.
-- A restore lists a quota that was lowered since, and does not carry it over.
-- `rucio upload` of existing files into a new dataset may leave a rule that no "delete after" ends. An undo that brings back only some rules takes all their kept placements.
-- A webhook that is added while a cell is away may miss that cell's events from just after its return.
+- An undo that brings back only some rules takes all their kept placements.
+
+### Judged to be no bugs
+These were read, and not run.
+
+| Lead | Why |
+|---|---|
+| One person with two names at two issuers gets two accounts | With another name and email, [nothing tells them](bugs/k16-suspended-person-keeps-second-account.md) from a newcomer whom a group admits |
+| A restore lists a quota that was lowered since, and does not carry it over | The rules that it brings back [would be refused](what-a-restore-keeps.md) |
+| `rucio upload` of existing files into a new dataset may leave a rule that no "delete after" ends | Those calls [cannot be told](bugs/stated-rule-taken-for-uploads.md) from an owner's own rule. The data stays, and the answer names the rule that the erasure waits for |
+| A webhook that is added while a cell is away may miss that cell's events from just after its return | That call gets a 503. A repeat succeeds only once every cell has the webhook, and only events after that answer are promised |

@@ -12,4 +12,4 @@
 
 **Cost:** The bug that it cured is open again.
 
-**Test:** None of its own, since the code is gone.
+**Test:** `test_an_early_write_gets_an_answer_though_its_twin_at_another_store_fails_meanwhile` in `tests/catalogue/test_payers.py`. It fails with the attempt.

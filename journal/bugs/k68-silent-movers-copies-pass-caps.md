@@ -12,9 +12,9 @@
 - If its slots stayed taken, each death of a mover would stop its stores for as long as a copy can last.
 - If a mover stopped its copies when it lost the catalogue, each outage of the catalogue would throw away all long copies. One that is paused could not do even that.
 
-**The rest of K68** is from reading, and was neither reproduced nor changed.
+**The rest of K68** is [the caps of each process](k68-checks-and-recalls-capped-per-process.md), and these, which were neither reproduced nor changed.
 - A newcomer that takes a dead mover's stores in its first second or two may not yet see the copies of the others.
-- Checks, and the recalls of witnesses, are limited for each process. `max_inbound` and `max_outbound` count copies, and `transfer.recalls` the movers' recalls, which each can pass by one request.
+- Each mover can pass its share of `transfer.recalls` by one request.
 - A link's cap paces the starts of copies. The stores move the bytes, so Kestrel cannot slow one that has begun.
 
 **Test.** `tests/known/test_caps.py` is expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost:** People who were enrolled since the backup must be entered again by hand.
 
-**Test:** `test_an_account_that_cell_0_gets_back_is_still_that_of_whom_a_group_made_it_for`. Its case of a removal now has no replaced catalogue to go by.
+**Test:** `test_a_lost_cell_0_does_not_let_in_whom_a_group_made_an_account_for_that_is_now_anothers` in `tests/cells/test_mending.py`. It fails with the attempt.

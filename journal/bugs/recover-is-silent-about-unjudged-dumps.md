@@ -11,4 +11,7 @@ With that set to a second, the same cluster got all three back. But nothing told
 
 **Cost.** None. The wait stays, and so does the exit status, since a store may have no dumps at all.
 
+**Why naming them is enough.** The command claims nothing about files that it has not seen, and a repeat brings them back. Meanwhile no dark file from before the restore goes without an operator's approval.
+To wait for the audits would hold the command for a day, and for ever at a store without dumps. Scripts find the same words under `notes` in `--json`.
+
 **Test.** `test_a_cell_0_that_is_put_back_behind_another_cells_names_is_closed_and_needs_no_older_backup` in `tests/launcher/test_restoring_cells.py`.

@@ -12,4 +12,4 @@
 
 **Cost:** The bug that it cured is open again.
 
-**Test:** None of its own, since the code is gone.
+**Test:** `test_slow_witnesses_of_two_such_rules_are_not_read_again_and_again` in `tests/transfers/test_full_stops.py`. It fails with the attempt.

@@ -105,6 +105,17 @@ def test_a_lifetime_that_an_interrupted_import_of_04_may_have_left_is_reported(r
     assert meta(rucio)["expired_at"]
 
 
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="import-overlooks-lifetime-left-by-04")
+def test_such_a_lifetime_is_cancelled_as_it_was_in_rucio(rucio):
+    assert rucio.run() == {}
+    job, did = Job(None, rucio.cluster.client, Ledger(print)), f"{rucio.name}:run"
+    del job.taken[descriptions.ALL_NOTED]
+    set_meta(rucio, lifetime=10 * 86400)  # The call with which 0.4 set it, before its note.
+    descriptions._follow_lifetimes(job, {did: meta(rucio) | {"expired_at": None}}, {did: meta(rucio)})
+    if meta(rucio)["expired_at"]:
+        pytest.fail("It is still in force.")
+
+
 def test_an_outage_is_not_taken_for_a_change_of_a_lifetime(rucio):
     rucio.fields["run"] = {"expired_at": date(10 * DAY)}
     theirs = rucio.add_subscription({}, AT_B, lifetime=date(5 * DAY))

@@ -142,6 +142,29 @@ async def test_a_mirror_with_the_same_date_at_another_site_is_no_link(rig, audit
     assert not path.exists()
 
 
+@pytest.mark.xfail(raises=FileNotFoundError, strict=True, reason="link-from-another-site-loses-its-target")
+async def test_the_reaper_leaves_the_target_of_a_link_at_a_store_of_another_site(rig, audit):
+    await audit.sql("UPDATE stores SET attributes = jsonb_build_object('site', name)")
+    await rig.db.refresh_grid()
+    (link := rig.sites["B"].root / "link").symlink_to(await adopted_at_a(rig, audit))
+    await audit.register("f", "B", "link", DATA)
+    await reap_from_a(rig)
+    assert link.read_bytes() == DATA
+
+
+@pytest.mark.xfail(raises=FileNotFoundError, strict=True, reason="write-after-last-look-is-deleted")
+async def test_the_reaper_leaves_what_is_written_just_before_its_delete(rig, audit, monkeypatch):
+    async def after_a_write(*arguments, delete=rig.context.driver.delete):
+        rewrite(path)
+        return await delete(*arguments)
+
+    path = await adopted_at_a(rig, audit)
+    await rig.upload("f", "B", DATA)
+    monkeypatch.setattr(rig.context.driver, "delete", after_a_write)
+    await reap_from_a(rig)
+    assert path.read_bytes() == NEWER
+
+
 @pytest.mark.parametrize("linked", [True, False])
 async def test_the_audit_leaves_the_target_of_a_link_at_another_store(rig, audit, linked):
     path = rig.sites["A"].plant("legacy/1", DATA)

@@ -21,7 +21,7 @@ from kestrel.model.errors import (
 from kestrel.model.names import Did
 from tests.catalogue.test_races import blocked_or_done, uncommitted
 from tests.support.rig import did, only
-from tests.support.rule_steps import add_as, change_store, new_account, retire
+from tests.support.rule_steps import add_as, change_store, new_account, retire, sql
 
 TEN = b"0123456789"
 
@@ -94,6 +94,28 @@ async def test_what_is_written_before_its_registration_is_paid_for_from_then_or_
     assert await bill(rig) == (0, 10)
     with pytest.raises(InsufficientAccountLimit):  # With no room left, it gets no path to write to.
         await rig.db.run(lambda tx: early_paths.reserve(tx, did("g"), rig.store("A"), rig.author))
+
+
+async def test_an_early_write_gets_an_answer_though_its_twin_at_another_store_fails_meanwhile(rig, monkeypatch):
+    async def write(tx, store):
+        path = await early_paths.reserve(tx, did("f"), rig.store(store), rig.author)
+        await early_paths.vouch(tx, rig.store(store), path, rig.author, writing=True)
+
+    def register(store):
+        return rig.db.run(partial(early_paths.start, upload=uploads.Upload(did("f"), 10, 1, store, rig.author)))
+
+    async def after_the_failure(tx, wanted, start=uploads.start):
+        monkeypatch.undo()
+        await rig.fail_upload(*at_a)
+        return await start(tx, wanted)
+
+    for store in "AB":
+        await rig.db.run(partial(write, store=store))
+    at_a = only(await register("A"))
+    monkeypatch.setattr(uploads, "start", after_the_failure)
+    opened = await register("B")
+    assert await sql(rig, "SELECT state::text FROM dids WHERE id = $1", at_a.file.id) == [("abandoned",)]
+    assert at_a.file.id not in [one.file.id for one in opened if isinstance(one, uploads.Opening)]
 
 
 async def test_a_file_that_one_batch_names_twice_is_paid_for_once(rig):

@@ -296,3 +296,20 @@ async def test_a_rule_that_is_quick_to_plan_does_not_take_the_quota_of_one_befor
         await eventually(partial(sql, rig, "SELECT 1 FROM matches WHERE attempts > 0"))
     made = await sql(rig, "SELECT clauses->0->>'expression' FROM rules ORDER BY id")
     assert [row[0] for row in made] == ["B", "B|C"]
+
+
+async def test_a_subscription_that_is_removed_during_the_matching_holds_up_no_other(rig, monkeypatch):
+    async def remove(tx):
+        await subscriptions.remove(tx, await subscriptions.take(tx, 1, "raw"))
+
+    async def after_the_removal(tx, rows):
+        await rig.db.run(remove)
+        return {}
+
+    await subscribe(rig)
+    await rig.db.run(lambda tx: subscriptions.add(tx, 1, "all", filter={}, rules=[Template("one copy at A")]))
+    await rig.create("raw1")
+    with monkeypatch.context() as racing:
+        racing.setattr(subscriptions, "ended_unheard", after_the_removal)
+        await rig.db.run(matching.match_new)
+    assert list(await ruled(rig)) == ["raw1"]

@@ -231,6 +231,20 @@ async def test_so_it_does_in_a_cell_that_was_down_until_after_the_end(world, pos
         assert set(await ruled(world.rig(1))) == served
 
 
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="matches-wait-on-after-cell-0-is-back")
+async def test_a_match_that_has_waited_for_cell_0_is_served_once_that_is_back(world, postgres_server):
+    await subscribe(world, "one copy at A", lifetime=HOUR / 2)
+    await outage(world, 0)
+    await world.create("raw", cell=1)
+    async with silent(postgres_server, world, 0):
+        for _ in range(10):
+            await world.rig(1).advance(HOUR / 6)
+            assert not await ruled(world.rig(1))
+    await world.advance(HOUR / 60)
+    if not await ruled(world.rig(1)):
+        pytest.fail("It has no rule a minute later.")
+
+
 @pytest.mark.parametrize("change", ["added", "switched on"])
 async def test_a_cell_that_has_missed_a_subscription_takes_no_collection_until_it_has_that(world, change):
     fields = {"filter": {"pattern": "raw"}, "rules": [Template("one copy at A")]}

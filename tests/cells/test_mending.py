@@ -177,6 +177,16 @@ async def test_an_account_that_cell_0_gets_back_is_still_that_of_whom_a_group_ma
     assert not await comparison.differences(world.db)
 
 
+async def test_a_lost_cell_0_does_not_let_in_whom_a_group_made_an_account_for_that_is_now_anothers(cells, backups):
+    await backups.take(world := World(cells), 0)
+    assert await change_grid(cells, partial(signs_in_as, person=MEI)) == "mei"
+    await change_grid(cells, partial(access.add_members, wanted=[access.Membership("bob", "mei")]))
+    await change_grid(cells, partial(access.remove_members, leaving=[(MEI.identity, "mei")]))
+    world = await backups.restore(world)
+    await change_grid(world.rigs, partial(accounts.change, name="mei", status="active"))
+    assert await change_grid(world.rigs, partial(signs_in_as, person=MEI, account="mei")) is None
+
+
 async def test_a_cell_that_is_of_a_time_that_a_restore_undid_does_not_pass_for_ahead_of_cell_0(cells, backups):
     for cell in range(3):
         await backups.take(world := World(cells), cell)

@@ -286,6 +286,24 @@ def test_refused_uploads_leave_a_bounded_number_of_claims(root, urls, more):
     assert claims() == before + wasted + 1
 
 
+@pytest.mark.known
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="refused-early-paths-grow-directory")
+def test_refused_early_paths_leave_a_bounded_number_of_claims(root, urls):
+    root.ok("POST", "/accounts/pauper", {})
+    root.ok("POST", "/accounts/pauper/scopes/pauper")
+    pauper = root.acting_as("pauper")
+
+    def claims():
+        return sum(sql(url, "SELECT count(*) FROM directory")[0][0] for url in urls)
+
+    before = claims()
+    for number in range(1100):
+        reply = pauper("GET", "/rses/A/lfns2pfns", params={"lfn": f"pauper:{number}", "operation": "write"})
+        assert "InsufficientAccountLimit" in reply.text
+    if (wasted := claims() - before) > 1000:
+        pytest.fail(f"{wasted} claims are left.")
+
+
 def test_calls_that_are_refused_for_want_of_a_right_claim_nothing(root, urls):
     root.ok("POST", "/accounts/stranger", {})
     root.ok("POST", "/accounts/root/scopes/guarded")

@@ -206,6 +206,18 @@ def test_a_dead_data_server_is_given_up_and_hides_no_other(server, pool, tmp_pat
     assert (len(done.fetched), len(done.unanswered), len(pool.seen)) == (1, 20, SILENCES)
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="download-never-returns-to-data-server")
+def test_a_data_server_that_has_come_back_is_asked_again(server, pool, tmp_path):
+    moved = f"HTTP/1.1 307 X\r\nLocation: {pool.url}\r\nContent-Length: 0\r\nConnection: close\r\n\r\n".encode()
+    server.script, pool.script = [moved] * 300, [*[b""] * SILENCES, *[(200, 7)] * 100]
+    files = {
+        Did("t", f"f{n:02}"): SimpleNamespace(bytes=1, adler32=f"{zlib.adler32(b'7'):x}", md5=None) for n in range(100)
+    }
+    listed = [{"did": str(did), "sources": [{"store": "A", "tape": False, "url": server.url}]} for did in files]
+    api = SimpleNamespace(profile=Profile((server.url,)), post=lambda *_: listed)
+    assert Download(api, Crew(1, None), files, tmp_path, where=None, site=None, overwrite=False).run().fetched
+
+
 def test_a_full_local_disk_is_not_blamed_on_the_store(server):
     server.script = [(200, "x" * 2_000_000)]
     with open("/dev/full", "wb", buffering=0) as full, pytest.raises(OSError, match="No space left"):

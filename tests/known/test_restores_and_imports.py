@@ -18,6 +18,7 @@ from tests.launcher.test_restoring_cells import (
     registered,
     upload,
 )
+from tests.support.released import RELEASE_0_4, ReleasedCluster
 
 pytestmark = pytest.mark.known
 
@@ -81,3 +82,17 @@ def test_a_directory_cell_that_is_put_back_denies_no_name(start_cluster, tmp_pat
     cluster.start()
     if not cluster.sql("SELECT FROM this_cell WHERE restored_with IS NOT NULL", cell=cell):
         assert test_after_restore.names_in(cluster, "demo:set") == []
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="second-restore-after-04-revokes-too-much")
+def test_a_second_restore_takes_only_what_somebody_took_though_04_made_the_first(tmp_path):
+    with ReleasedCluster(tmp_path / "cluster", commit=RELEASE_0_4) as cluster:
+        cluster.cli("backup", tmp_path / "early")
+        cluster.client.post("/v1/apply", {"grid": "[accounts.kept]\nadmin = true"})
+        cluster.cli("backup", tmp_path / "late")
+        cluster.cli("restore", tmp_path / "early", "--yes")
+        cluster.upgrade()
+        cluster.cli("restore", tmp_path / "late", "--yes")
+        [kept] = cluster.sql("SELECT admin FROM accounts WHERE name = 'kept'")
+        if not kept["admin"]:
+            pytest.fail("Nobody took that right away.")

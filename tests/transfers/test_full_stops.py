@@ -1,8 +1,10 @@
 """Files that cannot go on do not keep others from a stop, and a rule that no stop has room for says so."""
 
 import itertools
+import time
 from contextlib import suppress
 from datetime import timedelta
+from types import SimpleNamespace
 
 import pytest
 
@@ -198,9 +200,8 @@ async def test_a_copy_that_gives_way_goes_only_on_a_witness_that_its_rule_may_co
 NO_COMMON_SOURCE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="stop-of-two-sources-never-gives-way")
 
 
-@pytest.mark.parametrize("rotten", [pytest.param(None, marks=NO_COMMON_SOURCE), "A", "D"])
-async def test_it_goes_on_a_witness_for_each_rule_if_their_sources_differ(start, rotten):
-    rig = await start(D={}, E={})
+async def given_up_by_two_rules(rig):
+    """A file at the stop B, whose two paused rules have the other sources A and D."""
     await only_along(rig, "ABC", "DBE")
     await under_way(rig, "set", "A", "B", "C", source_expression="A|B")
     await rig.upload("set-0", "D", b"set-0".ljust(100))
@@ -209,13 +210,38 @@ async def test_it_goes_on_a_witness_for_each_rule_if_their_sources_differ(start,
     await rig.db.run(pause)
     await review_all(rig)
     await rig.advance(timedelta(days=30))
-    file = await rig.file("set-0")
+    return await rig.file("set-0")
+
+
+@pytest.mark.parametrize("rotten", [pytest.param(None, marks=NO_COMMON_SOURCE), "A", "D"])
+async def test_it_goes_on_a_witness_for_each_rule_if_their_sources_differ(start, rotten):
+    file = await given_up_by_two_rules(rig := await start(D={}, E={}))
     if rotten:
         rig.sites[rotten].plant(file.path(file.verified(rig.store(rotten).id)[0]), bytes(100))
     task = Task(1, "reap", rig.store("B").id, 1, None, None, [file.id], file.bytes, file.seen_at, 0)
     with suppress(Later):
         await reaper.Reaper(rig.context).reap(task, file.id)
     assert ("B" in rig.on_disk("set-0")) == bool(rotten)
+
+
+async def test_slow_witnesses_of_two_such_rules_are_not_read_again_and_again(start, monkeypatch):
+    async def in_a_minute(readings, file, witness, on_disk=reaper.Readings.on_disk):
+        read.append(witness.store)
+        await rig.advance(timedelta(minutes=1))
+        return await on_disk(readings, file, witness)
+
+    rig, read = await start(D={}, E={}), []
+    file = await given_up_by_two_rules(rig)
+    await rig.set("verify.read_directly", "1B")
+    for name in "AD":  # With so few slots they make no scratch copies, and the reaper reads them.
+        await rig.change(name, max_outbound=8)
+    monkeypatch.setattr(reaper.Readings, "on_disk", in_a_minute)
+    monkeypatch.setattr(reaper, "time", SimpleNamespace(monotonic=lambda: time.monotonic() + 60 * len(read)))
+    task = Task(1, "reap", rig.store("B").id, 1, None, None, [file.id], file.bytes, file.seen_at, 0)
+    for _ in range(3):
+        with suppress(Later):
+            await reaper.Reaper(rig.context).reap(task, file.id)
+    assert len(read) == len(set(read))
 
 
 @pytest.mark.parametrize("cut", [False, True], ids=["unreadable", "cut off"])

@@ -31,10 +31,11 @@ FROM unnest($1::bigint[], $2::bigint[], $3::float8[]) new (subscription, did, be
 WHERE (matches.subscription, matches.did) = (new.subscription, new.did);
 
 -- name: match
--- One that waits keeps its place, and one that is served stays so.
+-- One that waits keeps its place, and one that is served stays so. A subscription may have been removed since it was read.
 INSERT INTO matches AS m (subscription, did, turn, filter_version)
 SELECT subscription, did, catalogue_now() + make_interval(secs => behind), filter_version
 FROM unnest($1::bigint[], $2::bigint[], $3::float8[], $4::int[]) new (subscription, did, behind, filter_version)
+WHERE subscription = ANY(ARRAY(SELECT id FROM subscriptions WHERE id = ANY($1) FOR KEY SHARE))
 ON CONFLICT (subscription, did) DO UPDATE
 SET due = coalesce(m.due, catalogue_now()), turn = CASE WHEN m.due IS NULL THEN excluded.turn ELSE m.turn END, dropped = false,
     filter_version = CASE WHEN m.dropped THEN excluded.filter_version ELSE greatest(m.filter_version, excluded.filter_version) END

@@ -1,0 +1,13 @@
+# The target of a link from another site's store is deleted
+
+**Open.** It is what is left of [a fixed bug](link-at-other-store-is-own-witness.md).
+
+**Found by** a reading of [the last look](../last-look.md), and then shown with the reaper's own steps, by a model.
+
+**How it shows.** Two stores name different sites, but see one file system. A file is adopted at A, and a symbolic link to it at B. When A's copy is spare, the link is its witness, and the only bytes go.
+
+**Cause.** Links are not sought between stores that name different sites.
+
+**Weighed, and not built.** WebDAV gives a link and a mirror that kept its dates the same answers. To search all stores would leave every mirrored tree undeletable, as `test_a_mirror_with_the_same_date_at_another_site_is_no_link` shows.
+
+**Test.** `test_the_reaper_leaves_the_target_of_a_link_at_a_store_of_another_site` in `tests/audit/test_last_look.py` is expected to fail.
