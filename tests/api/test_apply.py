@@ -117,6 +117,7 @@ def test_the_service_describes_itself_to_anyone(root):
 
 
 def test_only_the_changes_that_were_agreed_are_made(root):
+    apply(root, '[stores.AGREED]\nurl = "https://127.0.0.1:5/"')  # For the quota.
     grid = '[accounts.agreeing]\nscopes = ["agreeing"]\nadmin = true\nemail = "{}@example.org"'
     root.ok("POST", "/v1/apply", {"grid": grid.format("old")})
     shown = root.ok("POST", "/v1/apply", {"grid": grid.format("new"), "dry_run": True})

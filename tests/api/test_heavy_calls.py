@@ -24,6 +24,7 @@ from kestrel.api.lines import NARROWEST
 from kestrel.api.loans import CONNECTIONS, SLOW_CONNECTIONS
 from kestrel.api.merging import MOST_MERGED, SHARED_FOR
 from kestrel.api.routes.policy.rule_lists import FEW_RULES
+from kestrel.catalogue.db.fences import FENCE
 from tests.support.api import WAITING, cell_urls, locked, running_api
 from tests.support.cluster import Cluster, wait_until
 from tests.support.database import fresh_database
@@ -200,22 +201,25 @@ def test_work_that_runs_out_of_time_is_not_repeated_or_called_an_outage(postgres
     )
     with fresh_database(postgres_server) as url, running_api(url, tmp_path, prelude) as root:
         root.ok("POST", "/accounts/root/scopes/s")
+        patient = partial(root, headers=PATIENT)
         with locked(url, "scopes"), locked(url, "dids"), locked(url, "rules"):
             many = {"dids": [{"scope": "s", "name": f"f{number}"} for number in range(MANY_VALUES)]}
             # With several cells, that lock stops the directory, which is an outage.
             for reply in (
-                root("GET", "/rules"),
-                *([root("POST", "/dids/bulkmeta", many)] if Cluster.cells == 1 else []),
+                patient("GET", "/rules"),
+                *([patient("POST", "/dids/bulkmeta", many)] if Cluster.cells == 1 else []),
             ):
                 assert (reply.status_code, reply.headers["ExceptionClass"]) == (422, "TookTooLong")
-            for reply in (root("GET", "/scopes"), root("POST", "/accounts/root/scopes/new")):
+            for reply in (patient("GET", "/scopes"), patient("POST", "/accounts/root/scopes/new")):
                 assert reply.status_code == 503, "a call that cannot ask for less was told to"
+            with psycopg.connect(url, autocommit=True, options="-c lock_timeout=1ms") as probing:
+                probing.execute(FENCE)  # So these locks do not pass for an outage, which refuses an impatient call.
         if Cluster.cells > 1:
             many = {"dids": [{"scope": "s", "name": name} for name in islice(born_in(1, "s", "f"), MANY_VALUES)]}
             wait_until(lambda: root("POST", f"/dids/s/{many['dids'][0]['name']}", {"type": "DATASET"}).ok)
             with psycopg.connect(cell_urls(url)[1]) as blocker:
                 blocker.execute("LOCK TABLE dids")
-                reply = root("POST", "/dids/bulkmeta", many)
+                reply = patient("POST", "/dids/bulkmeta", many)
             assert (reply.status_code, reply.headers["ExceptionClass"]) == (422, "TookTooLong")
 
 

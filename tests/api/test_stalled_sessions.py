@@ -164,7 +164,7 @@ async def test_nor_is_a_session_that_its_cell_cannot_be_asked_about(large_call, 
 async def test_nor_is_its_wait_for_a_cell_to_commit_again(large_call, monkeypatch):
     monkeypatch.setattr(database, "FENCE_DEADLINE", 0.2)
     with monkeypatch.context() as starting:
-        starting.setattr(database, "FENCE", "SELECT pg_sleep(0.3)")
+        starting.setattr(database, "FENCE", "SELECT pg_sleep(60)")
         assert await large_call.run(large_call.db.commits_promptly()) is False
     assert await large_call.run(large_call.db.read(lambda tx: tx.connection.fetchval("SELECT 'done'"))) == "done"
 

@@ -31,6 +31,7 @@ scopes = ["demo"]
 quotas = { "*" = "1TB" }
 """
 LISTED = "SELECT FROM replicas r JOIN dids ON id = file WHERE name = %s AND r.state = 'available'"
+UNFIT = "SELECT FROM stores WHERE marker IS NULL OR sick_reading_since IS NOT NULL OR sick_writing_since IS NOT NULL"
 
 
 @pytest.mark.parametrize("commit", RELEASES)
@@ -62,6 +63,8 @@ def test_pending_and_repeated_uploads_are_finished_after_the_upgrade(commit, tmp
 @pytest.mark.parametrize("commit", [RELEASE_0_2, RELEASE_0_3, RELEASE_0_4])
 def test_the_client_of_0_3_uploads_in_seconds_and_an_earlier_one_is_told_to_upgrade(commit, start_cluster, tmp_path):
     cluster = start_cluster(grid=GRID)
+    # Until then no store can take a guard copy. The client is told of an hour's settling, and 0.3's sleeps for 10 s.
+    cluster.wait_until(lambda: not cluster.sql(UNFIT))
     (path := tmp_path / "file").write_bytes(os.urandom(4_000_000))
     environment = cluster.environment | {"PYTHONPATH": str(released_source(tmp_path, commit))}
     command = [
