@@ -12,7 +12,7 @@
 
 **Weighed.** Undoing the closing leaves the same two rows, and every other newer name denied as well. Dropping one row could lose confirmed data.
 
-**Cost.** [One of the two stays hidden](name-made-twice-hides-the-first.md), as it was before the restore. That also goes for a restore of cell 0 to a later backup than its last restore's, if one of its names was made elsewhere in between.
+**Cost.** [One of two files stays hidden](name-made-twice-hides-the-first.md), as it was before the restore. That also goes for a restore of cell 0 to a later backup than its last restore's, if one of its names was made elsewhere in between.
 If the restore is cut short after the mending, only `kestrel check` reports the names.
 
 **Test.** `test_a_name_that_was_made_twice_is_reported_and_keeps_no_cell_closed` in `tests/cells/test_mending.py`.

@@ -3,7 +3,7 @@
 import os
 import random
 import zlib
-from contextlib import AsyncExitStack, closing, nullcontext
+from contextlib import AsyncExitStack, closing, nullcontext, suppress
 from dataclasses import replace
 from datetime import timedelta
 from functools import partial
@@ -19,7 +19,7 @@ from kestrel.catalogue.db.database import Database, not_answering
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import store_removal
 from kestrel.catalogue.lifecycle import collections, uploads
-from kestrel.catalogue.names import claims, homes
+from kestrel.catalogue.names import claims, dids, homes
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.people import access, accounts
 from kestrel.catalogue.policy import rules
@@ -27,9 +27,11 @@ from kestrel.catalogue.policy.shortfalls import Outlooks
 from kestrel.catalogue.restoring import differences, mending, newer, refilling, replaced, reprieves
 from kestrel.daemons import evaluator
 from kestrel.launcher.postgres import connected, with_database
-from kestrel.model.errors import Conflict, ServiceUnavailable, UnsupportedOperation
+from kestrel.model.directory import key_of
+from kestrel.model.errors import Conflict, KestrelError, ServiceUnavailable, UnsupportedOperation
 from kestrel.model.files import DidKind
-from kestrel.model.names import Did
+from kestrel.model.names import Did, checked_did
+from kestrel.model.settings import ERASURE_WINDOW
 from tests.catalogue.test_enrolment import MEI, signs_in_as
 from tests.cells.test_against_one import answer, seen
 from tests.cells.test_waits import HOUR, NEARLY, WAIT, lifetime, rule
@@ -215,14 +217,20 @@ async def test_a_cell_0_that_went_back_keeps_a_removed_store_that_it_uses(cells,
     assert await world.exists("f") and not await comparison.differences(world.db) and not await world.breaches()
 
 
+async def make_again(world, name):
+    """In cell 2, by a directory that has gone back."""
+    await world.db.run(lambda tx: tx.execute("DELETE FROM directory WHERE key = $1", key_of(did(name))))
+    for rig in world.rigs:
+        rig.db.directory.forget([did(name)])
+    await world.create(name, cell=2)
+    assert await world.claim(name, 2) == 2
+
+
 async def made_twice(cells, backups):
-    """In cell 1, and in cell 2 by a directory that had gone back. Returns what the mending says, and its cells."""
+    """In cell 1, and then in cell 2. Returns what the mending says, and its cells."""
     await backups.take(world := World(cells), 0)
     await world.create("d", cell=1)
-    await cells[0].db.run(lambda tx: tx.execute("TRUNCATE directory"))
-    for rig in cells:
-        rig.db.directory.forget([did("d")])
-    await world.create("d", cell=2)
+    await make_again(world, "d")
     urls = await backups.put_back(world)
     with mending.opened(urls[0]) as db:
         return await mending.mend(db), urls
@@ -233,7 +241,79 @@ async def test_a_name_that_was_made_twice_is_reported_and_keeps_no_cell_closed(c
     assert [one.name for one in hidden] == [str(did("d"))]
     with mending.opened(urls[0]) as db:
         assert not await db.read(mending.closure)
-    assert (await World(cells).sql("SELECT name FROM dids"))[1:] == [["d"], ["d"]]
+    [first] = (await World(cells).sql("SELECT id FROM dids"))[1]
+    assert (await World(cells).sql("SELECT name FROM dids"))[1:] == [[f"d.hidden-{first:x}"], ["d"]]
+    assert hidden[0].detail == f"it is now {did('d')}.hidden-{first:x}"
+
+
+async def with_a_hidden_dataset(cells, backups, threat, name="d"):
+    """Cell 0 is backed up once the name has been made again. Also returns the first dataset's id."""
+    first = await (world := World(cells)).create(name, cell=1)
+    await world.upload("old", "A", dataset=name, cell=1)
+    await world.spread(name, 0)
+    own = await world.add_rule(name, "A")
+    if threat == "lifetime":
+        await lifetime(world)
+    elif threat == "delete after":
+        await world.set_lifetime(own, WAIT.total_seconds(), erases=True)
+    elif threat:
+        await world.erase(name)
+    await world.evaluate()
+    if threat == "erased":
+        await world.advance(world.db.grid[ERASURE_WINDOW] + HOUR)
+        await world.expire()
+        assert not await world.exists(name)
+    await make_again(world, name)
+    await backups.take(world, 0)
+    return world, first
+
+
+async def datasets_named(world, name):
+    found = [await rig.db.read(partial(dids.find_part, names=[did(name)])) for rig in world.rigs]
+    return {entry.id for one in found for entry in one.values()}
+
+
+@pytest.mark.parametrize("threat", ["lifetime", "delete after", "erasure"])
+async def test_a_hidden_dataset_gets_another_name_so_no_upload_joins_it_and_it_erases_nothing(cells, backups, threat):
+    world, first = await with_a_hidden_dataset(cells, backups, threat)
+    world = await backups.restore(world)
+    assert await datasets_named(world, "d") == {world.ids["d"]}
+    assert await world.id_of(f"d.hidden-{first:x}") == first
+    for cell in range(3):
+        await world.upload(f"new{cell}", "A", dataset="d", cell=cell)
+        assert (await world.file(f"new{cell}")).datasets == {world.ids["d"]}
+    await world.evaluate()
+    assert (await world.file("old")).datasets == {first} and await world.locked_at("old") == {"A"}
+    assert not any(await world.sql("SELECT 1 FROM erasures UNION SELECT 1 FROM rules WHERE erases AND NOT ended"))
+    assert not await world.breaches()
+
+
+@pytest.mark.parametrize("name", ["d", "d" * 250], ids=["short", "long"])
+async def test_a_backup_from_before_a_renaming_comes_to_the_same_name(postgres_server, cells, backups, name):
+    world, first = await with_a_hidden_dataset(cells, backups, None, name)
+    async with Backups(postgres_server) as older:
+        await older.take(world, 1)
+        await (world := await backups.restore(world)).upload("new", "A", dataset=name, cell=1)
+        had = await world.sql("SELECT name FROM dids WHERE kind = 'dataset' ORDER BY id")
+        world = await older.restore(world)
+        assert await world.sql("SELECT name FROM dids WHERE kind = 'dataset' ORDER BY id") == had
+        assert await world.id_of(checked_did(*did(had[1][0])).name) == first and not await world.breaches()
+
+
+async def test_an_erased_dataset_keeps_no_upload_from_the_one_that_got_its_name(cells, backups):
+    world, _ = await with_a_hidden_dataset(cells, backups, "erased")
+    await (world := await backups.restore(world)).upload("new", "A", dataset="d", cell=1)
+    assert (await world.file("new")).datasets == {world.ids["d"]} and not await world.breaches()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="upload-joins-hidden-dataset")
+async def test_no_upload_joins_a_hidden_dataset_before_the_restore(cells):
+    first = await (world := World(cells)).create("d", cell=1)
+    await make_again(world, "d")
+    await world.claim("new", 1)
+    with suppress(KestrelError):
+        await world.rig(1).start_upload("new", "A", b"physics", "d")
+    assert not await sql(world.rig(1), f"SELECT FROM contents WHERE dataset = {first}")
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="name-made-twice-hides-the-first")

@@ -5,9 +5,10 @@ from typing import NamedTuple
 
 from kestrel.model.errors import InvalidObject
 
+LONGEST_NAME = 250
 _SCOPE = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,24}")
 _STORE_WORD = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,254}")
-_NAME = re.compile(r"[A-Za-z0-9/][A-Za-z0-9_./-]{0,249}")
+_NAME = re.compile(rf"[A-Za-z0-9/][A-Za-z0-9_./-]{{0,{LONGEST_NAME - 1}}}")
 _ADLER32 = re.compile(r"[0-9a-fA-F]{1,8}")
 _PRIME_OF_20_BITS = 1_048_573
 SIGNED = (1 << 20) - 1  # The last 20 bits of a path that is given to a client. No seal has that value.

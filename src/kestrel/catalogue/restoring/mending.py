@@ -27,7 +27,7 @@ from kestrel.catalogue.erasure import restore
 from kestrel.catalogue.grid import store_removal
 from kestrel.catalogue.parts.following import send
 from kestrel.catalogue.parts.mending import Mender
-from kestrel.catalogue.restoring import removed_stores, retirements
+from kestrel.catalogue.restoring import made_twice, removed_stores, retirements
 from kestrel.catalogue.restoring.newer import Lost
 from kestrel.model.cells import ID_BITS, Cell
 from kestrel.model.directory import Name, mark_of
@@ -135,7 +135,6 @@ async def mend(db: Database) -> list[Lost]:
 
 
 async def _mend(db: Database) -> list[Lost]:
-    hidden: list[list[Lost]] = []
     async with _alone(db), AsyncExitStack() as stack:
         if not (closed := await _closed(db)):
             return []
@@ -146,10 +145,14 @@ async def _mend(db: Database) -> list[Lost]:
         await grid_changes.make(db, restore.outwait_old_tokens, long=True)
         await stack.enter_async_context(_following(db.url))
         await _pass_used_ids(db)
+        if forgetful := any(not cell or db.grid.cells[cell].directory for cell in closed):
+            await db.everywhere(_outwait_lost_claims)
+        renamed = await made_twice.rename(db, db.grid.cells if forgetful else closed)
         await Mender(db, {cell: one.reached for cell, one in closed.items()}).mend_all()
-        if any(not cell or db.grid.cells[cell].directory for cell in closed):
+        hidden = [await made_twice.spare(db, renamed)]
+        if forgetful:
             apart = any(cell.id and cell.directory for cell in db.grid.cells.values())  # Or cell 0's rows are claims.
-            hidden = await side_by_side(_claim_again(db.cell(cell)) for cell in db.grid.cells if cell or apart)
+            hidden += await side_by_side(_claim_again(db.cell(cell)) for cell in db.grid.cells if cell or apart)
         await path_cells.refill(db)
         await lending.anew(db)
         await retirements.repeat(db)
@@ -226,14 +229,19 @@ async def _execute(statement: str, arguments: list[Any], tx: Tx) -> list[asyncpg
     return await tx.rows(statement, *arguments)
 
 
-async def _claim_again(db: Database) -> list[Lost]:
-    """Gives a directory that went back all the names of this cell, once none is being made on a claim that it lost.
-
-    Returns those that it had given to another cell meanwhile. Their rows stay, and no restore could part the two.
-    """
-    cell, since, hidden = db.grid.cell, await db.read(Tx.wall), list[Lost]()
+async def _outwait_lost_claims(db: Database) -> None:
+    """Until no name is being made in this cell on a claim that the directory has lost."""
+    since = await db.read(Tx.wall)
     while await db.read(lambda tx: tx.value(store_removal.SQL.older_transactions, since)):
         await asyncio.sleep(0.1)
+
+
+async def _claim_again(db: Database) -> list[Lost]:
+    """Gives a directory that went back all the names of this cell.
+
+    Returns the files whose names it had given to another cell meanwhile. They stay, since their paths have that name.
+    """
+    cell, hidden = db.grid.cell, list[Lost]()
     # An early path becomes a file, so it is read before that.
     for statement, after in (SQL.early_names, 0), (SQL.names, cell << ID_BITS), (SQL.rule_ids, UUID(int=0)):
         while rows := await db.run(partial(_execute, statement, [after, A_STATEMENT]), long=True):

@@ -1,0 +1,81 @@
+"""Gives another name to each collection whose own leads to another cell, since a directory forgot it.
+
+Invariant: a cell that finds a collection by name finds the one that the directory means. Uploads, attachments and
+parts rely on that without asking. Any step may be repeated. See journal/bugs/upload-joins-hidden-dataset.md.
+"""
+
+from collections.abc import Collection, Mapping
+from functools import partial
+
+import asyncpg
+
+from kestrel.catalogue.db.database import Database, side_by_side
+from kestrel.catalogue.db.directory import A_STATEMENT
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.erasure import erasures
+from kestrel.catalogue.parts import following
+from kestrel.catalogue.restoring.newer import Lost
+from kestrel.model.cells import home_of
+from kestrel.model.names import LONGEST_NAME, Did
+
+SQL = statements_beside(__file__)
+
+
+async def rename(db: Database, cells: Collection[int]) -> dict[int, Did]:
+    """Those that these cells have, in all cells. Returns their new names, with any that were given before.
+
+    It comes before the parts are mended, since no cell can hold both. The id decides the new name, so a backup from
+    before the renaming comes to the same one.
+    """
+    names: dict[int, Did] = {}
+    for at_home in True, False:  # A part may have outlived its home.
+        for found in await side_by_side(_hidden(db.cell(cell), at_home) for cell in cells):
+            names |= found
+    if names:
+        await db.insist(partial(db.directory.ask, {name: home_of(id_) for id_, name in names.items()}))
+        await db.everywhere(lambda each: each.run(partial(_rename, names=names), long=True))
+    return names
+
+
+async def spare(db: Database, names: Mapping[int, Did]) -> list[Lost]:
+    """Calls off their orders, once the parts are mended. Files that were meant for the other may have joined them."""
+    found = [await db.cell(home_of(id_)).run(partial(_spare, id_=id_), long=True) for id_ in names]
+    return [one for one in found if one]
+
+
+def _suffix(id_: int) -> str:
+    return f".hidden-{id_:x}"
+
+
+async def _hidden(db: Database, at_home: bool) -> dict[int, Did]:
+    async def page(tx: Tx) -> list[asyncpg.Record]:
+        return await tx.rows(SQL.collections, *after, db.grid.cell, at_home, A_STATEMENT)
+
+    hidden, after = {}, Did("", "")
+    while rows := await db.run(page, long=True):
+        names = {id_: Did(*name) for id_, *name in rows}
+        wishes = dict.fromkeys(names.values(), db.grid.cell if at_home else None)
+        found = await db.insist(partial(db.directory.ask, wishes))
+        for id_, did in names.items():
+            if did.name.endswith(suffix := _suffix(id_)):
+                hidden[id_] = did
+            elif found.get(did, home_of(id_)) != home_of(id_):
+                hidden[id_] = did._replace(name=did.name[: LONGEST_NAME - len(suffix)] + suffix)
+        after = Did(*rows[-1][1:])
+    return hidden
+
+
+async def _rename(tx: Tx, names: Mapping[int, Did]) -> None:
+    await tx.execute(following.SQL.set_following, "on")
+    await tx.for_all(SQL.rename, ((id_, did.name, _suffix(id_), LONGEST_NAME) for id_, did in names.items()))
+
+
+async def _spare(tx: Tx, id_: int) -> Lost | None:
+    if not (row := await tx.row(SQL.live, id_)):
+        return None
+    name, owner = row
+    off = await erasures.take_back(tx, [id_], lambda _: True, None) + await tx.column(SQL.disarm, id_)
+    await following.follow(tx, [id_])  # A part that was made meanwhile may have the old name.
+    detail = f"it is now {name}{', and is no longer to be erased' * bool(off)}"
+    return Lost("hidden name", name.removesuffix(_suffix(id_)), owner or "", detail)

@@ -1,0 +1,15 @@
+-- name: collections
+-- An erased one too keeps its name from a part of the other.
+SELECT id, scope, name FROM dids
+WHERE kind <> 'file' AND (scope, name) > ($1, $2) AND (id >> 48 = $3) = $4 ORDER BY scope, name LIMIT $5;
+
+-- name: rename
+-- A cell of another history may have something else under that id.
+UPDATE dids d SET name = new.name FROM unnest($1::bigint[], $2::text[], $3::text[], $4::int[]) new (id, name, suffix, longest)
+WHERE d.id = new.id AND d.kind <> 'file' AND d.name <> new.name AND left(d.name, longest - length(suffix)) || suffix = new.name;
+
+-- name: live
+SELECT scope || ':' || name, (SELECT name FROM accounts WHERE id = owner) FROM names WHERE id = $1;
+
+-- name: disarm
+UPDATE rules SET erases = false WHERE did = $1 AND erases AND NOT ended RETURNING id;
