@@ -8,9 +8,16 @@
 
 **Cause.** Version 0.4 marked [each one-copy rule that came with `add_dataset`](stated-rule-taken-for-uploads.md), and [kept the mark on one that was restated](permanent-upload-rule-is-erased.md).
 
-**What is mended.** Migration 1340 frees rules whose history shows a new sentence or lifetime. Migration 1880 frees one that came with its dataset, if the history shows that each file arrived at another store. It reads the history of about one file for each such rule.
+**What is mended.** Migration 1340 frees rules whose history shows a new sentence or lifetime. Migration 1880 frees one that came with its dataset, if the history shows that each file arrived at another store.
+Migration 2020 turns the burden round. Such a rule keeps its mark only if the history shows that one of the three newest files in the dataset's home cell arrived at its store.
+A "delete after" that has already ended a rule with no such history lapses, and the rule comes back.
 
-**What is left.** Rules whose files are older than `history.keep`, whose dataset is spread over cells, that were restated with the same `--where`, or that an erasure had already ended.
-Most of those look just like a true upload's rule. Freeing them all would make every such "delete after" wait for ever.
+**Cost.** A "delete after" also waits for the rule of a true `rucio upload` that is older than `history.keep`, 90 days by default, until its owner removes that rule or uploads there again.
+One that is under way at the upgrade, on any upload that old, must be given again.
 
-**Tests.** In `tests/cells/test_uploads_rule.py`: `test_an_upgrade_frees_a_rule_that_no_upload_followed`, and `test_an_upgrade_frees_such_a_rule_although_its_history_is_gone`, which is expected to fail.
+**Weighed.** The replicas cannot stand in for the history. Once the spare first copy has gone, a copy looks like an upload.
+
+**What is left.** For the same `--where`, 0.4 wrote neither a row nor an event, so nothing stored tells that rule from any other upload's. By reading, a rule that an undo brought back is newer than its dataset, like one of Kestrel's own client.
+Only freeing every upload's rule would reach these, and then no "delete after" on uploaded data would be carried out.
+
+**Tests.** In `tests/cells/test_uploads_rule.py`: `test_an_upgrade_frees_a_rule_unless_the_history_shows_its_upload` and those after it. The last is expected to fail.

@@ -1,6 +1,6 @@
 import pytest
 
-from kestrel.catalogue.db import database
+from kestrel.catalogue.db import database, migrate
 from tests.cells.asking import asking
 from tests.cells.spread import FILES
 from tests.support.cells import running_cells
@@ -47,3 +47,20 @@ async def spread(world):
 async def api(world, tmp_path):
     async with asking(world, tmp_path / "api") as asker:
         yield asker
+
+
+@pytest.fixture
+def upgrade_by(world, monkeypatch, tmp_path):
+    """Runs a migration again in each cell, without its changes to the schema."""
+
+    async def run(name):
+        [script] = (one.read_text() for one in migrate.MIGRATIONS if one.stem.endswith(name))
+        lines = (line for line in script.splitlines() if not line.startswith("ALTER"))
+        forget = "DELETE FROM migrations WHERE name = '9999_again'"
+        (again := tmp_path / "9999_again.sql").write_text("\n".join([*lines, forget]))
+        with monkeypatch.context() as patch:
+            patch.setattr(migrate, "MIGRATIONS", [*migrate.MIGRATIONS, again])
+            for rig in world.rigs:
+                await migrate.migrate(rig.config.database_url)
+
+    return run

@@ -4,7 +4,6 @@ from functools import partial
 
 import pytest
 
-from kestrel.catalogue.db import migrate
 from kestrel.catalogue.parts import following, mending
 from tests.support.cells import change_grid
 from tests.support.rule_steps import sql
@@ -12,25 +11,8 @@ from tests.support.rule_steps import sql
 RULES = "SELECT by_upload FROM rules WHERE NOT ended"
 
 
-@pytest.fixture
-def upgrade(spread, monkeypatch, tmp_path):
-    """Runs a migration again in each cell, without its changes to the schema."""
-
-    async def run(name):
-        [script] = (one.read_text() for one in migrate.MIGRATIONS if one.stem.endswith(name))
-        lines = (line for line in script.splitlines() if not line.startswith("ALTER"))
-        forget = "DELETE FROM migrations WHERE name = '9999_again'"
-        (again := tmp_path / "9999_again.sql").write_text("\n".join([*lines, forget]))
-        with monkeypatch.context() as patch:
-            patch.setattr(migrate, "MIGRATIONS", [*migrate.MIGRATIONS, again])
-            for rig in spread.rigs:
-                await migrate.migrate(rig.config.database_url)
-
-    return run
-
-
 @pytest.mark.parametrize("history", ["untouched", "extended", "trimmed", "erased", "restored"])
-async def test_an_uploads_rule_that_was_given_a_lifetime_becomes_its_owners_in_every_part(spread, upgrade, history):
+async def test_an_uploads_rule_that_was_given_a_lifetime_becomes_its_owners_in_every_part(spread, upgrade_by, history):
     home, rule = spread.rig(1), await spread.add_rule("d", "A")
     if history != "untouched":
         await spread.set_lifetime(rule, 10**7)
@@ -39,7 +21,7 @@ async def test_an_uploads_rule_that_was_given_a_lifetime_becomes_its_owners_in_e
         await sql(home, "DELETE FROM event_batches")
     elif history == "erased":
         await spread.erase("d")
-    await upgrade("awaited_uploads")
+    await upgrade_by("awaited_uploads")
     if history == "erased":
         await spread.undo("d")
     elif history == "restored":
@@ -50,13 +32,13 @@ async def test_an_uploads_rule_that_was_given_a_lifetime_becomes_its_owners_in_e
     await spread.evaluate()
 
 
-async def test_a_rule_with_parts_that_was_drained_from_tape_is_placed_again(spread, upgrade):
+async def test_a_rule_with_parts_that_was_drained_from_tape_is_placed_again(spread, upgrade_by):
     await spread.add_rule("d", "A")
     drained = f"""UPDATE rules SET moves =
         '[{{"reason": "drain", "source": 99, "to": {{"T": [{spread.rig(0).store("A").id}]}}, "state": "done"}}]'"""
     await change_grid(spread.rigs, "INSERT INTO former_stores VALUES (99, 'T', true, '{}')")
     await spread.change("d", lambda tx: tx.execute(drained))
-    await upgrade("heirs_of_another_medium")
+    await upgrade_by("heirs_of_another_medium")
     await following.send_owed(spread.rig(1).db)
     assert [await sql(rig, "SELECT state FROM moves") for rig in spread.rigs] == [[("due",)]] * 3
     await spread.evaluate()

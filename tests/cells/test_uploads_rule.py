@@ -1,7 +1,11 @@
 """A "delete after" ends an upload's rule, and no rule that is its owner's own word."""
 
+from datetime import timedelta
+from functools import partial
+
 import pytest
 
+from kestrel.catalogue.parts import following, mending
 from tests.support.old_data import migrate_again
 from tests.support.rig import did
 from tests.support.rule_steps import sql
@@ -63,22 +67,60 @@ async def as_04_left_it(world, api, arrival, cell=1):
     await world.change("d", lambda tx: tx.execute("UPDATE rules SET awaits_upload = false"))
 
 
-@pytest.mark.parametrize(
-    ("arrival", "cell", "trimmed", "ended"),
-    [("A", 1, False, True), ("B", 1, False, False), ("A", 1, True, True), ("A", 2, False, True)],
-)
-async def test_an_upgrade_frees_a_rule_that_no_upload_followed(world, api, arrival, cell, trimmed, ended):
-    await as_04_left_it(world, api, arrival, cell)
+async def upgrade(world):
+    for rig in world.rigs:
+        await migrate_again(rig, "rules_that_no_upload_followed", "rules_in_doubt")
+
+
+@pytest.mark.parametrize("trimmed", [False, True], ids=["with history", "with none"])
+@pytest.mark.parametrize("arrival", "AB")
+async def test_an_upgrade_frees_a_rule_unless_the_history_shows_its_upload(world, api, arrival, trimmed):
+    await as_04_left_it(world, api, arrival)
     if trimmed:
         await sql(world.rig(1), "DELETE FROM event_batches")
-    for rig in world.rigs:
-        await migrate_again(rig, "rules_that_no_upload_followed")
-    assert await is_ended_by_a_delete_after(api) == ended
+    await upgrade(world)
+    assert await is_ended_by_a_delete_after(api) == (arrival == "A" and not trimmed)
+
+
+async def test_an_upgrade_leaves_the_mark_that_kestrels_own_client_gave(world, api):
+    await world.create("d", cell=1)
+    await world.upload("f", "A", dataset="d", cell=1)
+    await api.state("d", "A", by_upload=True)
+    await sql(world.rig(1), "DELETE FROM event_batches")
+    await upgrade(world)
+    assert await is_ended_by_a_delete_after(api)
+
+
+@pytest.mark.parametrize("restored", [False, True])
+async def test_an_upgrade_frees_the_rule_of_a_spread_dataset_in_every_part(world, api, upgrade_by, restored):
+    await as_04_left_it(world, api, "B", cell=2)
+    await upgrade_by("rules_in_doubt")
+    if restored:
+        await world.rig(1).db.run(partial(mending._make_alike, ids=[world.ids["d"]], furthest=2))
+    await following.send_owed(world.rig(1).db)
+    assert await world.sql("SELECT awaits_upload FROM rules") == [[], [True], [True]]
+    assert not await is_ended_by_a_delete_after(api)
+
+
+@pytest.mark.parametrize("arrival", "AB")
+async def test_a_delete_after_that_has_ended_a_rule_in_doubt_lapses_and_gives_it_back(world, api, arrival):
+    await as_04_left_it(world, api, arrival)
+    await api.state("d", None, sentence="one copy at C, delete after 1 day")
+    await world.advance(timedelta(days=1, minutes=1))
+    await world.expire()
+    assert await sql(world.rig(1), "SELECT stage::text FROM erasures") == [("window",)]
+    await upgrade(world)
+    for _ in range(2):
+        await world.evaluate()
+        await world.advance(timedelta(days=30))
+        await world.expire()
+    assert await world.exists("d") == await world.exists("f") == (arrival == "B")
+    assert await sql(world.rig(1), "SELECT by_upload FROM rules WHERE NOT ended") == [(False,)] * (arrival == "B")
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="old-owners-rule-passes-for-uploads")
-async def test_an_upgrade_frees_such_a_rule_although_its_history_is_gone(world, api):
-    await as_04_left_it(world, api, "B")
-    await sql(world.rig(1), "DELETE FROM event_batches")
-    await migrate_again(world.rig(1), "rules_that_no_upload_followed")
+async def test_an_upgrade_frees_a_rule_that_was_given_its_own_store_again(world, api):
+    """Version 0.4 wrote nothing for that."""
+    await as_04_left_it(world, api, "A")
+    await upgrade(world)
     assert not await is_ended_by_a_delete_after(api)

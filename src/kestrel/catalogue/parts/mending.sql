@@ -67,13 +67,16 @@ SELECT time_lost($1, $2);
 
 -- name: repaired
 -- What migrations may have done to rules at their home, which a part lacks although it has come further.
-SELECT id, by_upload, coalesce(moves @> '[{"state": "due"}]', false) FROM owed_to_parts JOIN rules ON did = collection
+SELECT id, by_upload, awaits_upload, coalesce(moves @> '[{"state": "due"}]', false)
+FROM owed_to_parts JOIN rules ON did = collection
 WHERE collection = ANY($1::bigint[]) AND NOT ended;
 
 -- name: repair_again
-UPDATE rules r SET by_upload = r.by_upload AND was.by_upload, moves = CASE WHEN NOT due THEN moves ELSE
+UPDATE rules r SET by_upload = r.by_upload AND was.by_upload, awaits_upload = r.awaits_upload OR was.awaits_upload,
+    moves = CASE WHEN NOT due THEN moves ELSE
     coalesce(jsonb_path_query_array(moves, '$[*] ? (@.reason != "review")'), '[]') || '{"reason": "review", "state": "due"}' END
-FROM unnest($1::bigint[], $2::boolean[], $3::boolean[]) was (id, by_upload, due) WHERE r.id = was.id AND NOT ended;
+FROM unnest($1::bigint[], $2::boolean[], $3::boolean[], $4::boolean[]) was (id, by_upload, awaits_upload, due)
+WHERE r.id = was.id AND NOT ended;
 
 -- name: deadlines
 -- An order that gets another date gets another serial.
