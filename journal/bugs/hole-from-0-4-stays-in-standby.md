@@ -8,11 +8,22 @@
 
 **Cause.** Nodes compare positions in the WAL. This one's position and timeline are right, and only its pages differ.
 
-**No fix was tried.** These were weighed.
+**Tried, and left out.** The first primary after the upgrade marked its data folder. A standby without that mark had itself cloned while no commit depended on it, and the synchronous one first gave way to the other.
+That was 17 lines in the watchdog. The test's script ran three times on it, and the cloning took 18 to 26 s and held up no write.
+
+| Before the upgrade | Rules on the three nodes | Afterwards |
+|---|---|---|
+| The node with the hole is a standby | 20, 20, 2 | 20, 20, 20 |
+| It leads, and no hole showed | 20, 20, 20 | 20, 20, 20 |
+| It leads, with a hole | 4, 20, 18 | **18, 18, 18** |
+
+In the last run a damaged primary had spoilt one standby, that one led after the upgrade, and the only sound disk was overwritten. No position tells which disk is sound, so the cloning can make a loss final that could have been mended.
+Keeping the old disks would need room for a second copy on every upgraded cluster, and the wrong one would still lead. Each such cluster would also be a node short during two clones.
+
+These were only weighed.
 
 | Way | Why not |
 |---|---|
-| Clone both standbys once, at the upgrade | If the node with the hole leads by then, that replaces the two sound copies with the bad one. It also needs room for a second copy on every cluster |
 | Compare the WAL at each fork | It has been recycled, unless the upgrade follows at once |
 | Compare the contents of all tables at one position | It would find the hole. But replay must stand still on both standbys while the whole catalogue is read, and something must then judge which node is right |
 
