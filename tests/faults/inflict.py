@@ -59,6 +59,12 @@ def _signalled_child(kind, child):
             child.resume()
 
 
+def meet(folder, own, names):
+    """Returns once each of them has come here. Only the machines of a local run share a folder."""
+    (folder / f"{own}.ready").touch()
+    wait_until(lambda: all((folder / f"{name}.ready").exists() for name in names))
+
+
 def _overlap(one, other):
     return one.at < other.at + other.seconds + 1 and other.at < one.at + one.seconds + 1
 
@@ -155,7 +161,8 @@ class Inflicter:
         if fault.kind == LOST_SITE:
             view = self._redundant(10)
             assert view, "The catalogue's three nodes were not in step when a site was to be lost."
-            time.sleep(3)  # Until the other two have looked.
+            time.sleep(3)
+            meet(self._machine.dir.parents[1], self._node, NODE_NAMES)  # Or one that looks late finds two gone.
             if self._node == pick(named := [view.leader, view.synchronous]):
                 return self._taking_over(), self._node
             return self._without_power(everyone, self._node not in named), self._node

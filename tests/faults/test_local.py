@@ -1,10 +1,12 @@
 """A run on this machine says what it leaves out, and loses nothing if it fails."""
 
 import shutil
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
 from tests.faults.history import History
+from tests.faults.inflict import meet
 from tests.faults.local import FaultsLeftOut, impossible, kept_if_it_fails
 from tests.faults.record import Fault
 from tests.faults.report import left_out
@@ -44,3 +46,11 @@ def test_a_passing_run_leaves_nothing():
     with kept_if_it_fails() as folder:
         (folder / "record").touch()
     assert not folder.exists()
+
+
+def test_two_machines_wait_for_a_third_that_is_late(tmp_path):
+    with ThreadPoolExecutor() as threads:
+        early = [threads.submit(meet, tmp_path, name, "abc") for name in "ab"]
+        gone_on = wait(early, 0.3).done
+        meet(tmp_path, "c", "abc")
+    assert not gone_on and not any(each.exception() for each in early)
