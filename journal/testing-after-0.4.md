@@ -74,7 +74,6 @@ Each comes from reading, unless it says otherwise. None has a test.
 - A restore of a backup of 0.4 whose part is ahead of its home can lose the repair of an owner's words. It also drops, and lists, a spread dataset's lifetime that 0.4 had put aside.
 
 ### Wrong or stuck
-- Seen: a drain that is stuck on a failing heir often ignores a healthy one that is added later.
 - Seen: stores passed their capacity by 8 to 13%, from copies that landed after a cut, or that a take-over had forgotten.
 - Seen, on a busy machine: beside readers of a spread dataset's totals, the slowest write took 9 s, against 1.3 s before they became crossings.
 - A container's rule that is stuck at a disk and a tape [may take either medium](bugs/tape-copy-follows-disks-heir.md) for a dataset that lies at both. Two tries did not show it.

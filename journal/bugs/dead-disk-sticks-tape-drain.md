@@ -1,13 +1,14 @@
-# A dead disk beside a tape's failing heir leaves files with one copy
+# A dead disk beside a tape's failing heir left files with one copy
 
-**Open.**
+**Found by** an independent test of the last fixes to tapes, by a model. It was never released.
 
-**Found by:** an independent test of the last fixes to tapes, by a model
+**How it showed.** A rule kept two copies on `A|B|T`. The tape T was drained to the tape U, which was down or full for long, and the disk A was declared dead. The files stayed at one copy though B was free. When U returned, the rule was stuck.
 
-**How it shows:** A rule keeps two copies on `A|B|T`. The tape T is drained to the tape U, which is down or full for long, and the disk A is declared dead. The files stay at one copy though B is free. When U returns, the rule is stuck.
+**Cause.** [A fix](full-heir-sends-tape-copy-to-disk.md) bred it: both T and U counted as tape copies to replace.
 
-**Cause:** By reading: `tapes_left` in `placement.py` counts both T and U as tape copies to replace. That came with [a fix](full-heir-sends-tape-copy-to-disk.md).
+**Fix.** [Tapes are counted in one place](changed-heir-sends-tape-copy-to-disk.md), and one that has none of the data adds nothing to the one that it was to replace.
+Random histories showed one more way to the same end: a file whose only old copy was on a dead store waited with its dataset for a tape. It is now placed alone.
 
-**Why it stays:** It was found too late, and no code was tried. Without that fix the tape copy is deleted after one fault. This takes two, deletes nothing, and shows as stuck.
+**Cost.** None of its own.
 
-**Test:** `tests/known/heirs/dead-disk-sticks-tape-drain.py`.
+**Test.** `tests/catalogue/test_media_model.py`, the first and third stories.

@@ -701,3 +701,74 @@ async def test_a_dead_tapes_copy_returns_to_tape_once_there_is_one(world):
     await rest(world)
     await set_tier(world, "U", "1")
     assert all("U" in stores for stores in await rest(world))
+
+
+async def test_a_file_that_is_evaluated_before_the_sweep_keeps_its_tape_copy(world):
+    rig = world.rig
+    await set_tier(world, "BT", "1")
+    await keep(world, "set", "tier=1", at="T", grouping=Grouping.NONE)
+    await set_tier(world, "T", "2")
+    await rig.create("third")
+    await rig.attach("third", "set.0")
+    await rig.detach("third", "set.0")
+    await rig.evaluate()
+    assert await rest(world) == {"T"}
+
+
+@GROUPINGS
+@pytest.mark.parametrize(("left", "after"), ["TU", "BC"])
+async def test_a_store_that_a_stuck_rule_has_left_can_be_drained(world, grouping, left, after):
+    await set_tier(world, left, "1")
+    rule = await keep(world, "box.set", "tier=1", at=left, grouping=grouping)
+    await world.rig.set_quota(after, 0)
+    await set_tier(world, after, "1")
+    await set_tier(world, left, "2")
+    await rest(world)
+    await drain(world, left, to=after)
+    assert await rest(world) == {left}
+    await world.rig.set_quota(after, None)
+    assert await rest(world) == {after} and (await world.rig.progress(rule)).state == "OK"
+
+
+@GROUPINGS
+async def test_a_drain_takes_no_copy_that_a_stuck_rule_has_left(world, grouping):
+    await set_tier(world, "B", "1")
+    await set_tier(world, "D", "1")
+    await keep(world, "other", "tier=1", at="B", grouping=grouping)
+    await world.rig.set_quota("D", 0)
+    await keep(world, "box.set", "C", at="C", grouping=grouping)
+    await set_tier(world, "B", "2")
+    await rest(world)
+    await drain(world, "C", to="B")
+    assert await rest(world) == {"BC"}
+    await set_tier(world, "B", "1")
+    assert await rest(world) == {"BC"}
+
+
+async def test_a_dataset_with_no_quota_on_tape_does_not_join_its_sibling_on_disk(world):
+    rig = world.rig
+    await rig.set_quota("U", 0)
+    await keep(world, "box.set", "B|T|U", at="T")
+    await change_store(rig, "T", can_write=False)
+    [name, *_] = await join(rig, "later")
+    world.ids.append((await rig.upload("later.f", "A", DATA, name)).id)
+    assert await rest(world) == {"B", "T"}
+    await drain(world, "T", to=None, move_rules=False)
+    for _ in range(2):
+        assert await rest(world) == {"B", "T"}
+    await rig.set_quota("U", None)
+    assert await rest(world) == {"B", "U"}
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="short-rule-waits-for-needless-tape")
+async def test_a_disk_that_comes_late_replaces_one_that_died_during_a_move_between_tapes(world):
+    rig = world.rig
+    rule = await keep(world, "set", "B|T|U", at="B|T", copies=2)
+    await begin_to_drain(rig, "T", to=None)
+    await world.copy(lambda file, _: file.name == "set.0")
+    await declare_dead(world, "B")
+    await rest(world)
+    await rig.db.run(partial(draining.start, name="B", destination="C", move_rules=True, dead=True))
+    await rig.db.refresh_grid()
+    await rest(world)
+    assert (await rig.progress(rule)).state == "OK"

@@ -149,6 +149,9 @@ class Relocking:
         """Under any account."""
         return {lock.store for lock in self._own(rule) if lock.store > 0}
 
+    def leaving(self, rule: Rule) -> set[int]:
+        return {lock.store for lock in self._own(rule) if lock.leaving}
+
     def weigh(self, rule: Rule, files: list[File]) -> None:
         """Held bytes count against new locks, unless a drain or a handover forces those on the rule."""
         if any(lock.store in self._draining or lock.account != rule.account for lock in self._own(rule)):

@@ -66,6 +66,12 @@ def resumed(moves: Moves, terms: Terms, grid: Grid) -> Moves:
     return tuple(map(anew, moves))
 
 
+def tapes_disowned(before: Moves, after: Moves, terms: Terms, grid: Grid) -> list[int]:
+    """The heirs among the tapes that the rule had used, and may keep no longer."""
+    lost = (granted(before, clause) - granted(after, clause) for clause in terms.clauses)
+    return sorted(grid.tapes & frozenset[int]().union(*lost))
+
+
 def may_wait_on_tape(rule: Rule, grid: Grid) -> bool:
     """Whether it is stuck, and has yet to leave a tape that is draining or outside its terms."""
     return bool(rule.shortfall) and any(

@@ -163,7 +163,7 @@ def _arranged(grouping: Grouping, units: list[Unit], groups: list[Group], budget
             made.files, made.bytes, made.counted = whole.files, whole.bytes, whole.counted
             return made
     made = from_totals(Grouping.ALL, [whole], budget, placer)
-    if unmet and not all(placer.heirs_fit(unit, made.stores or ()) for unit in units):
+    if unmet and not all(placer.keeps_media(unit, made.stores or ()) for unit in units):
         raise unmet
     if grouping is not Grouping.ALL:
         made.placements, made.stores = dict.fromkeys((unit.id for unit in units), made.stores or ()), None
@@ -258,18 +258,18 @@ def as_counted(units: list[Unit], groups: list[Group], copies: int) -> list[Unit
     """With what their locks pay for. One that has lost a store may go back to any that it has yet to leave."""
     members = _members(groups)
     counted = (_recounted(unit, members[unit.id]) for unit in units)
-    return [
-        unit if len(unit.current) >= copies else replace(unit, current={*unit.current, *unit.paid}) for unit in counted
-    ]
+    return [unit if len(unit.current) >= copies else _also_at(unit, unit.paid) for unit in counted]
+
+
+def _also_at(unit: Unit, left: Collection[int]) -> Unit:
+    return replace(unit, current={*unit.current, *left}, leaving={*unit.leaving, *set(left).difference(unit.current)})
 
 
 def still_at(closed: Set[int], units: Sequence[Unit], groups: list[Group], placer: Placer) -> list[Unit]:
     """Those whose medium is in doubt get back the closed stores at which their locks are."""
     members = _members(groups)
     return [
-        replace(unit, current={*unit.current, *(closed & _by_store(members[unit.id]).keys())})
-        if placer.doubts_medium(unit)
-        else unit
+        _also_at(unit, closed & _by_store(members[unit.id]).keys()) if placer.doubts_medium(unit) else unit
         for unit in units
     ]
 
@@ -307,7 +307,9 @@ def merged(units: list[Unit]) -> Unit:
     clashed = {store for unit in units for store in unit.clashed}
     kept_off = taken, partial, shared, contested, barred, clashed
     placed, kin = any(unit.placed for unit in units), units[0].kin if units else 0
-    return Unit(first, files, size, present, current, paid, None, awaited, *kept_off, placed=placed, kin=kin)
+    whole = Unit(first, files, size, present, current, paid, None, awaited, *kept_off, placed=placed, kin=kin)
+    leaving = {store for unit in units for store in unit.leaving if store in current}
+    return replace(whole, leaving=leaving) if leaving else whole
 
 
 def pieces_of(

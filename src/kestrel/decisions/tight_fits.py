@@ -45,7 +45,7 @@ class _Fit:
         self._usable = {id_ for id_ in placer.taking if budget.room(id_) > 0}
         self._usable -= set(placer.avoid)
         self._allowed, self._left, self._effort = cache(placer.could_hold), budget.copy(), 0
-        self._heirs_fit = placer.heirs_fit
+        self._keeps_media = placer.keeps_media
         self.loads = Counter[int]()
         self.chosen: dict[int, frozenset[int]] = {}
         for unit in units:
@@ -61,7 +61,7 @@ class _Fit:
     def _may_have(self, unit: Unit, stores: frozenset[int]) -> bool:
         new = stores - self._best[unit.id]
         free = new <= self._usable and new.isdisjoint((*unit.taken, *unit.barred))
-        return free and self._allowed(stores) and self._heirs_fit(unit, stores)
+        return free and self._allowed(stores) and self._keeps_media(unit, stores)
 
     def pass_round(self, exact_up_to: int) -> bool:
         chance, self._effort = random.Random(0), EFFORT

@@ -10,7 +10,7 @@ from kestrel.catalogue.copies import files
 from kestrel.catalogue.copies.skipping import Skipper
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.policy import apartness, pending, piecemeal, placements, planning, quotas, rules
+from kestrel.catalogue.policy import apartness, drift, pending, piecemeal, placements, planning, quotas, rules
 from kestrel.catalogue.policy.apartness import Apartness
 from kestrel.catalogue.policy.arrivals import Arrivals, Choices, covering
 from kestrel.catalogue.policy.former_locks import FormerLocks
@@ -23,7 +23,7 @@ from kestrel.decisions.planner import likeliest
 from kestrel.decisions.portions import Portion
 from kestrel.model.errors import KestrelError
 from kestrel.model.files import LIVE, File
-from kestrel.model.rules import Grouping, MoveState, Reason, Rule, divided
+from kestrel.model.rules import Grouping, Move, MoveState, Reason, Rule, divided
 from kestrel.model.tasks import Urgency
 
 SQL = statements_beside(__file__)
@@ -85,6 +85,8 @@ class _Coverage:
         self.by_file |= self._on_tape
         self._placers: dict[int, Placer] = {}
         self._free: dict[int, int] = {}
+        self._unswept: dict[int, set[int]] = {}  # By rule: the changed tapes whose sweeps may not have reached it.
+        self._off_tape: set[int] = set()  # The rules that have left a tape, by a record that a sweep may outdate.
         self._runs: dict[int, list[tuple[int, Stores]]] = {}
         self._shortfalls = self._arrivals.shortfalls
         self._moved_on: set[int] = set()  # The rules that have made way for others.
@@ -109,6 +111,7 @@ class _Coverage:
         coverage = cls(tx, found, above, purse := await quotas.purse(tx, found.values(), held), former, apart)
         if coverage.by_file:
             coverage._free = await planning.free_space(tx)
+            coverage._unswept = await drift.tapes_of(tx, [found[id_] for id_ in coverage.by_file])
             coverage._runs = await planning.runs_of(tx, [id_ for id_ in purse.reserved if found[id_].each_file_alone])
         if any(rule.stores is None for rule in found.values()):
             await coverage._arrivals.place(tx, held.values(), purse.budgets)
@@ -116,7 +119,11 @@ class _Coverage:
 
     def _placer(self, rule: Rule) -> Placer:
         if rule.id not in self._placers:
-            self._placers[rule.id] = planning.placer_for(rule, self._grid, self._free)
+            placer = planning.placer_for(rule, self._grid, self._free)
+            if outside := drift.outside(placer, self._grid, self._unswept.get(rule.id, set())):
+                moves = (*rule.moves, *(Move(Reason.DRIFT, tape) for tape in outside))
+                placer = planning.placer_for(replace(rule, moves=moves), self._grid, self._free)
+            self._placers[rule.id] = placer
         return self._placers[rule.id]
 
     def _as_it_applies(self, id_: int, chosen: Collection[Stores | None], file: File) -> Rule:
@@ -131,10 +138,10 @@ class _Coverage:
         return rule
 
     def _has_nothing_to_wait_for(self, rule: Rule, chosen: Collection[Stores | None], file: File) -> bool:
-        """Whether its datasets lack stores, though it has no copy of its own at a store that the rule must leave."""
+        """Whether its datasets lack stores, though it has no live copy of its own at a store that the rule leaves."""
         locked_at = {lock.store for lock in file.locks if lock.rule == rule.id}.intersection(file.holders)
         short = all(len(stores or ()) < rule.terms.copies for stores in chosen)
-        return short and locked_at <= self._placer(rule).stores.keys()
+        return short and locked_at - self._grid.dead <= self._placer(rule).stores.keys()
 
     def _apply_file_by_file(
         self, relocking: Relocking, rule: Rule, homes: Iterable[Stores | None], kept_off: Unit | None, *, counted: bool
@@ -173,6 +180,8 @@ class _Coverage:
         regained = self._former.to_regain(lot[0], rule)  # These are not paid for.
         current = (relocking.locked_at(rule) | regained).difference(kept_off.barred if kept_off else ())
         unit = Unit(lot[0].id, len(lot), size, dict.fromkeys(present, size), current, dict.fromkeys(held, size))
+        if rule.moves or self._grid.closed:
+            unit = replace(unit, leaving=relocking.leaving(rule) - regained)
         if home:
             unit = replace(unit, shared=home)
         if back := rule.came_back:
@@ -189,6 +198,8 @@ class _Coverage:
             taken, awaited = {*unit.taken, *kept_off.taken}, {*unit.awaited, *kept_off.awaited}
             unit = replace(unit, barred=kept_off.barred, taken=taken, awaited=awaited, contested=kept_off.contested)
         left = [store for store in held if store in rule.avoid or store not in placer.stores]
+        if not self._grid.tapes.isdisjoint(left):
+            self._off_tape.add(rule.id)
         self._purse.refund_unmet(rule.account, lot, left)
         budget = self._purse.budgets[rule.account]
         try:
@@ -375,7 +386,7 @@ class _Coverage:
             budget.unburden()
         # A revised rule has other placements and reservations, perhaps of another account.
         relied_on = {*(row[0] for row in placed), *(rule for rule, _ in purse.drawn), *self._shortfalls}
-        relied_on.update(self._apart.relied_on if self._apart else (), self._moved_on)
+        relied_on.update(self._apart.relied_on if self._apart else (), self._moved_on, self._off_tape)
         tx.stirred.update(self._moved_on)
         await rules.confirm_unchanged(tx, [self._rules[id_] for id_ in relied_on])
         await tx.for_all(SQL.note_shortfalls, sorted(self._shortfalls.items()))

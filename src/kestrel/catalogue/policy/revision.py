@@ -179,7 +179,10 @@ async def replace(
     record = rule.moves if keeps_avoiding else moving.avoiding(rule.moves, avoid, clock.of(tx.grid.cell).now())
     for store in await _drifted(tx, rule, after_change_to):
         record = moving.begun(record, Reason.DRIFT, store, await tx.now())
-    new = changed(rule, moves=moving.resumed(record, rule.terms, tx.grid))
+    record = moving.resumed(record, rule.terms, tx.grid)
+    for tape in moving.tapes_disowned(rule.moves, record, rule.terms, tx.grid):
+        record = moving.begun(record, Reason.DRIFT, tape, await tx.now())
+    new = changed(rule, moves=record)
     if set(avoid).intersection(rule.avoid) and (shares := await crowding.to_shed(tx, new)) is not None:
         new = changed(new, moves=moving.shedding(new.moves, shares))
     if avoid and (outgrown := await crowding.to_divide(tx, new)):
@@ -191,12 +194,10 @@ async def _drifted(tx: Tx, rule: Rule, changed_store: int) -> list[int]:
     """Those outside its terms now: of that store, the tapes that are yet to be swept, and those that it waits at."""
     grid = tx.grid
     waiting = {move.source for move in rule.moves if move.reason is Reason.DRAIN and move.state is not MoveState.DONE}
-    if not (asked := grid.stores.keys() & {changed_store} | grid.tapes & waiting | await drift.tapes_of(tx, rule)):
+    unswept = (await drift.tapes_of(tx, [rule]))[rule.id]
+    if not (asked := grid.stores.keys() & {changed_store} | grid.tapes & waiting | unswept):
         return []
-    placer = planning.placer_for(rule, grid)
-    outside = asked - placer.stores.keys()
-    excluded = (grid.index.excluded(clause.expression) for clause in rule.terms.clauses)
-    return sorted(outside - grid.closed | (outside & grid.tapes).difference(placer.allowed, *excluded))
+    return drift.outside(planning.placer_for(rule, grid), grid, asked)
 
 
 async def _divide(tx: Tx, rule: Rule, outgrown: set[int]) -> Rule:
