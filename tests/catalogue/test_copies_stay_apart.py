@@ -284,6 +284,9 @@ async def test_two_rules_that_choose_at_the_same_moment_keep_apart(rig, monkeypa
         rule = await rig.add_rule("set", store, grouping=grouping)
         await world.copy()
         await rig.db.run(revising(rule, where=f"{store}|SLOW|A"))
+    # Both need a tape, and are drawn to the one that has the files.
+    await sql(rig, "UPDATE stores SET tape = true WHERE name = 'A'")
+    await rig.db.refresh_grid()
     await settle(rig)
     for store in "TU":
         await change_store(rig, store, draining=True)
