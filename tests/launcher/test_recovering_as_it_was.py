@@ -52,3 +52,16 @@ def test_a_store_that_is_gone_costs_only_the_files_that_no_other_has(start_clust
     assert done.returncode and "demo:alone at LATER" in said and "demo:copied" not in said
     assert "demo:moved at LATER" in said
     assert names_in(cluster, "demo:run") == ["demo:copied"]
+
+
+def test_the_newer_files_of_an_account_that_was_removed_come_back(start_cluster, tmp_path):
+    cluster = start_cluster(SETTINGS, grid=GRID)
+    with cluster.client_as("ada", "first") as ada:
+        upload(ada, tmp_path, "ada:run", "older")
+    cluster.client.delete("/accounts/ada")
+    cluster.cli("backup", tmp_path / "backup")
+    upload(cluster.client, tmp_path, "ada:run", "newer")
+    cluster.cli("restore", tmp_path / "backup", "--yes")
+    cluster.cli("recover")
+    assert names_in(cluster, "ada:run") == ["ada:newer", "ada:older"]
+    cluster.check()

@@ -18,6 +18,7 @@ from kestrel.catalogue.restoring import differences, mending, newer, origins, re
 from kestrel.catalogue.restoring.newer import Lost
 from kestrel.catalogue.restoring.replaced import Replaced
 from kestrel.client.private_files import sync, write_private
+from kestrel.launcher import root_password
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.one_primary import one_primary
 from kestrel.launcher.postgres import with_database
@@ -46,16 +47,17 @@ async def compare(url: str, directory: Directory) -> Comparison:
     with mending.opened(url) as first:
         await first.read(mending.closure)
         hidden = await taking_over.mend(first)
+        way_in = await root_password.renew_if_all_are_shut_out(first, directory)
         uncompared = await first.everywhere(lambda db: db.read(ledger.uncompared))
         if not (restored := {first.cell(cell): restores for cell, restores in uncompared.items() if restores}):
-            return Comparison([], Counter(), None)
+            return Comparison(way_in, Counter(), None)
         latest = max(restores[-1].at for restores in restored.values())
         path, counts = directory.root / f"lost-{latest:%Y%m%d_%H%M%S}.csv", Counter[str]()
         with _listing(path, counts) as note:
             for name in hidden:
                 note(name)
             urls = {db: first.grid.cells[db.grid.cell].url(url) if db.grid.cell else url for db in restored}
-            notes = await _compare(restored, urls, note)
+            notes = way_in + await _compare(restored, urls, note)
             notes += [
                 f"Names that were made twice while the directory lacked them: {len(hidden):,}, such as {one.name}. "
                 "Each leads to one of the two. The other is kept: a collection under the new name that the list gives, "

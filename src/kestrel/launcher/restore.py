@@ -20,13 +20,10 @@ from kestrel.catalogue.grid import settings, stores
 from kestrel.catalogue.grid.ledger import Earlier
 from kestrel.catalogue.people import access, passwords
 from kestrel.catalogue.policy import quotas
-from kestrel.catalogue.restoring import mending, origins, replaced, reports, stamps
+from kestrel.catalogue.restoring import origins, replaced, reports, stamps
 from kestrel.catalogue.restoring.replaced import Replaced, Unreadable, attempt
 from kestrel.catalogue.views import feed, webhooks
-from kestrel.client.private_files import write_private
-from kestrel.client.profile import read_rucio_config
-from kestrel.launcher import backing_up, backup
-from kestrel.launcher.credentials import new_password, write_client_config
+from kestrel.launcher import backing_up, backup, root_password
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.one_primary import one_primary
 from kestrel.launcher.past import Past
@@ -34,13 +31,11 @@ from kestrel.launcher.plan import Plan
 from kestrel.launcher.postgres import ADMIN, connected, quoted, with_database
 from kestrel.launcher.restoring_cells import Fellowship
 from kestrel.launcher.swap import swapping
-from kestrel.model.accounts import ROOT
 from kestrel.model.errors import KestrelError
 from kestrel.model.settings import DELETE_TOKEN_LIFE, TOKEN_ISSUER
 
 _OWNER = "SELECT coalesce((SELECT datdba::regrole::text FROM pg_database WHERE datname = $1), quote_ident($2))"
 _NAMED = "SELECT datname FROM pg_database WHERE starts_with(datname, $1)"
-_ROOT_HASH = "SELECT password_hash FROM identities WHERE name = $1"
 _ANY_TEXT = "TEMPLATE template0 ENCODING 'UTF8' LOCALE_PROVIDER libc LOCALE 'C'"  # Whatever the server's default.
 _AGAIN = "The restore was not confirmed: run it again."
 _NOT_WHOLE = "The backup's latest moment could not be loaded whole, so not all losses are known"
@@ -120,20 +115,6 @@ async def _load_later(folder: Path, url: str, past: Past, entry: Earlier) -> str
     return failure if await past.add_later_moment(url, entry) else failure or "It does not say who had access."
 
 
-async def hand_over_password(directory: Directory) -> list[str]:
-    """Gives root the password that a restore made, if that came as far as its swap."""
-    if not directory.next_password.exists():
-        return []
-    plan, password = Plan.load(directory), directory.next_password.read_text()
-    with mending.opened(plan.database_url(directory)) as database:
-        current = await database.read(lambda tx: tx.value(_ROOT_HASH, ROOT))
-    if not await passwords.matches(current, password.encode()):
-        return []
-    write_client_config(directory, plan.api_urls, password, replace_login=True)
-    directory.next_password.unlink()
-    return [f"root has a new password, which is in {directory.client_config}."]
-
-
 async def _kept_databases(admin: asyncpg.Connection, live: str) -> list[Earlier]:
     """The replaced catalogues on this server, known by their names, in case the live one's record of them is gone."""
     found = []
@@ -189,7 +170,7 @@ async def _take_over(
     in_grid = (
         partial(_in_later_cell, unconfirmed=unconfirmed)
         if directory.cell
-        else await _in_first_cell(old, plan, directory, unconfirmed)
+        else await _in_first_cell(past, old, plan, directory, unconfirmed)
     )
 
     async def work(tx: Tx) -> list[str]:
@@ -214,25 +195,24 @@ async def _in_later_cell(tx: Tx, unconfirmed: set[int]) -> list[str]:
 
 
 async def _in_first_cell(
-    old: Replaced | None, plan: Plan, directory: Directory, unconfirmed: set[int]
+    past: Past, old: Replaced | None, plan: Plan, directory: Directory, unconfirmed: set[int]
 ) -> Work[list[str]]:
     assert plan.founding
-    if not (root_password := await _root_password(old, plan, directory)):
-        write_private(directory.next_password, root_password := new_password())
+    password = await root_password.kept(old, past.further_word(), plan, directory) or root_password.renew(directory)
     backups, stated = await attempt(old, reports.listed), await attempt(old, _settings)
     own_webhooks = await attempt(old, webhooks.sending) or []
-    founding, password_hash = plan.founding.contents.settings, await passwords.hashed(root_password)
+    founding, password_hash = plan.founding.contents.settings, await passwords.hashed(password)
 
     async def work(tx: Tx) -> list[str]:
         # Failing the replaced catalogue's word, the backup's is the newest, if it is this cluster's.
-        own = stated is None and await _password_among(tx, plan, directory)
+        own = stated is None and await root_password.among_known(tx, plan, directory)
         issuer = (stated or (tx.grid.settings if own else founding)).get(TOKEN_ISSUER.key) or plan.api_url
         notes = [f"{TOKEN_ISSUER.key} is {issuer}, and not the backup's {tx.grid[TOKEN_ISSUER]}."]
         notes *= issuer != tx.grid[TOKEN_ISSUER]
         await settings.change(tx, {TOKEN_ISSUER.key: issuer})
         token_life = (stated or founding).get(DELETE_TOKEN_LIFE.key, DELETE_TOKEN_LIFE.default)
         await pause_deletion(tx, DELETE_TOKEN_LIFE.parse(token_life), unconfirmed)
-        await access.set_password(tx, ROOT, password_hash)
+        await root_password.enter(tx, password_hash)
         await reports.replace(tx, backups or [])
         if job := backing_up.job(plan, directory):  # Other machines' backups enter themselves, if they are running.
             await reports.expect(tx, job.writer, str(job.folder), job.every)
@@ -247,24 +227,6 @@ async def _move_stand_ins(tx: Tx, plan: Plan) -> None:
     known = [name for name, one in plan.standins.items() if name in held and one.may_be(held[name], urls)]
     await stores.save(tx, {name: {"url": plan.standins[name].url(plan.host)} for name in known})
     await stores.note_stand_ins(tx, plan.standin_kinds())
-
-
-async def _root_password(old: Replaced | None, plan: Plan, directory: Directory) -> str | None:
-    """The one in the cluster's folder, unless it was changed since or the replaced catalogue cannot say."""
-    return await attempt(old, partial(_password_among, plan=plan, directory=directory))
-
-
-async def _password_among(tx: Tx, plan: Plan, directory: Directory) -> str | None:
-    """The password in the cluster's folder that is root's in this catalogue."""
-    assert plan.founding
-    current = await tx.value(_ROOT_HASH, ROOT)
-    known = [plan.founding.root_password, read_rucio_config(directory.client_config).password]
-    with suppress(FileNotFoundError):  # That of a restore which was cut short, and the only record of it.
-        known.append(directory.next_password.read_text())
-    for password in filter(None, known):
-        if await passwords.matches(current, password.encode()):
-            return password
-    return None
 
 
 async def _settings(tx: Tx) -> dict[str, str]:

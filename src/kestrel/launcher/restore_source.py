@@ -13,7 +13,7 @@ from typing import NamedTuple
 import asyncpg
 
 from kestrel.decisions.backups import Cut
-from kestrel.launcher import backup
+from kestrel.launcher import backup, root_password
 from kestrel.launcher.archive import replay
 from kestrel.launcher.archive.folder import Series, series_in
 from kestrel.launcher.archive.source import Kinship, follow_on, primary
@@ -22,7 +22,7 @@ from kestrel.launcher.directory import Directory, cell_folder
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.locks import locked
 from kestrel.launcher.plan import Plan
-from kestrel.launcher.restore import Circumstances, hand_over_password, staged_beside
+from kestrel.launcher.restore import Circumstances, staged_beside
 from kestrel.launcher.restoring_cells import Fellowship
 from kestrel.model.errors import KestrelError
 
@@ -87,7 +87,7 @@ async def restore(
         for swap in reversed(swaps):
             name, more = await swap()
             replaced, notes = name or replaced, notes + more
-    notes += await hand_over_password(directory)
+    notes += await root_password.hand_over(directory)
     moment, url = min(filter(None, moments), default=None), plan.database_url(directory)
     if awaited := await fellows.awaited():
         return Restored(moment, replaced, Comparison(notes, Counter(), None), awaited)

@@ -220,6 +220,11 @@ async def _surest_way_in(tx: Tx) -> _WayIn:
     return max((_WayIn[name] for name in await tx.column(SQL.administrators_ways_in)), default=_WayIn.NONE)
 
 
+async def has_an_administrator(tx: Tx) -> bool:
+    """One who can sign in."""
+    return bool(await _surest_way_in(tx))
+
+
 @asynccontextmanager
 async def keeping_an_administrator(tx: Tx) -> AsyncIterator[None]:
     """Refuses a change after which nobody could sign in to take it back."""

@@ -66,4 +66,5 @@ SELECT scope, name FROM unnest($1::text[], $2::text[]) wanted (scope, name) JOIN
 WHERE state <> 'abandoned' AND state = 'erased';
 
 -- name: accounts
-SELECT name, id FROM accounts WHERE status <> 'deleted';
+-- One that was removed still owns its data.
+SELECT name, id FROM accounts;

@@ -93,10 +93,10 @@ def recover(directory: Directory) -> None:
     """
     from kestrel.launcher.comparison import compare
     from kestrel.launcher.recovery import recover
-    from kestrel.launcher.restore import hand_over_password
+    from kestrel.launcher.root_password import hand_over
 
     config = node_config(directory)
-    for note in in_catalogue(hand_over_password(directory)):
+    for note in in_catalogue(hand_over(directory)):
         output.warn(note)
     comparison = in_catalogue(compare(config.database_url, directory))
     for note in comparison.notes:
