@@ -61,9 +61,8 @@ async def among_known(tx: Tx, plan: Plan, directory: Directory) -> str | None:
 
 
 async def renew_if_all_are_shut_out(first: Database, directory: Directory) -> list[str]:
-    if await first.read(access.has_an_administrator):
-        return []
-    await first.run(partial(enter, password_hash=await passwords.hashed(renew(directory))))
+    if not await first.read(access.has_an_administrator):
+        await first.run(partial(enter, password_hash=await passwords.hashed(renew(directory))))
     return await hand_over(directory)
 
 
