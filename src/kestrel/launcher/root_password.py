@@ -40,7 +40,7 @@ async def kept(old: Replaced | None, further: Access | None, plan: Plan, directo
     if not (password and further):
         return password
     entered = any(row[:2] == (ROOT, ROOT) for row in further.rows["members"])
-    backups_hash = dict(further.rows["passwords"]).get(ROOT) if entered else None
+    backups_hash = next((row[1] for row in further.rows["passwords"] if entered and row[0] == ROOT), None)
     profile = read_rucio_config(directory.client_config)
     latest = profile.password if profile.username == ROOT and profile.password else password
     changed = latest != password or further.changes.keys() & {("passwords", ROOT), ("members", ROOT, ROOT)}
