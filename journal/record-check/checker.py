@@ -111,7 +111,10 @@ class Facts:
                 if before.setdefault((event.id, event.kind, event.did, event.rule), era) < era:
                     continue  # The feed is read again from its oldest event.
                 event.update(began=self.earliest(event, page.ended), ended=page.ended, era=era)
-                event["order"] = (era, event.id) if self.skews else event.began  # A rule's events are all of one cell.
+                event["order"] = (
+                    era,
+                    event.id,
+                )  # A rule's events are all of one cell. `at` is when its transaction began.
                 for index in self.events, self.kinds[event.kind], self.about[event.did], self.about[event.rule]:
                     index.append(event)
         self.damaged = {one.did for one in self.by["damaged"]}
@@ -238,7 +241,11 @@ class Facts:
                     (
                         end.ended
                         for end, did in endings
-                        if did and (end.began > call.ended or (end.kind and end.ended > call.began))
+                        if did
+                        and (end.began > call.ended or (end.kind and end.ended > call.began))
+                        and not (
+                            end.kind and call.kind and end.did == call.did and end.order < call.order
+                        )  # Ids beat dates.
                     ),
                     default=NEVER,
                 )
@@ -1409,6 +1416,22 @@ def E1_each_event_comes_once(f):
     for rule, lives in f.lives.items():
         ends = sum(event.kind in ENDS for event in f.about[rule])
         yield len(lives) - ends != (rule in f.census.locks) and f"{rule}: {[e.kind for e in f.about[rule]]}"
+
+
+@check
+def E1_a_rule_is_added_and_ended_in_turn(f):
+    """By ids. An end may be dated before the adding only if the call that ended it was already under way."""
+    for rule in {event.rule for kind in ("rule.added", *ENDS) for event in f.kinds[kind]}:
+        events = sorted((e for e in f.about[rule] if e.kind == "rule.added" or e.kind in ENDS), key=lambda e: e.order)
+        yield events[0].kind != "rule.added" and f"{rule} ended before it was added"
+        for one, later in zip(events, events[1:]):
+            yield (one.kind in ENDS) == (later.kind in ENDS) and f"{rule}: {one.kind}, then {later.kind}"
+            if later.kind in ENDS and later.began < one.began and not f.skews:
+                calls = [
+                    c for c in f.by["erase"] + f.by["remove"] + f.by["write_off"] if rule == c.rule or c.did == one.did
+                ]
+                racing = any(c.began <= later.began and one.began <= c.ended for c in calls)
+                yield not racing and f"{rule}: {later.kind} at {f.t(later.began)} is dated before its adding"
 
 
 @check

@@ -81,13 +81,20 @@ class Harms:
 
     def switch_off(self, *prefixes):
         """As a power switch does. The supervisor starts nothing that has a file in held/. Returns those files."""
-        rows = [row for row in json.loads(self.lab.k("ps", "--json").stdout) if row["name"].startswith(prefixes)]
+        programs = json.loads((self.lab.dir / "processes.json").read_text())[
+            "entries"
+        ]  # `ps --json` omits those that are down.
         (self.lab.dir / "held").mkdir(exist_ok=True)
-        for file in (holds := {self.lab.dir / "held" / row["program"] for row in rows}):
+        for file in (holds := {self.lab.dir / "held" / name for name in programs if name.startswith(prefixes)}):
             file.touch()
-        signal_all(pids := [row["pid"] for row in rows if row["pid"]], signal.SIGSTOP)
-        signal_all(cuts.family(pids), signal.SIGKILL)
+        self.kill_running(*prefixes)
         return holds
+
+    def kill_running(self, *prefixes):
+        """Returns the ids of those that were running."""
+        signal_all(pids := [row["pid"] for row in self.rows() if row["name"].startswith(prefixes)], signal.SIGSTOP)
+        signal_all(cuts.family(pids), signal.SIGKILL)
+        return pids
 
     def switch_on(self, holds):
         for file in holds:
@@ -163,6 +170,7 @@ class Harms:
                     self.rest(r, 3, 8)
                 holds = self.switch_off(name)
                 time.sleep(1)
+                until(lambda: not self.kill_running(name), 30, f"the end of {name}")  # One may have been starting.
                 shutil.rmtree(disk)
                 if kind == "old":
                     (self.folder / "snapshot").rename(disk)
