@@ -189,12 +189,15 @@ async def test_a_drained_rule_is_announced_when_the_last_cell_has_swept_the_stor
     assert await events(spread, "rule.ok") == [0, 2, 0]
 
 
-async def test_a_rule_that_is_stated_while_a_drains_sweep_is_under_way_is_announced(world):
+@pytest.mark.parametrize("cancelled", [False, True])
+async def test_a_rule_that_is_stated_while_a_drains_sweep_is_under_way_is_announced(world, cancelled):
     await world.container("empty")
     await change_grid(world.rigs, lambda tx: draining.start(tx, "A", "B", move_rules=False, dead=False))
     [page] = await world.db.read(drift.next_pages)
     await world.add_rule("empty", "A|B")
     await world.rig(0).evaluate()
+    if cancelled:
+        await change_grid(world.rigs, lambda tx: draining.cancel(tx, "A"))
     await world.db.run(partial(drift.pass_page, page=page))
     await world.evaluate()
     assert await events(world, "rule.ok") == [1, 0, 0]

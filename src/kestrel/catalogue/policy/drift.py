@@ -109,7 +109,8 @@ async def next_pages(tx: Tx) -> list[Page]:
 async def pass_page(tx: Tx, page: Page) -> None:
     """Call it once the page's rules have been re-placed, or set aside.
 
-    Every rule that seemed pending for it is looked at again: those of other homes too, and those stated since.
+    Every rule that may have seemed pending for it is looked at again: those of other homes too, those stated since,
+    and those that it no longer concerns because it was taken back.
     """
     await tx.lock(Gate.SINGLETON, [ANNOUNCER])
     if page.next_rule is None:
@@ -117,4 +118,4 @@ async def pass_page(tx: Tx, page: Page) -> None:
     else:
         await tx.execute(SQL.advance, page.change["id"], page.next_rule)
     found = await _rules_from(tx, page.change, page.next_rule and PAGE)
-    tx.stirred.update(page.rules, page.others, (rule for rule, concerned in found.items() if concerned))
+    tx.stirred.update(page.rules, page.others, found)
