@@ -241,9 +241,11 @@ async def test_a_name_that_was_made_twice_is_reported_and_keeps_no_cell_closed(c
     assert [one.name for one in hidden] == [str(did("d"))]
     with mending.opened(urls[0]) as db:
         assert not await db.read(mending.closure)
-    [first] = (await World(cells).sql("SELECT id FROM dids"))[1]
-    assert (await World(cells).sql("SELECT name FROM dids"))[1:] == [[f"d.hidden-{first:x}"], ["d"]]
-    assert hidden[0].detail == f"it is now {did('d')}.hidden-{first:x}"
+        winner = (await homes.locate(db, [did("d")]))[did("d")]  # The backup knows neither, so both claim it.
+    names, [loser] = await World(cells).sql("SELECT name FROM dids"), {1, 2} - {winner}
+    [id_] = (await World(cells).sql("SELECT id FROM dids"))[loser]
+    assert (names[winner], names[loser]) == (["d"], [f"d.hidden-{id_:x}"])
+    assert hidden[0].detail == f"it is now {did('d')}.hidden-{id_:x}"
 
 
 async def with_a_hidden_dataset(cells, backups, threat, name="d"):
