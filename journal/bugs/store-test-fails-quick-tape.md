@@ -8,7 +8,7 @@
 
 **Cause:** The test writes one file and reads it in three later steps. A tape may archive it meanwhile, and then refuses to serve it.
 
-**Fix:** If such a step fails and the tape says that the file has left its buffer, the file is written anew and the step is repeated, up to five times. The peer's copy is not, if that is a tape too.
+**Fix:** If such a step fails and the tape says that the file has left its buffer, the file is written anew and the step is repeated, up to five times. [A later fix](distant-tape-always-fails-its-test.md) also holds it on disk.
 
 **Cost:** A few more small files on tape, which the test deletes.
 

@@ -15,6 +15,13 @@ def tape(tmp_path_factory, issuer):
         yield standins["T"].store
 
 
+@pytest.fixture(scope="module")
+def instant(tmp_path_factory, issuer):
+    specs = {"T": {"tape": TapeSpec(archive_delay=0, mount_delay=0)}, "DISK": {}}
+    with Standins(tmp_path_factory.mktemp("stores"), issuer, specs) as standins:
+        yield standins
+
+
 @pytest.mark.parametrize("before", ["checksum", "folders", "upload"])
 async def test_a_sound_tape_passes_though_it_archives_the_file_meanwhile(driver, tape, monkeypatch, before):
     step = getattr(selftest._Trial, before)
@@ -28,3 +35,9 @@ async def test_a_sound_tape_passes_though_it_archives_the_file_meanwhile(driver,
 
     monkeypatch.setattr(selftest._Trial, before, slowly)
     assert [check for check in await selftest.check_store(driver, tape) if check.problem] == []
+
+
+@pytest.mark.parametrize(("store", "peer"), [("T", "T"), ("T", "DISK"), ("DISK", "T")])
+async def test_so_does_one_that_archives_each_file_at_once(driver, instant, store, peer):
+    checks = await selftest.check_store(driver, instant[store].store, instant[peer].store)
+    assert [check for check in checks if check.problem] == []

@@ -1,7 +1,9 @@
 """Tries each operation on a store, and says what is wrong."""
 
+import asyncio
 import os
 import secrets
+import time
 import zlib
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from contextlib import suppress
@@ -28,6 +30,8 @@ if TYPE_CHECKING:
 FOLDER = ".kestrel-test"  # No scope starts with a dot.
 _UNSIGNED_LOOKS = 10
 _REWRITES = 5
+_HOLD = 600  # Seconds for which a tape is asked to keep a file on disk.
+_STAGING = 30.0  # Seconds that one test waits for that, in all.
 _LARGEST = 256 << 20  # Bytes, of a file for a store that takes no small ones.
 ADVICE = {
     Failure.UNREACHABLE: "Check the URL, the firewall, and that the store's certificate names its host and is trusted.",
@@ -96,6 +100,10 @@ class _Trial:
         self._driver, self._store, self._peer = driver, store, peer
         self._written: list[tuple[Store, str]] = []
         self._path, self._data = "", b""
+        self._peers_copy = ""
+        self._holding = False  # A tape has been quicker than a step.
+        self._holds: list[tuple[Store, str, str]] = []  # With the request and the path.
+        self._staging_left = _STAGING
 
     @property
     def _facts(self) -> Facts:
@@ -105,23 +113,40 @@ class _Trial:
         self._path, self._data = await put_large_enough(self._driver, self._store, lambda: self._new_path(self._store))
 
     async def while_on_disk(self, step: Callable[[], Awaitable[None]]) -> None:
-        """For a step that reads the file. A tape may have archived it by then, so it is written anew."""
-        for _ in range(_REWRITES if self._store.tape else 0):
+        """For a step that reads the file. A tape may have archived it by then, so it is written anew, and held."""
+        for _ in range(_REWRITES if self._store.tape or self._peer.tape else 0):
             try:
                 return await step()
             except (StorageError, Wrong):
-                if not await self._has_left_buffer():
+                places = (self._store, self._path), (self._peer, self._peers_copy)
+                if not any([await self._has_left_buffer(*place) for place in places]):
                     raise
+            self._holding = True
             await self.write()
+            await self._hold(self._store, self._path)
         await step()
 
-    async def _has_left_buffer(self) -> bool:
+    async def _has_left_buffer(self, store: Store, path: str) -> bool:
         with suppress(StorageError):
-            return await self._locality() is Locality.TAPE
+            return store.tape and bool(path) and await self._locality(store, path) is Locality.TAPE
         return False
 
-    async def _locality(self) -> Locality:
-        return (await self._driver.tape(self._store).localities(self._store, [self._path]))[self._path]
+    async def _locality(self, store: Store, path: str) -> Locality:
+        return (await self._driver.tape(store).localities(store, [path]))[path]
+
+    async def _hold(self, store: Store, path: str) -> None:
+        """Stages a file that has just been written. If that fails, the step may still be quick enough."""
+        if not (self._holding and store.tape):
+            return
+        tape, until = self._driver.tape(store), time.monotonic() + self._staging_left
+        with suppress(StorageError):
+            self._holds.append((store, request := await tape.stage(store, [path], _HOLD), path))
+            while time.monotonic() < until:
+                recall = (await tape.poll(store, request) or {}).get(path)
+                if not recall or recall.on_disk or recall.error:
+                    break
+                await asyncio.sleep(0.2)
+        self._staging_left = until - time.monotonic()
 
     async def checksum(self) -> None:
         self._expect_intact(await self._driver.stat(self._store, self._path))
@@ -154,6 +179,8 @@ class _Trial:
     async def copy(self) -> None:
         there, back = self._new_path(self._peer), self._new_path(self._store)
         await self._driver.copy(self._store, self._path, self._peer, there)
+        self._peers_copy = there
+        await self._hold(self._peer, there)
         await self._driver.copy(self._peer, there, self._store, back)
         self._expect_intact(await self._driver.stat(self._store, back))
 
@@ -164,7 +191,7 @@ class _Trial:
         await prove_out_of_reach(self._driver, place, listed, self._new_path(place), self._data)
 
     async def tape(self) -> None:
-        if (locality := await self._locality()) in (Locality.UNAVAILABLE, Locality.LOST):
+        if (locality := await self._locality(self._store, self._path)) in (Locality.UNAVAILABLE, Locality.LOST):
             raise Wrong(f"The tape API calls a new file {locality}: does it use the paths of the URL?")
 
     async def tokens_required(self) -> None:
@@ -203,6 +230,10 @@ class _Trial:
             raise no_answer(self._store, "HEAD", url, error) from None
 
     async def delete(self) -> None:
+        for store, request, path in self._holds:
+            with suppress(StorageError):  # A hold ends by itself.
+                await self._driver.tape(store).release(store, request, [path])
+                await self._driver.tape(store).forget(store, request)
         for store, path in self._written:
             await self._driver.delete(store, path, clock.seconds() + 600)
             if await self._driver.exists(store, path):
