@@ -1,6 +1,7 @@
 """Copies whose bytes pass through Kestrel."""
 
 import asyncio
+from dataclasses import replace
 from math import inf
 from types import SimpleNamespace
 
@@ -64,3 +65,34 @@ async def test_a_store_has_time_for_the_bytes_that_wait_in_buffers(slow):
     assert not ended
     slow.done.set()
     await copy
+
+
+async def test_they_hold_up_no_other_reading_at_their_source(slow, monkeypatch):
+    begun, driver = asyncio.Queue(), slow.driver
+    driver.stall = driver.session.timeout = 60
+
+    async def serve(reader, writer):
+        request = await reader.readuntil(b"\r\n\r\n")
+        writer.write(b"HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: %d\r\n\r\n" % SIZE)
+        if b"/held" in request:
+            begun.put_nowait(None)
+            await slow.done.wait()
+        writer.write(bytes(SIZE))
+        writer.close()
+
+    def carry(name, to):
+        return asyncio.create_task(driver.carry(driver, source, name, to, name, None, inf))
+
+    monkeypatch.setattr(driver, "describe", lambda *_: asyncio.sleep(0, Node(SIZE, clock.wall())))
+    server = await asyncio.start_server(serve, "127.0.0.1", 0)
+    source = replace(slow.store, id=1, name="SOURCE", url=f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}/")
+    copies = [carry(f"held{number}", slow.store) for number in range(64)]
+    async with asyncio.timeout(30):
+        for _ in copies:
+            await begun.get()
+        copies.append(carry("other", replace(slow.store, id=3, name="IDLE")))
+        await slow.writes.get()
+        assert (await driver.read_facts(source, "other")).bytes == SIZE
+    slow.done.set()
+    await asyncio.gather(*copies)
+    server.close()

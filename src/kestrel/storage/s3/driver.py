@@ -92,9 +92,9 @@ class S3:
             raise
         return Checked(Facts(sums.size, sums.adler32), read=True, synced=False, md5=sums.md5)
 
-    async def get(self, store: Store, path: str) -> AsyncGenerator[bytes]:
+    async def get(self, store: Store, path: str, to: Store | None = None) -> AsyncGenerator[bytes]:
         url = signed_url(store, "GET", path, clock.seconds() + TOKEN_LIFE)
-        with await self.calls.session.downloading(store, url, self._webdav.stall) as reply:
+        with await self.calls.session.downloading(store, url, self._webdav.stall, to) as reply:
             if reply.status != 200:
                 raise refusal(store, "GET", path, await answer_of(reply))
             while chunk := await reply.chunk():
@@ -196,7 +196,7 @@ class S3:
                     raise
         async with (
             self.writes.begun(store, path, sums._replace(md5=None)) as write,  # The catalogue's may be wrong.
-            aclosing(self.driver_of(source).get(source, source_path)) as chunks,
+            aclosing(self.driver_of(source).get(source, source_path, store)) as chunks,
         ):
             await self.writes.carry(store, write, sums, chunks, progress)
 

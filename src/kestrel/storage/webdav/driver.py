@@ -202,7 +202,7 @@ class WebDav:
 
         async def chunks() -> AsyncIterator[bytes]:
             done = 0
-            async with aclosing(reader.get(source, source_path)) as coming:
+            async with aclosing(reader.get(source, source_path, destination)) as coming:
                 async for chunk in coming:
                     if progress:
                         progress(done := done + len(chunk))
@@ -327,8 +327,8 @@ class WebDav:
             raise refusal(store, "DELETE", url, answer)
         return answer.status != 404
 
-    def get(self, store: Store, path: str) -> AsyncGenerator[bytes]:
-        return self.session.download(store, url_of(store, path), self.stall)
+    def get(self, store: Store, path: str, to: Store | None = None) -> AsyncGenerator[bytes]:
+        return self.session.download(store, url_of(store, path), self.stall, to)
 
     async def relay(self, store: Store, method: str, path: str, asked: Mapping[str, str]) -> Served:
         return await relaying.relay(self.session, store, method, path, asked, self.stall)

@@ -158,6 +158,7 @@ class Session:
         self.timeout = timeout
         self._calls: dict[int, _Lane] = {}
         self._downloads: dict[int, _Lane] = {}  # Apart, so that long ones hold up no call.
+        self._carried: dict[int, dict[int, _Lane]] = {}  # Downloads for a copy, by its destination.
         self._uploads: dict[int, _Lane] = {}
         self._checks: dict[int, _Lane] = {}
         self._lines: dict[int, _Lane] = {}
@@ -248,15 +249,16 @@ class Session:
                 return answer
             give_up = await self.busy.sit_out(store, answer.header("retry-after"), give_up)
 
-    async def download(self, store: Store, url: str, timeout: float) -> AsyncGenerator[bytes]:
-        with await self.downloading(store, url, timeout) as reply:
+    async def download(self, store: Store, url: str, timeout: float, to: Store | None = None) -> AsyncGenerator[bytes]:
+        with await self.downloading(store, url, timeout, to) as reply:
             if reply.status != 200:
                 raise refusal(store, "GET", url, await answer_of(reply))
             while chunk := await reply.chunk():
                 yield chunk
 
-    def downloading(self, store: Store, url: str, timeout: float) -> Awaitable[_Opened]:
-        return self._opened(self._downloads, store, "GET", url, {}, timeout)
+    def downloading(self, store: Store, url: str, timeout: float, to: Store | None = None) -> Awaitable[_Opened]:
+        lanes = self._carried.setdefault(to.id, {}) if to else self._downloads
+        return self._opened(lanes, store, "GET", url, {}, timeout)
 
     def reading(
         self, store: Store, method: str, url: str, headers: Mapping[str, str], timeout: float
