@@ -8,4 +8,6 @@
 
 **Cause:** Both paths have one id, which ends with the failed file. No fix was tried, since [those to its neighbour](no-register-cannot-be-registered-once-name-exists.md) bred bugs.
 
+**Narrowed:** [A look before the registration](wrong-figure-deletes-early-write.md) now refuses A's bytes without making the file. This is left where that look cannot tell, as when A is down.
+
 **Test:** `tests/known/early/failed-early-write-forfeits-the-other.py`.

@@ -8,6 +8,10 @@
 
 **Cause.** Links are not sought between stores that name different sites.
 
-**Weighed, and not built.** WebDAV gives a link and a mirror that kept its dates the same answers. To search all stores would leave every mirrored tree undeletable, as `test_a_mirror_with_the_same_date_at_another_site_is_no_link` shows.
+**Tried.** Searching stores of other sites too, in `may_link_into`. This bug's test then passed, and `test_a_mirror_with_the_same_date_at_another_site_is_no_link` failed: a true copy stayed on disk. Every mirrored tree would be undeletable, so it was left out.
+
+An ETag might have told the two apart. But XRootD 5.9.2 answered a HEAD of a file, a link to it and a copy with the same headers, and no ETag.
+
+**Not tried.** Renaming the doomed path, to see whether its witness goes with it. It needs a record by which a crash in between is mended.
 
 **Test.** `test_the_reaper_leaves_the_target_of_a_link_at_a_store_of_another_site` in `tests/audit/test_last_look.py` is expected to fail.

@@ -57,6 +57,25 @@ def test_it_is_kept_for_a_day_after_a_refusal_and_can_still_be_registered(
     assert replicas(mei, path)["rses"].keys() == {"TOKYO_DISK"}
 
 
+@pytest.mark.parametrize(
+    ("size", "wrong"),
+    [
+        (1000, {"bytes": 999}),
+        (1000, {"bytes": 1001}),
+        (1000, {"adler32": "00000002"}),
+        (1000, {"md5": "0" * 32}),
+        (20_000_000, {"adler32": "00000002"}),
+    ],
+)
+def test_it_can_be_registered_after_a_call_with_a_wrong_figure(cluster, mei, new_file, size, wrong):
+    mei.upload([item(path := new_file(b"x" * size), rse="CHICAGO_DISK", no_register=True)])
+    with pytest.raises(RucioError, match=r"^FileConsistencyMismatch"):
+        mei.add_replicas("CHICAGO_DISK", [stated(path) | wrong])
+    mei.add_replicas("CHICAGO_DISK", [stated(path)])
+    assert replicas(mei, path)["rses"].keys() == {"CHICAGO_DISK"}
+    assert stored(cluster, "CHICAGO_DISK", path) == [path.read_bytes()]
+
+
 @pytest.mark.known
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no-register-under-known-name-is-deleted")
 def test_it_stays_though_a_dead_try_had_stated_other_bytes(cluster, mei, new_file):

@@ -1,11 +1,11 @@
 """`rucio upload --no-register` writes a file to A and B. A garbles it, and then B's good bytes cannot be registered.
 
-In the control B is registered first.
+A is down when it is registered, so its bytes cannot be looked at beforehand. In the control B is registered first.
 """
 
 import time
 
-from lab import CONTROL, GRID, Cluster, Job, run
+from lab import CONTROL, GRID, Cluster, Early, Job, run, wait_until
 
 
 def main(folder):
@@ -19,7 +19,10 @@ def main(folder):
         garbled.write_bytes(bytes(1000))
         if CONTROL:
             return not job.register(path, "B")
-        assert not job.register(path, "A")
+        cluster.cli("store", "set", "A", "--no-delete")  # The failed file ends when its bytes have gone.
+        with cluster.faulty("A", "down"):
+            assert Early(cluster).register("A", "f", path.read_bytes()) >= 400
+        wait_until(lambda: cluster.sql("SELECT 1 FROM replicas WHERE state IN ('leftover', 'bad')"), 120)
         if job.register(path, "B"):
             return False
         time.sleep(20)

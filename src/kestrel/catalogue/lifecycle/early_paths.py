@@ -57,6 +57,11 @@ async def note_sizes(tx: Tx, sizes: Mapping[Unregistered, int]) -> None:
     await tx.for_all(SQL.note_sizes, [(one.file, one.incarnation, size) for one, size in sizes.items()])
 
 
+async def of_new_name(tx: Tx, did: Did, store: int) -> list[Unregistered]:
+    """Those that `start` would take. None if the name exists, since a registration may then be about other paths."""
+    return [Unregistered(*row) for row in await tx.rows(SQL.of_new_name, *did, store, MOST_TAKEN)]
+
+
 async def give_up(tx: Tx, upload: Upload, *, at_once: bool = True) -> None:
     """Has the bytes deleted that an account wrote for a file whose registration it is refused.
 

@@ -46,3 +46,10 @@ SELECT file, incarnation FROM early_paths WHERE (scope, name, store) = ($1, $2, 
 
 -- name: give_up
 DELETE FROM early_paths WHERE (scope, name, store) = ($1, $2, $3) AND account = $4 RETURNING file, incarnation;
+
+-- name: of_new_name
+SELECT scope, name, file, incarnation, store, account, server FROM early_paths e
+WHERE (scope, name, store) = ($1, $2, $3) AND signed AND expires_at > catalogue_now()
+    AND NOT EXISTS (SELECT FROM dids WHERE id = e.file)
+    AND NOT EXISTS (SELECT FROM dids WHERE (scope, name) = ($1, $2) AND state <> 'abandoned')
+ORDER BY expires_at DESC, incarnation LIMIT $4;
