@@ -31,6 +31,7 @@ from kestrel.model.directory import key_of
 from kestrel.model.errors import Conflict, KestrelError, ServiceUnavailable, UnsupportedOperation
 from kestrel.model.files import DidKind
 from kestrel.model.names import Did, checked_did
+from kestrel.model.rules import Grouping
 from kestrel.model.settings import ERASURE_WINDOW
 from tests.catalogue.test_enrolment import MEI, signs_in_as
 from tests.cells.test_against_one import answer, seen
@@ -215,6 +216,22 @@ async def test_a_cell_0_that_went_back_keeps_a_removed_store_that_it_uses(cells,
         assert (store.name, store.url, store.draining, store.heirs) == (name, url, True, "A") and not rig.db.grid.former
     await world.evaluate()
     assert await world.exists("f") and not await comparison.differences(world.db) and not await world.breaches()
+
+
+@pytest.mark.parametrize("grouping", [Grouping.ALL, Grouping.NONE])
+async def test_rules_leave_a_removed_store_that_is_kept_under_another_name(cells, backups, grouping):
+    await (world := World(cells)).create("d")
+    await world.upload("f", "B", dataset="d")
+    await world.add_rule("d", "B", grouping=grouping)
+    await world.evaluate()
+    await backups.take(world, 0)
+    was = world.db.grid.store_named("B")
+    await cells[0].db.run(lambda tx: tx.connection.execute("TRUNCATE dids, rules, counters, store_rules CASCADE"))
+    await store_removal.remove(world.db, "B", partial(change_grid, cells))
+    await change_grid(cells, f"INSERT INTO stores (name, url) VALUES ('B', '{was.url}')")
+    world = await backups.restore(world)
+    await world.evaluate()
+    assert await world.locked_at("f") == {"B"}
 
 
 async def make_again(world, name):

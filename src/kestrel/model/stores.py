@@ -136,6 +136,11 @@ class Store:
             object.__setattr__(self, "keys", AccessKeys(*packed.split()))
 
     @property
+    def former_suffix(self) -> str:
+        """Ends its name if a restore brings it back after another store has taken that. Its rules have the old one."""
+        return f"_FORMER_{self.id}"
+
+    @property
     def site(self) -> str:
         return self.attributes.get("site", self.name)
 

@@ -31,7 +31,8 @@ class Drift:
     def __init__(self, grid: Grid, store: int, tape: bool, attributes: Mapping[str, str]) -> None:
         self._grid, self._now = grid, grid.stores[store]
         self._before = replace(self._now, tape=tape, attributes=attributes)
-        self._index = StoreIndex([self._before])
+        names = {self._now.name, self._now.name.removesuffix(self._now.former_suffix)}
+        self._indexes = [StoreIndex([replace(self._before, name=name)]) for name in names]
 
     def concerns(
         self, clauses: Iterable[Clause], weight: str | None, stores: Sequence[int] | None, moves: Moves
@@ -44,7 +45,7 @@ class Drift:
 
     def _left(self, clause: Clause, weight: str | None, moves: Moves) -> bool:
         now, heir = self._now, self._now.id in granted(moves, clause)
-        return bool(heir or self._index.matching(clause.expression)) and (
+        return (heir or any(index.matching(clause.expression) for index in self._indexes)) and (
             now.draining
             or bool(now.shows)
             or not (heir or now.id in self._grid.index.matching(clause.expression))

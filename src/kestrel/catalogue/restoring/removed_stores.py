@@ -25,7 +25,7 @@ async def keep(tx: Tx, latest: copying.Export) -> dict[int, str]:
             await store_removal.refuse_if_used(tx, store)
         except UnsupportedOperation:
             taken = any(row["name"].lower() == store.name.lower() for row in later)
-            name = f"{store.name[:200]}_FORMER_{store.id}" if taken else store.name
+            name = store.name[:200] + store.former_suffix if taken else store.name
             await tx.execute(following.SQL.begin)
             await tx.execute(_CLOSE, store.id, name, former["heirs"])
             if any(row["url"].rstrip("/") == store.url.rstrip("/") for row in later):
