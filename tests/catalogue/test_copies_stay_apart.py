@@ -8,7 +8,7 @@ import pytest
 
 from kestrel.catalogue.admin import draining
 from kestrel.catalogue.grid import store_removal
-from kestrel.catalogue.policy import limits, moves, planning, revision, shortfalls
+from kestrel.catalogue.policy import limits, moves, planning, revision, room, shortfalls
 from kestrel.daemons import evaluator
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.rules import Grouping
@@ -276,24 +276,23 @@ async def test_the_only_source_of_a_rule_that_may_come_back_is_removed_only_once
     assert rig.db.grid.sources_for("B") == {rig.store("A").id}
 
 
-@pytest.mark.parametrize("late", ["whole", "file by file"])
-async def test_two_rules_that_choose_at_the_same_moment_keep_apart(rig, monkeypatch, late):
-    """The `late` one is overtaken by the other between looking and choosing, unless the other has to wait."""
+async def two_leaving_tapes(rig, groupings, *, tapes_for_both=True):
+    """Rules 1 and 2 must leave T and U. If A is a tape, both are drawn to it, since it has the files."""
     world = await World(rig).fill(2)
-    for store, grouping in zip("TU", [Grouping.ALL, Grouping.NONE], strict=True):
+    for store, grouping in zip("TU", groupings, strict=True):
         rule = await rig.add_rule("set", store, grouping=grouping)
         await world.copy()
         await rig.db.run(revising(rule, where=f"{store}|SLOW|A"))
-    # Both need a tape, and are drawn to the one that has the files.
-    await sql(rig, "UPDATE stores SET tape = true WHERE name = 'A'")
+    await sql(rig, "UPDATE stores SET tape = $1 WHERE name = 'A'", tapes_for_both)
     await rig.db.refresh_grid()
     await settle(rig)
     for store in "TU":
         await change_store(rig, store, draining=True)
-    await rig.db.run(partial(revision.replace, id_=2))
-    whole = partial(rig.db.run, partial(revision.replace, id_=1))
-    first, other = (whole, rig.evaluate) if late == "whole" else (rig.evaluate, whole)
-    module, name = (moves, "by_id") if late == "whole" else (planning, "runs_of")
+    return world
+
+
+async def overtake(rig, monkeypatch, first, other, module, name):
+    """When the `first` comes to that function, the `other` goes as far as it can."""
     real, overtaking = getattr(module, name), []
 
     async def overtaken(*arguments, **options):
@@ -309,6 +308,31 @@ async def test_two_rules_that_choose_at_the_same_moment_keep_apart(rig, monkeypa
     monkeypatch.setattr(module, name, overtaken)
     await first()
     await overtaking[0]
+
+
+@pytest.mark.parametrize("tapes_for_both", [True, False])
+@pytest.mark.parametrize("late", ["whole", "file by file"])
+async def test_two_rules_that_choose_at_the_same_moment_keep_apart(rig, monkeypatch, late, tapes_for_both):
+    """The `late` one is overtaken by the other between looking and choosing, unless the other has to wait."""
+    world = await two_leaving_tapes(rig, [Grouping.ALL, Grouping.NONE], tapes_for_both=tapes_for_both)
+    await rig.db.run(partial(revision.replace, id_=2))
+    whole = partial(rig.db.run, partial(revision.replace, id_=1))
+    if late == "whole":
+        await overtake(rig, monkeypatch, whole, rig.evaluate, moves, "by_id")
+    else:
+        await overtake(rig, monkeypatch, rig.evaluate, whole, planning, "runs_of")
     await world.copy()
     await world.reap()
-    assert await world.copies() == [{"A", "SLOW"}] * 2
+    if tapes_for_both:
+        assert await world.copies() == [{"A", "SLOW"}] * 2
+    else:  # One rule keeps its tape, and waits.
+        assert await on_tapes(world) in ([{"T", "SLOW"}] * 2, [{"U", "SLOW"}] * 2)
+
+
+async def test_two_rules_that_have_yet_to_choose_take_turns(rig, monkeypatch):
+    """The evaluator would part them afterwards, so only their first choices show it."""
+    await two_leaving_tapes(rig, [Grouping.ALL] * 2)
+    first, other = (partial(rig.db.run, partial(revision.replace, id_=id_)) for id_ in (1, 2))
+    await overtake(rig, monkeypatch, first, other, room, "for_rule")
+    chosen = await sql(rig, "SELECT s.name FROM rules r JOIN stores s ON s.id = ANY(r.stores) ORDER BY r.id")
+    assert chosen == [("A",), ("SLOW",)]

@@ -156,7 +156,7 @@ async def test_a_cell_0_that_was_put_back_shows_by_another_cell_until_it_is_mend
     assert not await is_behind(url, await backups.restore(world))
 
 
-REFUSED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="lost-cell-0-drops-members-silently")
+REFUSED = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="lost-cell-0-drops-members-silently")
 
 
 @pytest.mark.parametrize(
@@ -176,8 +176,10 @@ async def test_an_account_that_cell_0_gets_back_is_still_that_of_whom_a_group_ma
     world = await backups.restore(world)
     other = MEI._replace(identity=MEI.identity.replace("17", "18", 1))
     found = [await change_grid(world.rigs, partial(signs_in_as, person=one, account="mei")) for one in (MEI, other)]
-    assert found == ["mei" if since == "joined" else None, None]
     assert not await comparison.differences(world.db)
+    if since == "joined" and found == [None, None]:
+        pytest.fail("She is refused her own account.")
+    assert found == ["mei" if since == "joined" else None, None]
 
 
 async def test_a_lost_cell_0_does_not_let_in_whom_a_group_made_an_account_for_that_is_now_anothers(cells, backups):

@@ -91,6 +91,16 @@ async def test_an_upgrade_leaves_the_mark_that_kestrels_own_client_gave(world, a
     assert await is_ended_by_a_delete_after(api)
 
 
+@pytest.mark.parametrize("at_home", [False, True])
+async def test_an_upgrade_sees_a_spread_datasets_upload_only_by_a_file_at_its_home(world, api, upgrade_by, at_home):
+    await as_04_left_it(world, api, "A", cell=2)
+    if at_home:
+        await world.upload("g", "A", dataset="d", cell=1)
+    await upgrade_by("rules_in_doubt")
+    await following.send_owed(world.rig(1).db)
+    assert await is_ended_by_a_delete_after(api) == at_home
+
+
 @pytest.mark.parametrize("restored", [False, True])
 async def test_an_upgrade_frees_the_rule_of_a_spread_dataset_in_every_part(world, api, upgrade_by, restored):
     await as_04_left_it(world, api, "B", cell=2)
