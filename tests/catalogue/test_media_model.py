@@ -14,6 +14,7 @@ import pytest
 from kestrel.catalogue.admin import draining
 from kestrel.catalogue.policy import crowding
 from kestrel.daemons import evaluator
+from kestrel.decisions import planner
 from kestrel.model.files import DidKind
 from kestrel.model.rules import Grouping
 from tests.catalogue.test_undo_model import World
@@ -213,7 +214,8 @@ class History(World):
 
 
 @pytest.mark.parametrize("seed", range(len(STORIES) + 3))
-async def test_unasked_moves_keep_copies_and_tape_copies_and_come_to_an_end(database_url, tmp_path, seed):
+async def test_unasked_moves_keep_copies_and_tape_copies_and_come_to_an_end(database_url, tmp_path, monkeypatch, seed):
+    monkeypatch.setattr(planner, "CHANCE", random.Random(seed))  # Or each run would choose other stores.
     story = STORIES[seed] if seed < len(STORIES) else story_of(seed)
     async with running_rig(database_url, tmp_path, {"S": {}}) as rig:
         for name in DISKS + TAPES:

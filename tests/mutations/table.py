@@ -100,6 +100,12 @@ MUTATIONS = {
         "grid.named_by(expression), Ids()",
         "catalogue/test_excluded_heirs.py::test_clauses_that_differ_only_in_an_exclusion_have_different_heirs",
     ),
+    "leavers-take-turns": Mutation(
+        "catalogue/policy/moves.py",
+        "await tx.lock(Gate.SINGLETON, [TURN])",
+        "pass",
+        "catalogue/test_copies_stay_apart.py::test_two_rules_that_have_yet_to_choose_take_turns",
+    ),
     "older-choice-is-separate": Mutation(
         "decisions/company.py",
         "made and move.since and made >= move.since",
