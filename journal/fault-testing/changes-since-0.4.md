@@ -118,6 +118,30 @@ The tests added since 12bbbf39 were read for races. About 100 of their cases, ch
 | `test_commits_wait_for_the_first_replacement_and_outlive_the_survivor` | Commits wait only once the checkpointer has read the setting. It was not seen to fail | It awaits a checkpoint. The time before is [an open bug](../bugs/k08-interim-commits-on-one-disk.md), with its own test |
 | `test_a_group_gives_nobody_an_account_that_is_added_while_it_chooses_a_name` | It slept for a second in a transaction that may be idle for three. It was not seen to fail | It awaits its rival's wait for the lock, and fails with the weaker lock |
 
+## From 7c0e54fc to 2f40e773
+
+A fifth model, which wrote none of them, read these. It ran the tests that it mended, and the mutations that it names. The other verdicts come from reading alone.
+
+| Change | As strict? |
+|---|---|
+| The fault test spoils a replica at the end if no story did, reads the feeds once more, and has the machines of a lost site wait for each other | Yes. No check, limit, seed or fault changed, and nothing was taken away. **They do add to the workload and the timing:** up to five stories after the last fault, and a site that is lost when its last machine is ready. So the demanded case of P6 may now come from a calm cluster. A late event has a few seconds more to arrive |
+| `test_two_rules_that_choose_at_the_same_moment_keep_apart`: the disk A is a tape | The old expectation was wrong: [a tape copy waits for a tape](../../docs/stores.md). **Its set-up is back,** and demands two tape copies. That case fails if `Apartness.refused` refuses nothing, which neither version noticed |
+| Both versions of that test pass without the lock in `take_turn` | **A test was added.** The evaluator parts the rules afterwards, so `test_two_rules_that_have_yet_to_choose_take_turns` looks at their first choices. It fails without the lock, and is the mutation `leavers-take-turns` |
+| `test_old_uploads.py`: the client of 0.3 waits until the stores are fit | **Narrower,** with the same limit. That client is no longer timed on a cluster that lacks its markers, where it sleeps for 10 s |
+| `test_heavy_calls.py`: work that runs out of time sends `Prefer: wait` | **Narrower,** with the same answers demanded. No test sees an impatient call get that 422, since a starved catalogue rightly gives it a 503. A new probe shows that the locks are no outage |
+| `test_stalled_sessions.py`: the slow fence takes 60 s; `test_apply.py` adds its store | Yes. The assertions are the same |
+| `test_uploads_rule.py`: an old rule with no history is its owner's | Rightly replaced: the old expectation erased data on a doubt. **The true upload to a spread dataset is back,** with and without a file at its home |
+| `test_mending.py`: a name that was made twice is renamed, in either cell | Yes. Both datasets must remain, with exact names, and the directory must lead to the one that kept its name |
+| `test_mending.py`: the case `joined` is expected to fail | **No.** Its fix was undone, and [the bug is open](../bugs/lost-cell-0-drops-members-silently.md). The mark also hid whether a stranger gets in and whether the cells agree. **Those are demanded again** |
+| `test_unregistered.py`: both cases of a name that exists are expected to fail | **No.** Its fix was undone, and [the bug is open](../bugs/no-register-cannot-be-registered-once-name-exists.md) |
+| The script of `failed-early-write-forfeits-the-other` registers at a store that is down | Yes. A fix took its old trigger away, and its verdict is unchanged |
+| Two scripts of drains and that of the hidden dataset went | Tests have their cases. What is left of the last keeps an expected failure |
+| `journal/record-check` orders events by id, and kills programs that were restarting | The faults are stricter. The checker no longer minds an end that is dated before its adding while the ending call was under way, and a new check demands that call. A file's write-off no longer ends a reinstatement with a later id. Both are right, but were not checked against the records |
+| `test_full_stops.py`, `test_migrating_parts.py`, `test_placing_parts.py` | Yes. Set-ups moved, and a case was added |
+
+The tests added since f4cd15c2 were read for races. The newest 35 cases ran ten times at a load of 100 to 200 on 32 cores, and none failed.
+One history of `test_media_model.py` drew on the placer's unseeded chance, so that is now seeded. Each of the 14 then placed its copies alike in two runs or more.
+
 ## Scripts of version 0.4's bugs whose set-up had to change
 
 The same model read these six against their originals. No verdict or time limit has changed.
