@@ -70,6 +70,15 @@ def test_a_catalogue_that_was_put_back_does_not_revive_roots_former_password(sta
     assert_way_in_but_not_by(cluster, first)
 
 
+def test_a_password_that_only_the_clusters_folder_shows_as_given_up_stays_out(start_cluster, tmp_path):
+    cluster = start_cluster(grid=GRID)
+    first, config = cluster.profile.password, cluster.directory.client_config
+    cluster.cli("backup", tmp_path / "backup")
+    config.write_text(config.read_text().replace(first, "second"))  # The catalogue has forgotten that change.
+    cluster.cli("restore", tmp_path / "backup", "--yes")
+    assert_way_in_but_not_by(cluster, first)
+
+
 async def take_over(cluster):
     """What it does to the catalogue of a survivor that may lack writes."""
     with mending.opened(cluster.database_url) as db:

@@ -36,13 +36,14 @@ async def kept(old: Replaced | None, further: Access | None, plan: Plan, directo
 
     One that was founded anew or put back still has a password that was given up. `further` is the backup's word then.
     """
+    assert plan.founding
     password = await attempt(old, partial(among_known, plan=plan, directory=directory))
-    if not (password and further):
-        return password
+    profile = read_rucio_config(directory.client_config)
+    written = profile.password if password == plan.founding.root_password and profile.username == ROOT else None
+    if not ((latest := written or password) and further):
+        return password if latest == password else None
     entered = any(row[:2] == (ROOT, ROOT) for row in further.rows["members"])
     backups_hash = next((row[1] for row in further.rows["passwords"] if entered and row[0] == ROOT), None)
-    profile = read_rucio_config(directory.client_config)
-    latest = profile.password if profile.username == ROOT and profile.password else password
     changed = latest != password or further.changes.keys() & {("passwords", ROOT), ("members", ROOT, ROOT)}
     return latest if not changed or await passwords.matches(backups_hash, latest.encode()) else None
 
