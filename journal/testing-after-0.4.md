@@ -65,6 +65,15 @@ An outage there stops a cell's clock, and no call is made during it. No rule has
 | CI | **Three tests failed.** One showed [a bug](bugs/store-test-fails-quick-tape.md). In the fault test no story got as far as spoiling a replica, so it had no case of P6. And an upload by the command of 0.3 took 10.3 s of its 10. We put those two down to the load. The fault test [now always has that case](bugs/starved-fault-run-has-no-case-of-p6.md) |
 | `make mutations` | 286 of 317 have a verdict. Nine were missed, and are caught again. The last 31 were not run |
 
+## Runs after f4cd15c2
+| Run | Outcome |
+|---|---|
+| CI at f4cd15c2 | Passed once. **Then the fault test on three cells failed,** for [a bug](bugs/new-try-spreads-reservation.md) |
+| That test, 18 times with the fix, at a load of 110 to 220 | All passed. It had failed too seldom for that to prove the fix |
+| The record check at f4cd15c2 | **Two of four runs failed,** both by the harness's fault, which is mended. With seed 83817 an erasure raced a rule's making, and the checker ordered their events by date. `kestrel recover` exited with 1 there for two refusals that it named. With seed 1128 the harness missed a Patroni that was restarting, and emptied its disk |
+| The record check, five more runs | Nothing was lost. Seed 3401 showed a third such fault of the checker, and 3403 [a bug](bugs/undone-store-change-leaves-rule-unannounced.md) |
+| The mix at K = 30 on one cell, 198365fd and f4cd15c2 in turn | CPU for K = 1 was 294, 301 and 344 ms before, and 337, 306 and 355 ms after. The median upload took 3,220, 765 and 905 ms before, and 843, 808 and 880 ms after. The host was starved, and two old runs and one new missed K. A cost of about a tenth is not ruled out |
+
 ## Leads
 Each comes from reading, unless it says otherwise. None has a test.
 
@@ -74,6 +83,8 @@ Each comes from reading, unless it says otherwise. None has a test.
 - A restore of a backup of 0.4 whose part is ahead of its home can lose the repair of an owner's words. It also drops, and lists, a spread dataset's lifetime that 0.4 had put aside.
 
 ### Wrong or stuck
+- `kestrel recover` attaches a dataset's files in one request, so one that is refused for quota keeps out the others.
+- Seen once: the feed gave a rule's `rule.erased` before its `rule.added`, whose id was lower.
 - Seen: stores passed their capacity by 8 to 13%, from copies that landed after a cut, or that a take-over had forgotten.
 - Seen, on a busy machine: beside readers of a spread dataset's totals, the slowest write took 9 s, against 1.3 s before they became crossings.
 - A container's rule that is stuck at a disk and a tape [may take either medium](bugs/tape-copy-follows-disks-heir.md) for a dataset that lies at both. Two tries did not show it.

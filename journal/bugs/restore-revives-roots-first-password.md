@@ -10,7 +10,7 @@
 
 **Fix:** Such a catalogue no longer has the last word. If the backup's latest moment records a change, or `rucio.cfg` has another password, root keeps that of `rucio.cfg` only if it fits the backup. Otherwise it gets a new one. A new cluster that restores another's backup keeps its own, unless that backup records a change.
 
-**Still open:** a change of which neither the backup nor `rucio.cfg` knows. A backup of 0.4 records none. Only a new password at each such restore would cover that. That was not built, for the reason that [the take-over's](take-over-revives-roots-old-password.md) was not kept.
+**Still open:** a change of which neither the backup nor `rucio.cfg` knows. [Version 0.4 recorded none](password-changed-under-04-returns.md). Only a new password at each such restore would cover that. That was not built, for the reason that [the take-over's](take-over-revives-roots-old-password.md) was not kept.
 
 **Cost:** A backup's accounts are read once more, before the cluster has to wait.
 

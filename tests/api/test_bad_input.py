@@ -90,6 +90,13 @@ def test_an_account_that_calls_too_fast_is_refused_and_others_are_not(root):
     finally:
         root.ok("PUT", "/v1/settings", {"api.rate": "5000"})
 
+    def is_served():
+        reply = mei("GET", "/scopes")
+        assert "5,000 calls a second" not in reply.text
+        return reply.ok
+
+    wait_until(lambda: all(is_served() for _ in range(20)), every=0)
+
 
 @pytest.mark.parametrize("chunked", [False, True])
 def test_a_large_body_takes_the_room_of_many_calls(root, catalogue_url, chunked):

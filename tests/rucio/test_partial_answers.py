@@ -30,7 +30,7 @@ def test_a_call_over_the_rate_is_one_that_the_client_repeats(cluster, mei):
         assert cluster.wait_until(lambda: (status := ask().status_code) != 200 and status, every=0) == 503
     finally:
         cluster.cli("settings", "set", "api.rate=5000")
-    cluster.wait_until(lambda: ask().ok)
+    cluster.wait_until(lambda: all(ask().ok for _ in range(20)))  # One would pass at the old rate too.
 
 
 def test_unknown_names_do_not_spoil_the_others(mei, new_file, tmp_path):

@@ -1,0 +1,13 @@
+# `kestrel store test DISK --with S3` fails a sound disk
+
+**Open.**
+
+**Found by:** an independent test of the fixes to early writes and stores' tests, by a model
+
+**How it shows:** The steps that copy and delete fail, and five test files stay at the disk. The other way round passes, unless the peer is a tape that archives at once.
+
+**Cause:** A WebDAV store's test uses its own driver for the peer, and so sends COPY and PROPFIND to a bucket. The bucket's test [holds no file](distant-tape-always-fails-its-test.md) at a tape.
+
+**Tried:** Nothing, for lack of time.
+
+**Test:** `tests/known/trials/store-test-with-s3-peer-always-fails.py`.

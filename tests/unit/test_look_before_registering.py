@@ -1,0 +1,19 @@
+"""What other calls do to a name's early paths while a registration compares them with its figures."""
+
+from contextlib import nullcontext
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from kestrel.api.routes.copies import rucio_uploads
+from kestrel.model.errors import FileConsistencyMismatch
+
+
+@pytest.mark.parametrize(("afterwards", "refused"), [(["first"], True), (["newer", "first"], True), ([], False)])
+async def test_its_verdict_stands_unless_a_path_that_it_judged_was_taken(monkeypatch, afterwards, refused):
+    monkeypatch.setattr(rucio_uploads.name_cells, "locate", AsyncMock(return_value={}))
+    monkeypatch.setattr(rucio_uploads.early_bytes, "contradiction", AsyncMock(return_value="another size"))
+    call = Mock(read=AsyncMock(side_effect=[["first"], afterwards]))
+    with pytest.raises(FileConsistencyMismatch) if refused else nullcontext():
+        await rucio_uploads._require_as_stated(call, Mock(), Mock())
+    assert call.read.await_count == 2
