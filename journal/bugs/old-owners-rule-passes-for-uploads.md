@@ -9,7 +9,7 @@
 **Cause.** Version 0.4 marked [each one-copy rule that came with `add_dataset`](stated-rule-taken-for-uploads.md), and [kept the mark on one that was restated](permanent-upload-rule-is-erased.md).
 
 **What is mended.** Migration 1340 frees rules whose history shows a new sentence or lifetime. Migration 1880 frees one that came with its dataset, if the history shows that each file arrived at another store.
-Migration 2020 turns the burden round. Such a rule keeps its mark only if the history shows that one of the three newest files in the dataset's home cell arrived at its store.
+Migration 2020 turns the burden round. Such a rule keeps its mark only if the history shows that one of the three newest files in the dataset's home cell arrived at its store, and [is no older than the rule](old-rule-on-earlier-uploads-is-erased.md).
 A "delete after" that has already ended a rule with no such history lapses, and the rule comes back.
 
 **Cost.** A "delete after" also waits for the rule of a true `rucio upload` that is older than `history.keep`, 90 days by default, until its owner removes that rule or uploads there again.

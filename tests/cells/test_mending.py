@@ -309,6 +309,26 @@ async def test_a_hidden_dataset_gets_another_name_so_no_upload_joins_it_and_it_e
     assert not await world.breaches()
 
 
+@pytest.mark.parametrize(("threat", "name"), [("erasure", "d"), ("delete after", "d" * 250)], ids=["short", "long"])
+async def test_the_dataset_that_keeps_a_name_made_twice_erases_no_upload_for_the_other(cells, backups, threat, name):
+    first = await (world := World(cells)).create(name, cell=1)
+    await backups.take(world, 0)
+    await world.upload("stray", "A", dataset=name, cell=1)
+    await world.create("bystander", cell=1)
+    for one in "bystander", name:
+        await world.set_lifetime(await world.add_rule(one, "A"), WAIT.total_seconds(), erases=True)
+    if threat == "erasure":
+        await world.erase(name)
+    await world.evaluate()
+    await make_again(world, name)
+    world = await backups.restore(world)
+    assert await world.id_of(name) == first
+    doomed = await world.sql("SELECT did FROM erasures UNION SELECT did FROM rules WHERE erases AND NOT ended")
+    assert doomed == [[], [world.ids["bystander"]], []]
+    await world.evaluate()
+    assert await world.locked_at("stray") == {"A"} and not await world.breaches()
+
+
 @pytest.mark.parametrize("name", ["d", "d" * 250], ids=["short", "long"])
 async def test_a_backup_from_before_a_renaming_comes_to_the_same_name(postgres_server, cells, backups, name):
     world, first = await with_a_hidden_dataset(cells, backups, None, name)

@@ -57,13 +57,16 @@ async def test_only_rucios_call_states_an_uploads_rule_on_a_file_that_is_on_its_
     assert await is_ended_by_a_delete_after(api) == (by == "rucio")
 
 
-async def as_04_left_it(world, api, arrival, cell=1):
-    """A rule for A that came with its dataset, whose file was uploaded to that store."""
+async def as_04_left_it(world, api, arrival, cell=1, earlier=False):
+    """A rule for A that came with its dataset, whose file was uploaded to that store, after it or `earlier`."""
+    if earlier:
+        await world.upload("f", arrival, cell=cell)
+        await world.advance(timedelta(minutes=1))
     await world.claim("d", 1)
     rule = {"copies": 1, "rse_expression": "A", "grouping": "DATASET"} | ADAS
     await api("POST", "/dids", [did("d")._asdict() | {"type": "DATASET", "rules": [rule]} | ADAS])
     world.ids["d"] = await world.id_of("d")
-    await world.upload("f", arrival, dataset="d", cell=cell)
+    await (world.attach("d", "f") if earlier else world.upload("f", arrival, dataset="d", cell=cell))
     await world.change("d", lambda tx: tx.execute("UPDATE rules SET awaits_upload = false"))
 
 
@@ -80,6 +83,12 @@ async def test_an_upgrade_frees_a_rule_unless_the_history_shows_its_upload(world
         await sql(world.rig(1), "DELETE FROM event_batches")
     await upgrade(world)
     assert await is_ended_by_a_delete_after(api) == (arrival == "A" and not trimmed)
+
+
+async def test_an_upgrade_frees_a_rule_whose_files_were_uploaded_before_it(world, api):
+    await as_04_left_it(world, api, "A", earlier=True)
+    await upgrade(world)
+    assert not await is_ended_by_a_delete_after(api)
 
 
 async def test_an_upgrade_leaves_the_mark_that_kestrels_own_client_gave(world, api):
@@ -112,9 +121,9 @@ async def test_an_upgrade_frees_the_rule_of_a_spread_dataset_in_every_part(world
     assert not await is_ended_by_a_delete_after(api)
 
 
-@pytest.mark.parametrize("arrival", "AB")
-async def test_a_delete_after_that_has_ended_a_rule_in_doubt_lapses_and_gives_it_back(world, api, arrival):
-    await as_04_left_it(world, api, arrival)
+@pytest.mark.parametrize(("arrival", "earlier"), [("A", False), ("B", False), ("A", True)])
+async def test_a_delete_after_that_has_ended_a_rule_in_doubt_lapses_and_gives_it_back(world, api, arrival, earlier):
+    await as_04_left_it(world, api, arrival, earlier=earlier)
     await api.state("d", None, sentence="one copy at C, delete after 1 day")
     await world.advance(timedelta(days=1, minutes=1))
     await world.expire()
@@ -124,8 +133,9 @@ async def test_a_delete_after_that_has_ended_a_rule_in_doubt_lapses_and_gives_it
         await world.evaluate()
         await world.advance(timedelta(days=30))
         await world.expire()
-    assert await world.exists("d") == await world.exists("f") == (arrival == "B")
-    assert await sql(world.rig(1), "SELECT by_upload FROM rules WHERE NOT ended") == [(False,)] * (arrival == "B")
+    in_doubt = arrival == "B" or earlier
+    assert await world.exists("d") == await world.exists("f") == in_doubt
+    assert await sql(world.rig(1), "SELECT by_upload FROM rules WHERE NOT ended") == [(False,)] * in_doubt
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="old-owners-rule-passes-for-uploads")

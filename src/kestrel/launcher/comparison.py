@@ -61,7 +61,7 @@ async def compare(url: str, directory: Directory) -> Comparison:
             notes += [
                 f"Names that were made twice while the directory lacked them: {len(hidden):,}, such as {one.name}. "
                 "Each leads to one of the two. The other is kept: a collection under the new name that the list gives, "
-                "with its erasure called off, and a file out of sight, which kestrel check reports."
+                "with the erasures of both called off, and a file out of sight, which kestrel check reports."
                 for one in hidden[:1]
             ]
         for db, restores in restored.items():

@@ -1,11 +1,13 @@
 -- Up to 0.4, every one-copy rule that came with its collection was taken for an upload's. 1880 freed those that the
 -- history shows to be none. A doubt must keep the data too, so now the history must show the upload.
 -- It is trimmed from its old end, so the newest files tell. Only those at the home can be read from here.
+-- A file that is older than the collection was not uploaded for its rule.
 CREATE FUNCTION pg_temp.shows_upload(collection bigint, store_name text) RETURNS boolean LANGUAGE sql AS $$
     SELECT EXISTS (
         SELECT FROM (SELECT file FROM contents WHERE dataset = collection ORDER BY dataset DESC, file DESC LIMIT 3) newest,
             events_of(file) e
-        WHERE e.kind IN ('replica.written', 'replica.uploaded', 'replica.registered')
+        WHERE (SELECT created_at FROM dids WHERE id = file) >= (SELECT created_at FROM dids WHERE id = collection)
+            AND e.kind IN ('replica.written', 'replica.uploaded', 'replica.registered')
             AND e.store = (SELECT id FROM stores WHERE name = store_name))
 $$;
 

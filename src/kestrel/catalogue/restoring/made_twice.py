@@ -6,6 +6,7 @@ parts rely on that without asking. Any step may be repeated. See journal/bugs/up
 
 from collections.abc import Collection, Mapping
 from functools import partial
+from itertools import chain
 
 import asyncpg
 
@@ -39,9 +40,18 @@ async def rename(db: Database, cells: Collection[int]) -> dict[int, Did]:
 
 
 async def spare(db: Database, names: Mapping[int, Did]) -> list[Lost]:
-    """Calls off their orders, once the parts are mended. Files that were meant for the other may have joined them."""
-    found = [await db.cell(home_of(id_)).run(partial(_spare, id_=id_), long=True) for id_ in names]
-    return [one for one in found if one]
+    """Calls off the orders of both twins, once the parts are mended. Either may have files meant for the other."""
+    found = []
+    for id_, did in names.items():
+        if not (row := await db.cell(home_of(id_)).read(partial(_live, id_=id_))):
+            continue
+        twins = await db.everywhere(partial(_twins, id_=id_, did=did))
+        detail = f"it is now {did}"
+        for one, name in (id_, None), *chain(*twins.values()):
+            if await db.cell(home_of(one)).run(partial(_spare, id_=one), long=True):
+                detail += f", and {f'{did.scope}:{name} ' if name else ''}is no longer to be erased"
+        found.append(Lost("hidden name", str(did).removesuffix(_suffix(id_)), row["owner"] or "", detail))
+    return found
 
 
 def _suffix(id_: int) -> str:
@@ -71,11 +81,17 @@ async def _rename(tx: Tx, names: Mapping[int, Did]) -> None:
     await tx.for_all(SQL.rename, ((id_, did.name, _suffix(id_), LONGEST_NAME) for id_, did in names.items()))
 
 
-async def _spare(tx: Tx, id_: int) -> Lost | None:
-    if not (row := await tx.row(SQL.live, id_)):
-        return None
-    name, owner = row
+async def _live(tx: Tx, id_: int) -> asyncpg.Record | None:
+    return await tx.row(SQL.live, id_)
+
+
+async def _twins(db: Database, id_: int, did: Did) -> list[asyncpg.Record]:
+    """This cell's collections that may have its former name. A long one was cut, so all that begin alike count."""
+    stem, cut = did.name.removesuffix(_suffix(id_)), LONGEST_NAME - len(_suffix(id_))
+    return await db.run(lambda tx: tx.rows(SQL.twins, did.scope, stem, cut, db.grid.cell, id_), long=True)
+
+
+async def _spare(tx: Tx, id_: int) -> bool:
     off = await erasures.take_back(tx, [id_], lambda _: True, None) + await tx.column(SQL.disarm, id_)
     await following.follow(tx, [id_])  # A part that was made meanwhile may have the old name.
-    detail = f"it is now {name}{', and is no longer to be erased' * bool(off)}"
-    return Lost("hidden name", name.removesuffix(_suffix(id_)), owner or "", detail)
+    return bool(off)

@@ -9,7 +9,11 @@ UPDATE dids d SET name = new.name FROM unnest($1::bigint[], $2::text[], $3::text
 WHERE d.id = new.id AND d.kind <> 'file' AND d.name <> new.name AND left(d.name, longest - length(suffix)) || suffix = new.name;
 
 -- name: live
-SELECT scope || ':' || name, (SELECT name FROM accounts WHERE id = owner) FROM names WHERE id = $1;
+SELECT (SELECT name FROM accounts WHERE id = owner) AS owner FROM names WHERE id = $1;
+
+-- name: twins
+SELECT id, name FROM names
+WHERE kind <> 'file' AND scope = $1 AND name >= $2 AND left(name, $3) = $2 AND id >> 48 = $4 AND id <> $5;
 
 -- name: disarm
 UPDATE rules SET erases = false WHERE did = $1 AND erases AND NOT ended RETURNING id;
