@@ -5,9 +5,9 @@ import random
 import zlib
 from contextlib import AsyncExitStack, closing, nullcontext, suppress
 from dataclasses import replace
-from datetime import timedelta
+from datetime import UTC, datetime, timedelta
 from functools import partial
-from unittest.mock import Mock, patch
+from unittest.mock import AsyncMock, Mock, patch
 from urllib.parse import urlsplit
 
 import pytest
@@ -27,6 +27,7 @@ from kestrel.catalogue.policy.shortfalls import Outlooks
 from kestrel.catalogue.restoring import differences, mending, newer, refilling, replaced, reprieves
 from kestrel.daemons import evaluator
 from kestrel.launcher.postgres import connected, with_database
+from kestrel.launcher.recovery import _Recovery
 from kestrel.model.directory import key_of
 from kestrel.model.errors import Conflict, KestrelError, ServiceUnavailable, UnsupportedOperation
 from kestrel.model.files import DidKind
@@ -236,13 +237,13 @@ async def test_rules_leave_a_removed_store_that_is_kept_under_another_name(cells
     assert await world.locked_at("f") == {"B"}
 
 
-async def make_again(world, name):
-    """In cell 2, by a directory that has gone back."""
+async def make_again(world, name, cell=2):
+    """By a directory that has gone back."""
     await world.db.run(lambda tx: tx.execute("DELETE FROM directory WHERE key = $1", key_of(did(name))))
     for rig in world.rigs:
         rig.db.directory.forget([did(name)])
-    await world.create(name, cell=2)
-    assert await world.claim(name, 2) == 2
+    await world.create(name, cell=cell)
+    assert await world.claim(name, cell) == cell
 
 
 async def made_twice(cells, backups):
@@ -339,6 +340,42 @@ async def test_a_backup_from_before_a_renaming_comes_to_the_same_name(postgres_s
         world = await older.restore(world)
         assert await world.sql("SELECT name FROM dids WHERE kind = 'dataset' ORDER BY id") == had
         assert await world.id_of(checked_did(*did(had[1][0])).name) == first and not await world.breaches()
+
+
+async def recover_members(world, url):
+    """As `kestrel recover` does, from the replaced catalogue at that URL."""
+    recovery = _Recovery(world.rig(0).context, await world.db.read(newer.account_ids))
+    restore = Mock(since=datetime.fromtimestamp(0, UTC), first_serial=1)
+    witnesses = Mock(restore=restore, after=lambda _: Mock(ask=AsyncMock(return_value=[])))
+    async with replaced.opened(url) as old:
+        await recovery._memberships(witnesses, False, restore, old)
+    return recovery.result
+
+
+@pytest.mark.parametrize("closed", [False, True])
+async def test_a_lost_file_goes_back_into_the_renamed_dataset_that_had_it(cells, backups, closed):
+    await (world := World(cells)).create("d", cell=1)
+    await world.upload("f", "A", cell=0)
+    await backups.take(world, 0)
+    await make_again(world, "d")
+    await world.attach("d", "f")
+    if closed:
+        await world.close("d")
+    world = await backups.restore(world)
+    assert not (await recover_members(world, cells[0].config.database_url)).failed
+    assert (await world.file("f")).datasets == {world.ids["d"]} != {await world.id_of("d")}
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="recover-fills-the-other-twin")
+async def test_the_files_of_a_lost_dataset_do_not_go_into_its_twin(cells, backups):
+    first = await (world := World(cells)).create("d", cell=1)
+    await world.upload("f", "A", cell=0)
+    await backups.take(world, 0)
+    await make_again(world, "d", cell=0)
+    await world.attach("d", "f")
+    world = await backups.restore(world)
+    await recover_members(world, cells[0].config.database_url)
+    assert first not in (await world.file("f")).datasets
 
 
 async def test_an_erased_dataset_keeps_no_upload_from_the_one_that_got_its_name(cells, backups):

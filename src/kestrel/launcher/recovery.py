@@ -20,7 +20,7 @@ from kestrel.catalogue.lifecycle.adoption import Existing
 from kestrel.catalogue.lifecycle.uploads import Upload
 from kestrel.catalogue.names import dids, homes
 from kestrel.catalogue.names.dids import Author
-from kestrel.catalogue.restoring import differences, newer, refilling, reprieves, witnesses
+from kestrel.catalogue.restoring import differences, made_twice, newer, refilling, reprieves, witnesses
 from kestrel.catalogue.restoring.replaced import Replaced
 from kestrel.catalogue.restoring.witnesses import Witnesses
 from kestrel.decisions.store_kinds import trust_in
@@ -172,7 +172,8 @@ class _Recovery:
     async def _memberships(self, old: Witnesses, threatened: bool, restore: Restore, catalogue: Replaced) -> bool:
         """Of the datasets that are to be erased, or of the others. Returns whether it has passed any over."""
         passed_over = False
-        async for dataset, owner_name, files in newer.memberships(catalogue, restore):
+        async for id_, was, owner_name, files in newer.memberships(catalogue, restore):
+            dataset = await made_twice.name_now(self._db, id_, was)
             home = self._db.cell((await homes.locate(self._db, [dataset])).get(dataset, 0))
             if await home.read(partial(reprieves.is_threatened, did=dataset)) != threatened:
                 passed_over = True
@@ -183,7 +184,7 @@ class _Recovery:
                     *await later.ask(partial(refilling.detached, dataset=dataset, files=files))
                 )
                 try:
-                    done = await refilling.refill(self._db, catalogue, old.restore, dataset, owner, wanted)
+                    done = await refilling.refill(self._db, catalogue, old.restore, dataset, owner, wanted, was)
                 except KestrelError as refusal:
                     self.result.failed[str(dataset)] = refusal.message
                 else:

@@ -54,8 +54,20 @@ async def spare(db: Database, names: Mapping[int, Did]) -> list[Lost]:
     return found
 
 
+async def name_now(db: Database, id_: int, did: Did) -> Did:
+    """Of a collection that a replaced catalogue has under that id and name."""
+    if (home := home_of(id_)) not in db.grid.cells:
+        return did
+    renamed = _renamed(id_, did)
+    return renamed if await db.cell(home).read(lambda tx: tx.value(SQL.is_named, id_, *renamed)) else did
+
+
 def _suffix(id_: int) -> str:
     return f".hidden-{id_:x}"
+
+
+def _renamed(id_: int, did: Did) -> Did:
+    return did._replace(name=did.name[: LONGEST_NAME - len(_suffix(id_))] + _suffix(id_))
 
 
 async def _hidden(db: Database, at_home: bool) -> dict[int, Did]:
@@ -68,10 +80,10 @@ async def _hidden(db: Database, at_home: bool) -> dict[int, Did]:
         wishes = dict.fromkeys(names.values(), db.grid.cell if at_home else None)
         found = await db.insist(partial(db.directory.ask, wishes))
         for id_, did in names.items():
-            if did.name.endswith(suffix := _suffix(id_)):
+            if did.name.endswith(_suffix(id_)):
                 hidden[id_] = did
             elif found.get(did, home_of(id_)) != home_of(id_):
-                hidden[id_] = did._replace(name=did.name[: LONGEST_NAME - len(suffix)] + suffix)
+                hidden[id_] = _renamed(id_, did)
         after = Did(*rows[-1][1:])
     return hidden
 

@@ -8,6 +8,9 @@ WHERE kind <> 'file' AND (scope, name) > ($1, $2) AND (id >> 48 = $3) = $4 ORDER
 UPDATE dids d SET name = new.name FROM unnest($1::bigint[], $2::text[], $3::text[], $4::int[]) new (id, name, suffix, longest)
 WHERE d.id = new.id AND d.kind <> 'file' AND d.name <> new.name AND left(d.name, longest - length(suffix)) || suffix = new.name;
 
+-- name: is_named
+SELECT (scope, name) = ($2, $3) FROM dids WHERE id = $1;
+
 -- name: live
 SELECT (SELECT name FROM accounts WHERE id = owner) AS owner FROM names WHERE id = $1;
 

@@ -94,14 +94,14 @@ def replicas(replaced: Replaced, restore: Restore) -> AsyncIterator[list[asyncpg
     return _pages(replaced, SQL.replicas, (0, 0), restore)
 
 
-async def memberships(replaced: Replaced, restore: Restore) -> AsyncIterator[tuple[Did, str, list[Did]]]:
-    """A dataset, its owner, and some of its files, where either may be newer than the backup."""
+async def memberships(replaced: Replaced, restore: Restore) -> AsyncIterator[tuple[int, Did, str, list[Did]]]:
+    """A dataset's id and name, its owner, and some of its files, where either may be newer than the backup."""
     async for rows in _pages(replaced, SQL.memberships, (0, 0), restore):
         found = defaultdict(list)
-        for _, _, scope, name, owner, *file in rows:
-            found[Did(scope, name), owner].append(Did(*file))
-        for (dataset, owner), files in found.items():
-            yield dataset, owner, files
+        for id_, _, scope, name, owner, *file in rows:
+            found[id_, Did(scope, name), owner].append(Did(*file))
+        for (id_, dataset, owner), files in found.items():
+            yield id_, dataset, owner, files
 
 
 async def fill(tx: Tx, dataset: Did, owner: int, files: Collection[Did], *, closed_with_them: bool = False) -> int:

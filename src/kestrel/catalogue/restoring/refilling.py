@@ -32,12 +32,18 @@ class Refilled:
 
 
 async def refill(
-    db: Database, replaced: Replaced, restore: Restore, dataset: Did, owner: int, files: Collection[Did]
+    db: Database,
+    replaced: Replaced,
+    restore: Restore,
+    dataset: Did,
+    owner: int,
+    files: Collection[Did],
+    was: Did | None = None,
 ) -> Refilled:
-    """`files` are in the dataset in the replaced catalogue."""
+    """`files` are in the dataset in the replaced catalogue. `was` is its name there, if that may be another."""
     known = await replaced.read(partial(reprieves.namesakes, names=[str(did) for did in (dataset, *files)]))
     # The operator or another cell may have closed it again before its members are back.
-    closed = bool(await replaced.read(lambda tx: tx.value(CLOSED, *dataset)))
+    closed = bool(await replaced.read(lambda tx: tx.value(CLOSED, *(was or dataset))))
     done = Refilled()
     cells = {did: home_of(entry.id) for did, entry in (await homes.read(db, files, dids.find_part)).items()}
     for cell, some in homes.by_cell(cells).items():
