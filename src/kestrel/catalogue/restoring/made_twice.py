@@ -47,9 +47,10 @@ async def spare(db: Database, names: Mapping[int, Did]) -> list[Lost]:
             continue
         twins = await db.everywhere(partial(_twins, id_=id_, did=did))
         detail = f"it is now {did}"
-        for one, name in (id_, None), *chain(*twins.values()):
+        subjects = {id_: ""} | {one: f"{did.scope}:{name} " for one, name in chain(*twins.values())}
+        for one, subject in subjects.items():
             if await db.cell(home_of(one)).run(partial(_spare, id_=one), long=True):
-                detail += f", and {f'{did.scope}:{name} ' if name else ''}is no longer to be erased"
+                detail += f", and {subject}is no longer to be erased"
         found.append(Lost("hidden name", str(did).removesuffix(_suffix(id_)), row["owner"] or "", detail))
     return found
 
