@@ -70,6 +70,7 @@ An outage there stops a cell's clock, and no call is made during it. No rule has
 |---|---|
 | CI at f4cd15c2 | Passed once. **Then the fault test on three cells failed,** for [a bug](bugs/new-try-spreads-reservation.md) |
 | That test, 18 times with the fix, at a load of 110 to 220 | All passed. It had failed too seldom for that to prove the fix |
+| The other fault tests of CI, at a load of 80 to 207 | **One of 18 runs on one cell failed,** for [a bug](bugs/lost-put-down-blocks-retry.md). All 8 with a sick machine, 10 with a lost site and 8 floods passed. The node whose disk had hung rejoined in 24 to 64 s, and the next fault comes after 45 s |
 | The record check at f4cd15c2 | **Two of four runs failed,** both by the harness's fault, which is mended. With seed 83817 an erasure raced a rule's making, and the checker ordered their events by date. `kestrel recover` exited with 1 there for two refusals that it named. With seed 1128 the harness missed a Patroni that was restarting, and emptied its disk |
 | The record check, five more runs | Nothing was lost. Seed 3401 showed a third such fault of the checker, and 3403 [a bug](bugs/undone-store-change-leaves-rule-unannounced.md) |
 | The mix at K = 30 on one cell, 198365fd and f4cd15c2 in turn | CPU for K = 1 was 294, 301 and 344 ms before, and 337, 306 and 355 ms after. The median upload took 3,220, 765 and 905 ms before, and 843, 808 and 880 ms after. The host was starved, and two old runs and one new missed K. A cost of about a tenth is not ruled out |

@@ -299,6 +299,27 @@ async def test_an_item_that_is_wanted_again_during_its_try_gets_another(rig):
     assert tries == [(7,), (7,)] and not await sql(rig, "SELECT FROM set_aside")
 
 
+async def test_an_item_is_tried_again_though_a_failover_brought_back_the_record_of_its_last_try(rig, monkeypatch):
+    monkeypatch.setattr(steps, "INQUEST_EVERY", 0)
+    hands, kept = steps.Hands(7), []
+
+    async def work(db, _):
+        await hands.tidy(db)
+        kept.extend(await db.read(lambda tx: tx.column("SELECT to_jsonb(h)::text FROM in_hand h")))
+
+    steps.HANDS.set(hands)
+    await sql(rig, "INSERT INTO workers (id, role, host, pid) VALUES (7, 'expirer', 'here', 1)")
+    step = steps.Step("Working", "did", work)
+    await steps.each(rig.db, step, [(1,)])
+    await hands.tidy(rig.db)
+    [record] = kept
+    await sql(rig, "INSERT INTO in_hand SELECT * FROM jsonb_populate_record(NULL::in_hand, $1::text::jsonb)", record)
+    await rig.db.run(lambda tx: aside.add(tx, step.name, step.kind, [(1,)], None))
+    await hands.tidy(rig.db)
+    await steps.retry(rig.db, step)
+    assert not await rig.db.read(partial(aside.waiting, steps=[step.name]))
+
+
 def taking(statement):
     async def work(tx, share):
         await share.took([(1,), (2,)])

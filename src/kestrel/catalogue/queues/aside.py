@@ -127,8 +127,10 @@ async def put_all_down(tx: Tx, worker: int) -> None:
     await tx.execute(SQL.put_all_down, worker)
 
 
-async def any_dropped(tx: Tx) -> bool:
-    return bool(await tx.value(SQL.any_dropped, SILENCE))
+async def look_at_hands(tx: Tx, worker: int) -> tuple[set[int], bool]:
+    """The worker's own records, and whether a dead one has left any."""
+    [(own, dropped)] = await tx.rows(SQL.look_at_hands, SILENCE, worker)
+    return set(own), dropped
 
 
 async def blame_deaths(tx: Tx) -> None:

@@ -63,6 +63,6 @@ RETURNING step, kind, ARRAY(SELECT unnest(items) INTERSECT (
     SELECT unnest(items) FROM in_hand earlier WHERE earlier.step = h.step AND earlier.worker IS NULL
     UNION ALL SELECT item::text FROM set_aside a WHERE a.step = h.step));
 
--- name: any_dropped
-SELECT EXISTS (SELECT FROM in_hand h WHERE worker IS NOT NULL
+-- name: look_at_hands
+SELECT ARRAY(SELECT id FROM in_hand WHERE worker = $2), EXISTS (SELECT FROM in_hand h WHERE worker IS NOT NULL
     AND NOT EXISTS (SELECT FROM workers w WHERE w.id = h.worker AND seen_at > catalogue_now() - make_interval(secs => $1)));

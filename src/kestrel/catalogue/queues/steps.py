@@ -56,18 +56,24 @@ class Hands:
     def __init__(self, worker: int) -> None:
         self.worker = worker
         self.wary_until = time.monotonic() + WARY_FOR
+        self.held: set[int] = set()  # The records of the tries that are under way.
         self.done: set[int] = set()  # Records that are yet to be removed.
         self._next_inquest = 0.0
 
     async def tidy(self, db: Database) -> None:
-        """Removes its own records that are done with, and has those of dead processes judged."""
+        """Removes its own records that are done with, and has those of dead processes judged.
+
+        A failover can bring back a record that was removed, which would keep its item from ever being tried again.
+        """
+        if time.monotonic() >= self._next_inquest:
+            self._next_inquest = time.monotonic() + INQUEST_EVERY
+            own, dropped = await db.peek(partial(aside.look_at_hands, worker=self.worker))
+            self.done |= own - self.held
+            if dropped:
+                await db.peek(aside.blame_deaths)
         if ids := set(self.done):
             await db.peek(partial(aside.put_down, ids=ids))
             self.done -= ids
-        if time.monotonic() >= self._next_inquest:
-            self._next_inquest = time.monotonic() + INQUEST_EVERY
-            if await db.peek(aside.any_dropped):
-                await db.peek(aside.blame_deaths)
 
 
 HANDS: ContextVar[Hands | None] = ContextVar("hands", default=None)
@@ -146,7 +152,7 @@ async def attempt(db: Database, step: Step, share: Share | None = None) -> objec
             return
         taken[:] = [share.alone] if share.alone else items
         if taken and hands and (share.asked is not None or time.monotonic() < hands.wary_until):
-            record = record or secrets.randbits(63)
+            hands.held.add(record := record or secrets.randbits(63))
             with for_everyone(queue=False):  # The step is holding a connection.
                 await db.peek(lambda tx: aside.take_in_hand(tx, record, hands.worker, share, taken))
 
@@ -174,6 +180,7 @@ async def attempt(db: Database, step: Step, share: Share | None = None) -> objec
         return True
     finally:
         if hands and record:
+            hands.held.discard(record)
             hands.done.add(record)
 
 
