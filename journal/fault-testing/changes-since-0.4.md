@@ -118,7 +118,7 @@ The tests added since 12bbbf39 were read for races. About 100 of their cases, ch
 | `test_commits_wait_for_the_first_replacement_and_outlive_the_survivor` | Commits wait only once the checkpointer has read the setting. It was not seen to fail | It awaits a checkpoint. The time before is [an open bug](../bugs/k08-interim-commits-on-one-disk.md), with its own test |
 | `test_a_group_gives_nobody_an_account_that_is_added_while_it_chooses_a_name` | It slept for a second in a transaction that may be idle for three. It was not seen to fail | It awaits its rival's wait for the lock, and fails with the weaker lock |
 
-## From 7c0e54fc to 5f239763
+## From 7c0e54fc to 26d7be5b
 
 A fifth model, which wrote none of them, read these. It ran the tests that it mended, and the mutations that it names. The other verdicts come from reading alone.
 
@@ -137,10 +137,10 @@ A fifth model, which wrote none of them, read these. It ran the tests that it me
 | The script of `failed-early-write-forfeits-the-other` registers at a store that is down | Yes. A fix took its old trigger away, and its verdict is unchanged |
 | Two scripts of drains and that of the hidden dataset went | Tests have their cases. What is left of the last keeps an expected failure |
 | `journal/record-check` orders events by id, and kills programs that were restarting | The faults are stricter. The checker no longer minds an end that is dated before its adding while the ending call was under way, and a new check demands that call. A file's write-off no longer ends a reinstatement with a later id. Both are right, but were not checked against the records |
-| `test_full_stops.py`, `test_migrating_parts.py`, `test_placing_parts.py` | Yes. Set-ups moved, and a case was added |
+| `test_full_stops.py`, `test_migrating_parts.py`, `test_placing_parts.py`, `make_again`, `as_04_left_it` | Yes. Set-ups moved or gained an option, and cases were added |
 | The two tests of `api.rate` demand twenty served calls once it is raised | Stricter |
 
-The tests added since f4cd15c2 were read for races. Some 60 cases ran ten times on 32 busy cores, and the new ones with restores of a whole cluster three times. None failed.
+The tests added since f4cd15c2 were read for races. Some 60 cases ran ten times on 32 busy cores, and the new ones with restores of a whole cluster three times. The last cases of `test_mending.py` and `test_uploads_rule.py` had 81 of their 110 runs. None failed.
 One history of `test_media_model.py` drew on the placer's unseeded chance, so that is now seeded. Each of the 14 then placed its copies alike in two runs or more.
 
 ## Scripts of version 0.4's bugs whose set-up had to change
