@@ -9,6 +9,12 @@ So too if the tape changes within the window, or is drained then, even to a heal
 
 **Cause, by reading.** The rule is stated again with no record that it leaves the tape unasked, or the drained tape has no bytes left. So `Placer.tapes_left` is empty.
 
-**Not tried.** At an undo, begin a move from each tape that the ended rule had or was leaving, and that is outside its terms now.
+**Fixed in part.** An ended rule keeps its moves from changed tapes, and the undo begins one for each of its tapes that has stopped matching since. A rule that places files alone remembers for that which tapes matched it.
 
-**Test.** `tests/known/tapes/undo-sends-tape-copy-to-disk.py`, which is expected to fail.
+**Cost.** Those tapes' ids in the erasure's record.
+
+**Left.** A tape that is drained within the window loses its copy, as documented, and the rule then takes a disk although a tape heir is well. The placer asks for a tape only while one holds some of the data.
+Asking for one anyway would leave the rule stuck with no copy of its own wherever there is no heir, so that was not tried. The cure is [to store each choice's number of tapes](short-rule-waits-for-needless-tape.md).
+By reading, a rule that places files alone also misses a tape that changed just before the erasure, if the sweep had yet to reach it. So may any rule that was waiting at a draining tape, or that an earlier release ended.
+
+**Test.** `tests/catalogue/test_waiting_tapes.py`, `test_a_rule_whose_tape_has_changed_comes_back_waiting_for_one`, failed without the fix. `tests/known/tapes/undo-sends-tape-copy-to-disk.py` shows the drain, and is expected to fail.

@@ -30,7 +30,7 @@ class EndedRule(msgspec.Struct):
     stores: tuple[int, ...] | None = None
     ended_at: datetime | None = None  # None if version 0.2 ended it.
     unrecorded: bool = True  # As in `CameBack`.
-    moves: Moves = ()  # Those of drains and divisions.
+    moves: Moves = ()  # Those of drains, divisions and changed stores.
     worded_at: datetime | None = None
     completed: bool = False
     paused: bool = False
@@ -38,12 +38,13 @@ class EndedRule(msgspec.Struct):
     gained: int = 0  # When it passed to its account, in the sequence of orders and rights.
     order: DeleteAfter | None = None  # Its own, which only an undo cancels.
     ended_by: tuple[int, ...] = ()  # The serials of the orders that ended it, or would have.
+    tapes: tuple[int, ...] = ()  # Those that matched it, if it placed each file alone.
 
     @classmethod
     def of(cls, rule: Rule, now: datetime, *, by_upload: bool, **more: Any) -> "EndedRule":
         kept = rule.expires_at, rule.subscription, by_upload, rule.clause_ends, rule.stores, now
         unrecorded = bool(rule.came_back and rule.came_back.unrecorded)
-        moves = tuple(move for move in rule.moves if move.reason in (Reason.DRAIN, Reason.DIVIDED))
+        moves = tuple(move for move in rule.moves if move.reason in (Reason.DRAIN, Reason.DIVIDED, Reason.DRIFT))
         marks = rule.worded_at, rule.completed, rule.paused
         return cls(rule.uuid, rule.account, rule.terms, *kept, unrecorded, moves, *marks, **more)
 

@@ -37,6 +37,7 @@ from kestrel.decisions.planner import Snapshot, Task
 from kestrel.decisions.plans import Group, Plan
 from kestrel.model.errors import (
     DuplicateRule,
+    InsufficientTargetRSEs,
     InvalidRSEExpression,
     Lengthy,
     UnsupportedOperation,
@@ -56,6 +57,7 @@ from kestrel.model.rules import (
     avoided,
     divided,
     granted,
+    sources,
 )
 from kestrel.model.tasks import Job
 from kestrel.net.clock import clock
@@ -303,6 +305,8 @@ async def _place_again(
     )
     forced = inherited or (following and drained)
     plan = await planning.plan(tx, snapshot, old.did, new, None if forced else Holdings(new.account))
+    if was is Grouping.NONE and grouping is not was:
+        await _check_stays_on_tape(tx, old, new, units, plan)
     walks = await _write(tx, old, new, plan, placed, following=following)
     await quotas.reserve(tx, old.id, new.account, plan, alone=grouping is Grouping.NONE, earlier=reserved)
     if any(plan.cost.values()):  # With no walk, nothing else would bring its refund.
@@ -312,6 +316,21 @@ async def _place_again(
     if not forced:
         quotas.confirm_choice(tx, new.account, plan, old.stores or () if new.account == old.account else ())
     return plan if walks else None
+
+
+async def _check_stays_on_tape(tx: Tx, old: Rule, new: Rule, units: Collection[Unit], plan: Plan) -> None:
+    """Files that were placed alone have no stores on record, so the plan does not know that they leave a tape."""
+    grid, chosen = tx.grid, set(plan.stores or ()).union(*plan.placements.values())
+    holding = grid.tapes.intersection(store for unit in units for store in unit.present) - grid.dead
+    if not holding or chosen <= grid.tapes or not {*old.terms.expressions} <= {*new.terms.expressions}:
+        return
+    drained = grid.closed & planning.placer_for(old, grid).allowed
+    left = holding & drained.union(sources(old.moves, Reason.DRIFT), await _drifted(tx, old, 0))
+    if left and (await progress.of(tx, [old.id]))[old.id].state is not RuleState.OK:
+        raise InsufficientTargetRSEs(
+            f"The rule has yet to leave the tape {grid.stores[min(left)].name}, and another grouping could send that "
+            "copy to disk. Change it once the rule is met, or move the rule if a disk will do."
+        )
 
 
 def _heirless(old: Rule, new: Rule) -> set[str]:
