@@ -70,6 +70,7 @@ An outage there stops a cell's clock, and no call is made during it. No rule has
 |---|---|
 | CI at f4cd15c2 | Passed once. **Then the fault test on three cells failed,** for [a bug](bugs/new-try-spreads-reservation.md) |
 | That test, 18 times with the fix, at a load of 110 to 220 | All passed. It had failed too seldom for that to prove the fix |
+| CI at 2f40e773, at a load of 30 to 150 | **One test failed,** for [a bug](bugs/raised-rate-still-refuses.md) |
 | The other fault tests of CI, at a load of 80 to 207 | **One of 18 runs on one cell failed,** for [a bug](bugs/lost-put-down-blocks-retry.md). All 8 with a sick machine, 10 with a lost site and 8 floods passed. The node whose disk had hung rejoined in 24 to 64 s, and the next fault comes after 45 s |
 | The record check at f4cd15c2 | **Two of four runs failed,** both by the harness's fault, which is mended. With seed 83817 an erasure raced a rule's making, and the checker ordered their events by date. `kestrel recover` exited with 1 there for two refusals that it named. With seed 1128 the harness missed a Patroni that was restarting, and emptied its disk |
 | The record check, five more runs | Nothing was lost. Seed 3401 showed a third such fault of the checker, and 3403 [a bug](bugs/undone-store-change-leaves-rule-unannounced.md) |
@@ -84,6 +85,8 @@ Each comes from reading, unless it says otherwise. None has a test.
 - A restore of a backup of 0.4 whose part is ahead of its home can lose the repair of an owner's words. It also drops, and lists, a spread dataset's lifetime that 0.4 had put aside.
 
 ### Wrong or stuck
+- Seen: of 13 stock clients that send one file with `--register-after-upload`, several fail. Two of their exit codes, 21 and 1, came only with [the look before a registration](bugs/wrong-figure-deletes-early-write.md), and were not explained. Once, on three cells and with a store that takes 2 s a request, a wrong registration had no answer in 130 s.
+- With a backup that is older than both collections of one name, an erased one may win the name.
 - `kestrel recover` attaches a dataset's files in one request, so one that is refused for quota keeps out the others.
 - Seen once: the feed gave a rule's `rule.erased` before its `rule.added`, whose id was lower.
 - Seen: stores passed their capacity by 8 to 13%, from copies that landed after a cut, or that a take-over had forgotten.
