@@ -6,9 +6,9 @@
 
 **How it showed:** A job whose write was whole was refused with the size of another job's unfinished one. Nothing was lost.
 
-**Cause:** The look before a registration sees only the ten newest paths of a name.
+**Cause:** The look before a registration saw only the ten newest paths of a name.
 
-**Fix:** With that many it has no verdict, and the upload is opened as before.
+**Fix:** It looks at up to 1,000, until one may be right. With that many it has no verdict, and the upload is opened as before. Giving none from ten on [bred a bug](ten-tries-let-wrong-figure-delete.md).
 
 **Cost:** A wrong figure is then not caught beforehand. And a registration that comes while its own write still runs is refused, where it used to wait. It can be repeated.
 

@@ -76,6 +76,16 @@ def test_it_can_be_registered_after_a_call_with_a_wrong_figure(cluster, mei, new
     assert stored(cluster, "CHICAGO_DISK", path) == [path.read_bytes()]
 
 
+def test_a_wrong_figure_deletes_none_of_many_tries(cluster, mei, new_file):
+    path = new_file(b"x" * 1000)
+    for _ in range(10):
+        mei.upload([item(path, rse="CHICAGO_DISK", no_register=True)])
+    with pytest.raises(RucioError, match=r"(?s)^FileConsistencyMismatch.*is not what is stated"):
+        mei.add_replicas("CHICAGO_DISK", [stated(path) | {"bytes": 999}])
+    mei.add_replicas("CHICAGO_DISK", [stated(path)])
+    assert replicas(mei, path)["rses"].keys() == {"CHICAGO_DISK"}
+
+
 @pytest.mark.known
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no-register-under-known-name-is-deleted")
 def test_it_stays_though_a_dead_try_had_stated_other_bytes(cluster, mei, new_file):

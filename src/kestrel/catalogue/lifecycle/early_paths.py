@@ -28,6 +28,7 @@ SQL = statements_beside(__file__)
 
 KEPT = timedelta(days=1)
 MOST_TAKEN = 10  # Earlier tries at one file.
+MOST_COMPARED = 1000  # Likewise, before a registration. That ends at the first one which may be right.
 
 
 class Unregistered(NamedTuple):
@@ -58,8 +59,8 @@ async def note_sizes(tx: Tx, sizes: Mapping[Unregistered, int]) -> None:
 
 
 async def of_new_name(tx: Tx, did: Did, store: int) -> list[Unregistered]:
-    """Those that `start` would take. None if the name exists, since a registration may then be about other paths."""
-    return [Unregistered(*row) for row in await tx.rows(SQL.of_new_name, *did, store, MOST_TAKEN)]
+    """The latest first. None if the name exists, since a registration may then be about other paths."""
+    return [Unregistered(*row) for row in await tx.rows(SQL.of_new_name, *did, store, MOST_COMPARED)]
 
 
 async def give_up(tx: Tx, upload: Upload, *, at_once: bool = True) -> None:
