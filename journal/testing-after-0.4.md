@@ -85,6 +85,7 @@ Each comes from reading, unless it says otherwise. None has a test.
 - A restore of a backup of 0.4 whose part is ahead of its home can lose the repair of an owner's words. It also drops, and lists, a spread dataset's lifetime that 0.4 had put aside.
 
 ### Wrong or stuck
+- The search for a renamed collection's twin has no upper bound on the name, so it may read the rest of the scope.
 - Seen: of 13 stock clients that send one file with `--register-after-upload`, several fail. Two of their exit codes, 21 and 1, came only with [the look before a registration](bugs/wrong-figure-deletes-early-write.md), and were not explained. Once, on three cells and with a store that takes 2 s a request, a wrong registration had no answer in 130 s.
 - With a backup that is older than both collections of one name, an erased one may win the name.
 - `kestrel recover` attaches a dataset's files in one request, so one that is refused for quota keeps out the others.

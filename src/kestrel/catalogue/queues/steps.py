@@ -65,15 +65,16 @@ class Hands:
 
         A failover can bring back a record that was removed, which would keep its item from ever being tried again.
         """
+        dropped = False
         if time.monotonic() >= self._next_inquest:
             self._next_inquest = time.monotonic() + INQUEST_EVERY
             own, dropped = await db.peek(partial(aside.look_at_hands, worker=self.worker))
             self.done |= own - self.held
-            if dropped:
-                await db.peek(aside.blame_deaths)
         if ids := set(self.done):
             await db.peek(partial(aside.put_down, ids=ids))
             self.done -= ids
+        if dropped:  # Last, since after a pause this process may seem dead itself.
+            await db.peek(aside.blame_deaths)
 
 
 HANDS: ContextVar[Hands | None] = ContextVar("hands", default=None)
