@@ -1819,8 +1819,8 @@ MUTATIONS = {
     ),
     "undo-forgets-division": Mutation(
         "model/erasure.py",
-        "(Reason.DRAIN, Reason.DIVIDED)",
-        "(Reason.DRAIN,)",
+        "(Reason.DRAIN, Reason.DIVIDED, Reason.DRIFT)",
+        "(Reason.DRAIN, Reason.DRIFT)",
         "transfers/test_full_stores.py::test_an_undo_leaves_a_divided_rules_files_where_they_were",
     ),
     "migration-during-backup": Mutation(
