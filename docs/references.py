@@ -1,4 +1,4 @@
-"""Writes cli.md, settings.md and the index of the journal's bugs. Run it after changing any of those: `make docs`."""
+"""Writes cli.md, settings.md, known-issues.md and the index of the journal's bugs: `make docs`."""
 
 import inspect
 import re
@@ -13,6 +13,15 @@ from kestrel.model.settings import SETTINGS
 DOCS = Path(__file__).parent
 BUGS = DOCS.parent / "journal/bugs/README.md"
 NOTICE = "<!-- Written by `make docs`. Edit the code, not this page. -->"
+BUGS_NOTICE = "<!-- Written by `make docs`. Edit the pages in journal/bugs, not this one. -->"
+# An open bug's page has one line that says what users meet, as in "**Known issue (wrong answer).** It counts twice."
+KNOWN = re.compile(r"^\*\*Known issue \((.*?)\)\.\*\* (.*)$", re.MULTILINE)
+KINDS = {
+    "loss": "Loses data, or lets someone in",
+    "wrong answer": "Answers wrongly",
+    "broken promise": "Another promise is broken",
+    "stuck or slow": "Stuck or slow, with nothing lost",
+}
 
 
 def cell(text: str) -> str:
@@ -69,22 +78,48 @@ def settings_page() -> str:
     return "\n\n".join(["# Settings", NOTICE, general, table]) + "\n"
 
 
+def bug_pages() -> dict[str, str]:
+    pages = sorted(set(BUGS.parent.glob("*.md")) - {BUGS}, key=lambda page: page.stem.lower())
+    return {page.stem: page.read_text() for page in pages}
+
+
+def known_issues_page() -> str:
+    general = (
+        "These bugs are open. Each has a test that is expected to fail. The quick ones run with the other tests, and "
+        "`make known` runs the rest. Some of those depend on timing, and do not show in every run. "
+        "What no design can mend is under [what is assumed](promises.md#what-is-assumed)."
+    )
+    rows: dict[str, list[str]] = {kind: [] for kind in KINDS}
+    for name, page in bug_pages().items():
+        if known := KNOWN.search(page):
+            meaning = known[2].removesuffix(".").replace("](../../docs/", "](")
+            rows[known[1]].append(f"| [`{name}`](../journal/bugs/{name}.md) | {meaning} |")
+    tables = (
+        "\n".join([f"## {KINDS[kind]}", "| Bug | What happens |", "|---|---|", *some])
+        for kind, some in rows.items()
+        if some
+    )
+    return "\n\n".join(["# Known issues", BUGS_NOTICE, general, *tables]) + "\n"
+
+
 def bugs_page() -> str:
-    """A bug is open or assumed if that page of the manual lists it."""
-    known = (DOCS.parent / "README.md").read_text() + (DOCS / "known-issues.md").read_text()
-    open_bugs = re.findall(r"^\| `(.*?)` \|", known, re.MULTILINE)
+    """A bug is open if its page says so, and assumed if promises.md lists it."""
     assumed = re.findall(r"^\| \[`(.*?)`\]", (DOCS / "promises.md").read_text(), re.MULTILINE)
     groups: dict[str, list[str]] = {"Open": [], "Assumed not to happen": [], "Closed": []}
-    for page in sorted(set(BUGS.parent.glob("*.md")) - {BUGS}, key=lambda page: page.stem.lower()):
-        status = "Open" if page.stem in open_bugs else "Assumed not to happen" if page.stem in assumed else "Closed"
-        title = page.read_text().partition("\n")[0].removeprefix("# ")
-        groups[status].append(f"- [{page.stem}]({page.name}): {title}")
-    return (
-        "\n\n".join(["# Bugs", NOTICE, *(f"## {name}\n\n" + "\n".join(rows) for name, rows in groups.items())]) + "\n"
-    )
+    for name, page in bug_pages().items():
+        status = "Open" if KNOWN.search(page) else "Assumed not to happen" if name in assumed else "Closed"
+        title = page.partition("\n")[0].removeprefix("# ")
+        groups[status].append(f"- [{name}]({name}.md): {title}")
+    lists = (f"## {name}\n\n" + "\n".join(rows) for name, rows in groups.items())
+    return "\n\n".join(["# Bugs", BUGS_NOTICE, *lists]) + "\n"
 
 
-PAGES = {DOCS / "cli.md": cli_page, DOCS / "settings.md": settings_page, BUGS: bugs_page}
+PAGES = {
+    DOCS / "cli.md": cli_page,
+    DOCS / "settings.md": settings_page,
+    DOCS / "known-issues.md": known_issues_page,
+    BUGS: bugs_page,
+}
 
 if __name__ == "__main__":
     for path, page in PAGES.items():

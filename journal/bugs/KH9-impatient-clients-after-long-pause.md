@@ -1,5 +1,7 @@
 # Clients that give up do not recover from a long pause of the API
 
+**Known issue (stuck or slow).** After a long pause of the API, busy clients that give a try a few seconds and repeat it at once can go on timing out.
+
 **Status: open.**
 
 **Found by** running `benchmarks.impatience` again for the admitted bug KH9, by a model.

@@ -1,5 +1,7 @@
 # Files that fitted a nearly full store were all written, and none could be copied
 
+**Known issue (broken promise).** At a store that [seals by a copy](../../docs/storage.md#sealing) and has `--no-delete`, each upload stays twice.
+
 **The wait is fixed. The second copy at a store with `--no-delete` is open.**
 
 The verifier now carries a sole pending upload to a store that takes guard copies, reads it there and lists it (`verification/refuges.py`). The upload then fails like any other

@@ -1,5 +1,7 @@
 # A process with no folder trusts a cell 0 that was put back
 
+**Known issue (wrong answer).** If cell 0 is put back to before the other cells joined, an API that then starts with no folder and no [`KESTREL_JOINED_CELLS`](../../docs/deployment.md) denies their names until cell 0's machine has closed it.
+
 **Open.**
 
 **Found by** the model that fixed [the same for machines with a folder](put-back-cell-0-answers-before-closing.md).

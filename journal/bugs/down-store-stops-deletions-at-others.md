@@ -1,5 +1,7 @@
 # A store that was down held up a deletion at another, with no reason given
 
+**Known issue (stuck or slow).** A store that is down and has an adopted copy holds up the deletion of that file at a healthy store, unless the two name different sites.
+
 **Partly fixed.**
 
 **Found by** an independent test of the [last look](../last-look.md), by a model.

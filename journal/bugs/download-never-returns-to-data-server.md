@@ -1,5 +1,7 @@
 # A download does not return to a data server that has come back
 
+**Known issue (stuck or slow).** A download gives up a data server after 12 requests in a row with no answer, even if it comes back. Repeat the command.
+
 **Open.**
 
 **Found by** a reading of [a fix](dead-pool-hides-healthy-ones.md), and then shown with a scripted server, by a model.

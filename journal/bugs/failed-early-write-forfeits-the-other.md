@@ -1,5 +1,7 @@
 # A failed early write at one store forfeits the good one at another
 
+**Known issue (broken promise).** What `--no-register` wrote to two stores cannot be registered at one once its registration at the other has failed, if that store was down then or its bytes could not be [compared first](../../docs/rucio.md).
+
 **Open.**
 
 **Found by:** an independent test of the last fixes to uploads, by a model

@@ -1,5 +1,7 @@
 # A failing heir sends a disk copy to tape, beside a healthy heir
 
+**Known issue (loss).** If a drained disk's heir is full or failing, a rule that names a tape too can go there for good, although another heir is well.
+
 **Open.**
 
 **Found by** an independent test of the fixes to tapes and drains, by a model.

@@ -1,5 +1,7 @@
 # A source that answers and serves nothing keeps files from going round
 
+**Known issue (stuck or slow).** Files do not [go round](../../docs/links.md#going-round) a link that is off while another source has a link, answers, and serves nothing.
+
 **Open.**
 
 **Found by:** an independent test of stores, links and the stock client, by a model

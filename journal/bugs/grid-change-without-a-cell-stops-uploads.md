@@ -1,5 +1,7 @@
 # While any cell is away, one change to a store stops everyone's uploads in the healthy cells
 
+**Known issue (stuck or slow).** If a store joins a limit's expression while a cell is away, uploads and rules under that limit get 503 until the cell is back.
+
 **Open.** It is fixed for a lowered limit or capacity, and for a store that leaves a limit's expression, but not for one that joins. Limits on `*` are not affected.
 
 **Found by:** an independent test of several cells, by a model.

@@ -1,5 +1,7 @@
 # A node that rejoined with a hole under 0.4 keeps it after the upgrade
 
+**Known issue (loss).** Under 0.4, a former primary's disk that was put back could rejoin with writes missing. The upgrade does not find that, and they are lost if the node leads. [Clone it again](../../docs/upgrading.md).
+
 **Open.**
 
 **Found by** the model that fixed [the hole's cause](old-primary-disk-rejoins-with-a-hole.md).

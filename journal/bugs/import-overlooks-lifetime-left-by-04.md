@@ -1,5 +1,7 @@
 # A lifetime that an interrupted import of 0.4 had left was never looked at again
 
+**Known issue (loss).** A lifetime that an interrupted import of 0.4 left, and Rucio has since cancelled, is [only reported](../../docs/upgrading.md) by a repeat. It erases its data unless you cancel it.
+
 **Partly fixed.**
 
 **Found by** a model that read the upgrade notes, which only warned of it.

@@ -1,5 +1,7 @@
 # An import takes a lifetime that was put off for a person's change
 
+**Known issue (broken promise).** While a lifetime runs on past its date, for the time that the API or a cell was away, an [import](../../docs/adoption.md#repeats) reports it as changed and does not follow Rucio.
+
 **Open.**
 
 **Found by** a model's reading, in an independent test of imports.

@@ -1,5 +1,7 @@
 # A snapshot from while the count hangs does not show as old (K7)
 
+**Known issue (loss).** A snapshot of a catalogue node's disk does not show as old if the machine's folder hung from then until the machine went down. Put back while a second node is down and the third is behind, it can cost acknowledged writes.
+
 **Partly fixed.**
 
 **Found by** a review of the documented limits, by a model.

@@ -1,5 +1,7 @@
 # After a take-over, one replacement gave only an asynchronous copy (K8)
 
+**Known issue (loss).** After a [take-over](../../docs/lost-site.md), commits wait only for the survivor's disk until the first replacement is in step, and a checkpoint that is then under way has ended. They are lost with that disk, unless the backup or the replacement has them by then.
+
 **Partly fixed.**
 
 **Found by** a review of the documented limits, by a model, and reproduced by an independent test of old and empty disks, by a model.

@@ -1,5 +1,7 @@
 # Two old nodes that are cut off from a take-over go on acknowledging writes (K9)
 
+**Known issue (loss).** If the two nodes that a [take-over](../../docs/lost-site.md) gave up for lost are only cut off, an API machine that is cut off with them goes on acknowledging writes. Those are given up when they rejoin, and stay only on the disks that are set aside.
+
 **Open. No fix exists while nothing passes between the two sides.**
 
 **Found by** a review of the documented limits, and reproduced by an independent test of old and empty disks, both by models.

@@ -1,5 +1,7 @@
 # A file that is recovered from its path alone is in no dataset (K12)
 
+**Known issue (loss).** After a restore with no replaced catalogue, a file that is newer than the backup is recovered into no dataset, and goes to its scope's owner.
+
 **Open.** A fix was built, and left out, since it lost a file.
 
 **Found by** a review of the documented limits, by a model.

@@ -1,5 +1,7 @@
 # A restored cell got a dataset's newer rule back, and silently showed its old metadata
 
+**Known issue (loss).** A restored cell gets a dataset's newer rule back, but shows its old metadata.
+
 **Partly fixed:** the loss is reported, and cannot be prevented.
 
 **Found by** a reading of the manual's limits, and then shown on real processes, by a model. The list of losses was empty.

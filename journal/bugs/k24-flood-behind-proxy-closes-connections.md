@@ -1,5 +1,7 @@
 # Behind a proxy, a flood of connections pushes others' out (K24)
 
+**Known issue (stuck or slow).** Behind a proxy, a flood that connects for each call can make others' new connections wait long, or be closed. Limit connections at the proxy.
+
 **Open.**
 
 **Found by** a review of the documented limits, by a model.

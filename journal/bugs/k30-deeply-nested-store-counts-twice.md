@@ -1,5 +1,7 @@
 # A store deep within another counted as a second place
 
+**Known issue (wrong answer).** A store that lies deep within another, where its URL does not say so, counts as a second place until [the search](../../docs/storage.md) gets there, at 500 folders a minute.
+
 **Partly fixed.**
 
 **Found by** a model that read the manual's limits and the journal against the promises.

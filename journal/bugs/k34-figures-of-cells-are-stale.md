@@ -1,5 +1,7 @@
 # With several cells, some figures are stale or partial
 
+**Known issue (wrong answer).** With [several cells](../../docs/cells.md), a container's totals, and a dataset's at each store, can count half of a change that is made during the call.
+
 **Open.** It is partly fixed.
 
 **Found by** a model that read the manual's limits and the journal against the promises.

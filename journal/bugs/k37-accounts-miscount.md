@@ -1,5 +1,7 @@
 # The accounts count some things twice, and others not at all
 
+**Known issue (wrong answer).** In the [accounts](../../docs/accounting.md), a killed process loses seconds of copies and reads.
+
 **Open** for the killed process. The other two are fixed.
 
 **Found by** a model that read the manual's limits and the journal against the promises.

@@ -1,5 +1,7 @@
 # A second failure soon after a first stops writes until a machine returns (K45)
 
+**Known issue (stuck or slow).** If the primary dies while no standby is named, or a new one dies before the old one is rewound, [writes wait](../../docs/failover.md#when-it-waits-for-you) until it returns.
+
 **Open.**
 
 **Found by** a review of the documented limits, by a model.

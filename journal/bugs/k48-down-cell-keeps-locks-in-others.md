@@ -1,5 +1,7 @@
 # A cell that is down holds up work in healthy ones
 
+**Known issue (stuck or slow).** What a cell that is down has [left prepared](../../docs/cells.md) in others keeps its locks until it is back. Work there that needs those locks waits, even on other collections.
+
 **Open.** It is partly fixed.
 
 **Found by** a model that read the manual's limits and the journal against the promises.

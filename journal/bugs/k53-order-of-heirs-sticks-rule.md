@@ -1,5 +1,7 @@
 # The order in which rules take heirs leaves one stuck
 
+**Known issue (stuck or slow).** A drained rule can be stuck behind one that could go elsewhere, if that one keeps its files together or was moved by no drain. Move that one, or name more [heirs](../../docs/stores.md#heirs).
+
 **Open.**
 
 **Found by** a model that read the manual's limits and the journal against the promises.

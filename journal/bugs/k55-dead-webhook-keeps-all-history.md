@@ -1,5 +1,7 @@
 # A dead webhook kept all history
 
+**Known issue (stuck or slow).** A [webhook](../../docs/webhooks.md#limits) whose receiver is gone keeps the events of its kinds from being trimmed, which are all if it names none. Remove it.
+
 **Partly fixed.**
 
 **Found by** the writers of the webhooks, and shown by a model's independent test.

@@ -1,5 +1,7 @@
 # Past its limit the API refuses only after seconds (K56)
 
+**Known issue (stuck or slow).** Past its limit the API can take 6 to 9 s to refuse a call. A client that gives up sooner sees only a timeout.
+
 **Open.**
 
 **Found by** a review of the documented limits, by a model.

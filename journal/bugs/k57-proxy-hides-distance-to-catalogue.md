@@ -1,5 +1,7 @@
 # A proxy hides the distance to the catalogue, and the API takes that for overload (K57)
 
+**Known issue (stuck or slow).** With a proxy between the API and a distant catalogue, the distance is taken for overload. Calls are slow, and some fail.
+
 **Open.**
 
 **Found by** a review of the documented limits, by a model.

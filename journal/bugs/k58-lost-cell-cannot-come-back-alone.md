@@ -1,5 +1,7 @@
 # Some losses cannot be mended with several cells
 
+**Known issue (stuck or slow).** A lost cell other than cell 0 cannot be [restored](../../docs/backup.md#limits) alone to before the removal of a store that it used. With several cells, two lost machines cannot both get new host names, and no cell can be removed.
+
 **Open.**
 
 **Found by** a model that read the manual's limits and the journal against the promises.

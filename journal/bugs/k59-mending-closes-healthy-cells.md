@@ -1,5 +1,7 @@
 # A lost cell's restore can close healthy cells for the whole mending (K59)
 
+**Known issue (stuck or slow).** If a lost cell led a change that only some others had committed, the rest answer no call while its restore mends them.
+
 **Open.**
 
 **Found by** a review of the documented limits, by a model.

@@ -1,5 +1,7 @@
 # After a stop with the third node down, writes wait for the machine that led last (K60)
 
+**Known issue (stuck or slow).** If the machines are stopped while the third node is down or far behind, writes wait until the one that led last is started.
+
 **Open.**
 
 **Found by** a review of the documented limits, by a model.

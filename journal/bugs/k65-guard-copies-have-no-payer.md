@@ -1,5 +1,7 @@
 # Guard copies and stops have no payer
 
+**Known issue (broken promise).** [Guard copies](../../docs/storage.md#guard-copies), and copies at a rule's stops, count against no quota. A guard copy that stays is charged to an owner who may have no quota there.
+
 **Open.**
 
 **Found by** a model that read the manual's limits and the journal against the promises.

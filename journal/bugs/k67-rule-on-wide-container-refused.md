@@ -1,5 +1,7 @@
 # A rule far within its quota is refused on a very wide container
 
+**Known issue (broken promise).** A rule on a container of [over 300,000 collections](../../docs/rules.md#limits) is refused, whatever its quota. One on over 100,000 that must leave a store is placed again with no quota reserved.
+
 **Open.**
 
 **Found by** a model that read the manual's limits and the journal against the promises.

@@ -1,5 +1,7 @@
 # Checks and witnesses' recalls are capped for each process, not for the cluster (K68)
 
+**Known issue (broken promise).** [Short requests](../../docs/storage.md#what-a-site-sees), and the recalls of verifiers and reapers, are capped for each process. A store's load grows with their number.
+
 **Open.**
 
 **Found by** a review of the documented limits, by a model.

@@ -1,5 +1,7 @@
 # The copies of a silent mover pass a store's caps (K68)
 
+**Known issue (broken promise).** The running copies of a mover that is paused or cut off stop counting against `max_inbound` and `max_outbound`, so a store can get that many more until they end.
+
 **Open.** [A mover that joins](k68-joining-mover-passes-max-outbound.md) was mended.
 
 **Found by** a review of the documented limits, by a model.

@@ -1,5 +1,7 @@
 # An upload's URL can delete its file, and write beneath its path
 
+**Known issue (loss).** At XRootD, a second PUT to an upload's URL deletes the first, and the URL can write beneath its path. That path is never listed.
+
 **Open.**
 
 **Found by** a model that read the manual's limits and the journal against the promises.

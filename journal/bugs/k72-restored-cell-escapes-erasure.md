@@ -1,5 +1,7 @@
 # A lost cell's files outlive their dataset's erasure
 
+**Known issue (wrong answer).** A lost cell that is restored keeps its files of a dataset whose erasure goes on elsewhere. A lost cell 0 makes the other cells' open erasures lapse.
+
 **Open.** A fix was built, and left out.
 
 **Found by** a model that read the manual's limits and the journal against the promises.

@@ -1,5 +1,7 @@
 # Bytes that land at a path which was given up can pass the capacity
 
+**Known issue (broken promise).** If a store carries out a write after Kestrel has given it up, it can be over its capacity until those bytes are found and deleted.
+
 **Open.**
 
 **Found by** an independent [record of calls](../record-check/COVERAGE.md), by a model, whose check of the stores' logs leaves such copies out,

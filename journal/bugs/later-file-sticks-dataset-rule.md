@@ -1,5 +1,7 @@
 # Files that join after several drains lack a copy for minutes
 
+**Known issue (stuck or slow).** After several drains, a file that joins a dataset can lack a copy for some minutes, while rules that place files alone make way for one that keeps them together.
+
 **Open.**
 
 **Found by** an independent test of the fixes to heirs, by a model.

@@ -1,5 +1,7 @@
 # The target of a link from another site's store is deleted
 
+**Known issue (loss).** If an adopted replica is a link to a file at a store that names another `site`, that file can be deleted as a spare copy, and the data with it.
+
 **Open.** It is what is left of [a fixed bug](link-at-other-store-is-own-witness.md).
 
 **Found by** a reading of [the last look](../last-look.md), and then shown with the reaper's own steps, by a model.

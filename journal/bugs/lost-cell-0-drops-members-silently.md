@@ -1,5 +1,7 @@
 # After a lost cell 0, newer accounts had no members, and nothing said so
 
+**Known issue (broken promise).** After a lost cell 0 is restored alone, people who were entered since its backup are refused until they are entered again. The restore lists their accounts.
+
 **Partly fixed.**
 
 **Found by** an independent test of restores, by a model, which saw it once.

@@ -1,5 +1,7 @@
 # A subscription's matches wait for cell 0, and for minutes after it is back
 
+**Known issue (stuck or slow).** If a subscription's lifetime may have run out while cell 0 is away, new collections in other cells wait for its rules until up to 9 minutes after cell 0 is back.
+
 **Open.**
 
 **Found by** a reading of the manual's limits, by a model. It is the cost of [a fix](ended-subscription-still-makes-rules.md).

@@ -1,5 +1,7 @@
 # A rule that leaves a dead, full, failing or changed store can change its copy's medium
 
+**Known issue (loss).** A rule that allows both media moves a disk copy to tape if no disk can take it, and replaces a dead tape's copy on disk if no tape can. Neither goes back by itself.
+
 **Partly fixed.** No such move gives up a copy on a live tape for one on disk any more.
 
 **Found by** the model that made [the medium binding in drains](drain-changes-medium-among-own-stores.md).

@@ -1,5 +1,7 @@
 # A name that is made twice while the directory is put back hides the first
 
+**Known issue (wrong answer).** A name that a put-back directory has forgotten can be made again in another cell. It then leads to only one of the two. Both are kept, and `kestrel check` reports them. A [restore](../../docs/backup.md) renames a hidden collection, but not a file.
+
 **Open.**
 
 **Found by** an independent test of put-back disks, by a model.

@@ -1,5 +1,7 @@
 # `kestrel events --follow` cannot begin without a cursor while a cell is away
 
+**Known issue (stuck or slow).** While a cell is away, `kestrel events --follow` without a cursor exits with 75.
+
 **Open.**
 
 **Found by** a model that read the changelog against version 0.4.

@@ -1,5 +1,7 @@
 # What `--no-register` wrote cannot be registered once the name exists
 
+**Known issue (broken promise).** What `rucio upload --no-register` wrote cannot be registered once the file has been registered at another store. Upload it again.
+
 **Open.**
 
 **Found by:** an independent test of uploads and storage, by a model

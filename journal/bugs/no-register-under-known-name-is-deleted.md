@@ -1,5 +1,7 @@
 # `rucio upload --no-register` of other bytes under a known name succeeds, and they are deleted
 
+**Known issue (loss).** If a name is registered, or an upload of it is open, `rucio upload --no-register` of other bytes under it exits with 0, and Kestrel deletes them.
+
 **Open.**
 
 **Found by:** an independent test of uploads and storage, by a model

@@ -1,5 +1,7 @@
 # A stranger's monotonic container from before the upgrade still holds up an erasure
 
+**Known issue (broken promise).** A collection that a stranger put in a monotonic container under 0.4 or earlier cannot be erased, and its owner pays for it, until an administrator erases the container.
+
 **Open.**
 
 **Found by** the model that [refused new links of this kind](strangers-container-keeps-data-at-owners-cost.md).

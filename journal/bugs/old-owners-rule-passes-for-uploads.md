@@ -1,5 +1,7 @@
 # An owner's rule that 0.4 took for an upload's can keep that mark
 
+**Known issue (loss).** Under 0.4, an upload's rule that was given its own store again with `--where` stayed an upload's. So did a rule of `add_dataset` that an undo brought back. [The upgrade](../../docs/upgrading.md) cannot tell these. The owner's "delete after" ends such a rule, and erases its data.
+
 **Partly fixed.**
 
 **Found by** a model that read the upgrade notes, which only warned of it.

@@ -1,5 +1,7 @@
 # A rule's owner can lift a lock that an administrator set
 
+**Known issue (loss).** A rule's owner can unlock it although an administrator locked it, which Rucio does not allow. To hold data, state a rule under another account.
+
 **Open.**
 
 **Found by** a model that followed the manual as a user.

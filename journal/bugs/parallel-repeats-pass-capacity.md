@@ -1,5 +1,7 @@
 # Repeats of an upload that overlapped wrote past a tight store's capacity
 
+**Known issue (broken promise).** At a nearly full store, a repeat takes the room of a job that has been silent for 6 s, as the client of 0.4 is. If that job writes all the same, the store holds more than its capacity for a while.
+
 **Partly fixed.**
 
 **Found by** an independent test of the fixes to uploads, by a model.

@@ -1,5 +1,7 @@
 # A part's file leaves its tape before the rule's home has noted the change
 
+**Known issue (loss).** With several cells, if a tape stops matching a rule that places each file alone while the evaluator of the dataset's cell is away or behind, a file of another cell can go to disk. Its tape copy is deleted.
+
 **Open.**
 
 **Found by** an independent test of the fixes to tapes and drains, by a model.

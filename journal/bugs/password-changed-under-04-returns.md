@@ -1,5 +1,7 @@
 # A password of root's that was changed under 0.4 returns with a lost catalogue's restore
 
+**Known issue (loss).** With such a `rucio.cfg`, that also goes for a change before the backup, if it was made under 0.4 or earlier.
+
 **Open.**
 
 **Found by:** an independent test of the fixes to restores and the upgrade, by a model

@@ -1,5 +1,7 @@
 # One paused rule keeps all of a file's old copies, tape too, and nobody pays for them
 
+**Known issue (broken promise).** One paused rule keeps all of a file's old copies, tape too, and nobody pays for them.
+
 **Open.**
 
 **Found by** an independent test of rules, by a model.

@@ -1,5 +1,7 @@
 # A directory cell that is put back denies newer names
 
+**Known issue (wrong answer).** If all disks of a [directory cell](../../docs/running-cells.md) are put back, newer names of the other cells get 404 until it is restored. With cell 0's disks that lasts only until its machine has started and heard from those cells.
+
 **Open.**
 
 **Found by** the model that made [the fix for cell 0](put-back-cell-0-denies-newer-names.md).

@@ -1,5 +1,7 @@
 # A tape that archives at once and mounts slowly fails its test
 
+**Known issue (stuck or slow).** So does a tape that archives a file within moments and takes over 30 s to stage it.
+
 **Open.**
 
 **Found by:** an independent test of the fixes to early writes and stores' tests, by a model

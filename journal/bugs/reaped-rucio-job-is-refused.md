@@ -1,5 +1,7 @@
 # A replaced Rucio job is refused if its right bytes were cleaned up first
 
+**Known issue (broken promise).** At a nearly full store, a `rucio upload` whose place a second job has taken fails if its bytes are cleaned up before it claims them, although the file is saved.
+
 **Open.**
 
 **Found by** the model that wrote [the fix for replaced jobs](replaced-rucio-job-is-refused.md).

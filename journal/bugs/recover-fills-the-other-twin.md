@@ -1,5 +1,7 @@
 # `kestrel recover` can put a dataset's files in another of the same name
 
+**Known issue (loss).** If a dataset's name was made twice, and a restore takes one of the two away altogether, the [recovery](../../docs/backup.md) puts its files in the other without a word. They then have that one's rules.
+
 **Partly fixed.**
 
 **Found by** an independent test of the fixes to restores and the upgrade, by a model.

@@ -1,5 +1,7 @@
 # With several cells, refused calls for a path to write grow the directory
 
+**Known issue (broken promise).** With several cells, each name for which Rucio's client is refused a path to write stays in the directory for good.
+
 **Open.** It is what is left of [K25](k25-refused-calls-grow-directory.md).
 
 **Found by** a reading of that fix, and then shown on a real API, by a model.

@@ -1,5 +1,7 @@
 # An upload of which every file was refused left a rule on its new dataset
 
+**Known issue (broken promise).** An upload of which every file is refused leaves its new dataset, and the rule on it. That rule draws later files to its store.
+
 **Open.**
 
 **Found by** an independent test of the clients, by a model.

@@ -1,5 +1,7 @@
 # The restore of a lost catalogue gave root its first password back
 
+**Known issue (loss).** So does one that was changed after the backup, if the catalogue is then lost or put back, and the `rucio.cfg` of the machine that restores still has the former one.
+
 **Partly fixed.**
 
 **Found by:** an independent test of restores, take-overs and access, by a model

@@ -1,5 +1,7 @@
 # Quota that a lost cell gave back is used twice after its restore
 
+**Known issue (broken promise).** A lost cell's [restore](../../docs/backup.md) can bring back a rule whose quota has since been spent in another cell. Both rules keep their copies, so the account is over its limit until one is removed.
+
 **Status: open.**
 
 **Found by** an independent check of a record of calls, by a model. Version 0.4 has it too.

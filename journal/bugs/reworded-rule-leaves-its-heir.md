@@ -1,5 +1,7 @@
 # On several cells, a new rule can send a drained rule back to its store
 
+**Known issue (broken promise).** After a cancelled drain, a moved rule on a spread dataset can go back to its store, as when a new rule has its words. On one cell it stays at the heir.
+
 **Open.**
 
 **Found by:** seed 202 of the comparison of three cells with one, run by a model

@@ -1,5 +1,7 @@
 # Registering an early write deletes ten newer ones, and fails
 
+**Known issue (loss).** A registration takes only the ten newest `--no-register` writes of a name. If it states an older one, and they have other bytes, it fails and they are deleted.
+
 **Open.**
 
 **Found by:** an independent test of the last fixes, by a model

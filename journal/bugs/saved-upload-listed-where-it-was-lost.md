@@ -1,5 +1,7 @@
 # A saved upload stayed listed at the store that lost it
 
+**Known issue (wrong answer).** If a power cut shows as no outage and takes a few of many unsettled replicas, they can stay listed until a reader, the scrubber or an audit finds them.
+
 **Open for a small loss that shows as no outage.**
 
 **Found by** an independent test, by a model.

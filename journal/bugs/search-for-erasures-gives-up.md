@@ -1,5 +1,7 @@
 # The search for erasures beneath a large collection gives up
 
+**Known issue (wrong answer).** If a cell has over 250,000 of a collection's members and as many erasures, an answer about its rule may miss one. Removing the rule then says that the last copies stay.
+
 **Open.**
 
 **Found by** the model that wrote [the search](rule-not-told-of-erasures-beneath.md).

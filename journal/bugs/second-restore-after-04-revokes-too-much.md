@@ -1,5 +1,7 @@
 # A second restore revokes what nobody revoked, if 0.4 made the first
 
+**Known issue (broken promise).** If 0.4 made a [restore](../../docs/backup.md#what-a-restore-keeps) that went too far back, or a replaced catalogue was dropped, a second one also takes away the rights that were given between the two moments. Give them again.
+
 **Open.** It is what is left of [a fixed bug](second-restore-revokes-what-nobody-revoked.md).
 
 **Found by** a reading of the manual's conditions, and then shown on real processes, by a model.

@@ -1,5 +1,7 @@
 # An early write that fitted its store was deleted, since it was written twice
 
+**Known issue (broken promise).** When a file is registered after its upload by Rucio's client, each of its tries needs room, even one that wrote nothing. So a nearly full store can refuse a file that fits.
+
 **Partly fixed.**
 
 **Found by:** an independent test of the last fixes to uploads, by a model

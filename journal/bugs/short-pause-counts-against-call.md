@@ -1,5 +1,7 @@
 # A short pause of one session counts as the call's own time
 
+**Known issue (stuck or slow).** If one PostgreSQL process alone is paused for under 20 s, that counts as its call's time. A large call can then get 422, though a repeat would succeed.
+
 **Open.** It is what the fix of [K40](k40-paused-call-told-to-ask-for-less.md) left.
 
 **Found by** the model that made that fix.

@@ -1,5 +1,7 @@
 # A rule that lost its disk during a move between tapes waits for a tape that it does not need
 
+**Known issue (stuck or slow).** If a rule loses its disk in the middle of a move between tapes, and no disk is free then, it may later wait for another tape though a disk would do. It keeps both tapes. Move the rule, or give it a tape.
+
 **Open.**
 
 **Found by** the model that [made tapes counted in one place](changed-heir-sends-tape-copy-to-disk.md).

@@ -1,5 +1,7 @@
 # What happens just after the clock jumps ahead is dated by the old clock
 
+**Known issue (wrong answer).** For about 2 s after the primary's [clock](../../docs/clocks.md) jumps ahead, events are dated by the old clock, plus 10 s.
+
 **Open.**
 
 **Found by** an independent [record of calls](../record-check/COVERAGE.md), by a model, with seed 2509.

@@ -1,5 +1,7 @@
 # `rucio download` fetches no file that `kestrel upload` took from a subfolder or gave a `--prefix run7/`
 
+**Known issue (broken promise).** `rucio download` fetches a file whose name has a slash only if its folders exist, and exits with 0 either way. Kestrel's own client makes them.
+
 **Open.** The bug is in the stock client, but Kestrel makes such names by default.
 
 **Found by** an independent test of the clients, by a model.

@@ -1,5 +1,7 @@
 # A stop's copy that two rules with different sources have given up does not go
 
+**Known issue (stuck or slow).** A copy at a [stop](../../docs/links.md) stays while two paused rules that share it have no other `--source` in common. Other rules can wait for its room. Resume or remove one of them.
+
 **Open.**
 
 **Found by:** an independent test of the last fixes to stops, by a model

@@ -1,5 +1,7 @@
 # `kestrel store test DISK --with S3` fails a sound disk
 
+**Known issue (stuck or slow).** `kestrel store test` fails a sound WebDAV store if `--with` names an S3 store, and leaves its test files. It then gets no new rules until it has passed with another peer.
+
 **Open.**
 
 **Found by:** an independent test of the fixes to early writes and stores' tests, by a model

@@ -1,5 +1,7 @@
 # A store that is switched off as a second name strands the files that it has confirmed
 
+**Known issue (stuck or slow).** If a store has taken uploads before Kestrel finds that it is another's second name, and switches it off, files that are only there cannot be read or drained. Their rules say OK.
+
 **Open.**
 
 **Found by:** an independent test of stores, links and the stock client, by a model

@@ -1,5 +1,7 @@
 # A take-over revives root's former password
 
+**Known issue (loss).** If the survivor of a [take-over](../../docs/lost-site.md) lacks a change of root's password, the former one works again. Change it again at once.
+
 **Open.**
 
 **Found by:** an independent test of restores, take-overs and access, by a model

@@ -1,5 +1,7 @@
 # Tokens and bytes could travel without TLS
 
+**Known issue (loss).** Rucio's client follows a store's [redirect to plain http](../../docs/storage.md), for a file that is listed there already.
+
 **Open for Rucio's client.**
 
 **Found by** a reading of the manual's limits, by a model.

@@ -1,5 +1,7 @@
 # At an issuer with no `auth_time`, a stolen login comes back with its owner
 
+**Known issue (loss).** At an issuer that gives no [`auth_time`](../../docs/access.md), a stolen refresh token that was not ended there works again once its owner is let in again.
+
 **Open.**
 
 **Found by** a model that fixed [the end of a suspension](suspensions-end-revives-stolen-login.md).

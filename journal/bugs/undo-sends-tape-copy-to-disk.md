@@ -1,5 +1,7 @@
 # An undone erasure sends a tape copy to disk
 
+**Known issue (loss).** If a rule allows a disk too, and its tape is drained before an erasure is undone, it can come back on disk, even if the tape has an heir. The tape copy is deleted. Move the rule to a tape.
+
 **Open.**
 
 **Found by** an independent test of the fixes to tapes and drains, by a model.

@@ -1,5 +1,7 @@
 # An unfinished multipart write is not aborted if an object has the same key
 
+**Known issue (broken promise).** An unfinished multipart write is not aborted while an object has the same key. The dump's note tells of it.
+
 **Open,** but it is now reported.
 
 **Found by** an independent test of daily operations, by a model.

@@ -1,5 +1,7 @@
 # Early writes that are never registered stay, with no payer
 
+**Known issue (broken promise).** What `rucio upload --register-after-upload` wrote before it broke off, or `--no-register` wrote, has no payer and can pass the quota. It stays until [an audit](../../docs/audit.md), and for good at a store without dumps. If its registration is refused for room, it stays for a day.
+
 **Open.**
 
 **Found by** a reading of [the fix for `--no-register`](no-register-upload-succeeds-and-is-deleted.md), by a model.

@@ -1,5 +1,7 @@
 # An upload can join the hidden one of two datasets with one name
 
+**Known issue (loss).** If a dataset's name was made twice, an upload can join the hidden one until the directory is restored. It is then not listed and has too few copies. It can be erased with that dataset until the restore, which calls off the erasures of both and leaves it where it is.
+
 **Partly fixed.** It no longer happens after the restore, where it was found. It can until then.
 
 **Found by** an independent test of the last fixes to restores, by a model.

@@ -1,5 +1,7 @@
 # What a site writes between the last look and the DELETE is deleted
 
+**Known issue (loss).** What a site writes at an adopted or dark path, between Kestrel's last look and its DELETE, is deleted.
+
 **Open.**
 
 **Found by** a reading of [the last look](../last-look.md), and then shown with the reaper's own steps, by a model.

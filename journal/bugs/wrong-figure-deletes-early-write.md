@@ -1,5 +1,7 @@
 # One `add_replicas` with a wrong figure deleted what `--no-register` wrote
 
+**Known issue (loss).** `add_replicas` with a wrong size or checksum deletes what `--no-register` wrote, if Kestrel cannot [compare them first](../../docs/rucio.md), as at a store that is down.
+
 **Partly fixed.**
 
 **Found by:** an independent test of stores, links and the stock client, by a model

@@ -1,5 +1,7 @@
 # A wrong MD5 deletes a large early write
 
+**Known issue (loss).** A wrong MD5 does so at any store, for a file over `verify.read_directly`.
+
 **Open.**
 
 **Found by:** an independent test of the fixes to early writes and stores' tests, by a model

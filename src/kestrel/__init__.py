@@ -1,3 +1,3 @@
 """Kestrel keeps an experiment's files where its rules say."""
 
-__version__ = "0.5.0"
+__version__ = "0.6.0"

@@ -1,7 +1,7 @@
 """Holds the known issues to their expected failures, and runs those that are scripts (`make known`).
 
 A script exits with 1 while its bug shows, 0 when it does not, and 2 if its set-up failed. `--control` leaves the
-trigger out. Most take minutes. A fix removes its script and its row.
+trigger out. Most take minutes. A fix removes its script, and the line "Known issue" of its page.
 """
 
 import ast
@@ -53,10 +53,8 @@ def test_the_bug_does_not_show(script, releases):
 
 def known_issues():
     """The slugs in the first column of its tables, and the limits that have a proof."""
-    pages = (ROOT / "README.md").read_text() + (ROOT / "docs/known-issues.md").read_text()
-    bugs = re.findall(r"^\| `(.*?)` \|", pages, re.MULTILINE)
-    limits = re.findall(r"^\| \[`(.*?)`\]\(\.\./journal/bugs/", (ROOT / "docs/promises.md").read_text(), re.MULTILINE)
-    return {*bugs, *limits}
+    pages = (ROOT / "docs/known-issues.md").read_text() + (ROOT / "docs/promises.md").read_text()
+    return set(re.findall(r"^\| \[`(.*?)`\]\(\.\./journal/bugs/", pages, re.MULTILINE))
 
 
 def expected_failures():

@@ -12,6 +12,7 @@ import pytest
 from tests.support.cluster import Cluster
 
 RELEASES = RELEASE_0_1, RELEASE_0_2, RELEASE_0_3, RELEASE_0_4 = "0c053eb", "44018e1", "314d8600", "198365fd"
+RELEASE_0_5 = "f1f6b50d"
 SINCE_0_3 = RELEASES[2:]
 # Each release with the numbers of cells that it could have.
 FORMATS = [*((commit, 1) for commit in RELEASES), (RELEASE_0_4, 3)]
