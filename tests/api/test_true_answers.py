@@ -54,8 +54,34 @@ def test_a_number_may_have_been_set_with_a_sign_or_a_bare_point(root, condition)
 
 def test_a_search_by_a_column_that_only_rucio_keeps_is_refused_unless_data_has_that_key(root):
     assert "closed_at" in search(root, **{"closed_at.gte": "2020-01-01"}).json()["ExceptionMessage"]
+    assert "complete" in search(root, complete=True).json()["ExceptionMessage"]
+    root.ok("POST", "/dids/s/d/meta", {"meta": {"complete": True}})
+    assert search(root, complete=True).json() == "d"
     root.ok("POST", "/dids/s/d/meta", {"meta": {"hidden": "yes"}})
     assert search(root, hidden="yes", name="d%").json() == "d"
+
+
+@pytest.mark.parametrize("key", ["hidden", "transient"])
+def test_a_flag_of_rucios_is_false_until_it_is_set(root, key):
+    def found(**conditions):
+        reply = search(root, name=f"{key}.*", **conditions)
+        assert reply.ok
+        return [json.loads(line).partition(".")[2] for line in reply.text.splitlines()]
+
+    root.ok("POST", f"/dids/s/{key}.unset", {"type": "DATASET"})
+    assert found(**{key: False}) == ["unset"] and not found(**{key: True})
+    for name, value in {"on1": True, "on2": "True", "on3": 1, "off1": False, "off2": "false", "off3": "0"}.items():
+        root.ok("POST", f"/dids/s/{key}.{name}", {"type": "DATASET", "meta": {key: value}})
+    on, off = ["on1", "on2", "on3"], ["off1", "off2", "off3", "unset"]
+    for same, other, spellings in (on, off, (True, "true", "True", 1)), (off, on, (False, "false", "False", "0")):
+        for value in spellings:
+            assert found(**{key: value}) == same and found(**{f"{key}.ne": value}) == other
+
+
+@pytest.mark.parametrize("key", ["closed_at", "deleted_at", "accessed_at", "access_cnt"])
+def test_one_did_with_a_key_that_rucio_works_out_does_not_make_the_others_look_as_if_they_lacked_it(root, key):
+    root.ok("POST", "/dids/s/d/meta", {"meta": {key: "2021"}})
+    assert "does not keep" in search(root, type="container", **{f"{key}.gte": "2020"}).json()["ExceptionMessage"]
 
 
 def test_rules_are_listed_by_a_scope_with_a_wildcard(root):

@@ -40,10 +40,11 @@ def test_a_field_that_the_import_has_never_heard_of_is_reported(rucio):
     rule = rucio.add_rule(novel=False)
     rucio.add_subscription({}, AT_B, novel="x")
     rucio.protocols = [{"scheme": "roots", "novel": 1}]
-    rucio.fields = {"first": {"novel": 1, "access_cnt": 3, "transient": True}}
+    rucio.fields = {"first": {"novel": 1, "access_cnt": 3, "obsolete": True, "transient": True, "hidden": False}}
     assert rucio.run() == {}
     left = rucio.report["not_imported"]
-    assert left.keys() >= {"subscription: novel", "protocol: novel", "DID: access_cnt", "DID: transient"}
+    assert left.keys() >= {"subscription: novel", "protocol: novel", "DID: access_cnt", "DID: obsolete"}
+    assert meta(rucio, "first")["transient"] is True and "hidden" not in meta(rucio, "first")
     assert left["rule: novel"] == {"count": 1, "example": rule["id"]} and meta(rucio, "first")["novel"] == 1
     said = rucio.command().stdout
     assert "rule: novel" in said and "2 of 2 pick the same stores in both." in said

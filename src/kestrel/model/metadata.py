@@ -32,6 +32,9 @@ KEPT_BY_RUCIO = frozenset((
     "access_cnt", "accessed_at", "availability", "closed_at", "complete", "constituent", "deleted_at", "hidden",
     "is_archive", "is_new", "obsolete", "suppressed", "transient", "updated_at",
 ))  # fmt: skip
+FALSE_UNLESS_SET = frozenset(("hidden", "transient"))  # Of those, the flags that only a DID's owner sets.
+# And those that Rucio fills in and searches by. That a few DIDs here have one as a free key says nothing of the rest.
+WORKED_OUT_BY_RUCIO = frozenset(("access_cnt", "accessed_at", "closed_at", "deleted_at", "is_new"))
 _RESERVED = (*BUILT_IN, *_SYNONYMS, "scope", "expired_at", "purge_replicas")
 
 

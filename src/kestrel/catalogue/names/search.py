@@ -22,7 +22,7 @@ from kestrel.catalogue.names import homes, listings, metadata
 from kestrel.model.cells import ID_BITS, home_of
 from kestrel.model.errors import InvalidObject, RequestTooLarge
 from kestrel.model.grid import Grid
-from kestrel.model.metadata import MOST_CONDITIONS, Condition
+from kestrel.model.metadata import FALSE_UNLESS_SET, MOST_CONDITIONS, Condition
 from kestrel.model.names import Did, parse_adler32
 from kestrel.model.timeline import WallTime
 from kestrel.model.units import parse_flag
@@ -46,6 +46,7 @@ _BENEATH = """d.id IN (
         LATERAL (SELECT b.did UNION ALL SELECT file FROM contents WHERE dataset = b.did AND {files}) m (member)
     WHERE top.scope = {scope} AND {named})"""
 _SPREAD = "(SELECT true FROM parts WHERE collection = d.id LIMIT 1)"
+_FLAGS = {"true": True, "1": True, "false": False, "0": False}
 _RELATIONS = {"=": eq, "<>": ne, "<": lt, "<=": le, ">": gt, ">=": ge}
 
 
@@ -174,6 +175,11 @@ class _Statement:
             if one.key == "accessed_at" and one.relation in ("<", "<="):  # What was never read is the coldest.
                 test = f"coalesce({test}, {self._test(one._replace(key='created_at'), only_files)})"
             return f"coalesce(({own}), d.kind = 'dataset' AND {test})"
+        if one.key in FALSE_UNLESS_SET and one.value.lower() in _FLAGS and one.relation in ("=", "<>"):
+            off = self._given([text for text, on in _FLAGS.items() if not on])
+            is_on = f"""EXISTS (SELECT FROM metadata m
+                WHERE m.did = d.id AND m.key = {self._given(one.key)} AND lower(m.text) <> ALL({off}::text[]))"""
+            return is_on if _FLAGS[one.value.lower()] == (one.relation == "=") else f"NOT {is_on}"
         return f"d.id IN (SELECT did FROM metadata m WHERE m.key = {self._given(one.key)} AND {self._value(one)})"
 
     def _parsed(self, one: Condition, parse: Callable[[str], object]) -> tuple[object, str]:

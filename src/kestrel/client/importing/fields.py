@@ -4,7 +4,7 @@ from collections.abc import Iterator, Mapping
 from typing import Any, NamedTuple
 
 from kestrel.model.expressions import SWITCHES
-from kestrel.model.metadata import KEPT_BY_RUCIO
+from kestrel.model.metadata import FALSE_UNLESS_SET, KEPT_BY_RUCIO
 
 # Rucio's expressions see these columns of an RSE as attributes.
 PLACE = ("city", "region_code", "country_name", "continent", "time_zone", "ISP", "ASN", "longitude", "latitude")
@@ -65,4 +65,5 @@ def left_over(kind: str, record: Mapping[str, Any]) -> Iterator[str]:
 def split_metadata(record: Mapping[str, Any]) -> tuple[dict[str, Any], dict[str, Any]]:
     """A DID's metadata, and its other fields. Whatever Rucio does not keep up by itself is metadata."""
     metadata = {key: value for key, value in record.items() if key not in _NOT_METADATA and value is not None}
-    return metadata, {key: value for key, value in record.items() if key in _NOT_METADATA}
+    metadata |= {key: True for key in FALSE_UNLESS_SET if record.get(key)}
+    return metadata, {key: value for key, value in record.items() if key in _NOT_METADATA and key not in metadata}

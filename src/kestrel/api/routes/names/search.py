@@ -10,7 +10,7 @@ from kestrel.api.call import Call
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.names import metadata, search
 from kestrel.model.errors import InvalidObject, KeyNotFound, UnsupportedOperation
-from kestrel.model.metadata import BUILT_IN, KEPT_BY_RUCIO, Condition, condition
+from kestrel.model.metadata import BUILT_IN, FALSE_UNLESS_SET, KEPT_BY_RUCIO, WORKED_OUT_BY_RUCIO, Condition, condition
 
 
 class SearchQuery(Input):
@@ -29,6 +29,9 @@ async def search_dids(call: Call, scope: str, query: SearchQuery) -> AsyncIterat
     """
     wanted = search.Search(scope, query.type, _alternatives(query.filters), query.recursive)
     keys = {one.key for conditions in wanted.alternatives for one in conditions} - {*BUILT_IN, *wanted.keys_of_reads}
+    keys -= FALSE_UNLESS_SET
+    if unknown := keys & WORKED_OUT_BY_RUCIO:
+        raise UnsupportedOperation(f"Kestrel does not keep {min(unknown)!r} as Rucio does, so it cannot search by it.")
     if unknown := await _unused(call, keys & KEPT_BY_RUCIO):
         raise UnsupportedOperation(f"Kestrel does not keep {min(unknown)!r} as Rucio does, and no data has that key.")
     named = call.grid.cells and wanted.only_names
