@@ -97,6 +97,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [An upload is saved in seconds, on one record](upload-attempts.md)
 - [Only a sync or a settled reading saves a file](saved-uploads.md)
 - [A claim by name is judged by the paths that its account was given](claims-by-name.md)
+- [What a client wrote is only ever a source](writes-are-sources.md)
 - [A repeat waits for a job that is alive, and replaces one that is not](held-attempts.md)
 - [Uploads from a client that does not say where it wrote](stock-client-uploads.md)
 - [One gate, and fair turns](one-gate.md)

@@ -5,7 +5,7 @@ from urllib.parse import quote
 
 import pytest
 
-from kestrel.catalogue.lifecycle import early_paths
+from kestrel.catalogue.lifecycle import early_paths, signed_uploads
 from kestrel.daemons import evaluator, mover
 from kestrel.decisions import transitions
 from kestrel.model.audit import did_in_path, is_data_path
@@ -36,6 +36,6 @@ async def test_a_long_name_that_is_written_before_it_is_registered_is_found_wher
     store, upload = rig.store("A"), audit.existing("x" * 210, "A", "", DATA).upload
     path = await rig.db.run(lambda tx: early_paths.reserve(tx, upload.did, store, rig.author))
     await rig.db.run(lambda tx: early_paths.vouch(tx, store, path, rig.author, writing=True))
-    file, replica = only(await rig.db.run(lambda tx: early_paths.start(tx, upload)))
+    file, replica = only(await rig.db.run(lambda tx: signed_uploads.start_early(tx, upload)))
     assert file.path(replica) == path
     assert did_in_path(file.path(file.sealed(replica)), len(DATA), zlib.adler32(DATA)) == upload.did

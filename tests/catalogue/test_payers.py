@@ -7,7 +7,7 @@ from functools import partial
 
 import pytest
 
-from kestrel.catalogue.lifecycle import early_paths, uploads
+from kestrel.catalogue.lifecycle import early_paths, signed_uploads, uploads
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.people import scopes
 from kestrel.catalogue.policy import evaluation, limits, planning, quotas, rules
@@ -86,7 +86,7 @@ async def test_what_is_written_before_its_registration_is_paid_for_from_then_or_
     async def register(tx, name, size):
         path = await early_paths.reserve(tx, did(name), rig.store("A"), rig.author)
         await early_paths.vouch(tx, rig.store("A"), path, rig.author, writing=True)
-        return only(await early_paths.start(tx, uploads.Upload(did(name), size, 1, "A", rig.author)))
+        return only(await signed_uploads.start_early(tx, uploads.Upload(did(name), size, 1, "A", rig.author)))
 
     with pytest.raises(InsufficientAccountLimit, match="needs 11 B"):
         await rig.db.run(partial(register, name="large", size=11))
@@ -102,7 +102,9 @@ async def test_an_early_write_gets_an_answer_though_its_twin_at_another_store_fa
         await early_paths.vouch(tx, rig.store(store), path, rig.author, writing=True)
 
     def register(store):
-        return rig.db.run(partial(early_paths.start, upload=uploads.Upload(did("f"), 10, 1, store, rig.author)))
+        return rig.db.run(
+            partial(signed_uploads.start_early, upload=uploads.Upload(did("f"), 10, 1, store, rig.author))
+        )
 
     async def after_the_failure(tx, wanted, start=uploads.start):
         monkeypatch.undo()

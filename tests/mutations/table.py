@@ -563,7 +563,7 @@ MUTATIONS = {
         f"{OF_DIRECTORY}two_cells_claim_one_name_as_file_and_as_dataset",
     ),
     "name-from-before-the-join": skipping(
-        NAMES_GUARD,
+        "catalogue/migrations/2200_lasting_early_paths.sql",
         "unwon IS NOT NULL",
         f"{OF_DIRECTORY}a_transaction_from_before_the_join_cannot_make_a_name_that_another_cell_has_won",
     ),

@@ -176,17 +176,6 @@ def test_an_upload_that_is_registered_afterwards_is_told_that_its_store_is_close
         cluster.cli("store", "set", "CHICAGO_DISK", "--write")
 
 
-def test_bytes_go_whose_registration_afterwards_is_refused_for_quota(cluster, new_file, tmp_path):
-    grid = '[accounts.poor]\npassword = "poor-secret"\nscopes = ["poor"]\nquotas = { "*" = "1kB" }'
-    cluster.client.post("/v1/apply", {"grid": grid})
-    wanted = item(path := new_file(), did_scope="poor", register_after_upload=True)
-    poor = Rucio(tmp_path, cluster.url, cluster.ca_file, "poor", password="poor-secret")
-    with poor, pytest.raises(RucioError, match="InsufficientAccountLimit"):
-        poor.upload([wanted])
-    assert any(one.op == "put" and path.name in one.path for one in cluster.store_log("GENEVA_DISK"))
-    cluster.wait_until(lambda: not any(one.name.startswith(path.name) for one in cluster.store_files("GENEVA_DISK")))
-
-
 def test_a_checksum_without_its_leading_zeros_is_the_same_checksum(cluster, mei, new_file):
     path = new_file(b"a")
     mei.add_replicas("GENEVA_DISK", [did(path) | {"bytes": 1, "adler32": "620062", "state": "C"}])

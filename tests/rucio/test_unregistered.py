@@ -1,18 +1,29 @@
 """What the stock client writes before, or without, a registration."""
 
-import time
+import json
 import zlib
-from datetime import timedelta
+from functools import partial
 
 import pytest
 
 from tests.rucio.test_daily_work import did, item, replicas, stored
-from tests.support.rucio import RucioError
+from tests.support.rucio import Rucio, RucioError
 
 
 def stated(path):
     data = path.read_bytes()
     return did(path) | {"bytes": len(data), "adler32": f"{zlib.adler32(data):08x}"}
+
+
+def is_doomed(cluster, path):
+    """Whether anything is on record that would delete bytes of that name."""
+    loose = "SELECT FROM loose_paths WHERE path ~ %s"
+    left = "SELECT FROM replicas r JOIN dids d ON d.id = r.file WHERE name = %s AND r.state IN ('leftover', 'deleting')"
+    return bool(cluster.sql(loose, [path.name]) or cluster.sql(left, [path.name]))
+
+
+def unregistered(cluster, path, account="mei"):
+    return json.loads(cluster.cli("unregistered", "list", f"*:{path.name}", "--account", account, "--json").stdout)
 
 
 @pytest.mark.xfail(strict=True, raises=RucioError, reason="no-register-cannot-be-registered-once-name-exists")
@@ -41,9 +52,7 @@ def test_it_can_be_registered_though_a_try_at_another_store_has_failed(cluster, 
     ("close", "reopen", "refusal"),
     [("--no-write", "--write", "not open for writing"), ("--capacity=1kB", "--capacity=1TB", "free, and")],
 )
-def test_it_is_kept_for_a_day_after_a_refusal_and_can_still_be_registered(
-    cluster, mei, new_file, close, reopen, refusal
-):
+def test_it_is_kept_after_a_refusal_and_can_still_be_registered(cluster, mei, new_file, close, reopen, refusal):
     mei.upload([item(path := new_file(), rse="TOKYO_DISK", no_register=True)])
     cluster.cli("store", "set", "TOKYO_DISK", close)
     try:
@@ -51,8 +60,7 @@ def test_it_is_kept_for_a_day_after_a_refusal_and_can_still_be_registered(
             mei.add_replicas("TOKYO_DISK", [stated(path)])
     finally:
         cluster.cli("store", "set", "TOKYO_DISK", reopen)
-    [loose] = cluster.sql("SELECT due - catalogue_now() AS wait FROM loose_paths WHERE path ~ %s", [path.name])
-    assert timedelta(hours=23) < loose["wait"] < timedelta(hours=26)
+    assert not is_doomed(cluster, path)
     mei.add_replicas("TOKYO_DISK", [stated(path)])
     assert replicas(mei, path)["rses"].keys() == {"TOKYO_DISK"}
 
@@ -86,12 +94,50 @@ def test_a_wrong_figure_deletes_none_of_many_tries(cluster, mei, new_file):
     assert replicas(mei, path)["rses"].keys() == {"CHICAGO_DISK"}
 
 
-@pytest.mark.known
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no-register-under-known-name-is-deleted")
-def test_it_stays_though_a_dead_try_had_stated_other_bytes(cluster, mei, new_file):
-    mei.add_replicas("GENEVA_DISK", [stated(path := new_file()) | {"state": "C"}])
-    path.write_bytes(path.read_bytes()[::-1])
+@pytest.mark.parametrize("other", [b"SCISYHP", b"more physics"], ids=["of its size", "longer"])
+def test_it_stays_though_a_dead_try_had_stated_other_bytes(cluster, mei, new_file, other):
+    """A registration checks the upload now, as the verifier would when its time is over."""
+    mei.add_replicas("GENEVA_DISK", [(dead := stated(path := new_file(b"PHYSICS"))) | {"state": "C"}])
+    path.write_bytes(other)
     mei.upload([item(path, no_register=True)])
-    for _ in range(90):
-        assert stored(cluster, "GENEVA_DISK", path)
-        time.sleep(1)
+    with pytest.raises(RucioError, match=r"^(FileConsistencyMismatch|ReplicaNotFound)"):
+        mei.add_replicas("GENEVA_DISK", [dead])
+    [kept] = cluster.wait_until(lambda: unregistered(cluster, path))
+    assert kept["bytes"] == len(other) and stored(cluster, "GENEVA_DISK", path) == [other]
+    assert not is_doomed(cluster, path)
+
+
+def test_its_writer_can_have_it_deleted_and_nobody_else(cluster, mei, raj, new_file):
+    mei.upload([item(path := new_file(), no_register=True), item(other := new_file(), no_register=True)])
+    [kept] = cluster.wait_until(lambda: unregistered(cluster, other) and unregistered(cluster, path))
+    cluster.client.post("/v1/unregistered/delete", {"account": "raj", "paths": [kept["path"]]})
+    delete = partial(cluster.cli, "unregistered", "delete", f"mei:{path.name}", "--account", "mei")
+    assert "Would delete 1 " in delete().stdout and not is_doomed(cluster, path)
+    delete("--yes")
+    cluster.wait_until(lambda: not stored(cluster, "GENEVA_DISK", path))
+    assert not unregistered(cluster, path) and stored(cluster, "GENEVA_DISK", other) and not is_doomed(cluster, other)
+
+
+def test_bytes_beyond_the_quota_stay_and_stop_further_writes_until_they_are_deleted(cluster, new_file, tmp_path):
+    grid = '[accounts.poor]\npassword = "poor-secret"\nscopes = ["poor"]\nquotas = { "*" = "1kB" }'
+    cluster.client.post("/v1/apply", {"grid": grid})
+    small = partial(item, did_scope="poor")
+    with Rucio(tmp_path, cluster.url, cluster.ca_file, "poor", password="poor-secret") as poor:
+        with pytest.raises(RucioError, match="InsufficientAccountLimit"):
+            poor.upload([item(path := new_file(), did_scope="poor", register_after_upload=True)])
+        cluster.wait_until(lambda: unregistered(cluster, path, "poor"))
+        assert stored(cluster, "GENEVA_DISK", path) == [path.read_bytes()] and not is_doomed(cluster, path)
+        for afterwards in True, False:
+            with pytest.raises(RucioError):
+                poor.upload([small(refused := new_file(b"x"), register_after_upload=afterwards)])
+            assert not stored(cluster, "GENEVA_DISK", refused)
+        cluster.cli("unregistered", "delete", "--account", "poor", "--yes")
+        poor.upload([small(new_file(b"x"), register_after_upload=True)])
+    cluster.wait_until(lambda: not stored(cluster, "GENEVA_DISK", path))
+
+
+def test_a_write_goes_at_once_if_its_own_claim_is_refused(cluster, mei, new_file):
+    with cluster.faulty("SAOPAULO_DISK", "corrupt"), pytest.raises(RucioError):
+        mei.upload([item(path := new_file(), rse="SAOPAULO_DISK")])
+    assert any(one.op == "put" and path.name in one.path for one in cluster.store_log("SAOPAULO_DISK"))
+    cluster.wait_until(lambda: not stored(cluster, "SAOPAULO_DISK", path))

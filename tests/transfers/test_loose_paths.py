@@ -10,11 +10,11 @@ import pytest
 
 from kestrel.catalogue.copies import files, loose_paths, space
 from kestrel.catalogue.lifecycle import early_paths, replicas
-from kestrel.catalogue.lifecycle.uploads import Upload
 from kestrel.daemons import mover, reaper
 from kestrel.decisions import attempts, transitions
 from kestrel.decisions.attempts import LEASE, CopyBegun
 from kestrel.model.files import ReplicaState
+from kestrel.model.names import incarnation_of
 from kestrel.net.clock import clock
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.webdav import driver, third_party
@@ -118,15 +118,15 @@ async def test_bytes_that_land_late_stay_within_the_capacity(start):
 
 async def test_what_is_written_early_goes_when_its_registration_is_refused(start):
     rig = await start()
-    store, planted = rig.store("A"), []
+    store, planted, keys = rig.store("A"), [], []
     for name, beneath in (("plain", ""), ("folder", "/deep/inside")):
         path = await rig.db.run(lambda tx, name=name: early_paths.reserve(tx, did(name), store, rig.author))
         await rig.db.run(lambda tx, path=path: early_paths.vouch(tx, store, path, rig.author, writing=True))
         planted.append(rig.sites["A"].plant(path + beneath, bytes(1000)))
+        keys.append(incarnation_of(path))
     await sweep_now(rig)
     assert all(path.exists() for path in planted)
-    for name in ("plain", "folder"):
-        await rig.db.run(partial(early_paths.give_up, upload=Upload(did(name), 1000, 1, "A", rig.author)))
+    await rig.db.run(partial(early_paths.give_up, keys=keys))
     await rig.set("deletion.paused", "true")
     await sweep_now(rig, tokens_over=True)
     assert all(path.exists() for path in planted)

@@ -7,7 +7,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from kestrel.catalogue.lifecycle import early_paths
+from kestrel.catalogue.lifecycle import early_paths, signed_uploads
 from kestrel.catalogue.lifecycle.uploads import Opening, Upload
 from kestrel.daemons import reaper, verifier
 from kestrel.decisions.attempts import Promised
@@ -54,7 +54,6 @@ async def test_what_is_written_early_stays_and_no_more_is_signed_beyond_the_quot
         await reserve("g")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="unregistered-bytes-stay-unpaid")
 async def test_writes_that_are_never_registered_do_not_pile_up_beyond_the_quota(start):
     rig = await start()
     await rig.set_quota("*", 100)
@@ -80,7 +79,9 @@ async def test_an_early_try_that_wrote_nothing_takes_no_room(start):
         path = await rig.db.run(partial(early_paths.reserve, did=did("f"), **where))
         await rig.db.run(partial(early_paths.vouch, path=path, writing=True, **where))
     rig.sites["A"].plant(path, bytes(100))
-    opened = await rig.db.run(partial(early_paths.start, upload=Upload(did("f"), 100, 100 << 16 | 1, "A", rig.author)))
+    opened = await rig.db.run(
+        partial(signed_uploads.start_early, upload=Upload(did("f"), 100, 100 << 16 | 1, "A", rig.author))
+    )
     assert isinstance(opened[0], Opening)
     assert not any(isinstance(one, UnsupportedOperation) for one in opened)
 

@@ -119,7 +119,7 @@ def take(file: File, replica: Replica, event: Event, grid: Grid) -> Attempt:
     """Returns the attempt as it is afterwards.
 
     Invariant: only a final path that has been verified is ever listed, and each path that may have bytes stays on
-    record or is among `unrecorded`.
+    record or is among `unrecorded` or `kept_paths`.
     """
     before, store = record_of(replica), grid.stores[replica.store]
     if isinstance(event, attempts.Unneeded) and is_wanted(file, store.id):
@@ -145,6 +145,17 @@ def unrecorded(file: File, upload: Replica) -> list[Replica]:
     final = file.sealed(upload)
     recorded = any(one.incarnation == final.incarnation for one in file.replicas)
     return [final] if attempts.may_be_sealed(record_of(upload)) and not recorded else []
+
+
+def kept_paths(file: File, upload: Replica) -> list[Replica]:
+    """Where its writer's bytes may lie, if those outlast its failure.
+
+    Rucio's `--no-register` writes as any upload does, and has then reported success.
+    """
+    attempt = record_of(upload)
+    if not attempt.by_name:
+        return []
+    return [upload, file.sealed(upload)] if attempts.was_moved(attempt) else [upload]
 
 
 def _in_context(file: File, upload: Replica, event: Event, store: Store) -> Event:
@@ -183,13 +194,15 @@ def _give_up(file: File, upload: Replica, attempt: Attempt, event: Event) -> Non
     """What the store has shown takes room until it is deleted. A path that it has shown empty waits for its writer."""
     lies_at = event.lies_at if isinstance(event, Faulty) else event.final if isinstance(event, Verified) else None
     lost, scant = attempt.stage is Stage.LOST, isinstance(event, Faulty) and event.scant
-    if lies_at == attempt.final or attempt.copying_until or (lost and attempts.may_be_sealed(attempt)):
+    kept = [one.incarnation for one in kept_paths(file, upload)] if attempt.stage is Stage.FAILED else []
+    sealed = lies_at == attempt.final or attempt.copying_until or (lost and attempts.may_be_sealed(attempt))
+    if sealed and attempt.final not in kept:
         booked = lost and attempts.was_moved(attempt)  # Its bytes lie at one path at most, and the bad one keeps room.
         _leave(file, file.sealed(upload), attempt, takes_room=not (scant or booked))
     if lost:
         file.state = DidState.REGISTERED
         file.change(upload, state=ReplicaState.BAD, read_at=file.seen_at, keep_until=None, attempt=attempt)
-    elif lies_at == attempt.final and attempts.was_moved(attempt):
+    elif kept or (lies_at == attempt.final and attempts.was_moved(attempt)):
         file.forget(upload)
     elif lies_at or attempt.stage is Stage.SPARE:
         written = None if scant else file.seen_at

@@ -21,17 +21,24 @@ AT_ONCE = 200
 PATIENCE = 20.0  # Seconds that a registration waits for the look before it.
 
 
+async def size_at(context: Context, store: Store, path: str, server: str) -> int | None:
+    """None if no file is there. At S3, a write that was begun at a final path shows only in a listing."""
+    node = await context.driver.describe(store, path, server)
+    if not node and is_s3(store) and (listed := await context.driver.describe(store, path)) and listed.bytes:
+        node = listed
+    return node.bytes if node else None
+
+
 async def measure(context: Context) -> bool:
     """Returns whether more may be due."""
     due = await context.db.peek(partial(early_paths.take_due, most=AT_ONCE))
-    sizes: dict[Unregistered, int] = {}
+    sizes: dict[Unregistered, int | None] = {}
 
     async def look(one: Unregistered) -> None:
         if (store := context.db.grid.stores.get(one.store)) and not store.down:
             with suppress(StorageError):  # It is due again.
-                node = await context.driver.describe(store, one.path, one.server)
-                if node and node.bytes:
-                    sizes[one] = node.bytes
+                async with context.driver.mounted(store):
+                    sizes[one] = await size_at(context, store, one.path, one.server)
 
     await asyncio.gather(*map(look, due))
     if sizes:

@@ -115,19 +115,18 @@ async def alike(tx: Tx, paths: list[str]) -> list[list[File]]:
 
 
 async def _reserved(tx: Tx, store: int, paths: Iterable[str]) -> set[str]:
-    """Those that were given to a client which may yet register them. Any other will never be registered that way."""
+    """Those of `early_paths` whose first day is not over."""
     rows = [(store, path, *suffix) for path in paths if (suffix := incarnation_of(path))]
-    await tx.for_all(SQL.end_expired_reservations, rows)
     return {row[0] for row in await tx.for_all(SQL.reserved, rows)}
 
 
 async def in_use(tx: Tx, store: int, paths: Collection[str]) -> set[str]:
-    """A reservation turns into a replica, so the reservations are read first.
+    """A failed upload's path turns from a replica into a reservation, so the replicas are read first.
 
     Invariant: a path that an unknown cell wrote counts as in use, since only that cell could say otherwise.
     """
-    reserved = await _reserved(tx, store, paths) | of_unknown_cells(tx.grid, paths).keys()
     used = (file.paths_in_use(store) for file in await _owners(tx, store, paths))
+    reserved = await _reserved(tx, store, paths) | of_unknown_cells(tx.grid, paths).keys()
     return reserved | set(paths).intersection(chain.from_iterable(used))
 
 

@@ -2,13 +2,9 @@
 SELECT file FROM claimed_paths
 WHERE store = $1 AND key = ANY(ARRAY(SELECT md5(unnest($2::text[]))::uuid)) AND file IS NOT NULL;
 
--- name: end_expired_reservations
-DELETE FROM early_paths e USING unnest($1::int[], $2::text[], $3::bigint[], $4::bigint[]) p (store, path, file, incarnation)
-WHERE (e.file, e.incarnation, e.store) = (p.file, p.incarnation, p.store) AND catalogue_now() - e.expires_at > '0';
-
 -- name: reserved
-SELECT path FROM unnest($1::int[], $2::text[], $3::bigint[], $4::bigint[]) p (store, path, file, incarnation)
-JOIN early_paths USING (file, incarnation, store);
+SELECT p.path FROM unnest($1::int[], $2::text[], $3::bigint[], $4::bigint[]) p (store, path, file, incarnation)
+JOIN early_paths USING (file, incarnation, store) WHERE catalogue_now() - expires_at < '0';
 
 -- name: writers
 SELECT p.path, store, file FROM unnest($1::text[], $2::bigint[], $3::bigint[]) p (path, file, incarnation)

@@ -1,88 +1,85 @@
-"""Paths for `rucio upload --register-after-upload`, which writes a file before it gives its size or checksum.
+"""What Rucio's client has written, or may write, and is not registered. See journal/writes-are-sources.md.
 
-Each is recorded before any byte moves, and becomes an ordinary upload when the file is registered.
-Invariant: until a registration is asked for, only the audit deletes there. `--no-register` makes the same calls, and
-has then reported success.
+`--register-after-upload` writes a file before it gives its size or checksum. `--no-register` makes the same calls, or
+those of a plain upload, and has then reported success.
+Invariant: such bytes go only once a saved file has the same, on their writer's word, or by the audit.
 """
 
-from collections import Counter
-from collections.abc import Collection, Mapping
-from dataclasses import replace
+from collections.abc import Iterable, Mapping
 from datetime import datetime, timedelta
 from typing import NamedTuple
 
 from kestrel.catalogue.copies import loose_paths
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.lifecycle import signed_uploads, uploads
-from kestrel.catalogue.lifecycle.uploads import Early, Opening, Upload
 from kestrel.catalogue.names import claims, dids
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy import quotas
+from kestrel.decisions import uploading
 from kestrel.decisions.transitions import client_incarnation
-from kestrel.model.errors import KestrelError, ReplicaNotFound
+from kestrel.model.errors import InsufficientAccountLimit, ReplicaNotFound
+from kestrel.model.files import File, Replica
 from kestrel.model.names import Did, incarnation_of, new_path
+from kestrel.model.settings import UPLOAD_WINDOW
 from kestrel.model.stores import Store
+from kestrel.model.units import format_size
 
 SQL = statements_beside(__file__)
 
-KEPT = timedelta(days=1)
+KEPT = timedelta(days=1)  # From the audit.
 MOST_TAKEN = 10  # Earlier tries at one file.
 MOST_COMPARED = 1000  # Likewise, before a registration. That ends at the first one which may be right.
 
+Key = tuple[int, int]  # The id and the incarnation in a path.
+
 
 class Unregistered(NamedTuple):
+    """A row of the table."""
+
     scope: str
     name: str
+    store: int
     file: int
     incarnation: int
-    store: int
-    account: int
+    signed: bool
+    expires_at: datetime
     server: str
+    account: int | None
+    due: datetime | None
+    bytes: int
+    left_at: str | None
+    compared: int | None
+    equal: bool
+
+    @property
+    def key(self) -> Key:
+        return self.file, self.incarnation
 
     @property
     def path(self) -> str:
-        return new_path(self.scope, self.name, self.file, self.incarnation)
+        return self.left_at or new_path(self.scope, self.name, *self.key)
 
 
-async def _written(tx: Tx, accounts: Collection[int]) -> Counter[tuple[int, int]]:
-    """The bytes that have been seen, by account and store."""
-    return Counter({(account, store): size for account, store, size in await tx.rows(SQL.written, list(accounts))})
+async def _found(tx: Tx, statement: str, *arguments: object) -> list[Unregistered]:
+    return [Unregistered(*row) for row in await tx.rows(statement, *arguments)]
 
 
-async def take_due(tx: Tx, most: int) -> list[Unregistered]:
-    return [Unregistered(*row) for row in await tx.rows(SQL.take_due, most, KEPT)]
-
-
-async def note_sizes(tx: Tx, sizes: Mapping[Unregistered, int]) -> None:
-    await tx.for_all(SQL.note_sizes, [(one.file, one.incarnation, size) for one, size in sizes.items()])
-
-
-async def of_new_name(tx: Tx, did: Did, store: int) -> list[Unregistered]:
-    """The latest first. None if the name exists, since a registration may then be about other paths."""
-    return [Unregistered(*row) for row in await tx.rows(SQL.of_new_name, *did, store, MOST_COMPARED)]
-
-
-async def give_up(tx: Tx, upload: Upload, *, at_once: bool = True) -> None:
-    """Has the bytes deleted that an account wrote for a file whose registration it is refused.
-
-    Unless that is `at_once`, they go after a day, and the registration can be repeated meanwhile.
-    """
-    store, now = tx.grid.store_named(upload.store).id, await tx.now()
-    written = await tx.rows(SQL.give_up if at_once else SQL.of_writer, *upload.did, store, upload.author.account)
-    for file, incarnation in written:
-        path = new_path(*upload.did, file, incarnation)
-        loose_paths.watch(tx, store, path, now + KEPT, first_look=now if at_once else None)
+async def require_room(tx: Tx, account: int, store: Store, *, paid: int | None = None) -> None:
+    """For one more write. If that is `paid` for already, it is refused only if what lies there passes the quota."""
+    written = await tx.value(SQL.written, account, store.id)
+    if (needed := written + 1 if paid is None else written - paid) <= 0:
+        return
+    budget = (await quotas.budgets_for(tx, {(account, store.id): needed}))[account]
+    if budget.room(store.id) < needed:
+        refusal = budget.refusal(store, needed)
+        why = f" That counts {format_size(written)} that it has written and not registered: kestrel unregistered list"
+        raise InsufficientAccountLimit(refusal.message + why * bool(written), **refusal.details)
 
 
 async def reserve(tx: Tx, did: Did, store: Store, author: Author) -> str:
     """A new path each time, since the client cannot write where an earlier try has left bytes."""
     dids.check_scope(await dids.scope_owners(tx, [did.scope]), did.scope, author)
-    written = (await _written(tx, [author.account]))[author.account, store.id]
-    budget = (await quotas.budgets_for(tx, {(author.account, store.id): written + 1}))[author.account]
-    if budget.room(store.id) <= written:
-        raise budget.refusal(store, written + 1)
-    await tx.execute(SQL.forget_expired)
+    await require_room(tx, author.account, store)
     incarnation = client_incarnation()
     await claims.require(tx, [did])
     return new_path(*did, await tx.value(SQL.reserve, *did, store.id, incarnation, KEPT), incarnation)
@@ -92,22 +89,63 @@ async def vouch(
     tx: Tx, store: Store, path: str, author: Author, *, writing: bool, server: str = ""
 ) -> tuple[datetime, str]:
     """Raises unless this path was reserved and the author may use it. Returns until when, and its one data server."""
-    ids = incarnation_of(path)
-    row = await tx.row(SQL.find, *ids, store.id, writing, server, author.account) if ids else None
-    if not (ids and row and path == new_path(row["scope"], row["name"], *ids)):
+    key = incarnation_of(path)
+    found = await _found(tx, SQL.find, *key, store.id, writing, server, author.account) if key else []
+    if not found or path != (one := found[0]).path:
         raise ReplicaNotFound(f"Kestrel signs only URLs that it gave out, and this is not one at {store.name}.")
-    dids.check_scope(await dids.scope_owners(tx, [row["scope"]]), row["scope"], author)
-    return row["expires_at"], row["server"]
+    dids.check_scope(await dids.scope_owners(tx, [one.scope]), one.scope, author)
+    return one.expires_at, one.server
 
 
-async def start(tx: Tx, upload: Upload) -> list[Opening | KestrelError]:
-    """Opens an upload at each path that was signed for this file, the latest first."""
-    store, now = tx.grid.store_named(upload.store).id, await tx.now()
-    taken = await tx.rows(SQL.take, *upload.did, store, MOST_TAKEN)
-    for file, incarnation, _ in taken:
-        loose_paths.watch(tx, store, new_path(*upload.did, file, incarnation), now + KEPT)
-    opened = await uploads.start(tx, [replace(upload, early=Early(*row)) for row in taken])
-    for attempt in opened:
-        if isinstance(attempt, Opening) and attempt.is_to_be_written:
-            await signed_uploads.note(tx, attempt.file, attempt.replica, upload.author.account)
-    return opened
+def leave(tx: Tx, file: File, upload: Replica, first_look: datetime | None = None) -> None:
+    """For an upload that has failed or been replaced. Each path at which its bytes may lie or land stays on record."""
+    kept, token_end = uploading.kept_paths(file, upload), uploading.deadline(file, upload)
+    until, server = max(token_end, file.seen_at + KEPT), uploading.record_of(upload).server
+    whose = *file.did, upload.store, file.id, upload.incarnation, file.owner, server, until
+    tx.defer(SQL.keep, [(*whose, one.incarnation, file.path(one)) for one in kept])
+    if not kept:
+        loose_paths.watch(tx, upload.store, file.path(upload), token_end, first_look)
+    for final in uploading.unrecorded(file, upload):
+        if final not in kept:
+            loose_paths.watch_copy(tx, file, final)
+
+
+async def take_back(tx: Tx, file: File, upload: Replica) -> None:
+    """For an upload that was left, and is open again."""
+    await tx.execute(SQL.take_back, file.id, [one.incarnation for one in uploading.kept_paths(file, upload)])
+
+
+async def of_new_name(tx: Tx, did: Did, store: int) -> list[Unregistered]:
+    """The latest first. None if the name exists, since a registration may then be about other paths."""
+    return await _found(tx, SQL.of_new_name, *did, store, MOST_COMPARED)
+
+
+async def take(tx: Tx, did: Did, store: int) -> list[tuple[int, int, str]]:
+    return [(one.file, one.incarnation, one.server) for one in await _found(tx, SQL.take, *did, store, MOST_TAKEN)]
+
+
+async def take_due(tx: Tx, most: int) -> list[Unregistered]:
+    """Those that were never signed for writing are forgotten after their day."""
+    due = await _found(tx, SQL.take_due, most, KEPT)
+    await tx.for_all(SQL.forget, [(*one.key, one.due) for one in due if not one.signed])
+    return [one for one in due if one.signed]
+
+
+async def note_sizes(tx: Tx, sizes: Mapping[Unregistered, int | None]) -> None:
+    """One that shows no bytes after its day is forgotten. Whatever turns up there later is the audit's."""
+    await tx.for_all(SQL.note_sizes, sorted((*one.key, size or 0) for one, size in sizes.items()))
+    await tx.for_all(SQL.forget, [(*one.key, one.due) for one, size in sizes.items() if not size])
+
+
+async def page(tx: Tx, account: int, after: Key, size: int) -> list[Unregistered]:
+    """Those at which bytes have been seen."""
+    return await _found(tx, SQL.page, account, *after, size)
+
+
+async def give_up(tx: Tx, keys: Iterable[Key], account: int | None = None) -> list[Unregistered]:
+    """Has their bytes deleted. With an account, only its own."""
+    gone = [Unregistered(*row) for row in await tx.for_all(SQL.give_up, sorted((*key, account) for key in keys))]
+    now = await tx.now()
+    for one in gone:
+        loose_paths.watch(tx, one.store, one.path, now + tx.grid[UPLOAD_WINDOW], first_look=now)
+    return gone

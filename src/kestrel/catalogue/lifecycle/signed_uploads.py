@@ -3,6 +3,7 @@
 That client skips a file that it finds at its URL, and then never attaches it.
 """
 
+from dataclasses import replace
 from datetime import timedelta
 from operator import attrgetter
 
@@ -10,11 +11,13 @@ from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import orders
+from kestrel.catalogue.lifecycle import early_paths, uploads
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.policy import windows
 from kestrel.decisions import claiming, uploading
 from kestrel.decisions.claiming import Outcome, Signed
 from kestrel.decisions.uploading import deadline, record_of
+from kestrel.model.errors import KestrelError
 from kestrel.model.files import DISCARDED, DidState, File, Replica
 from kestrel.model.names import Did
 
@@ -34,6 +37,22 @@ async def note(tx: Tx, file: File, replica: Replica, account: int, writer: str |
         windows.note_wanted(tx, [file.id])
         windows.note_release(tx, [file.id])
     return bool(new)
+
+
+async def note_write(tx: Tx, file: File, replica: Replica, account: int, writer: str) -> bool:
+    """Like `note`, for a URL. No URL bounds what is written, and what fails its check stays."""
+    await early_paths.require_room(tx, account, tx.grid.stores[replica.store], paid=file.bytes)
+    return await note(tx, file, replica, account, writer)
+
+
+async def start_early(tx: Tx, upload: uploads.Upload) -> list[uploads.Opening | KestrelError]:
+    """Opens an upload at each path that was signed for this file, the latest first."""
+    taken = await early_paths.take(tx, upload.did, tx.grid.store_named(upload.store).id)
+    opened = await uploads.start(tx, [replace(upload, early=uploads.Early(*row)) for row in taken])
+    for attempt in opened:
+        if isinstance(attempt, uploads.Opening) and attempt.is_to_be_written:
+            await note(tx, attempt.file, attempt.replica, upload.author.account)
+    return opened
 
 
 def note_outcome(tx: Tx, file: File, replica: Replica, outcome: Outcome) -> None:
@@ -58,6 +77,7 @@ async def reopen(tx: Tx, id_: int, store: int, incarnation: int) -> File | None:
         if (file := held.get(id_)) and (upload := await replaced(tx, file, store, incarnation)):
             file.forget(upload)  # The sweeper may have found it.
             file.replicas += (upload,)
+            await early_paths.take_back(tx, file, upload)
     return file
 
 
@@ -66,6 +86,9 @@ async def answer(tx: Tx, did: Did, store: int, account: int, marks: list[str], s
     paths = claiming.of_claimant(await at(tx, did, store, account), marks)
     success = saved is not None and claiming.is_proven(paths, saved)
     file = saved or next((entry.id for entry in (await dids.find_part(tx, [did])).values()), None)
+    if not success and (refused := claiming.failed_write_of(paths, marks)):
+        ids = [(refused.file, one) for one in await tx.value(SQL.both_paths, refused.file, refused.incarnation) or ()]
+        await early_paths.give_up(tx, ids, account)
     _note_answered(tx, claiming.answered_by(paths, file, success=success))
     return success
 

@@ -8,7 +8,7 @@ from typing import NamedTuple
 from kestrel.catalogue.audit import losses
 from kestrel.catalogue.copies import files, loose_paths, space
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.lifecycle import signed_uploads, uploads
+from kestrel.catalogue.lifecycle import early_paths, signed_uploads, uploads
 from kestrel.catalogue.policy import pending, rules
 from kestrel.catalogue.queues import tasks
 from kestrel.decisions import attempts, claiming, ending, saving, uploading
@@ -66,15 +66,17 @@ def _why(step: Step) -> str:
 
 def _note_end(tx: Tx, file: File, upload: Replica, attempt: Attempt, step: Step) -> None:
     store = upload.store
-    if upload.state is ReplicaState.UPLOADING:  # However it ends, its client can write its path again.
-        path = file.path(upload)
-        stays = attempt.server.startswith(path)  # At S3, a write that was begun at that very path is moved by a copy.
-        loose_paths.watch(tx, store, path, uploading.deadline(file, upload), file.seen_at if stays else None)
+    if upload.state is ReplicaState.UPLOADING:
+        if attempt.stage is Stage.FAILED:
+            early_paths.leave(tx, file, upload)
+        else:  # However it ends, its client can write its path again.
+            path = file.path(upload)
+            stays = attempt.server.startswith(path)  # At S3, a write begun at that very path is moved by a copy.
+            loose_paths.watch(tx, store, path, uploading.deadline(file, upload), file.seen_at if stays else None)
+            for final in uploading.unrecorded(file, upload) if attempt.stage in GIVEN_UP else ():
+                loose_paths.watch_copy(tx, file, final)
         if attempt.by_name:
             signed_uploads.note_outcome(tx, file, upload, claiming.outcome_of(step.event))
-    if attempt.stage in GIVEN_UP:
-        for final in uploading.unrecorded(file, upload):
-            loose_paths.watch_copy(tx, file, final)
     if kind := _ANNOUNCED.get(attempt.stage):
         tx.events.append(Event(kind, file.id, store=store, actor=step.person))
     elif attempt.stage is Stage.LOST:

@@ -79,23 +79,25 @@ CREATE TABLE outages (
 );
 CREATE INDEX ON outages (until);
 
--- A path given out for a file that its writer registers only afterwards.
+-- A path at which Rucio's client may have written what is not registered. The row lasts as long as the bytes.
 CREATE TABLE early_paths (
     scope       text NOT NULL,
     name        text NOT NULL,
     store       integer NOT NULL,
-    file        bigint NOT NULL,  -- The id that the file will get.
+    file        bigint NOT NULL,  -- The id in its path.
     incarnation bigint NOT NULL,
     signed      boolean NOT NULL DEFAULT false,  -- Bytes may be there.
-    expires_at  timestamptz NOT NULL,
+    expires_at  timestamptz NOT NULL,  -- Until then it may be written, and the audit passes it by.
     server      text NOT NULL DEFAULT '',  -- At a cluster, the one data server for which its URLs are signed.
     account     integer,  -- For which it was signed for writing.
     due         timestamptz,  -- When it is next measured.
     bytes       bigint NOT NULL DEFAULT 0,  -- Seen there.
+    path        text,  -- If a failed upload has left it. No URL for writing is signed for that.
+    compared    bigint,  -- The file with which its bytes have been compared.
+    equal       boolean NOT NULL DEFAULT false,  -- They are that file's.
     PRIMARY KEY (file, incarnation)
 );
 CREATE INDEX ON early_paths (scope, name, store);
-CREATE INDEX ON early_paths (expires_at);
 CREATE INDEX early_paths_due ON early_paths (due) WHERE due IS NOT NULL;
 CREATE INDEX early_paths_written ON early_paths (account) WHERE bytes > 0;
 

@@ -70,7 +70,7 @@ BEGIN
     IF TG_TABLE_NAME = 'dids' THEN
         made := ARRAY(SELECT scope || ':' || name FROM born WHERE kind = 'file' OR id >> 48 = here);
     ELSIF TG_TABLE_NAME = 'early_paths' THEN
-        made := ARRAY(SELECT scope || ':' || name FROM born);
+        made := ARRAY(SELECT scope || ':' || name FROM born WHERE path IS NULL);  -- Any other was a file's of this cell.
     ELSE
         made := ARRAY(SELECT uuid::text FROM born WHERE coalesce(did >> 48, here) = here);
     END IF;

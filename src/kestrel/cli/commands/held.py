@@ -1,5 +1,5 @@
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -7,17 +7,8 @@ import click
 
 from kestrel.cli import cli, connect, output
 from kestrel.cli.root import Exit
+from kestrel.cli.selecting import selecting, selection
 from kestrel.cli.threats import NAMED
-
-
-def selecting(command: Callable[..., None]) -> Callable[..., None]:
-    command = click.option("--store", help="Only those at this store.")(command)
-    command = click.option("--account", help="Whose files, if not yours.")(command)
-    return click.argument("pattern", metavar="[PATTERN]", default="*")(command)
-
-
-def _selection(pattern: str, account: str | None, store: str | None) -> dict[str, Any]:
-    return {"pattern": pattern, "account": account or connect().whoami(), "store": store}
 
 
 @dataclass
@@ -70,7 +61,7 @@ def list_totals(account: str | None) -> None:
 def files(pattern: str, account: str | None, store: str | None) -> None:
     """List an account's held files."""
     output.listing(
-        connect().stream("GET", "/v1/held/files", query=_selection(pattern, account, store)),
+        connect().stream("GET", "/v1/held/files", query=selection(pattern, account, store)),
         ["file", "store", "size", "made", "erasing", "datasets"],
         lambda one: [
             *(one["did"], one["store"], output.size(one["bytes"]), output.when(one["created_at"]), one["erasing"]),
@@ -86,12 +77,12 @@ def files(pattern: str, account: str | None, store: str | None) -> None:
 @click.option("--undo", is_flag=True, help="Cancel the erasure of those that are still in their window.")
 def erase(pattern: str, account: str | None, store: str | None, yes: bool, undo: bool) -> None:
     """Erase held files in bulk, with the usual window in which to undo it."""
-    client, selection = connect(), _selection(pattern, account, store)
-    listed = () if undo else client.stream("GET", "/v1/held/files", query=selection)
+    client, wanted = connect(), selection(pattern, account, store)
+    listed = () if undo else client.stream("GET", "/v1/held/files", query=wanted)
     found: Iterable[dict[str, Any]] = _noting(listed, kept := Remarks())
     if undo or yes:
         deque(found, maxlen=0)  # Only the list says what is passed over.
-        found = client.stream("POST", f"/v1/held/{'undo' if undo else 'erase'}", selection)
+        found = client.stream("POST", f"/v1/held/{'undo' if undo else 'erase'}", wanted)
     count, size, unsafe = 0, 0, Remarks()
     for file in found:
         count, size = count + 1, size + file["bytes"]
