@@ -20,6 +20,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Checking the catalogue in ranges](checking-in-ranges.md)
 - [Reads that let a daemon give work up](fencing-the-daemons.md)
 - [One clock](one-clock.md)
+- [Noticing that a site's own server has gone back](own-server.md)
 - [Waits across cells](waits-across-cells.md)
 - [Several orders on one DID](several-orders.md)
 - [The event feed's cursor](event-feed.md)

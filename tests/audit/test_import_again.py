@@ -197,7 +197,8 @@ def test_a_grid_file_lifts_no_pause_of_an_import_or_a_restore(rucio, tmp_path):
         return {one["key"]: one["value"] for one in rucio.cluster.client.get("/v1/settings")}
 
     assert rucio.run() == {}
-    rucio.cluster.client.put("/v1/settings", {"deletion.resume_after": "2020-01-01T00:00:00Z"})  # The wait is over.
+    # The wait is over.
+    rucio.cluster.sql("UPDATE settings SET value = '2020-01-01T00:00:00Z' WHERE key = 'deletion.resume_after'")
     before = stated()
     lines = ["paused = false", 'restored_at = "never"', 'resume_after = "never"']
     (tmp_path / "grid.toml").write_text("\n".join(['[settings]\naudit.every = "9d"\n[settings.deletion]', *lines]))

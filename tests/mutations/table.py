@@ -1823,6 +1823,22 @@ MUTATIONS = {
         "(Reason.DRAIN, Reason.DRIFT)",
         "transfers/test_full_stores.py::test_an_undo_leaves_a_divided_rules_files_where_they_were",
     ),
+    "doubt-pauses-nothing": skipping(
+        "model/grid.py",
+        "self.settings[DELETION_DOUBT.key]",
+        "launcher/test_own_server.py::test_the_servers_own_backup_pauses_deletion_and_an_undone_erasure_stays_undone",
+    ),
+    "ids-in-the-future-are-kept": Mutation(
+        "launcher/own_server.py",
+        "await feed.renumber(tx)",
+        "pass",
+        "launcher/test_own_server.py::test_webhooks_and_the_feed_go_on_after_pg_dump_into_a_younger_server",
+    ),
+    "safeguards-can-be-set": skipping(
+        "model/settings.py",
+        "key in SAFEGUARDS",
+        "api/test_safeguards.py::test_no_administrator_and_no_grid_file_sets_a_safeguard",
+    ),
     "migration-during-backup": Mutation(
         "catalogue/db/migrate.py",
         "pg_advisory_lock_shared({_SCHEMA_LOCK})",

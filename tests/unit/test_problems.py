@@ -78,6 +78,7 @@ WRONG = [
     ("cell_silent", {"cells": two_cells() | {1: None}}),
     ("pause_incomplete", {"grid": grid(PAUSED), "cells": two_cells(PAUSED)}),
     ("deletion_paused", {"grid": grid(PAUSED), "cells": two_cells(PAUSED, grid=grid(PAUSED))}),
+    ("catalogue_in_doubt", {"grid": grid({"deletion.doubt": "behind"})}),
     ("crossing_stalled", {"cells": two_cells(crossings=Crossings(prepared=1, oldest_prepared=31, leader=0))}),
     ("cell_behind", {"cells": two_cells(), "due_revision": 1}),
     ("part_missing", {"cells": two_cells(workers=WORKERS[:-1])}),

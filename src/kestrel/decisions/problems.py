@@ -17,7 +17,7 @@ from kestrel.model.findings import NO_COPY_LEFT
 from kestrel.model.markers import what_to_make, what_to_replace
 from kestrel.model.measures import Backup, Cause, Measures
 from kestrel.model.node import ALL_ROLES, ROLES
-from kestrel.model.settings import AUDIT_EVERY, DELETION_PAUSED
+from kestrel.model.settings import AUDIT_EVERY, DELETION_DOUBT, DELETION_PAUSED
 from kestrel.model.stores import StoreKind
 from kestrel.model.units import format_duration, format_size
 
@@ -128,6 +128,12 @@ def cell_silent(now: Measures) -> Iterator[Case]:
 def pause_incomplete(now: Measures) -> Iterator[Case]:
     for cell in now.may_be_deleting if now.grid[DELETION_PAUSED] else ():
         yield Case(f"Cell {cell}", "It cannot be asked." if cell in now.silent else "It has yet to hear of it.")
+
+
+@_kind("urgent", "The catalogue may have gone back", "kestrel deletion status", "the-catalogue-has-gone-back")
+def catalogue_in_doubt(now: Measures) -> Iterator[Case]:
+    if doubt := now.grid[DELETION_DOUBT]:
+        yield Case("Deletion is paused", doubt.advice)
 
 
 @_kind("urgent", "Changes to several cells are unfinished", "kestrel ps", "a-cell-is-away")
@@ -358,7 +364,7 @@ def work_failing(now: Measures) -> Iterator[Case]:
 
 @_kind("warning", "All deletion is paused", "kestrel deletion status", "data-is-being-deleted-by-mistake")
 def deletion_paused(now: Measures) -> Iterator[Case]:
-    if now.deletion_paused:
+    if now.deletion_paused and not now.grid[DELETION_DOUBT]:
         unclaimed = any(one.contested and one.marker in one.former_markers for one in now.grid.stores.values())
         claim = " That also takes the stores from the cluster that the backup came from." if unclaimed else ""
         yield Case("Deletion", f"Stores fill up until it is resumed.{claim}")

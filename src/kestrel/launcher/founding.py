@@ -23,7 +23,7 @@ from kestrel.model.grid_file import GridFile
 from kestrel.model.stores import Store
 from kestrel.storage.tokens import new_signing_key
 
-_FOUNDED = "SELECT EXISTS (SELECT FROM signing_keys)"
+FOUNDED = "SELECT EXISTS (SELECT FROM signing_keys)"
 _NOTE = "Has had a catalogue."
 _NOTE_ON_OWNER = "SELECT shobj_description(oid, 'pg_authid') FROM pg_roles WHERE rolname = $1"
 
@@ -44,14 +44,19 @@ async def is_founded(url: str, admin_url: str | None) -> bool:
     for _ in range(2):  # A connection that waited for a restore's swap is told that its database does not exist.
         with suppress(asyncpg.InvalidCatalogNameError, asyncpg.UndefinedTableError):
             async with connected(url) as connection:
-                return bool(await connection.fetchval(_FOUNDED))
+                return bool(await connection.fetchval(FOUNDED))
     return False
 
 
 async def was_ever_founded(admin_url: str) -> bool:
     """The server's own note, which outlives the database, and which a machine with a new folder can read."""
     await (await connect_when_accepting(admin_url)).close()
-    async with connected(admin_url) as connection:
+    return await is_run_by_kestrel(admin_url)
+
+
+async def is_run_by_kestrel(url: str) -> bool:
+    """Kestrel leaves that note only on servers of its own."""
+    async with connected(url) as connection:
         return bool(await connection.fetchval(_NOTE_ON_OWNER, OWNER) == _NOTE)
 
 
@@ -81,7 +86,7 @@ async def fill(url: str, founding: Founding, changes: Contents) -> None:
     async def work(tx: Tx) -> None:
         await tx.lock(Gate.SINGLETON, [0])
         contents = changes
-        if not await tx.value(_FOUNDED):
+        if not await tx.value(FOUNDED):
             key = new_signing_key()
             await bootstrap(tx, founding.root_password, key.id, key.private_pem)
             contents = founding.contents
@@ -107,7 +112,7 @@ def _refuse_to_displace(grid: GridFile, known: Mapping[str, Store]) -> None:
 
 async def wait_until_founded(url: str) -> None:
     """For the machines that leave founding to the catalogue's."""
-    await wait_until(url, _FOUNDED)
+    await wait_until(url, FOUNDED)
 
 
 async def wait_until(url: str, condition: str, *arguments: object) -> None:

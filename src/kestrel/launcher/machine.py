@@ -9,7 +9,7 @@ from contextlib import aclosing, suppress
 
 import psutil
 
-from kestrel.launcher import backing_up, belonging, cells, founding, programs, roster, vitals
+from kestrel.launcher import backing_up, belonging, cells, founding, own_server, programs, roster, vitals
 from kestrel.launcher.contents import Contents
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
@@ -133,6 +133,8 @@ class Machine:
             return False
 
         async def fill() -> bool:
+            for note in () if group.admin_url else await own_server.prepare(group.url):
+                log.warning("%s", note)
             await founding.fill(group.url, first, self._changes)
             await cells.note_addresses(group, self._groups, self._plan)
             await cells.require_same_servers(group, self._plan.readdressed)

@@ -10,7 +10,7 @@ from kestrel.decisions.roles import WISHES
 from kestrel.decisions.standbys import LAG
 from kestrel.model.errors import InvalidObject
 from kestrel.model.node import LAUNCHED_ROLES, STEWARD
-from kestrel.model.settings import SETTINGS, check_setting
+from kestrel.model.settings import SETTINGS, check_setting, require_settable
 from kestrel.model.spelling import suggestion
 from kestrel.model.units import check_point, parse_flag, parse_size, read_duration
 
@@ -44,6 +44,7 @@ def sort_settings(settings: Mapping[str, str]) -> tuple[dict[str, str], dict[str
             own[key] = text
         elif key in SETTINGS:
             check_setting(key, text)
+            require_settable(key)
             shared[key] = text
         else:
             raise InvalidObject(f"There is no setting {key!r}.{suggestion(key, [*KEYS, *SETTINGS])}")

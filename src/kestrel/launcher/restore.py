@@ -20,7 +20,7 @@ from kestrel.catalogue.grid import settings, stores
 from kestrel.catalogue.grid.ledger import Earlier
 from kestrel.catalogue.people import access, passwords
 from kestrel.catalogue.policy import quotas
-from kestrel.catalogue.restoring import origins, replaced, reports, stamps
+from kestrel.catalogue.restoring import in_place, origins, replaced, reports, stamps
 from kestrel.catalogue.restoring.replaced import Replaced, Unreadable, attempt
 from kestrel.catalogue.views import feed, webhooks
 from kestrel.launcher import backing_up, backup, root_password
@@ -147,6 +147,8 @@ async def _load(folder: Path | None, url: str, set_apart: Callable[[str], Awaita
     if folder:
         await backup.load(folder, url)
     migrated = await migrate(url)
+    async with connected(url) as connection:
+        await connection.execute(in_place.UNWATCH)
     await set_apart(url)
     with closing(Database(url, "restore", size=1)) as database:
         async with database.snapshot() as tx:  # It has no time limit, and the history may take hours to renumber.
@@ -177,6 +179,8 @@ async def _take_over(
         await feed.restart(tx, last_event)
         notes = await in_grid(tx) + await past.hand_on(tx)
         await origins.begin(tx)
+        if not plan.groups(directory)[directory.cell].admin_url:
+            await in_place.watch(tx)
         await cells.close(tx)
         return notes
 

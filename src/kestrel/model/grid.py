@@ -12,7 +12,7 @@ from kestrel.model.errors import RSENotFound
 from kestrel.model.expressions import StoreIndex
 from kestrel.model.links import Break, Network
 from kestrel.model.rules import Clause
-from kestrel.model.settings import LINKS, SETTINGS, Setting
+from kestrel.model.settings import DELETION_DOUBT, DELETION_PAUSED, LINKS, SETTINGS, Setting
 from kestrel.model.spelling import LONGEST, suggestion
 from kestrel.model.stores import Store
 from kestrel.model.timeline import LEVEL, Timeline
@@ -66,6 +66,8 @@ class Grid:
         self.bequests = sorted(store.heirs_at for store in self.heirs.values() if store.heirs_at)
         self._with_heirs = lru_cache(10_000)(self._add_heirs)
         self.settings = {key: setting.default for key, setting in SETTINGS.items()} | dict(settings or {})
+        if self.settings[DELETION_DOUBT.key]:
+            self.settings[DELETION_PAUSED.key] = "true"
         self._values: dict[str, Any] = {key: setting.parse(self.settings[key]) for key, setting in SETTINGS.items()}
         self.network = Network(self.stores, self.index, self[LINKS], broken, stalled)
         self._named = {store.name: store for store in self.stores.values()}

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from enum import StrEnum
 from typing import Any, Generic, TypeVar
 
 from kestrel.model.activities import parse_accounts, parse_names, parse_weights
@@ -33,6 +34,23 @@ class Setting(Generic[T]):
     meaning: str
 
 
+class Doubt(StrEnum):
+    """Whether a catalogue on the site's own PostgreSQL lacks writes that it once had."""
+
+    NONE = ""
+    UNKNOWN = "unknown"
+    BEHIND = "behind"
+
+    @property
+    def advice(self) -> str:
+        if self is Doubt.BEHIND:
+            return "The catalogue lacks writes that it had. Run: kestrel restore --in-place"
+        return (
+            "PostgreSQL has started anew, and no process here saw it stop. If a backup or a snapshot was put back, "
+            "run: kestrel restore --in-place. If not: kestrel deletion resume"
+        )
+
+
 SETTINGS: dict[str, Setting[Any]] = {}
 
 
@@ -53,6 +71,11 @@ def check_setting(key: str, text: str, *, typed: bool = True) -> None:
                 raise InvalidObject("With a life of nothing nobody could sign in again, not even to undo this.")
     except InvalidObject as error:
         raise InvalidObject(f"Setting {key}: {error.message}") from None
+
+
+def require_settable(key: str) -> None:
+    if key in SAFEGUARDS:
+        raise InvalidObject(f"Only Kestrel sets {key}, which guards your data. See: kestrel deletion status")
 
 
 def _expression(text: str) -> str:
@@ -159,12 +182,19 @@ RESUME_AFTER = _define(
 TAKEN_OVER_AT = _define(
     "deletion.taken_over_at", "never", parse_moment, "The last `kestrel take-over`, which claims the stores at once."
 )
+DELETION_DOUBT = _define(
+    "deletion.doubt",
+    "",
+    Doubt,
+    "Pauses deletion while a PostgreSQL of your own may have gone back (`unknown`), or has (`behind`).",
+)
 FORMER_API = _define(
     "deletion.former_api",
     "",
     str,
     "After a restore from version 0.3 or earlier, that cluster's URL. While it answers, this one claims no store.",
 )
+SAFEGUARDS = frozenset(one.key for one in (RESTORED_AT, RESUME_AFTER, TAKEN_OVER_AT, DELETION_DOUBT))
 CHECK_FOLLOWING = _define(
     "check.following", "false", parse_flag, "Set by Kestrel while a long `kestrel check` needs to know what changes."
 )

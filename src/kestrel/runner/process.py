@@ -72,6 +72,7 @@ async def attend(context: Context, main: Main, meanwhile: Main | None = None) ->
     finally:
         with contextlib.suppress(ServiceUnavailable, TimeoutError):
             async with asyncio.timeout(1):
+                await _remember(context)
                 await context.db.peek(lambda tx: aside.put_all_down(tx, context.worker))
                 await context.db.peek(lambda tx: workers.leave(tx, context.worker))
         await context.close()
@@ -121,6 +122,13 @@ async def beat(context: Context, *, counts: bool = True) -> None:
     if own:
         pressure.note(pulse.cores)
         context.calm.note((pulse.latest_event, context.db.grid.version))
+        await _remember(context)
+
+
+async def _remember(context: Context) -> None:
+    if (memory := context.db.pool.memory).is_needed:
+        await context.db.peek(lambda tx: memory.look(tx.connection))
+        await memory.keep()
 
 
 def _effort(context: Context) -> tuple[float, tuple[float, float, float]]:

@@ -14,7 +14,7 @@ from kestrel.model.errors import InvalidObject
 from kestrel.model.expressions import StoreIndex
 from kestrel.model.grid import Grid
 from kestrel.model.grid_file import IN_USE, KEPT, GridFile
-from kestrel.model.settings import DELETION_PAUSED, OIDC_GROUPS, RESTORED_AT, RESUME_AFTER, TAKEN_OVER_AT
+from kestrel.model.settings import DELETION_PAUSED, OIDC_GROUPS, SAFEGUARDS
 from kestrel.model.stores import Store
 from kestrel.model.units import format_size, parse_limit
 
@@ -78,11 +78,7 @@ async def data_concerned(tx: Tx, grid: GridFile) -> list[Difference]:
 
 def _safeguards_among(wanted: Mapping[str, str], grid: Grid) -> dict[str, str]:
     """A file may be older than a pause, a restore or an import, so it lifts nothing that they set. With the reasons."""
-    kept = {
-        one.key: "A restore or an import set it."
-        for one in (RESTORED_AT, RESUME_AFTER, TAKEN_OVER_AT)
-        if one.key in wanted and grid[RESTORED_AT]
-    }
+    kept = dict.fromkeys(sorted(SAFEGUARDS & wanted.keys()), "Only Kestrel sets it.")
     if grid[DELETION_PAUSED] and not DELETION_PAUSED.parse(wanted.get(DELETION_PAUSED.key, "true")):
         kept[DELETION_PAUSED.key] = "Resume by hand: kestrel deletion resume"
     return kept

@@ -10,7 +10,7 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import settings
 from kestrel.decisions.store_kinds import longest_overrun
 from kestrel.model.events import Event
-from kestrel.model.settings import DELETION_PAUSED, FORMER_API, RESUME_AFTER
+from kestrel.model.settings import DELETION_DOUBT, DELETION_PAUSED, FORMER_API, RESUME_AFTER
 from kestrel.model.timeline import WallTime
 
 SQL = statements_beside(__file__)
@@ -26,12 +26,16 @@ class Deletion(msgspec.Struct):
     replicas: int
     bytes: int
     dark_files: int
+    doubt: str | None = None  # Why the catalogue may have gone back, and what to do.
 
 
 async def state(tx: Tx) -> Deletion:
     [due] = await tx.rows(SQL.awaited, tx.grid.cell)
     resume_after = tx.grid[RESUME_AFTER] if await settings.old_tokens_left(tx) else None
-    return Deletion(tx.grid[DELETION_PAUSED], resume_after, *[*due, await tx.value(SQL.dark_files)])
+    doubt = tx.grid[DELETION_DOUBT].advice if tx.grid[DELETION_DOUBT] else None
+    rules, erasures, replicas, size = due
+    dark = await tx.value(SQL.dark_files)
+    return Deletion(tx.grid[DELETION_PAUSED], resume_after, rules, erasures, replicas, size, dark, doubt)
 
 
 async def pause(tx: Tx, reason: str | None) -> datetime:

@@ -17,6 +17,7 @@ from kestrel.model.settings import (
     ACTIVITY_ACCOUNTS,
     ACTIVITY_WEIGHTS,
     DELETE_TOKEN_LIFE,
+    DELETION_DOUBT,
     DELETION_PAUSED,
     ERASURE_WINDOW,
     FORMER_API,
@@ -28,6 +29,7 @@ from kestrel.model.settings import (
     PAUSED_ACTIVITIES,
     RESTORED_AT,
     RESUME_AFTER,
+    Doubt,
     Setting,
     check_setting,
 )
@@ -55,6 +57,12 @@ async def change(tx: Tx, values: Mapping[str, str], *, revoking: bool = True) ->
         if tx.grid.settings[key] != text:
             tx.events.append(Event("setting.changed", detail=f"{key} = {text}"))
     resuming = DELETION_PAUSED.key in values and not DELETION_PAUSED.parse(values[DELETION_PAUSED.key])
+    if resuming and tx.grid[DELETION_DOUBT] is Doubt.BEHIND:
+        raise UnsupportedOperation(
+            "The catalogue has gone back, so it may erase what was saved since. First run: kestrel restore --in-place"
+        )
+    if resuming and tx.grid[DELETION_DOUBT]:
+        await settle_doubt(tx)
     if resuming and (left := await old_tokens_left(tx)):
         raise UnsupportedOperation(
             f"Deletions decided before the restore may still land. Try again in {format_duration(left)}."
@@ -76,6 +84,12 @@ async def change(tx: Tx, values: Mapping[str, str], *, revoking: bool = True) ->
         "ON CONFLICT (key) DO UPDATE SET value = excluded.value",
         values.items(),
     )
+
+
+async def settle_doubt(tx: Tx) -> None:
+    """On the operator's word. What any process remembers of the time before then counts no more."""
+    await tx.execute("UPDATE own_server SET line = DEFAULT, former_run = NULL")
+    await tx.execute("DELETE FROM settings WHERE key = $1", DELETION_DOUBT.key)
 
 
 async def _revoke_distrusted(tx: Tx, values: Mapping[str, str]) -> None:

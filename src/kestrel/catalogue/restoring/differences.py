@@ -24,9 +24,8 @@ from kestrel.model.settings import (
     FORMER_API,
     HISTORY_KEEP,
     RESTORED_AT,
-    RESUME_AFTER,
+    SAFEGUARDS,
     SETTINGS,
-    TAKEN_OVER_AT,
     UPLOAD_KEEP,
     USAGE_KEEP,
 )
@@ -168,9 +167,7 @@ async def _restored_at(tx: Tx) -> datetime | None:
 
 
 async def _settings(tx: Tx) -> dict[str, str]:
-    given = await tx.rows(
-        SQL.settings, [DELETION_PAUSED.key, RESTORED_AT.key, RESUME_AFTER.key, TAKEN_OVER_AT.key, FORMER_API.key]
-    )
+    given = await tx.rows(SQL.settings, [DELETION_PAUSED.key, FORMER_API.key, *SAFEGUARDS])
     return {key: setting.default for key, setting in SETTINGS.items()} | {row[0]: row[1] for row in given}
 
 

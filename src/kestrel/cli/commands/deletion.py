@@ -44,6 +44,7 @@ def _describe(now: dict[str, Any]) -> None:
     output.fields(
         {
             "Deletion": "paused" if now["paused"] else "running",
+            "In doubt": now.get("doubt") if now["paused"] else None,
             "Can be resumed": output.when(now["resume_after"]),
             "Rules due to expire": now["expired_rules"],
             "Erasures due": now["erasures"],

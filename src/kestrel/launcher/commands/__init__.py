@@ -35,10 +35,11 @@ class ServerCommand(Command):
 
 
 def _remember_eras(directory: Directory | None) -> None:
-    from kestrel.catalogue.db import seen_eras
+    from kestrel.catalogue.db import own_server, seen_eras
 
     folder = os.environ.get("KESTREL_ERAS") or (directory and directory.plan.exists() and directory.seen_eras)
     seen_eras.keep_in(Path(folder) if folder else None)
+    own_server.keep_in(Path(folder).with_name("reached.json") if folder else None)
 
 
 directory_option = click.option(

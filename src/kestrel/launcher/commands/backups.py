@@ -33,7 +33,12 @@ def backup(directory: Directory, folder: Path) -> None:
 
 @click.command(cls=ServerCommand)
 @directory_option
-@click.argument("folder", type=FOLDER)
+@click.argument("folder", type=FOLDER, required=False)
+@click.option(
+    "--in-place",
+    is_flag=True,
+    help="In place of FOLDER: your own PostgreSQL has been restored by its own means. Protect what it lacks.",
+)
 @click.option("--to", type=MOMENT, help="The moment to go back to, such as 2027-01-05T12:00:00Z. Default: the latest.")
 @click.option(
     "--trust-backup",
@@ -51,18 +56,30 @@ def backup(directory: Directory, folder: Path) -> None:
 )
 @click.confirmation_option("--yes", prompt="All that was recorded since the backup will leave the catalogue. Go on?")
 def restore(
-    directory: Directory, folder: Path, to: datetime | None, trust_backup: bool, cells: tuple[int, ...]
+    directory: Directory,
+    folder: Path | None,
+    in_place: bool,
+    to: datetime | None,
+    trust_backup: bool,
+    cells: tuple[int, ...],
 ) -> None:
     """Replace the running cluster's catalogue with a backup, and pause all deletion.
 
     FOLDER is one that the setting backup.to has named, or one that `kestrel backup` has written.
     """
     from kestrel.launcher.archive.replay import stamp
+    from kestrel.launcher.own_server import restore_in_place
     from kestrel.launcher.plan import Plan
-    from kestrel.launcher.restore_source import restore
+    from kestrel.launcher.restore_source import Restored, restore
 
-    restoring = restore(Plan.load(directory), directory, folder, to, output.warn, trust_backup, cells)
-    moment, replaced, comparison, awaited = in_catalogue(restoring)
+    if folder and not in_place:
+        done = in_catalogue(restore(Plan.load(directory), directory, folder, to, output.warn, trust_backup, cells))
+    elif in_place and not (folder or to or cells):
+        url = node_config(directory).database_url
+        done = Restored(None, None, in_catalogue(restore_in_place(url, directory, trusted=trust_backup)))
+    else:
+        raise click.UsageError("Give a FOLDER, or else --in-place, which takes neither --to nor --cell.")
+    moment, replaced, comparison, awaited = done
     if awaited:
         for note in comparison.notes:
             output.warn(note)

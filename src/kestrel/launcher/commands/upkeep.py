@@ -76,6 +76,9 @@ def start(directory: Directory, which: tuple[str, ...]) -> None:
 def migrate(directory: Directory) -> None:
     """Bring the catalogue's schema up to this version of Kestrel. `kestrel up` does so too."""
     from kestrel.launcher.cells import migrate_all
+    from kestrel.launcher.own_server import prepare
 
-    applied = in_catalogue(migrate_all(node_config(directory).database_url))
+    applied = in_catalogue(migrate_all(url := node_config(directory).database_url))
+    for note in in_catalogue(prepare(url)):
+        output.warn(note)
     output.show(applied, f"Applied {', '.join(applied)}." if applied else "The schema is up to date.")

@@ -14,7 +14,7 @@ from kestrel.catalogue.grid import settings
 from kestrel.catalogue.people import access
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.grid_file import parse_grid_file
-from kestrel.model.settings import OIDC_TRUST, SETTINGS, check_setting
+from kestrel.model.settings import OIDC_TRUST, SETTINGS, check_setting, require_settable
 from kestrel.runner.context import Context
 
 
@@ -65,6 +65,7 @@ async def list_settings(call: Call) -> list[SettingInfo]:
 async def change_settings(call: Call, body: dict[str, str]) -> None:
     for key, text in body.items():
         check_setting(key, text)
+        require_settable(key)
 
     async def work(tx: Tx) -> None:
         async with access.keeping_an_administrator(tx) if any(one.key in body for one in OIDC_TRUST) else nullcontext():

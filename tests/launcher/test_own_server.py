@@ -1,0 +1,163 @@
+"""A PostgreSQL of the site's own is restored, or loaded anew, behind Kestrel's back."""
+
+import json
+import os
+import shutil
+import subprocess
+from contextlib import ExitStack
+
+import psycopg
+import pytest
+
+from kestrel.launcher import binaries, unprivileged
+from kestrel.launcher.ports import free_ports
+from tests.support.cluster import Cluster, wait_until
+from tests.support.receiver import receiving
+
+GRID = """
+[stores.A]
+[accounts.root]
+scopes = ["demo"]
+quotas = { "*" = "1TB" }
+"""
+BURN_IDS = "DO $$ BEGIN FOR n IN 1..50000 LOOP PERFORM pg_current_xact_id(); COMMIT; END LOOP; END $$"
+
+
+class Site:
+    """Runs one server at a time, always at the same URL."""
+
+    def __init__(self, folder):
+        self.folder, [self.port], self._running = folder, free_ports(1), None
+        self.url = f"postgresql://postgres:secret@127.0.0.1:{self.port}/kestrel"
+
+    def run(self, program, *words):
+        argv = unprivileged.command(binaries.program(program), *words)
+        subprocess.run(argv, check=True, stdout=subprocess.DEVNULL, cwd=self.folder)
+
+    def create(self, name):
+        self.run("initdb", "-N", "-Upostgres", "-EUTF8", "--locale=C", "-Atrust", name)
+        with (self.folder / name / "postgresql.conf").open("a") as file:
+            file.write(f"port = {self.port}\nmax_connections = 200\nmax_locks_per_transaction = 2048\n")
+            file.write("unix_socket_directories = ''\nfsync = off\n")
+        self.serve(name)
+        self.run("createdb", "-h127.0.0.1", f"-p{self.port}", "-Upostgres", "kestrel")
+
+    def back_up(self, name):
+        self.run("pg_basebackup", "-N", "-d", self.url, "-D", name, "--checkpoint=fast")
+
+    def serve(self, name):
+        self.stop()
+        self.run("pg_ctl", "-D", name, "-l", f"{name}.log", "-w", "start")
+        self._running = name
+
+    def stop(self):
+        if self._running:
+            self.run("pg_ctl", "-D", self._running, "-w", "stop")
+            self._running = None
+
+
+@pytest.fixture
+def site(tmp_path_factory):
+    with ExitStack() as stack:
+        stack.callback(shutil.rmtree, folder := tmp_path_factory.mktemp("site"))
+        stack.callback((site := Site(folder)).stop)
+        site.create("first")
+        yield site
+
+
+def upload(cluster, dataset):
+    (file := cluster.dir / os.urandom(6).hex()).write_bytes(content := os.urandom(2000))
+    assert cluster.client.upload([file], to="A", dataset=dataset).sent
+    return content
+
+
+def doubt(cluster):
+    """As it is stored, once Kestrel answers on this start of the server."""
+    wait_until(lambda: cluster.cli("deletion", "status", check=False).returncode == 0)
+    return "".join(row["value"] for row in cluster.sql("SELECT value FROM settings WHERE key = 'deletion.doubt'"))
+
+
+def test_the_servers_own_backup_pauses_deletion_and_an_undone_erasure_stays_undone(site, tmp_path):
+    settings = {"erasure.window": "10min", "deletion.token_life": "1s", "upload.keep": "0s"}
+    with Cluster(tmp_path, settings, grid=GRID, database_url=site.url) as cluster:
+        content = upload(cluster, "demo:precious")
+        cluster.cli("erase", "demo:precious", "--yes")
+        site.back_up("base")
+        cluster.cli("erase", "demo:precious", "--undo")
+        cluster.stop()
+        site.serve("base")
+        cluster.start()
+        assert doubt(cluster) == "behind"
+        assert cluster.json("deletion", "status")["paused"]
+        assert "catalogue_in_doubt" in [one["kind"] for one in cluster.client.get("/v1/status")["problems"]]
+        assert "restore --in-place" in cluster.cli("deletion", "resume", check=False).stderr
+        assert "Only Kestrel sets" in cluster.cli("settings", "set", "deletion.doubt=", check=False).stderr
+        assert len(cluster.json("erase", "--list")) == 1
+
+        cluster.cli("restore", "--in-place", "--yes")
+        assert not doubt(cluster)
+        assert cluster.json("erase", "--list") == []
+        assert cluster.json("deletion", "status")["paused"]
+        wait_until(lambda: cluster.cli("deletion", "resume", check=False).returncode == 0, timeout=120)
+        assert [rule["did"] for rule in cluster.json("rule", "list")] == ["demo:precious"]
+        assert content in [file.read_bytes() for file in cluster.store_files("A")]
+
+
+def test_a_restart_pauses_deletion_only_if_nobody_saw_the_server_stop(site, tmp_path):
+    with Cluster(tmp_path, grid=GRID, database_url=site.url) as cluster:
+        site.back_up("base")
+        upload(cluster, "demo:later")
+        site.serve("first")  # Beneath running processes.
+        assert not doubt(cluster)
+
+        cluster.stop()
+        site.serve("first")
+        cluster.start()  # The machine's folder remembers.
+        assert not doubt(cluster)
+
+        cluster.stop()
+        site.serve("first")
+        (cluster.dir / "reached.json").unlink()  # As with containers.
+        cluster.start()
+        assert doubt(cluster) == "unknown"
+        assert "restore --in-place" in cluster.json("deletion", "status")["doubt"]
+        cluster.cli("deletion", "resume")
+        assert not doubt(cluster)
+        assert not cluster.json("deletion", "status")["paused"]
+
+        site.serve("base")  # From before that resumption, so nothing can be compared with it.
+        assert doubt(cluster) == "unknown"
+
+
+def test_running_processes_notice_the_backup_and_the_right_server_can_still_come_back(site, tmp_path):
+    with Cluster(tmp_path, grid=GRID, database_url=site.url) as cluster:
+        site.back_up("base")
+        upload(cluster, "demo:later")
+        [last] = cluster.sql("SELECT last_tx_with_events()::text::bigint AS tx")
+        wait_until(lambda: json.loads((cluster.dir / "reached.json").read_text())[1] >= last["tx"])
+        site.serve("base")
+        wait_until(lambda: doubt(cluster) == "behind")
+        site.serve("first")
+        wait_until(lambda: not doubt(cluster))
+        assert len(cluster.json("dataset", "files", "demo:later")) == 1
+
+
+def test_webhooks_and_the_feed_go_on_after_pg_dump_into_a_younger_server(site, tmp_path):
+    with receiving() as receiver, Cluster(tmp_path, grid=GRID, database_url=site.url) as cluster:
+        with psycopg.connect(site.url, autocommit=True) as connection:
+            connection.execute(BURN_IDS)
+        (secret := tmp_path / "secret").write_text("a" * 32)
+        cluster.cli("webhook", "add", receiver.url, "--kind", "dataset", "--secret-file", secret)
+        upload(cluster, "demo:before")
+        wait_until(lambda: "demo:before" in [event["did"] for event in receiver.taken])
+        cluster.stop()
+        site.run("pg_dump", site.url, "-f", "all.sql")
+        site.stop()
+        site.create("second")
+        site.run("psql", site.url, "-v", "ON_ERROR_STOP=1", "-f", "all.sql")
+        cluster.start()
+        upload(cluster, "demo:after")
+        wait_until(lambda: "demo:after" in [event["did"] for event in receiver.taken], timeout=30)
+        feed = cluster.client.get("/v1/events", after="start", kind="dataset")["events"]
+        assert {event["did"] for event in feed} == {"demo:before", "demo:after"}
+        assert not doubt(cluster)
