@@ -11,6 +11,23 @@ The documented way, a new cluster and a restore, lost 53 and 45 of some 900 uplo
 | Force a new etcd of one member, and grow it | Not built. The old two are a majority of the old etcd, at addresses that Patroni and the watchdog ask. One answer from them names another leader, and Patroni would rewind the survivor to it |
 | Run PostgreSQL with neither etcd nor Patroni, until both other addresses hold nodes that have given up their past | Chosen (`launcher/ha/interim.py`). The new etcd can meet no old member, and the code for failover is unchanged. One replacement at first gave [only an asynchronous copy](bugs/k08-interim-commits-on-one-disk.md) |
 
+## How many disks a commit waits for
+
+With two of three disks lost, the survivor either acknowledges nothing, or risks it. Until 0.5 it risked it unasked. Now it waits, and `--one-disk` is the operator's way to take the risk.
+
+| Option | Outcome |
+|---|---|
+| Name the replacements once one is in step | That was 0.5. PostgreSQL turns the wait on only when its checkpointer has read the setting. With that process paused, a commit was acknowledged from one disk after the replacement had joined |
+| Name them from the start, with `synchronous_commit = local` meanwhile | It does nothing: each of Kestrel's connections sets that to `on` |
+| Restart the survivor when the first is in step | It would end the other's clone, which may have run for hours |
+| Wait for `backup.to` | Only where that is set and has outlived the site, and a folder that hangs would stop the catalogue |
+| Name them from the start, and drop the record `paired` | The first plan. But the record says whether the heir must compare its disk after a restart. Without it, an heir that restarts alone waits for a replacement that waits for it |
+| Name `nobody` from the start, and the replacements once `paired` is noted | Chosen. The setting is never empty, so the checkpointer has no part in it. And no follower confirms a commit before the record says that one may have |
+
+The protective changes are made in a private start, which waits for nobody and tells nobody anything.
+The command does not wait for the replacement: that may take hours, and new host names need a restart of the survivor in between. So the list of what was called off,
+and with several cells the mending, are left to `kestrel recover`, as they already were when a cell was silent. The stores are claimed only once a commit is confirmed.
+
 ## Keeping the old two out
 
 The fence cannot, since they confirm each other's commits. Nor can the timeline, since they may promote as often as we do. A new system identifier would need a visit to every machine.

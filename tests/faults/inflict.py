@@ -164,7 +164,7 @@ class Inflicter:
             time.sleep(3)
             meet(self._machine.dir.parents[1], self._node, NODE_NAMES)  # Or one that looks late finds two gone.
             if self._node == pick(named := [view.leader, view.synchronous]):
-                return self._taking_over(), self._node
+                return self._taking_over(one_disk=pick([False, True] * 2)), self._node
             return self._without_power(everyone, self._node not in named), self._node
         if fault.kind in DISKS:
             possible = (fault.kind == "empty disk" or self._has_old_disk) and self._redundant()
@@ -250,9 +250,10 @@ class Inflicter:
             yield
 
     @contextmanager
-    def _taking_over(self):
+    def _taking_over(self, *, one_disk):
         wait_until((self._machine.dir / f"{self._node}.last-contact").exists)
-        assert self._machine.json("take-over", "--yes", "--stopped-first", timeout=60)["complete"]
+        options = ["--yes", "--stopped-first", *["--one-disk"] * one_disk]
+        assert self._machine.json("take-over", *options, timeout=60)["complete"]
         yield
         wait_until(lambda: not self._machine.cli("deletion", "resume", check=False).returncode, REJOIN_SECONDS, every=3)
 

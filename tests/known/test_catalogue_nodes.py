@@ -3,7 +3,6 @@
 import asyncio
 import os
 import time
-from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, closing, suppress
 
 import psycopg
@@ -103,41 +102,6 @@ def test_a_snapshot_from_while_the_machines_folder_hung_shows_as_old(tmp_path):
     record.rename(odometer.record)
     odometer.on_disk.write_bytes(snapshot)
     assert ended or odometer.was_put_back()
-
-
-@pytest.mark.xfail(raises=FAILS, strict=True, reason="k08-interim-commits-on-one-disk")
-def test_what_is_acknowledged_after_a_take_over_outlives_the_survivor(site):  # noqa: F811
-    heir, other, _ = site.roles()
-    (machine := lose_all_but(site, heir)).cli("take-over", "--yes")
-    machine.sql("CREATE TABLE acknowledged ()")
-    site.lose(heir)
-    site.boot(other)
-    site.nodes[other].cli("take-over", "--yes")
-    if not site.nodes[other].sql("SELECT FROM pg_tables WHERE tablename = 'acknowledged'"):
-        pytest.fail("It was on that disk alone.")
-
-
-@pytest.mark.xfail(raises=FAILS, strict=True, reason="k08-interim-commits-on-one-disk")
-def test_commits_wait_for_the_first_replacement_although_the_checkpointer_is_busy(site):  # noqa: F811
-    heir, first, _ = site.roles()
-    (machine := lose_all_but(site, heir)).cli("take-over", "--yes")
-    checkpointer = Nodes(machine).child(heir, "checkpointer")
-
-    def commit():
-        return machine.sql("SELECT pg_logical_emit_message(true, '', '')")
-
-    with machine.paused(f"{heir}-patroni"):  # Or it would see the replacement before the checkpointer is held.
-        site.replace(first)
-        site.boot(first)
-        wait_until(lambda: machine.sql("SELECT FROM pg_stat_replication WHERE application_name LIKE 'catalogue%'"), 120)
-        checkpointer.suspend()
-    wait_until(lambda: machine.sql("SELECT FROM pg_stat_replication WHERE sync_state = 'quorum'"), 30)
-    site.lose(first)
-    with ThreadPoolExecutor(1) as threads:
-        done = wait([threads.submit(commit)], 5).done
-        site.lose(heir)
-    if done and done.pop().result():
-        pytest.fail("It was acknowledged from one disk.")
 
 
 @pytest.mark.xfail(raises=FAILS, strict=True, reason="container-trusts-put-back-cell-0")

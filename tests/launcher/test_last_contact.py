@@ -90,7 +90,7 @@ def test_a_survivor_that_was_cut_off_first_erases_nothing_that_the_others_spared
         unheard.close()
         heard_at = last_contact.recorded(SimpleNamespace(file=lambda kind: cluster.dir / f"{survivor}.{kind}")).at
 
-        done = cluster.json("take-over", "--yes", "--node", survivor)
+        done = cluster.json("take-over", "--yes", "--one-disk", "--node", survivor)
         assert cluster.json("erase", "--list") == []
         assert cluster.sql("SELECT status FROM accounts WHERE name = 'ada'") == [{"status": "suspended"}]
         [since] = re.findall("may lack what was acknowledged after (.*?) UTC", done["notes"][0])

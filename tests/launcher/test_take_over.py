@@ -19,6 +19,7 @@ from kestrel.catalogue.db.primary import ERA, Lookout, Server
 from kestrel.catalogue.db.verdicts import Branch
 from kestrel.launcher import roster
 from kestrel.launcher.deployment import deploy
+from kestrel.launcher.founding import system_of
 from kestrel.launcher.ha import eras
 from kestrel.launcher.ha.eras import Era, Stage
 from kestrel.launcher.ha.node import NODE_NAMES, Address
@@ -43,7 +44,8 @@ hosts = ["127.0.0.21"]
 runs = ["api", "daemons", "stores"]
 """
 ADA = '[accounts.ada]\nscopes = ["ada"]\n'
-VOUCHED = ("take-over", "--yes", "--stopped-first")
+ALONE = ("take-over", "--yes", "--one-disk")
+VOUCHED = (*ALONE, "--stopped-first")
 
 
 class Site:
@@ -197,7 +199,7 @@ def is_left_out(machine):
 def test_replacements_may_have_new_hosts_and_the_machines_that_they_replace_stay_out(site, tmp_path):
     survivor, *lost = NODE_NAMES
     site.roles()
-    lose_all_but(site, survivor).cli("take-over", "--yes")
+    lose_all_but(site, survivor).cli(*ALONE)
     upload(site.admin.client, tmp_path, "demo:set", "alone")
     file = tmp_path / "cluster.toml"
     file.write_text(file.read_text().replace("127.0.0.12", "127.0.0.32").replace("127.0.0.13", "127.0.0.33"))
@@ -246,7 +248,7 @@ def test_one_lost_machine_is_replaced_under_a_new_host_name(site, tmp_path):
 @pytest.mark.slow
 def test_the_machine_that_took_over_can_be_replaced_and_another_take_over(site, tmp_path):
     first = site.roles()[0]
-    lose_all_but(site, first).cli("take-over", "--yes")
+    lose_all_but(site, first).cli(*ALONE)
     upload(site.admin.client, tmp_path, "demo:set", "alone")
     for name in set(NODE_NAMES) - {first}:
         site.boot(name)
@@ -282,6 +284,51 @@ def test_three_disks_that_move_to_new_folders_stay_in_their_era(site, tmp_path):
     site.admin.client.create_dataset("demo:after")
 
 
+def held_commit(machine, table):
+    """Begins a write, and returns once that waits for another disk."""
+    writing = (threads := ThreadPoolExecutor(1)).submit(machine.sql, statement := f"CREATE TABLE {table} ()")
+    threads.shutdown(wait=False)
+    held = "SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query = %s"
+    wait_until(lambda: writing.done() or machine.sql(held, [statement]))
+    assert not writing.done(), writing.exception() or "It was acknowledged from one disk."
+    return writing
+
+
+@pytest.mark.slow
+def test_at_no_step_of_a_take_over_is_a_write_acknowledged_from_one_disk(site):
+    heir, first, _ = site.roles()
+    machine = lose_all_but(site, heir)
+    assert machine.json("take-over", "--yes", "--trust-survivor")["awaiting_replacement"] == [0]
+    held_commit(machine, "alone")
+    site.lose(heir)
+    site.boot(heir)
+    asyncio.run(asyncio.wait_for(system_of(Nodes(machine).admin_url(heir)), 120))
+    held_commit(machine, "restarted")
+    checkpointer = Nodes(machine).child(heir, "checkpointer")
+    site.replace(first)
+    with machine.paused(f"{heir}-patroni"):  # So it cannot note that it must compare its disk after a restart.
+        site.boot(first)
+        wait_until(lambda: machine.sql("SELECT FROM pg_stat_replication WHERE application_name LIKE 'catalogue%'"), 120)
+        checkpointer.suspend()  # As in a long checkpoint.
+        writing = held_commit(machine, "acknowledged")
+    writing.result(120)
+    site.admin.client.create_dataset("demo:on-two-disks")
+    assert machine.json("recover")["lost_list"]
+
+    site.lose(first)
+    held_commit(machine, "awaited")
+    site.lose(heir)
+    site.boot(first)
+    (machine := site.nodes[first]).cli("take-over", "--yes", "--trust-survivor")
+    era = machine.sql(f"SELECT {ERA} AS era")
+    writing = held_commit(machine, "alone_again")
+    assert machine.json(*ALONE)["awaiting_replacement"] == []
+    writing.result(120)
+    assert machine.sql(f"SELECT {ERA} AS era") == era
+    assert machine.sql("SELECT FROM pg_tables WHERE tablename = 'acknowledged'")
+    assert site.admin.client.get("/dids/demo/on-two-disks")
+
+
 @pytest.mark.slow
 def test_commits_wait_for_the_first_replacement_and_outlive_the_survivor(site):
     heir, first, _ = site.roles()
@@ -290,17 +337,11 @@ def test_commits_wait_for_the_first_replacement_and_outlive_the_survivor(site):
     site.boot(first)
     wait_until(lambda: machine.sql("SELECT FROM pg_stat_replication WHERE sync_state = 'quorum'"), 120)
     with psycopg.connect(Nodes(machine).admin_url(heir), autocommit=True) as admin:
-        admin.execute("CHECKPOINT")  # The checkpointer has then read the setting. K8 is about the time before.
+        admin.execute("CHECKPOINT")  # The checkpointer has then read the setting.
     machine.sql("CREATE TABLE acknowledged ()")
     site.lose(first)
-    with ThreadPoolExecutor(1) as threads:
-        try:
-            writing = threads.submit(machine.sql, "CREATE TABLE awaited ()")
-            held = "SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query LIKE 'CREATE TABLE awaited%'"
-            wait_until(lambda: writing.done() or machine.sql(held))
-            assert not writing.done()
-        finally:
-            site.lose(heir)
+    held_commit(machine, "awaited")
+    site.lose(heir)
     site.boot(first)
     site.nodes[first].cli("take-over", "--yes")
     assert site.nodes[first].sql("SELECT FROM pg_tables WHERE tablename = 'acknowledged'")

@@ -222,7 +222,7 @@ async def test_a_node_with_a_slow_disk_does_not_pass_for_down(nodes, disks, monk
     monkeypatch.setattr(click, "confirm", Mock(side_effect=AssertionError("It offers to take over.")))
     async with words.answering(other):
         with pytest.raises(LaunchError, match=why):
-            await asyncio.to_thread(command.take_over.callback, node.directory, None, None, True, True, False)
+            await asyncio.to_thread(command.take_over.callback, node.directory, None, None, True, True, False, False)
 
 
 async def test_a_take_over_says_why_it_leaves_a_cell_out(tmp_path, disks, monkeypatch, capsys):
@@ -237,7 +237,7 @@ async def test_a_take_over_says_why_it_leaves_a_cell_out(tmp_path, disks, monkey
     monkeypatch.setattr(click, "confirm", Mock(side_effect=click.Abort))
     async with words.answering(ahead):
         with pytest.raises(click.Abort):
-            await asyncio.to_thread(command.take_over.callback, here, None, None, True, True, False)
+            await asyncio.to_thread(command.take_over.callback, here, None, None, True, True, False, False)
     assert f"Cell 1 is not taken over, since cell1-{TWO} is up, and holds writes" in capsys.readouterr().err
 
 
@@ -286,7 +286,7 @@ async def test_a_take_over_looks_again_after_its_question(nodes, disks, monkeypa
     monkeypatch.setattr(Roster, "find_supervisor", lambda _: True)
     async with AsyncExitStack() as back:
         with pytest.raises(LaunchError, match="still answers"):
-            await asyncio.to_thread(command.take_over.callback, node.directory, None, None, True, True, False)
+            await asyncio.to_thread(command.take_over.callback, node.directory, None, None, True, True, False, False)
     assert eras.of(node) == Era()
 
 

@@ -1384,6 +1384,12 @@ MUTATIONS = {
         "set()",
         "launcher/test_take_over.py::test_replacements_may_have_new_hosts_and_the_machines_that_they_replace_stay_out",
     ),
+    "heir-commits-alone": Mutation(
+        "launcher/ha/interim.py",
+        'else "nobody"',
+        'else ""',
+        "launcher/test_take_over.py::test_at_no_step_of_a_take_over_is_a_write_acknowledged_from_one_disk",
+    ),
     "heirs-namesake-does-not-lead": Mutation(
         "launcher/ha/eras.py",
         " and not self.heard",

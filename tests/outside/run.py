@@ -95,7 +95,8 @@ def run(options):
         if options.add_cell:
             command("cell", "add", "--wait")
         if options.take_over:
-            command("take-over", "--yes", "--stopped-first", on=lose_all_but(site, site.roles()[options.seed % 2]))
+            survivor = lose_all_but(site, site.roles()[options.seed % 2])
+            command("take-over", "--yes", "--stopped-first", "--one-disk", on=survivor)
             wait_until(lambda: not admin.cli("deletion", "resume", check=False).returncode, 900, every=2)
         time.sleep(options.seconds * 2 / 3)
         stopping.set()

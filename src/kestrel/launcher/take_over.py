@@ -11,7 +11,6 @@ from pathlib import Path
 from typing import NamedTuple, TypeVar
 
 import asyncpg
-import msgspec
 
 from kestrel.catalogue.cells import grid_changes
 from kestrel.catalogue.db import verdicts
@@ -148,12 +147,20 @@ def _later_backup(folder: Path | None, system: str, reached: datetime | None) ->
     return None
 
 
-def begin(survivor: Survivor, *, trusted: bool) -> None:
+def begin(survivor: Survivor, *, trusted: bool, one_disk: bool) -> None:
     """The supervisor does the rest, also if it is stopped and started meanwhile."""
     node, before = survivor.node, eras.of(survivor.node)
     if not survivor.done:
         number = max(before.number + 1, int(time.time()))  # So two take-overs that know nothing of each other differ.
-        eras.enter(node, Era(number, node.name, complete=survivor.complete, trusted=trusted), Stage.BEGUN)
+        era = Era(number, node.name, complete=survivor.complete, trusted=trusted, one_disk=one_disk)
+        eras.enter(node, era, Stage.BEGUN)
+    elif one_disk:
+        eras.amend(node, before, one_disk=True)
+
+
+def awaits_replacement(survivor: Survivor) -> bool:
+    era = eras.of(survivor.node)
+    return not (era.paired or era.one_disk)
 
 
 async def wait_until_serving(survivor: Survivor, say: Callable[[str], None]) -> None:
@@ -220,7 +227,7 @@ async def _end_crossings(node: Node, url: str) -> bool:
                     continue
             silent.add(branch.leader)
             if (era := eras.of(node)).complete:  # Then nobody was told of that write, so it undid and revoked nothing.
-                eras.enter(node, msgspec.structs.replace(era, complete=False, trusted=True), era.stage)
+                eras.amend(node, era, complete=False, trusted=True)
             await verdicts.conclude(own, branch, commit=False)
     return bool(branches)
 
@@ -246,10 +253,17 @@ async def _protect(group: Group, node: Node, private: Address, url: str) -> None
                 await admin.execute("UPDATE backup_series SET inherited = true")
 
 
-async def finish(groups: Sequence[Group], taken: Collection[int]) -> Comparison | list[int]:
-    """What needs other cells. Returns those that do not answer, whose own take-over will then finish it."""
+async def finish(
+    groups: Sequence[Group], taken: Collection[int], waiting: Collection[int] = ()
+) -> Comparison | list[int]:
+    """What needs other cells. Returns those that commit nothing, such as those `waiting` for a replacement.
+
+    Their own take-over, or `kestrel recover`, will then finish it.
+    """
 
     async def answers(group: Group) -> bool:
+        if group.cell in waiting:
+            return False
         with suppress(TimeoutError), mending.opened(group.url) as db:
             await asyncio.wait_for(db.await_fence(), 10)
             return True

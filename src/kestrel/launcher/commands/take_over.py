@@ -13,6 +13,10 @@ from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
 
 _RUNBOOK = "The page docs/lost-site.md has all the steps."
+_WAITING = (
+    "Took over. Now replace the lost machines: calls get 503 until the first has copied this one. "
+    "To serve before that, and risk what is then written on this disk alone, run the command again with --one-disk."
+)
 _PRICE = (
     "So erasures will be called off, and if cell 0 may lack writes, only root can sign in. "
     "If you know better, see --stopped-first and --trust-survivor."
@@ -35,14 +39,26 @@ _PRICE = (
     help="Keep its erasures and accounts even if it may lack writes. Otherwise erasures are then called off, and only "
     "root can sign in.",
 )
+@click.option(
+    "--one-disk",
+    is_flag=True,
+    help="Serve before a replacement has joined. What is acknowledged until then is lost if this disk is. You may "
+    "repeat the command to add this.",
+)
 @click.option("--yes", is_flag=True, help="Confirm the action without prompting.")
 def take_over(
-    directory: Directory, cell: int | None, name: str | None, stopped_first: bool, trust_survivor: bool, yes: bool
+    directory: Directory,
+    cell: int | None,
+    name: str | None,
+    stopped_first: bool,
+    trust_survivor: bool,
+    one_disk: bool,
+    yes: bool,
 ) -> None:
     """Go on from this machine's catalogue node, when the other two are lost for good.
 
-    It serves alone until they have been replaced, and all deletion is paused. They may have worked on without it, so
-    it first says what may be missing, and protects the data as a restore does.
+    It serves once the first of their replacements has copied it, and all deletion is paused. They may have worked on
+    without it, so it first says what may be missing, and protects the data as a restore does.
     """
     from kestrel.launcher import take_over as steps
     from kestrel.launcher.ha import eras, words
@@ -89,19 +105,22 @@ def take_over(
     if why := asyncio.run(steps.last_objection(survivors)):
         raise LaunchError(f"Nothing was changed, since {why}")
     for survivor in survivors:
-        steps.begin(survivor, trusted=trust_survivor)
+        steps.begin(survivor, trusted=trust_survivor, one_disk=one_disk)
     for survivor in survivors:
         in_catalogue(steps.wait_until_serving(survivor, output.warn))
-    lines = ["Took over. The catalogue has no standby until the lost machines are replaced."]
+    waiting = [one.group.cell for one in survivors if steps.awaits_replacement(one)]
+    lines = [_WAITING if waiting else "Took over. Nothing can fail over until both lost machines are replaced."]
     notes, listed = [survivor.finding for survivor in survivors] + left_out(), None
     complete = all(eras.of(survivor.node).complete for survivor in survivors)
     if not complete and all(survivor.complete for survivor in survivors):
         lines.append("A change across cells was under way, and had to be given up. It had not been acknowledged.")
-    outcome = in_catalogue(steps.finish(plan.groups(directory), [one.group.cell for one in survivors]))
+    outcome = in_catalogue(steps.finish(plan.groups(directory), [one.group.cell for one in survivors], waiting))
     if isinstance(outcome, list):
-        silent = ", ".join(map(str, outcome))
-        lines.append(f"Cell {silent} does not answer. Take it over too, or run `kestrel recover` once it is back.")
-        lines += ["A cell that may lack writes serves only then."] * (not complete)
+        if silent := ", ".join(str(number) for number in outcome if number not in waiting):
+            lines.append(f"Cell {silent} does not answer. Take it over too, or run `kestrel recover` once it is back.")
+        if not complete:
+            lines += ["Once a replacement has joined, run `kestrel recover` here to finish."] * bool(waiting)
+            lines += ["A cell that may lack writes serves only then."] * (len(plan.groups(directory)) > 1)
     else:
         notes, listed = notes + outcome.notes, outcome.lost_list
         lines += outcome.notes + [f"They are listed in {listed}."] * bool(outcome.lost)
@@ -111,7 +130,13 @@ def take_over(
     why = " until `kestrel deletion resume`" if complete else ", because the stores may be ahead of the catalogue"
     lines.append(f"Expiry, erasure and deletion are paused{why}.")
     output.show(
-        {"cells": [one.group.cell for one in survivors], "complete": complete, "notes": notes, "lost_list": listed},
+        {
+            "cells": [one.group.cell for one in survivors],
+            "awaiting_replacement": waiting,
+            "complete": complete,
+            "notes": notes,
+            "lost_list": listed,
+        },
         "\n".join([*lines, _RUNBOOK]),
     )
 

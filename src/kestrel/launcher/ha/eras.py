@@ -28,7 +28,8 @@ class Era(msgspec.Struct, frozen=True):
     complete: bool = False  # The heir has all that was acknowledged. Only its own record says so,
     trusted: bool = False  # and whether the operator vouched that nothing was undone or revoked in what it lacks.
     heard: bool = False  # From another node. So this machine is not the heir, even if it has the heir's name.
-    paired: bool = False  # The heir's commits wait for a follower.
+    paired: bool = False  # A follower has been in step. None can confirm a commit before this is noted.
+    one_disk: bool = False  # Until then the heir's commits wait for nobody, by the operator's word.
 
     def is_led_by(self, node: Node) -> bool:
         return self.heir == node.name and not self.heard and self.stage is not Stage.WHOLE
@@ -58,6 +59,16 @@ def enter(node: Node, era: Era, stage: Stage) -> None:
     with locked(node.file("era-lock")):
         if era.number >= of(node).number:
             write_private(node.file("era"), msgspec.json.encode(msgspec.structs.replace(era, stage=stage)))
+
+
+def amend(node: Node, era: Era, **changes: object) -> Era:
+    """Returns the era's record as it then is, since the command and the interim both write to it."""
+    with locked(node.file("era-lock")):
+        if (now := of(node)).number != era.number:
+            return msgspec.structs.replace(era, **changes)
+        if (era := msgspec.structs.replace(now, **changes)) != now:
+            write_private(node.file("era"), msgspec.json.encode(era))
+        return era
 
 
 def of_moved_disk(node: Node) -> Era | None:

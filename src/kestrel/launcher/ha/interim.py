@@ -109,11 +109,7 @@ class Interim:
         last_contact.forget(node)
 
     def _note(self, **changes: object) -> None:
-        if (now := eras.of(self._node)).number == self._era.number:  # `protect` may have changed it.
-            self._era = now
-        if (era := msgspec.structs.replace(self._era, **changes)) != self._era:
-            eras.enter(self._node, era, era.stage)
-            self._era = era
+        self._era = eras.amend(self._node, self._era, **changes)
 
     def _say(self, why: str) -> None:
         if why != self._said:
@@ -156,8 +152,9 @@ class Interim:
         """Returns once the new etcd has been told of the catalogue, or else once any of those tasks has."""
         node = self._node
         while not any(task.done() for task in watching):
-            if (in_step := await self._in_step()) and not self._era.paired:
-                self._note(paired=True)
+            in_step, awaited = await self._in_step(), self._awaited()
+            self._note(paired=self._era.paired or bool(in_step))
+            if self._awaited() != awaited:
                 self._write_settings()
                 if server := roster.find_postmaster(node.data):
                     server.send_signal(signal.SIGHUP)
@@ -297,12 +294,17 @@ class Interim:
                 connection.terminate()
         return None
 
+    def _awaited(self) -> str:
+        """Who must confirm a commit. A server that starts with none begins to wait only after its next checkpoint."""
+        if self._era.paired:
+            names = ", ".join(f'"{name}"' for name in self._followers)
+            return f"ANY 1 ({names})"
+        return "" if self._era.one_disk or self._era.stage is Stage.BEGUN else "nobody"
+
     def _write_settings(self) -> Path:
-        """Those that change while the server runs. Once a follower has joined, no commit rests on one disk again."""
-        names = ", ".join(f'"{name}"' for name in self._followers)
-        awaited = f"ANY 1 ({names})" if self._era.paired else ""
+        """Those that change while the server runs."""
         path = self._era.settings_in(self._node.data)
-        write_private(path, f"include 'postgresql.conf'\nsynchronous_standby_names = '{awaited}'\n")
+        write_private(path, f"include 'postgresql.conf'\nsynchronous_standby_names = '{self._awaited()}'\n")
         return path
 
     @asynccontextmanager
