@@ -57,6 +57,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [A write-off destroys nothing](write-offs.md)
 - [No marker, no trust](markers.md)
 - [One last look before each deletion](last-look.md)
+- [A store gets no trust that its operator has not stated](exclusive-stores.md)
 - [Keeping a bad replica until it is replaced](bad-replicas.md)
 - [Reading the last other copy before a good one goes](rotten-witness.md)
 - [Sealing an upload by a move, behind one driver interface](sealing.md)

@@ -1,6 +1,6 @@
 # A store that was down held up a deletion at another, with no reason given
 
-**Known issue (stuck or slow).** A store that is down and has an adopted copy holds up the deletion of that file at a healthy store, unless the two name different sites.
+**Known issue (stuck or slow).** A store that is down and has an adopted copy holds up the deletion of that file at a healthy store, unless it is marked exclusive and is at another site.
 
 **Partly fixed.**
 
@@ -12,7 +12,7 @@
 
 **Fix.** For a file with an adopted replica it is asked first. The copy stays listed, and its task says why and how to end the wait.
 
-**Cost.** The wait stays, until that store answers or the two name different sites. One more PROPFIND for each such twin.
+**Cost.** The wait stays, until that store answers or is marked exclusive. One more PROPFIND for each such twin.
 
 **Not taken.** Deleting on silence, which would take a link's target.
 

@@ -1456,6 +1456,18 @@ MUTATIONS = {
         "if True:",
         "audit/test_looks.py::test_a_bare_mount_point_confirms_no_upload",
     ),
+    "foreign-path-stays": Mutation(
+        "decisions/store_kinds.py",
+        "if store.exclusive or is_own_path(path):",
+        "if True:",
+        "audit/test_exclusive_stores.py::test_a_hostile_site_loses_no_bytes_and_every_listed_replica_can_be_read",
+    ),
+    "link-needs-the-mark": Mutation(
+        "decisions/store_kinds.py",
+        "other.exclusive and target.site",
+        "target.site",
+        "audit/test_exclusive_stores.py::test_a_hostile_site_loses_no_bytes_and_every_listed_replica_can_be_read",
+    ),
     "dark-twin": Mutation(
         "verification/last_look.py",
         "if (here and doomed.unapproved) or not await known_apart(self._context.driver, *pair):",

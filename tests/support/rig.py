@@ -69,7 +69,7 @@ async def _populate(issuer, sites, tx):
     await tx.execute("INSERT INTO signing_keys VALUES ($1, $2)", issuer.keys[0].id, issuer.keys[0].private_pem)
     await settings.change(tx, {"tokens.issuer": issuer.url})
     for name, site in sites.sites.items():
-        statement = "INSERT INTO stores (name, url, tape, settling, kind) VALUES ($1, $2, $3, '0', $4)"
+        statement = "INSERT INTO stores (name, url, tape, settling, kind, exclusive) VALUES ($1, $2, $3, '0', $4, true)"
         await tx.execute(statement, name, site.store.url, site.store.tape, site.store.kind or "standin")
 
 

@@ -125,6 +125,7 @@ WRONG = [
     ("files_hidden", {"survey": Survey(hidden=[Hidden("A", 2)])}),
     ("store_closed", {"grid": grid(can_read=False)}),
     ("store_closed", {"grid": grid(downtimes=[(NOW, None)], sick_reading_since=NOW)}),
+    ("store_not_exclusive", {"grid": grid(adopts=True)}),
     ("dark_files", {"survey": audited(dark={DarkState.SUSPECTED: 1})}),
     ("quota_tight", {"survey": Survey(quotas=[QuotaUse("mei", "*", 5, 0)])}),
 ]
@@ -140,6 +141,7 @@ def test_each_condition_is_one_problem(kind, changes):
     [
         {},
         {"grid": grid(cache=True), "stored": FULL},
+        {"grid": grid(adopts=True, exclusive=True)},
         {"grid": grid(can_read=False), "stored": {1: Contents()}},
         {"server": Server(standbys=2, synchronous=True)},
         {"backups": [backup(59), backup(59, reached=None, base_at=None)]},

@@ -18,7 +18,7 @@ from kestrel.model.markers import what_to_make, what_to_replace
 from kestrel.model.measures import Backup, Cause, Measures
 from kestrel.model.node import ALL_ROLES, ROLES
 from kestrel.model.settings import AUDIT_EVERY, DELETION_DOUBT, DELETION_PAUSED
-from kestrel.model.stores import StoreKind
+from kestrel.model.stores import StoreKind, how_to_mark
 from kestrel.model.units import format_duration, format_size
 
 Severity = Literal["urgent", "warning", "notice"]
@@ -409,6 +409,15 @@ def store_closed(now: Measures) -> Iterator[Case]:
         if not store.readable(now.time) and (files := now.stored[store.id].files):
             why = "It is in downtime" if store.in_downtime(now.time) else "Its reading is switched off"
             yield Case(store.name, f"{why}, with {_files(files)}.", store=store.name)
+
+
+@_kind("notice", "{n} store{s} not marked exclusive", "kestrel status", "a-store-is-not-exclusive")
+def store_not_exclusive(now: Measures) -> Iterator[Case]:
+    """Only where that keeps bytes: it has adopted files, or dark ones that are held."""
+    holding = {audit.store for audit in now.survey.audits if audit.dark.get(DarkState.HELD)}
+    for store in now.grid.stores.values():
+        if store.can_delete and not store.exclusive and (store.adopts is not False or store.name in holding):
+            yield Case(store.name, how_to_mark([store.name]), store=store.name)
 
 
 @_kind("notice", "{n} dark file{s}", "kestrel audit show", "dark-files-wait")

@@ -5,6 +5,7 @@ from datetime import timedelta
 from typing import NamedTuple
 
 from kestrel.model.files import Replica
+from kestrel.model.names import is_own_path
 from kestrel.model.stores import Store, StoreKind
 
 
@@ -59,11 +60,21 @@ def may_be_off_tape(store: Store, replica: Replica) -> bool:
 
 
 def may_link_into(target: Store, other: Store) -> bool:
-    """Whether a replica at the other may be a link to a path at `target`. A store that names no site may be at any."""
+    """Whether a replica at the other may be a link to a path at `target`. Two sites may see one file system.
+
+    The other's mark as exclusive rules that out. Within a site it is not relied on, since links are likeliest there.
+    """
     if target.id == other.id or target.overlaps(other):
         return True
-    sites = {store.attributes["site"] for store in (target, other) if "site" in store.attributes}
-    return len(sites) < 2 and other.tape <= target.tape and StoreKind.S3 not in (target.kind, other.kind)
+    vouched = other.exclusive and target.site != other.site
+    return not vouched and other.tape <= target.tape and StoreKind.S3 not in (target.kind, other.kind)
+
+
+def why_kept(store: Store, path: str) -> str | None:
+    """Why a path that Kestrel has no record of making must stay. Its site may write there at any moment."""
+    if store.exclusive or is_own_path(path):
+        return None
+    return f"Kestrel did not name it, and {store.name} is not marked exclusive"
 
 
 def longest_overrun(stores: Iterable[Store]) -> timedelta:

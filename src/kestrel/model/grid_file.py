@@ -47,16 +47,18 @@ class StoreEntry(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True)
     settling: str | None = None
     seal: Literal["move", "copy", ""] | None = None  # An empty one is removed.
     fresh_sums: bool | None = None
+    exclusive: bool | None = None
     max_inbound: Count | None = None
     max_outbound: Count | None = None
     standin: dict[str, Any] | None = None  # The launcher reads it, and leaves an empty table in each stand-in's entry.
 
     def changes(self, old: Store | None) -> dict[str, Any]:
         """The fields of `Store` that this sets."""
-        settling = self.settling
+        settling, exclusive = self.settling, self.exclusive
         if self.standin is not None:
             if old is None:
                 settling = settling or "0s"  # A stand-in syncs before it answers.
+                exclusive = exclusive is not False
             elif self.url and urlsplit(old.url).hostname != urlsplit(self.url).hostname:
                 raise InvalidObject(f"With no url, a stand-in would replace {old.url}. Give the url.")
         fields = {
@@ -69,6 +71,7 @@ class StoreEntry(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True)
             "keys": self.keys,
             "cache": self.cache,
             "fresh_sums": self.fresh_sums,
+            "exclusive": exclusive,
             "settling": None if settling is None else read_duration(settling),
             "max_inbound": self.max_inbound,
             "max_outbound": self.max_outbound,

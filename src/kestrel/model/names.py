@@ -13,6 +13,7 @@ _ADLER32 = re.compile(r"[0-9a-fA-F]{1,8}")
 _PRIME_OF_20_BITS = 1_048_573
 SIGNED = (1 << 20) - 1  # The last 20 bits of a path that is given to a client. No seal has that value.
 INCARNATION_SUFFIX = re.compile(r"\.([0-9a-f]{1,15})-([0-7][0-9a-f]{15})$")
+_NAMED_FOLDER = re.compile(r".+\.[0-9a-f]+|_[0-9]{2}.*_.+")  # By `dataset_folder` or `folder_for`.
 
 
 class Did(NamedTuple):
@@ -119,6 +120,14 @@ def is_clients_path(path: str) -> bool:
 def is_within_clients_path(path: str) -> bool:
     """An upload's URL writes its own path, and at real stores all beneath it."""
     return any(is_clients_path(part) and incarnation_of(part) for part in path.split("/"))
+
+
+def is_own_path(path: str) -> bool:
+    """Whether it has the whole form of a path that Kestrel names, which is made once, for one file."""
+    if not (ids := incarnation_of(path)) or path.count("/") != 2:
+        return False
+    folder = path.split("/")[1]
+    return folder == f"{ids[0] >> 12:x}" or bool(_NAMED_FOLDER.fullmatch(folder))
 
 
 def incarnation_of(path: str) -> tuple[int, int] | None:

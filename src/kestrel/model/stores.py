@@ -1,6 +1,6 @@
 """A store: one disk or tape endpoint."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import datetime, timedelta
 from enum import StrEnum
@@ -112,6 +112,10 @@ class Store:
     # checks its own tapes. It spares each deletion a copy of its witness, or a recall. It is off because rot behind a
     # checksum that is only cached then costs the file. See journal/rotten-witness.md.
     fresh_sums: bool = False
+    # The operator's word that only Kestrel writes here, and that nothing here is a link or another store's root. It
+    # lets Kestrel delete paths that it did not name. It is off because WebDAV cannot delete on condition, so a site's
+    # write could go with them. None if nobody has said, since it got its URL. See journal/exclusive-stores.md.
+    exclusive: bool | None = False
     moves_safely: bool = False  # These four are its `abilities`.
     moving_servers: tuple[str, ...] = ()
     move_problem: str | None = None
@@ -278,3 +282,12 @@ class Store:
 
     def open_for_deletion(self, now: datetime) -> bool:
         return self.can_delete and not self.in_downtime(now)
+
+
+def how_to_mark(names: Sequence[str]) -> str:
+    """For stores that are not exclusive."""
+    store, there = (names[0], "there") if len(names) == 1 else ("STORE", "at one")
+    return (
+        f"Adopted and dark files are never deleted at {', '.join(names)}, for lack of the mark. If only Kestrel writes "
+        f"{there}, and it holds no link and no other store, run `kestrel store set {store} --exclusive`."
+    )

@@ -2,6 +2,7 @@
 
 Invariant: a DELETE is sent only on proof that the path has the bytes that were judged, and that no listed replica is
 another name for them. A path that Kestrel made is its own proof of the first, since it is made once, for one file.
+Any other goes only at an exclusive store, since nothing else keeps its site from writing after the last look.
 """
 
 import asyncio
@@ -17,7 +18,7 @@ from kestrel.catalogue.copies import twins
 from kestrel.catalogue.copies.twins import Doomed
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.decisions.store_kinds import may_link_into, trust_in
+from kestrel.decisions.store_kinds import may_link_into, trust_in, why_kept
 from kestrel.model.attempts import Stage
 from kestrel.model.files import File, Replica
 from kestrel.model.markers import is_marker
@@ -35,7 +36,7 @@ class Fate(Enum):
     GONE = auto()
     NOT_FOUND = auto()  # At a store where that proves nothing.
     CHANGED = auto()  # What lies there is not what was judged.
-    SHARED = auto()  # A listed replica may be another name for it.
+    LEFT = auto()  # It may be the site's, or a listed replica may be another name for it.
 
 
 class End(NamedTuple):
@@ -60,6 +61,8 @@ class LastLook:
     async def judge(self, file: File, replica: Replica) -> tuple[Judged, str | None]:
         """With the reason why the bytes there are not the file's. A checksum may be slow, so this comes early."""
         doomed = twins.doomed(file, replica, self._context.db.grid.stores[replica.store])
+        if file.was_adopted(replica) and self._why_kept(doomed):
+            return Judged(doomed, ours=False), None
         if any(map(file.was_adopted, file.replicas)):
             await self._require_twins_in_reach(doomed)
         if not file.was_adopted(replica):
@@ -82,11 +85,13 @@ class LastLook:
             if not (now := await self._describe(doomed)):
                 sure = store.marker and trust_in(store).knows_absence and not await driver.dangles(store, path)
                 return End(Fate.GONE if sure else Fate.NOT_FOUND)
+            if not judged.ours and (kept := self._why_kept(doomed)):
+                return End(Fate.LEFT, kept)
             why = await self._shared(doomed, listed)
             if (not judged.ours and now != judged.seen) or (listed.places and now != await self._describe(doomed)):
                 return End(Fate.CHANGED, "it has changed since it was judged")
             if why:
-                return End(Fate.SHARED, why)
+                return End(Fate.LEFT, why)
         try:
             gone = await driver.delete(store, path, expires)
         except StorageError as error:
@@ -101,6 +106,9 @@ class LastLook:
         """What `delete` would say of its twins, for a caller that must know before it commits."""
         return await self._shared(doomed, await self._twins(doomed))
 
+    def _why_kept(self, doomed: Doomed) -> str | None:
+        return why_kept(self._context.db.grid.stores[doomed.store], doomed.path)
+
     async def _as_written(self, doomed: Doomed) -> Doomed:
         """A client may have put any bytes at its path, and a link to them would be registered with that content."""
         near = _near_adoptions_in(self._context.db.grid.stores, [doomed.store])[0]
@@ -113,7 +121,7 @@ class LastLook:
             if id_ != doomed.store and not await self._answers(store := self._context.db.grid.stores[id_], path):
                 raise Later(
                     f"An adopted replica at {store.name}, which does not answer, may be a link to it. "
-                    "That is ruled out if the two stores name different sites.",
+                    "That is ruled out if that store is marked exclusive, and is at another site.",
                     blamed=id_,
                 )
 
@@ -154,7 +162,7 @@ class LastLook:
             here = store == doomed.store
             pair = (stores[doomed.store], doomed.path), (stores[store], path)
             if (here and doomed.unapproved) or not await known_apart(self._context.driver, *pair):
-                there = "" if here else f" at {stores[store].name}, which is not known to be at another site"
+                there = "" if here else f" at {stores[store].name}, which is not an exclusive store of another site"
                 return f"it may be another name of the replica {path}{there}"
         return None
 

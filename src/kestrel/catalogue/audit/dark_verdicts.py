@@ -15,7 +15,7 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import parts
 from kestrel.catalogue.queues import tasks
 from kestrel.decisions import transitions
-from kestrel.decisions.store_kinds import trust_in
+from kestrel.decisions.store_kinds import trust_in, why_kept
 from kestrel.model.audit import DarkState
 from kestrel.model.events import Event
 from kestrel.model.files import File, ReplicaState
@@ -97,14 +97,19 @@ async def decide(tx: Tx, store: int, sightings: list[Sighting]) -> Warrant:
             change := _if_another(one, dumped.get(one.file.first_dump), now, tx.grid)
         ):
             changes.append(change)
-        elif one.doubt:
-            changes.append(Change(one.file, DarkState.HELD, note=one.doubt))
+        elif doubt := one.doubt or _why_unclaimed(one, found.get(one.file.path), tx.grid.stores[store]):
+            changes.append(Change(one.file, DarkState.HELD, note=doubt))
         else:
             claiming.append(one)
     doomed = await _claim(tx, store, claiming, found)
     await dark.change(tx, store, changes + doomed)
     deleting = [one.file._replace(state=one.state) for one in doomed if one.state is DarkState.DELETING]
     return Warrant(deleting, tx.grid.timeline.to_wall(now) + tx.grid[DELETE_TOKEN_LIFE])
+
+
+def _why_unclaimed(one: Sighting, original: Original | None, store: Store) -> str | None:
+    """What cannot be deleted stays free to be registered. A lost file's copy is claimed, so as to be rescued."""
+    return None if original and original.lost else why_kept(store, one.file.path)
 
 
 def _short_of_a_claim(

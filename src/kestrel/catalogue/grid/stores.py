@@ -83,10 +83,12 @@ async def stand_in_urls(tx: Tx) -> set[str]:
 
 
 async def note_stand_ins(tx: Tx, by_url: Mapping[str, StoreKind]) -> None:
-    """The launcher runs stand-ins at these URLs. A store there whose kind was never stated gets theirs."""
+    """The launcher runs stand-ins at these URLs. What was never stated of a stand-in, it says now."""
     await tx.execute(SQL.note_stand_ins, list(by_url))
-    unstated = [store for store in (await hold(tx)).values() if store.kind is None and store.url in by_url]
-    await save(tx, {store.name: {"kind": by_url[store.url]} for store in unstated})
+    known = (await hold(tx)).values()
+    await save(tx, {one.name: {"kind": by_url[one.url]} for one in known if one.kind is None and one.url in by_url})
+    stand_ins = (one for one in known if one.url in by_url or one.kind is StoreKind.STANDIN)
+    await save(tx, {one.name: {"exclusive": True} for one in stand_ins if one.exclusive is None})
 
 
 async def note_test(tx: Tx, tested: Store, failure: str | None) -> None:
@@ -119,6 +121,8 @@ async def save(tx: Tx, changes: Mapping[str, Mapping[str, Any]]) -> dict[str, St
         name: _checked(replace(old.get(name) or Store(0, name, ""), **fields)) for name, fields in changes.items()
     }
     stores |= {name: _untried(stores[name]) for name in changes if _is_another(old.get(name), stores[name])}
+    moved = [name for name in changes if name in old and old[name].url not in ("", stores[name].url)]
+    stores |= {name: replace(stores[name], exclusive=changes[name].get("exclusive")) for name in moved}
     _refuse_overlaps(stores.values())
     _refuse_hiding_switches(old.values(), [stores[name] for name in changes])
     for name, id_ in await tx.for_all(SQL.add, [(name, stores[name].url) for name in changes if name not in old]):
@@ -181,7 +185,7 @@ def _columns(store: Store) -> tuple[object, ...]:
     return (
         *(store.id, store.url, store.tape, json.dumps(store.attributes), store.capacity, store.cache, store.settling),
         *(store.max_inbound, store.max_outbound, store.can_read, store.can_write, store.can_delete, store.draining),
-        *(_as_array(store.downtimes), store.kind),
+        *(_as_array(store.downtimes), store.kind, store.exclusive),
     )
 
 

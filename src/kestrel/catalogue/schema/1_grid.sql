@@ -78,7 +78,8 @@ CREATE TABLE stores (
     -- now.
     marker_since       timestamptz,
     keys               text,  -- Of an S3 store: the key's id, its secret and the region, with spaces between.
-    adopts             boolean DEFAULT false  -- Set before any cell registers a site's path there. NULL if unknown.
+    adopts             boolean DEFAULT false,  -- Set before any cell registers a site's path there. NULL if unknown.
+    exclusive          boolean  -- The operator's word that only Kestrel writes there. NULL if not asked for this URL.
 );
 
 CREATE TABLE restores (

@@ -8,6 +8,7 @@ from kestrel.client.importing.job import Job
 from kestrel.client.importing.ledger import Comparison, Ledger
 from kestrel.client.importing.run import import_rucio
 from kestrel.client.importing.source import Rucio
+from kestrel.model.stores import how_to_mark
 
 FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 PATIENCE = 600.0  # Files cannot be registered until the tokens from before an earlier import have expired.
@@ -63,6 +64,7 @@ def rucio(config: Path, token_file: Path | None, renames: dict[str, str], dry_ru
         "not_imported": ledger.not_imported,
         "renamed": ledger.renamed,
         "expressions": ledger.expressions,
+        "not_exclusive": sorted(ledger.not_exclusive),
         "problems": ledger.problems,
     }
     output.show(report, lambda _: _print_report(ledger, dry_run=dry_run))
@@ -82,6 +84,8 @@ def _print_report(ledger: Ledger, *, dry_run: bool) -> None:
     if ledger.expressions:
         output.say()
         _print_expressions(ledger.expressions)
+    if ledger.not_exclusive:
+        output.say(f"\n{how_to_mark(sorted(ledger.not_exclusive))} Stop Rucio first.")
     paused = "Deletion is paused. To resume, once Rucio is stopped: kestrel deletion resume"
     output.say(f"\n{'Nothing was changed.' if dry_run else paused}")
 

@@ -14,7 +14,7 @@ from kestrel.model.stores import StoreKind
 STORE_HEADINGS = ["store", "type", "site", "files", "size", "full", "state", "why"]
 GRID_KEYS = (
     *("kind", "keys", "token_base", "read_urls", "capacity", "space_report"),
-    *("cache", "settling", "max_inbound", "max_outbound", "seal", "fresh_sums"),
+    *("cache", "settling", "max_inbound", "max_outbound", "seal", "fresh_sums", "exclusive"),
 )
 SWITCHES = ("read", "write", "delete")
 SPACE_REPORT = click.option(
@@ -42,6 +42,12 @@ KEYS = click.option(
 )
 TOKEN_BASE = click.option(
     "--token-base", metavar="PATH", help="The base path that the site gave Kestrel's issuer, if not the URL's path."
+)
+EXCLUSIVE = click.option(
+    "--exclusive/--no-exclusive",
+    default=None,
+    help="Only Kestrel writes there, and it holds no link and no other store. Kestrel may then delete adopted and "
+    "dark files.",
 )
 
 
@@ -88,6 +94,7 @@ def show(name: str) -> None:
         "Token base": one.get("token_base"),
         "Uploads": uploads_at(one),
         "Checksums": "read afresh each time" if one["fresh_sums"] else None,
+        "Exclusive": "yes" if one.get("exclusive") else "no, so Kestrel deletes only paths that it named",
         "State": one["state"],
         "Why": one["reason"],
         "Holds": holds,
@@ -124,6 +131,7 @@ def _space_report(one: dict[str, Any]) -> str | None:
 @click.option("--capacity", metavar="SIZE")
 @SPACE_REPORT
 @READ_URLS
+@EXCLUSIVE
 def add(name: str, **entry: object) -> None:
     """Add a store. For many, use a grid file and `kestrel apply`."""
     if any(one["name"] == name for one in connect().get("/v1/stores")):
@@ -148,6 +156,7 @@ def add(name: str, **entry: object) -> None:
     help="How uploads are put out of their writers' reach. A store moves only if its kind and its trial allow.",
 )
 @click.option("--fresh-sums/--no-fresh-sums", default=None, help="It reads the file for each checksum that it gives.")
+@EXCLUSIVE
 @click.option("--max-inbound", type=int, help="Copies in flight to it.")
 @click.option("--max-outbound", type=int, help="Copies in flight from it.")
 @READ_URLS

@@ -39,6 +39,7 @@ class Ledger:
         self.not_imported: dict[str, LeftBehind] = {}
         self.renamed: dict[str, str] = {}
         self.expressions: list[Comparison] = []
+        self.not_exclusive: list[str] = []  # Stores at which the imported bytes will never be deleted.
 
     def count(self, what: str, number: int = 1) -> None:
         with self._lock:

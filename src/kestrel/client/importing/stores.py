@@ -141,6 +141,8 @@ class StoreImport:
         self._roots[name] = sorted((_folder(prefix) for prefix in prefixes if prefix), key=len, reverse=True)
         self._ledger.leave_rest("store", name, self._listed[name] | rse)
         self._ledger.count("stores")
+        if not ours.get("exclusive"):
+            self._ledger.not_exclusive.append(name)
 
     def _compare_kept(self, name: str, rse: dict[str, Any]) -> None:
         ours = self._job.kestrel.get(route("rses", name))

@@ -26,7 +26,7 @@ _AFTER = {
     Fate.GONE: DarkState.DELETED,
     Fate.NOT_FOUND: DarkState.SUSPECTED,
     Fate.CHANGED: DarkState.SUSPECTED,
-    Fate.SHARED: DarkState.HELD,
+    Fate.LEFT: DarkState.HELD,
 }
 
 

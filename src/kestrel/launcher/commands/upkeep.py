@@ -75,6 +75,7 @@ def start(directory: Directory, which: tuple[str, ...]) -> None:
 @directory_option
 def migrate(directory: Directory) -> None:
     """Bring the catalogue's schema up to this version of Kestrel. `kestrel up` does so too."""
+    from kestrel.launcher import unmarked_stores
     from kestrel.launcher.cells import migrate_all
     from kestrel.launcher.own_server import prepare
 
@@ -82,3 +83,5 @@ def migrate(directory: Directory) -> None:
     for note in in_catalogue(prepare(url)):
         output.warn(note)
     output.show(applied, f"Applied {', '.join(applied)}." if applied else "The schema is up to date.")
+    if notice := unmarked_stores.notice(url):
+        output.warn(notice)

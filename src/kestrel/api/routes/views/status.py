@@ -51,6 +51,7 @@ class StoreInfo(msgspec.Struct):
     move_problem: str | None  # Why the store, or one of its data servers, does not seal by a move.
     fresh_sums: bool
     syncs: bool
+    exclusive: bool
     silent_cells: Sequence[int]  # For want of which its totals are null.
 
 
@@ -105,6 +106,7 @@ def _stores(grid: Grid, contents: Mapping[int, Contents], silent: Sequence[int],
             move_problem(store),
             store.sums_afresh,
             store.syncs,
+            bool(store.exclusive),
             silent,
         )
         for store in sorted(grid.stores.values(), key=lambda store: store.name)
