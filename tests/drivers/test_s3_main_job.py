@@ -201,6 +201,7 @@ def test_its_own_dumps_lead_to_repair_and_to_cleaning(cluster, server, tmp_path)
         wait_until(lambda: len(cluster.sql(judged)) > before, LONG, every=0.2)
 
     bucket = add(cluster, server.bucket("AUDITED"))
+    cluster.cli("store", "set", "AUDITED", "--exclusive")
     files = upload(cluster, tmp_path, "audited", "HOME", [1000] * 3)
     cluster.cli("rule", "add", "demo:audited", "--where", "AUDITED", "--wait", timeout=LONG)
     bucket.glob("demo/*/audited-*")[0].unlink()

@@ -33,7 +33,7 @@ def servers(cluster, tmp_path_factory):
         url = servers[0].site.store.url
         door = url.replace("https:", "root:")
         cluster.cli("store", "add", "CLUSTER", "--url", url, "--kind", "xrootd-cluster", "--read-url", door)
-        cluster.cli("store", "set", "CLUSTER", "--settling", "0s")
+        cluster.cli("store", "set", "CLUSTER", "--settling", "0s", "--exclusive")
         wait_for_marker(cluster, servers)
         yield servers
     cluster.check()
