@@ -183,7 +183,7 @@ def check_what_describes_the_data(cluster, rucio):
 
 
 def check_the_report(result):
-    assert result["renamed"] == {"type": "space"}
+    assert result["renamed"] == {"type": "space"} and result["not_exclusive"] == ["NEW"]
     assert {one["in_kestrel"]: one["both"] for one in result["expressions"]} == {
         "tier=2": ["A", "B", "NEW"],
         "tier=2\\space=DATADISK": ["B", "NEW"],

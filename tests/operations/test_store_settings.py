@@ -36,6 +36,15 @@ def test_a_kind_is_stated_once_and_a_slip_is_refused(site):
         site.client.post("/v1/apply", {"grid": '[stores.OLD]\nkind = "dcash"'})
 
 
+def test_the_status_names_a_store_that_keeps_adopted_bytes_for_lack_of_the_mark(site):
+    site.cli("store", "set", "OLD", "--no-exclusive")
+    site.cli("store", "set", "OLD", "--max-inbound", 11)
+    site.sql("UPDATE stores SET adopts = true WHERE name = 'OLD'")
+    site.wait_until(lambda: "kestrel store set OLD --exclusive" in site.cli("status").stdout)
+    site.cli("store", "set", "OLD", "--exclusive")
+    site.wait_until(lambda: "exclusive" not in site.cli("status").stdout)
+
+
 @pytest.mark.parametrize("doubled", ["/data/", "/demo/"])
 @pytest.mark.parametrize("route", ["bad", "lost"])
 def test_a_url_with_a_doubled_slash_names_its_replica(site, upload, doubled, route):
@@ -58,6 +67,8 @@ def test_an_upgrade_keeps_downtimes_and_states_only_the_kinds_of_its_own_standin
         cluster.client.post("/v1/apply", {"grid": f'[stores.MOVED]\nurl = "{url}elsewhere/"'})
         cluster.upgrade()
         assert [cluster.json("store", "show", name)["kind"] for name in ("OURS", "MOVED")] == ["standin", None]
+        assert [cluster.json("store", "show", name)["exclusive"] for name in ("OURS", "MOVED")] == [True, False]
+        assert "kestrel store set MOVED --exclusive" in cluster.cli("up", "--detach").stderr
         assert state(cluster, "RESTING") == "downtime"
         assert "until 2999-01-01 02:00:00 UTC" in cluster.cli("store", "downtime", "OURS").stdout
 
