@@ -23,6 +23,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Noticing that a site's own server has gone back](own-server.md)
 - [Waits across cells](waits-across-cells.md)
 - [Several orders on one DID](several-orders.md)
+- [Where the record cannot tell, the data stays](doubts-keep-data.md)
 - [The event feed's cursor](event-feed.md)
 - [Packed rows and shards](packed-and-sharded.md)
 - [A thousand rules on one dataset](crowds.md)

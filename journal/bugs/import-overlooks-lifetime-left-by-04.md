@@ -1,19 +1,15 @@
 # A lifetime that an interrupted import of 0.4 had left was never looked at again
 
-**Known issue (loss).** A lifetime that an interrupted import of 0.4 left, and Rucio has since cancelled, is [only reported](../../docs/upgrading.md) by a repeat. It erases its data unless you cancel it.
-
-**Partly fixed.**
+**Fixed.**
 
 **Found by** a model that read the upgrade notes, which only warned of it.
 
-**How it showed.** If Rucio had [since cancelled the lifetime](interrupted-import-keeps-cancelled-lifetime.md), the repeat exited with 0, and the data was erased once deletion was resumed.
+**How it showed.** If Rucio had [since cancelled the lifetime](interrupted-import-keeps-cancelled-lifetime.md), it stayed in force, and the data was erased once deletion was resumed. Version 0.5 reported it, and left it.
 
-**Cause.** Version 0.4 noted a lifetime only after setting it, and the import passed over one that had no note and that Rucio lacked.
+**Cause.** Version 0.4 noted a lifetime only after setting it. So nothing tells one that it left from one that a person gave in Kestrel.
 
-**Fix.** Unless the catalogue's first import noted its lifetimes beforehand, every lifetime in Kestrel is compared with Rucio's. One that differs is reported, and the import exits with an error.
+**Fix.** Where the two systems disagree, [the later end holds](../doubts-keep-data.md), and no end is the latest. The import lists each.
 
-**Cost.** In such a catalogue, and in one that was restored before its first import, a lifetime that a person gave to an imported DID only in Kestrel is reported at each repeat. Nothing recorded which it is, so the import cancels neither.
+**Cost.** If the first import was by 0.4 or followed a restore, a repeat cancels a lifetime that was given to an imported DID only in Kestrel. It does so once for each DID.
 
-**Left open.** The lifetime stays in force, so an operator who passes over the report and resumes deletion loses the data. To cancel them all would undo what people asked for in Kestrel, at each repeat.
-
-**Test.** `tests/audit/test_import_whole.py`, `test_a_lifetime_that_an_interrupted_import_of_04_may_have_left_is_reported`. The next, `test_such_a_lifetime_is_cancelled_as_it_was_in_rucio`, is expected to fail.
+**Test.** `tests/audit/test_import_whole.py`, `test_a_lifetime_that_an_interrupted_import_of_04_may_have_left_is_cancelled_once`.

@@ -6,7 +6,7 @@ from datetime import timedelta
 import pytest
 
 from kestrel.client.importing import descriptions
-from kestrel.client.importing.dates import spelt_like
+from kestrel.client.importing.dates import seconds_until, spelt_like
 from kestrel.client.importing.job import Job
 from kestrel.client.importing.ledger import Ledger
 from kestrel.client.transport import route
@@ -73,7 +73,23 @@ def test_a_lifetime_follows_rucio_unless_it_was_changed_here(rucio):
         assert (meta(rucio)["expired_at"] or "")[:16] == (end or "")[:16]
     assert rucio.run() == {}
     set_meta(rucio, lifetime=None)
-    assert (list(rucio.run()), meta(rucio)["expired_at"]) == ([f"lifetime of {rucio.name}:run"], None)
+    assert (rucio.run(), meta(rucio)["expired_at"]) == ({}, None)
+    assert rucio.report["later_ends"] == {f"{rucio.name}:run": {"in_rucio": end, "in_kestrel": None, "kept": None}}
+    assert f"{rucio.name}:run" in rucio.command().stdout.lower().partition("the later, which holds")[2]
+
+
+def test_of_two_ends_that_were_both_changed_the_later_holds_and_is_listed(rucio):
+    def days_left():
+        return (end := meta(rucio)["expired_at"]) and round(seconds_until(end) / DAY)
+
+    rucio.fields["run"] = {"expired_at": date(10 * DAY)}
+    assert rucio.run() == rucio.report["later_ends"] == {}
+    for there, here, kept in (20, 30, 30), (20, 5, 20), (None, 40, None):
+        rucio.fields["run"] = {"expired_at": there and date(there * DAY)}
+        set_meta(rucio, lifetime=here * 86400)
+        for options, left in (["--dry-run"], here), ([], kept):
+            assert (rucio.run(*options), days_left()) == ({}, left)
+            assert list(rucio.report["later_ends"]) == [f"{rucio.name}:run"]
 
 
 @pytest.mark.parametrize("later", [None, 400], ids=["cancelled", "extended"])
@@ -95,26 +111,16 @@ def test_a_lifetime_follows_rucio_although_the_import_that_set_it_was_interrupte
 
 
 @pytest.mark.parametrize("by_04", [True, False])
-def test_a_lifetime_that_an_interrupted_import_of_04_may_have_left_is_reported(rucio, by_04):
+def test_a_lifetime_that_an_interrupted_import_of_04_may_have_left_is_cancelled_once(rucio, by_04):
     assert rucio.run() == {}
-    job, did = Job(None, rucio.cluster.client, Ledger(print)), f"{rucio.name}:run"
-    if by_04:
-        del job.taken[descriptions.ALL_NOTED]
-    set_meta(rucio, lifetime=10 * 86400)
-    descriptions._follow_lifetimes(job, {did: meta(rucio) | {"expired_at": None}}, {did: meta(rucio)})
-    assert list(job.ledger.problems) == [f"lifetime of {did}"] * by_04
-    assert meta(rucio)["expired_at"]
-
-
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="import-overlooks-lifetime-left-by-04")
-def test_such_a_lifetime_is_cancelled_as_it_was_in_rucio(rucio):
-    assert rucio.run() == {}
-    job, did = Job(None, rucio.cluster.client, Ledger(print)), f"{rucio.name}:run"
-    del job.taken[descriptions.ALL_NOTED]
-    set_meta(rucio, lifetime=10 * 86400)  # The call with which 0.4 set it, before its note.
-    descriptions._follow_lifetimes(job, {did: meta(rucio) | {"expired_at": None}}, {did: meta(rucio)})
-    if meta(rucio)["expired_at"]:
-        pytest.fail("It is still in force.")
+    for doubtful in by_04, False:  # Then its owner gives it again.
+        job, did = Job(None, rucio.cluster.client, Ledger(print)), f"{rucio.name}:run"
+        if by_04:
+            del job.taken[descriptions.ALL_NOTED]
+        set_meta(rucio, lifetime=10 * 86400)  # The call with which 0.4 set it, before its note.
+        descriptions._follow_lifetimes(job, {did: meta(rucio) | {"expired_at": None}}, {did: meta(rucio)})
+        assert (job.ledger.problems, list(job.ledger.later_ends)) == ({}, [did] * doubtful)
+        assert (meta(rucio)["expired_at"] is None) == doubtful
 
 
 def test_an_outage_is_not_taken_for_a_change_of_a_lifetime(rucio):
@@ -139,7 +145,8 @@ def test_a_change_by_as_much_as_an_earlier_outage_is_reported(rucio):
     assert rucio.run() == {}
     set_meta(rucio, lifetime=10 * 86400 - 1800)
     rucio.cluster.client.put(f"/subscriptions/{rucio.name}/aod", {"options": {"lifetime": 5 - 1 / 48}})
-    assert [thing.startswith("lifetime of") for thing in rucio.run()] == [True, True]
+    assert list(rucio.run()) == [f"lifetime of subscription aod of {rucio.name}"]
+    assert list(rucio.report["later_ends"]) == [f"{rucio.name}:run"]
 
 
 def test_an_end_that_was_changed_alike_on_both_sides_is_followed_after_the_next_outage(rucio):
@@ -353,7 +360,6 @@ def test_a_filter_matches_an_unset_column_as_it_did_in_rucio(rucio):
 
 
 @pytest.mark.one_cell
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="import-takes-put-off-lifetime-for-a-change")
 def test_a_lifetime_that_was_put_off_for_an_absent_api_still_follows_rucio(rucio):
     cluster = rucio.cluster
     rucio.fields["run"] = {"expired_at": date(10 * DAY)}
@@ -363,5 +369,6 @@ def test_a_lifetime_that_was_put_off_for_an_absent_api_still_follows_rucio(rucio
     later = "due = due + interval '1 hour', timed_at = catalogue_now()"
     cluster.sql(f"UPDATE erasures SET {later} WHERE did IN (SELECT id FROM dids WHERE scope = %s)", [rucio.name])
     cluster.wait_until(lambda: meta(rucio)["expired_at"] != shown)
-    rucio.fields["run"] = {"expired_at": None}
     assert rucio.run() == {}
+    rucio.fields["run"] = {"expired_at": None}
+    assert (rucio.run(), meta(rucio)["expired_at"]) == ({}, None)

@@ -206,3 +206,13 @@ async def test_an_upgrade_unmarks_the_uploads_rules_that_were_extended(rig, boss
     await rig.db.run(lambda tx: rules.set_lifetime(tx, extended, None, rig.author))
     await upgrade(rig)
     assert await sql(rig, "SELECT uuid FROM rules WHERE by_upload") == [(plain,)]
+
+
+@pytest.mark.parametrize("founded_by_05", [False, True])
+async def test_an_upgrade_leaves_the_marks_of_a_lone_cell_that_never_had_one_in_doubt(rig, founded_by_05):
+    await rig.upload("f", "A")
+    await add_as(rig, 1, "f", "A", by_upload=True)
+    if not founded_by_05:
+        await sql(rig, "UPDATE migrations SET applied_at = applied_at - interval '1 day' WHERE name < '1340'")
+    await migrate_again(rig, "marks_in_doubt")
+    assert await sql(rig, "SELECT by_upload FROM rules") == [(founded_by_05,)]

@@ -72,75 +72,67 @@ async def as_04_left_it(world, api, arrival, cell=1, earlier=False):
 
 async def upgrade(world):
     for rig in world.rigs:
-        await migrate_again(rig, "rules_that_no_upload_followed", "rules_in_doubt")
-
-
-@pytest.mark.parametrize("trimmed", [False, True], ids=["with history", "with none"])
-@pytest.mark.parametrize("arrival", "AB")
-async def test_an_upgrade_frees_a_rule_unless_the_history_shows_its_upload(world, api, arrival, trimmed):
-    await as_04_left_it(world, api, arrival)
-    if trimmed:
-        await sql(world.rig(1), "DELETE FROM event_batches")
-    await upgrade(world)
-    assert await is_ended_by_a_delete_after(api) == (arrival == "A" and not trimmed)
-
-
-async def test_an_upgrade_frees_a_rule_whose_files_were_uploaded_before_it(world, api):
-    await as_04_left_it(world, api, "A", earlier=True)
-    await upgrade(world)
-    assert not await is_ended_by_a_delete_after(api)
-
-
-async def test_an_upgrade_leaves_the_mark_that_kestrels_own_client_gave(world, api):
-    await world.create("d", cell=1)
-    await world.upload("f", "A", dataset="d", cell=1)
-    await api.state("d", "A", by_upload=True)
-    await sql(world.rig(1), "DELETE FROM event_batches")
-    await upgrade(world)
-    assert await is_ended_by_a_delete_after(api)
-
-
-@pytest.mark.parametrize("at_home", [False, True])
-async def test_an_upgrade_sees_a_spread_datasets_upload_only_by_a_file_at_its_home(world, api, upgrade_by, at_home):
-    await as_04_left_it(world, api, "A", cell=2)
-    if at_home:
-        await world.upload("g", "A", dataset="d", cell=1)
-    await upgrade_by("rules_in_doubt")
-    await following.send_owed(world.rig(1).db)
-    assert await is_ended_by_a_delete_after(api) == at_home
-
-
-@pytest.mark.parametrize("restored", [False, True])
-async def test_an_upgrade_frees_the_rule_of_a_spread_dataset_in_every_part(world, api, upgrade_by, restored):
-    await as_04_left_it(world, api, "B", cell=2)
-    await upgrade_by("rules_in_doubt")
-    if restored:
-        await world.rig(1).db.run(partial(mending._make_alike, ids=[world.ids["d"]], furthest=2))
-    await following.send_owed(world.rig(1).db)
-    assert await world.sql("SELECT awaits_upload FROM rules") == [[], [True], [True]]
-    assert not await is_ended_by_a_delete_after(api)
+        await migrate_again(rig, "marks_in_doubt")
 
 
 @pytest.mark.parametrize(("arrival", "earlier"), [("A", False), ("B", False), ("A", True)])
-async def test_a_delete_after_that_has_ended_a_rule_in_doubt_lapses_and_gives_it_back(world, api, arrival, earlier):
-    await as_04_left_it(world, api, arrival, earlier=earlier)
+@pytest.mark.parametrize("cell", [1, 2], ids=["whole", "spread"])
+async def test_an_upgrade_frees_every_rule_in_every_part_for_good(world, api, arrival, earlier, cell):
+    """A true upload's too: for a rule that was given its own store again, 0.4 wrote nothing."""
+    await as_04_left_it(world, api, arrival, cell, earlier)
+    await upgrade(world)
+    assert await world.sql("SELECT by_upload FROM rules") == [[], [False], [False] * (cell == 2)]
+    if cell == 2:  # As after a restore in which the part has come further.
+        await world.rig(1).db.run(partial(mending._make_alike, ids=[world.ids["d"]], furthest=2))
+    await following.send_owed(world.rig(1).db)
+    await world.upload("g", "A", dataset="d", cell=1)
+    assert not await is_ended_by_a_delete_after(api)
+
+
+async def a_year_passes(world):
+    for _ in range(3):
+        await world.evaluate()
+        await world.advance(timedelta(days=122))
+        await world.expire()
+
+
+@pytest.mark.parametrize("history", ["own store again", "uploaded elsewhere", "uploaded earlier", "part ahead"])
+@pytest.mark.parametrize("due", ["before the upgrade", "after it"])
+async def test_no_delete_after_erases_what_a_rule_in_doubt_keeps(world, api, history, due):
+    arrival, cell = "B" if history == "uploaded elsewhere" else "A", 2 if history == "part ahead" else 1
+    await as_04_left_it(world, api, arrival, cell, history == "uploaded earlier")
+    await api.state("d", None, sentence="one copy at C, delete after 1 day")
+    if due == "before the upgrade":
+        await world.advance(timedelta(days=1, minutes=1))
+        await world.expire()
+        assert await sql(world.rig(1), "SELECT stage::text FROM erasures") == [("window",)]
+    await upgrade(world)
+    if history == "part ahead":
+        await world.rig(1).db.run(partial(mending._make_alike, ids=[world.ids["d"]], furthest=2))
+    await a_year_passes(world)
+    assert await world.exists("d") and await world.exists("f")
+    assert await sql(world.rig(1), "SELECT by_upload FROM rules WHERE NOT ended") == [(False,)]
+
+
+@pytest.mark.parametrize("undone", [False, True])
+async def test_an_owners_own_erasure_goes_on_and_its_undo_brings_no_mark_back(world, api, undone):
+    await as_04_left_it(world, api, "A")
+    await world.erase("d")
+    await upgrade(world)
+    if undone:
+        await world.undo("d")
+        assert not await is_ended_by_a_delete_after(api)
+    await a_year_passes(world)
+    assert await world.exists("d") == await world.exists("f") == undone
+
+
+async def test_a_delete_after_lapses_also_behind_another_order(world, api):
+    await as_04_left_it(world, api, "A")
     await api.state("d", None, sentence="one copy at C, delete after 1 day")
     await world.advance(timedelta(days=1, minutes=1))
     await world.expire()
-    assert await sql(world.rig(1), "SELECT stage::text FROM erasures") == [("window",)]
+    await world.erase("d")
     await upgrade(world)
-    for _ in range(2):
-        await world.evaluate()
-        await world.advance(timedelta(days=30))
-        await world.expire()
-    in_doubt = arrival == "B" or earlier
-    assert await world.exists("d") == await world.exists("f") == in_doubt
-    assert await sql(world.rig(1), "SELECT by_upload FROM rules WHERE NOT ended") == [(False,)] * in_doubt
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="old-owners-rule-passes-for-uploads")
-async def test_an_upgrade_frees_a_rule_that_was_given_its_own_store_again(world, api):
-    """Version 0.4 wrote nothing for that."""
-    await as_04_left_it(world, api, "A")
-    await upgrade(world)
-    assert not await is_ended_by_a_delete_after(api)
+    await world.expire()
+    orders = "SELECT cause FROM erasures UNION ALL SELECT cause FROM queued_orders"
+    assert await sql(world.rig(1), orders) == [("erase",)]

@@ -1621,6 +1621,24 @@ MUTATIONS = {
         "others := [name for name in self.compare(theirs, ours).only_kestrel if name in self._in_rucio]",
         "audit/test_import_whole.py::test_nothing_is_imported_whose_expression_would_choose_another_store",
     ),
+    "marks-in-doubt": Mutation(
+        "catalogue/migrations/2700_marks_in_doubt.sql",
+        "NOT EXISTS (SELECT FROM cells) AND ",
+        "",
+        "cells/test_uploads_rule.py::test_an_upgrade_frees_every_rule_in_every_part_for_good",
+    ),
+    "delete-after-in-doubt": Mutation(
+        "catalogue/migrations/2700_marks_in_doubt.sql",
+        "THEN 0 ELSE giver",
+        "THEN giver ELSE giver",
+        "cells/test_uploads_rule.py::test_no_delete_after_erases_what_a_rule_in_doubt_keeps",
+    ),
+    "import-takes-earlier-end": Mutation(
+        "client/importing/dates.py",
+        "max(one, other,",
+        "min(one, other,",
+        "audit/test_import_whole.py::test_of_two_ends_that_were_both_changed_the_later_holds_and_is_listed",
+    ),
     "import-anothers-lifetime": Mutation(
         "client/importing/descriptions.py",
         "_follow_lifetimes(job, own, ours)",

@@ -1,3 +1,4 @@
+from dataclasses import astuple
 from pathlib import Path
 
 import click
@@ -62,6 +63,7 @@ def rucio(config: Path, token_file: Path | None, renames: dict[str, str], dry_ru
         "dry_run": dry_run,
         "imported": ledger.counts,
         "not_imported": ledger.not_imported,
+        "later_ends": ledger.later_ends,
         "renamed": ledger.renamed,
         "expressions": ledger.expressions,
         "not_exclusive": sorted(ledger.not_exclusive),
@@ -78,6 +80,10 @@ def _print_report(ledger: Ledger, *, dry_run: bool) -> None:
         output.say()
         rows = [(what, one.count, one.example) for what, one in sorted(ledger.not_imported.items())]
         output.table(["not imported", "count", "for example"], rows)
+    if ledger.later_ends:
+        output.say()
+        ends = [(did, *(end or "never" for end in astuple(one))) for did, one in sorted(ledger.later_ends.items())]
+        output.table(["lifetime of", "in Rucio", "in Kestrel", "the later, which holds"], ends)
     if ledger.renamed:
         output.say()
         output.table(["attribute in Rucio", "in Kestrel"], sorted(ledger.renamed.items()))

@@ -12,6 +12,11 @@ def seconds_until(date: str) -> float:
     return max(0.0, (parsedate_to_datetime(date) - datetime.now(UTC)).total_seconds())
 
 
+def later(one: str, other: str) -> str:
+    """Empty text is for no end, which is the latest."""
+    return one and other and max(one, other, key=parsedate_to_datetime)
+
+
 def spelt_like(date: str | None, moves: Sequence[float], *others: str) -> str:
     """A date is given back a little later than it was meant, or moved by outages. All that have passed are alike."""
     margin = SAME_TIME.total_seconds()

@@ -7,9 +7,10 @@ from typing import Any
 
 from kestrel.client.batches import batches
 from kestrel.client.importing import fields
-from kestrel.client.importing.dates import seconds_until
+from kestrel.client.importing.dates import later, seconds_until
 from kestrel.client.importing.job import Job
 from kestrel.client.importing.lags import Lags
+from kestrel.client.importing.ledger import Ends
 from kestrel.client.importing.source import did_of, named
 from kestrel.model.errors import DataIdentifierNotFound
 from kestrel.model.metadata import encoded
@@ -58,38 +59,47 @@ def _description(job: Job, did: str, record: dict[str, Any]) -> dict[str, Any]:
 def _follow_lifetimes(job: Job, theirs: Records, ours: Records) -> None:
     """Each is noted before it is set as well as after, so that no interruption makes it pass for Kestrel's own.
 
-    Version 0.4 noted it only afterwards. So where that may have imported, one without a note is compared too.
+    Version 0.4 noted it only afterwards. So where that may have imported, one with no such note is compared too.
+    If Kestrel's is not what an import last took, nothing tells who changed it, and the later end holds.
     """
-    followed, changes, beforehand, shown = {}, {}, {}, {}
-    doubtful = set() if ALL_NOTED in job.taken else {did for did, one in ours.items() if one.get("expired_at")}
+    followed, changes, beforehand, shown, taken = {}, {}, {}, {}, job.taken
+
+    def may_be_imported(thing: str, did: str) -> bool:
+        if f"next {thing}" in taken or ALL_NOTED in taken:
+            return bool(taken.get(thing) or taken.get(f"next {thing}"))
+        return bool(taken.get(thing) or ours.get(did, {}).get("expired_at"))
+
     dated = {
         thing: did
         for thing, did in ((f"lifetime of {did}", did) for did in theirs)
-        if theirs[did].get("expired_at") or job.taken.get(thing) or job.taken.get(f"next {thing}") or did in doubtful
+        if theirs[did].get("expired_at") or may_be_imported(thing, did)
     }
     if not dated:
         return
     lags = Lags(job, dated)
     for thing, did in dated.items():
         end, shown[thing] = theirs[did].get("expired_at") or "", ours.get(did, {}).get("expired_at") or ""
-        last, meant = job.taken.get(thing, ""), job.taken.get(f"next {thing}", "")
+        last, meant = taken.get(thing, ""), taken.get(f"next {thing}", "")
         here = lags.spelt_like(thing, shown[thing], end, last, meant)
         if meant and here == meant:
             beforehand[thing] = meant
-        if thing in beforehand or job.may_follow(thing, end, here):
+        if differs := thing not in beforehand and here not in (end, last):
+            job.ledger.later_ends[did] = Ends(end or None, here or None, later(end, here) or None)
+        if not differs or later(end, here) == end:
             followed[thing] = beforehand[f"next {thing}"] = end
             if here != end:
                 beforehand |= lags.unknown(thing)
                 shown[thing] = end
                 changes[thing] = named(did) | {"meta": {"lifetime": max(1.0, seconds_until(end)) if end else None}}
-    job.taken.note(beforehand)
+    taken.note(beforehand)
     for some in batches(changes, AT_ONCE):
         with job.ledger.trying(some[0]):
             job.post("/dids/bulkdidsmeta", {"dids": [changes[thing] for thing in some]})
         for thing in some if some[0] in job.ledger.problems else ():
             job.ledger.problems[thing] = job.ledger.problems[some[0]]
             del followed[thing]
-    job.taken.note(followed)
+            job.ledger.later_ends.pop(dated[thing], None)
+    taken.note(followed)
     lags.note({thing: (shown[thing], end) for thing, end in followed.items()})
     if any(followed.values()):
         job.ledger.count("lifetimes", sum(map(bool, followed.values())))

@@ -28,6 +28,15 @@ class Comparison:
     only_kestrel: list[str]
 
 
+@dataclass
+class Ends:
+    """Of a lifetime on which the two systems disagreed. None is for no end."""
+
+    in_rucio: str | None
+    in_kestrel: str | None
+    kept: str | None
+
+
 class Ledger:
     """Nothing is remembered from one run to the next: each compares the two catalogues afresh."""
 
@@ -37,6 +46,7 @@ class Ledger:
         self.counts: Counter[str] = Counter()
         self.problems: dict[str, str] = {}
         self.not_imported: dict[str, LeftBehind] = {}
+        self.later_ends: dict[str, Ends] = {}  # By DID.
         self.renamed: dict[str, str] = {}
         self.expressions: list[Comparison] = []
         self.not_exclusive: list[str] = []  # Stores at which the imported bytes will never be deleted.
