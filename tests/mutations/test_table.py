@@ -23,6 +23,6 @@ def test_no_later_migration_replaces_a_mutated_function(name):
     mutation = MUTATIONS[name]
     path = ROOT / "src/kestrel" / mutation.file
     before, _ = path.read_text().split(mutation.old)
-    function = re.findall(r"CREATE (?:OR REPLACE )?FUNCTION (\w+)", before)[-1]
-    defined = re.compile(rf"CREATE (OR REPLACE )?FUNCTION {function}\b")
-    assert max(one.name for one in path.parent.glob("*.sql") if defined.search(one.read_text())) == path.name
+    for function in re.findall(r"CREATE (?:OR REPLACE )?FUNCTION (\w+)", before)[-1:]:  # Some only change data.
+        defined = re.compile(rf"CREATE (OR REPLACE )?FUNCTION {function}\b")
+        assert max(one.name for one in path.parent.glob("*.sql") if defined.search(one.read_text())) == path.name
