@@ -97,6 +97,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Listing a container by file id](listing-by-id.md)
 - [Late tries](late-tries.md)
 - [Taking access away](taking-access-away.md)
+- [Only an administrator gives access back](giving-access-back.md)
 - [An upload is saved in seconds, on one record](upload-attempts.md)
 - [Only a sync or a settled reading saves a file](saved-uploads.md)
 - [A claim by name is judged by the paths that its account was given](claims-by-name.md)

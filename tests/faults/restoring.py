@@ -49,6 +49,7 @@ class Operator:
             others = list(threads.map(restore, range(1, len(self._folders))))
         if not (all(call.done for call in others) and (restored := restore(0)).done):
             return False
+        self._share_roots_password()
         return self._go_on(restored, stores, patience)
 
     def restore_cell(self, backup, cell, stores, patience):
@@ -59,11 +60,14 @@ class Operator:
                 self._give_access_back(patience)
             self._go_on(restored, stores, patience)
 
-    def _give_access_back(self, patience):
+    def _share_roots_password(self):
         new, own = ConfigParser(interpolation=None), ConfigParser(interpolation=None)
         new.read_string(subprocess.check_output([*self._prefixes[0], "cat", self._folders[0] / "rucio.cfg"], text=True))
         own.read_string(text := self._home.client_config.read_text())
         write_private(self._home.client_config, text.replace(own["client"]["password"], new["client"]["password"]))
+
+    def _give_access_back(self, patience):
+        self._share_roots_password()
         for account in ACCOUNTS:
             self._run(["account", "suspend", account, "--undo"], patience)
 

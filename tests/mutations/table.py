@@ -800,6 +800,12 @@ MUTATIONS = {
         "",
         "cli/test_browser_login.py::test_an_account_is_open_only_to_a_token_that_has_its_group",
     ),
+    "take-over-keeps-roots-password": Mutation(
+        "catalogue/restoring/taking_over.py",
+        "await access.enter_root(tx, passwords.WITHDRAWN)",
+        "pass",
+        "launcher/test_roots_password.py::test_a_password_whose_change_the_survivor_lacks_stays_out",
+    ),
     "group-makes-no-administrator": Mutation(
         "catalogue/people/access.sql",
         "a.admin AND NOT m.by_group",

@@ -15,6 +15,7 @@ from functools import cached_property
 from pathlib import Path
 from urllib.parse import urlsplit
 
+import msgspec
 import psutil
 import psycopg
 from psycopg.rows import dict_row
@@ -22,6 +23,7 @@ from psycopg.rows import dict_row
 from kestrel import catalogue
 from kestrel.catalogue.cells.sides import COPIED, DECLARED
 from kestrel.client import Client
+from kestrel.client.private_files import write_private
 from kestrel.client.profile import read_rucio_config
 from kestrel.launcher import roster
 from kestrel.launcher.directory import Directory
@@ -70,6 +72,25 @@ def is_for_every_cell(statement):
     columns = {column for table in tables & COPIED.keys() for column in COPIED[table].local}
     own = {*DECLARED["own"], *DECLARED["shared"], *_VIEWS}
     return bool(tables & own or columns.intersection(re.findall(r"\w+", statement)))
+
+
+def share_roots_password(machine, home):
+    """As an operator does: from a machine's rucio.cfg to that of the deployment's folder, and of its other machines."""
+    new = read_rucio_config(machine.client_config).password
+    for config in (one.client_config for one in (home, *home.machines()) if one.client_config.exists()):
+        write_private(config, config.read_text().replace(read_rucio_config(config).password, new))
+
+
+class Administrator(Client):
+    """It reads the password anew for each sign-in, as a command does, since a restore gives root another."""
+
+    def __init__(self, config):
+        super().__init__(read_rucio_config(config))
+        self._config = config
+
+    def _log_in(self):
+        self.profile = msgspec.structs.replace(self.profile, password=read_rucio_config(self._config).password)
+        return super()._log_in()
 
 
 class Cluster:
@@ -149,7 +170,7 @@ class Cluster:
     @cached_property
     def client(self):
         """As root."""
-        return Client(self.profile)
+        return Administrator(self.directory.client_config)
 
     def client_as(self, username, password, account=None):
         return Client.at(self.url, username=username, password=password, account=account, ca_file=self.ca_file)
@@ -160,6 +181,8 @@ class Cluster:
         result = subprocess.run(
             argv, capture_output=True, text=True, timeout=timeout, **{"env": self.environment} | options
         )
+        if "root has a new password" in result.stdout + result.stderr and self.dir.parent.name == "machines":
+            share_roots_password(self.directory, Directory(self.dir.parents[1]))
         if check and result.returncode:
             raise AssertionError(
                 f"kestrel {' '.join(argv[3:])}: exit {result.returncode}\n{result.stdout}{result.stderr}"

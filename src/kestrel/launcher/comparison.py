@@ -47,7 +47,7 @@ async def compare(url: str, directory: Directory) -> Comparison:
     with mending.opened(url) as first:
         await first.read(mending.closure)
         hidden = await taking_over.mend(first)
-        way_in = await root_password.renew_if_all_are_shut_out(first, directory)
+        way_in = await root_password.replace_if_withdrawn(first, directory)
         uncompared = await first.everywhere(lambda db: db.read(ledger.uncompared))
         if not (restored := {first.cell(cell): restores for cell, restores in uncompared.items() if restores}):
             return Comparison(way_in, Counter(), None)

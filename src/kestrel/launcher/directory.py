@@ -87,7 +87,7 @@ class Directory:
 
     @property
     def next_password(self) -> Path:
-        """Root's, from just before a restore's swap until it is in `client_config`."""
+        """Root's, from just before a catalogue gets it until it is in `client_config`."""
         return self.root / "restoring.password"
 
     @property

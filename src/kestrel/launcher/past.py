@@ -54,7 +54,6 @@ class Past:
         self._earlier: dict[str, Earlier] = {}
         self._served: list[revocations.Access] = []  # As each catalogue left it, the oldest first.
         self._later: list[revocations.Access] = []  # At the end of each of the backup's series, the oldest first.
-        self._backup: revocations.Access | None = None
         self._live_is_read = False
         self._all_are_read = True  # Of those that were replaced since the backup.
         self._changes: last_changes.Changes = {}  # The backup's.
@@ -81,8 +80,7 @@ class Past:
         async with replaced.opened(staged_url) as backup:
             done = {one.replaced for one in await backup.read(ledger.listed) if one.compared}
             horizon, unknown = await backup.read(_horizon), await backup.read(_newest)
-            self._backup = await backup.read(revocations.read)
-            self._changes = self._backup.changes
+            self._changes = await backup.read(last_changes.read)
         found = {one.name: one for one in self._on_server if one.at > horizon}
         live_answers = False
         with suppress(Unreadable):
@@ -118,14 +116,6 @@ class Past:
         await attempt(live, self._read_sites)
         if not self._unseen:
             await attempt(live, self._read_clock)
-
-    def further_word(self) -> revocations.Access | None:
-        """The backup's last on who had access, unless the live catalogue is of its line and has been as far."""
-        assert self._backup
-        line = self._backup.founded_at
-        if self._live_is_read and self._served[-1].founded_at == line and not self._unseen:
-            return None
-        return [self._backup, *(one for one in self._later if one.founded_at == line)][-1]
 
     async def unconfirmed_uploads(self, live: Replaced | None, staged_url: str) -> set[int]:
         """Of the backup's open ones, by file. Every catalogue that has served since must say so."""

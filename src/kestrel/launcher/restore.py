@@ -18,7 +18,7 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure.restore import forget_doubtful, pause_deletion
 from kestrel.catalogue.grid import settings, stores
 from kestrel.catalogue.grid.ledger import Earlier
-from kestrel.catalogue.people import access, passwords
+from kestrel.catalogue.people import access
 from kestrel.catalogue.policy import quotas
 from kestrel.catalogue.restoring import in_place, origins, replaced, reports, stamps
 from kestrel.catalogue.restoring.replaced import Replaced, Unreadable, attempt
@@ -172,7 +172,7 @@ async def _take_over(
     in_grid = (
         partial(_in_later_cell, unconfirmed=unconfirmed)
         if directory.cell
-        else await _in_first_cell(past, old, plan, directory, unconfirmed)
+        else await _in_first_cell(old, plan, directory, unconfirmed)
     )
 
     async def work(tx: Tx) -> list[str]:
@@ -199,24 +199,23 @@ async def _in_later_cell(tx: Tx, unconfirmed: set[int]) -> list[str]:
 
 
 async def _in_first_cell(
-    past: Past, old: Replaced | None, plan: Plan, directory: Directory, unconfirmed: set[int]
+    old: Replaced | None, plan: Plan, directory: Directory, unconfirmed: set[int]
 ) -> Work[list[str]]:
     assert plan.founding
-    password = await root_password.kept(old, past.further_word(), plan, directory) or root_password.renew(directory)
     backups, stated = await attempt(old, reports.listed), await attempt(old, _settings)
     own_webhooks = await attempt(old, webhooks.sending) or []
-    founding, password_hash = plan.founding.contents.settings, await passwords.hashed(password)
+    founding, password_hash = plan.founding.contents.settings, await root_password.renew(directory)
 
     async def work(tx: Tx) -> list[str]:
         # Failing the replaced catalogue's word, the backup's is the newest, if it is this cluster's.
-        own = stated is None and await root_password.among_known(tx, plan, directory)
+        own = stated is None and await root_password.is_known(tx, plan, directory)
         issuer = (stated or (tx.grid.settings if own else founding)).get(TOKEN_ISSUER.key) or plan.api_url
         notes = [f"{TOKEN_ISSUER.key} is {issuer}, and not the backup's {tx.grid[TOKEN_ISSUER]}."]
         notes *= issuer != tx.grid[TOKEN_ISSUER]
         await settings.change(tx, {TOKEN_ISSUER.key: issuer})
         token_life = (stated or founding).get(DELETE_TOKEN_LIFE.key, DELETE_TOKEN_LIFE.default)
         await pause_deletion(tx, DELETE_TOKEN_LIFE.parse(token_life), unconfirmed)
-        await root_password.enter(tx, password_hash)
+        await access.enter_root(tx, password_hash)
         await reports.replace(tx, backups or [])
         if job := backing_up.job(plan, directory):  # Other machines' backups enter themselves, if they are running.
             await reports.expect(tx, job.writer, str(job.folder), job.every)

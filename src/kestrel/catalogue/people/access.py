@@ -14,7 +14,7 @@ from uuid import UUID
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.people import accounts, passwords
-from kestrel.model.accounts import Caller, Membership, is_oidc
+from kestrel.model.accounts import ROOT, Caller, Membership, is_oidc
 from kestrel.model.errors import CannotAuthenticate, InvalidObject, NotFound, UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.settings import OIDC_AUDIENCE, OIDC_SCOPE
@@ -173,6 +173,16 @@ async def set_password(tx: Tx, identity: str, password_hash: str, replacing: str
     tx.events.append(Event("password.set", detail=identity))
 
 
+async def enter_root(tx: Tx, password_hash: str, replacing: str | None = None) -> None:
+    await add_members(tx, [Membership(ROOT, ROOT)])  # It may have been removed in favour of named people.
+    await set_password(tx, ROOT, password_hash, replacing)
+
+
+async def roots_hash(tx: Tx) -> str | None:
+    found: str | None = await tx.value(SQL.password_hash, ROOT)
+    return found
+
+
 async def add_members(tx: Tx, wanted: Sequence[Membership], *, dry_run: bool = False) -> int:
     """Returns how many memberships are new. A password that exists is kept, so repeating this costs no hashing."""
     for member in wanted:
@@ -218,11 +228,6 @@ class _WayIn(IntEnum):
 async def _surest_way_in(tx: Tx) -> _WayIn:
     """Of any administrator."""
     return max((_WayIn[name] for name in await tx.column(SQL.administrators_ways_in)), default=_WayIn.NONE)
-
-
-async def has_an_administrator(tx: Tx) -> bool:
-    """One who can sign in."""
-    return bool(await _surest_way_in(tx))
 
 
 @asynccontextmanager

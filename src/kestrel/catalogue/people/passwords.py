@@ -9,6 +9,7 @@ import argon2
 from kestrel.model.errors import InvalidObject
 
 THREADS = 4
+WITHDRAWN = f"$argon2id$v=19$m=19456,t=2,p=1${'A' * 22}${'A' * 43}"  # Its digest is all zeros, so no password fits.
 _HASHER = argon2.PasswordHasher(time_cost=2, memory_cost=19 * 1024, parallelism=1)
 _THREADS = ThreadPoolExecutor(THREADS, "passwords")
 

@@ -4,7 +4,7 @@ from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import restore
 from kestrel.catalogue.grid import ledger, settings
-from kestrel.catalogue.people import access
+from kestrel.catalogue.people import access, passwords
 from kestrel.catalogue.restoring import doubts, markers, mending
 from kestrel.catalogue.restoring.newer import Lost
 from kestrel.model.events import Event
@@ -53,4 +53,5 @@ async def _owed(tx: Tx) -> ledger.Restore | None:
 
 async def _withhold_access(tx: Tx) -> None:
     await access.revoke_all(tx)
+    await access.enter_root(tx, passwords.WITHDRAWN)  # The comparison gives it another.
     await doubts.withhold_access(tx, await doubts.keys(tx))

@@ -1,4 +1,4 @@
-"""Replacing certificates and signing keys while the cluster works."""
+"""Replacing certificates, signing keys and root's password while the cluster works."""
 
 from contextlib import closing
 from datetime import timedelta
@@ -6,7 +6,7 @@ from datetime import timedelta
 import click
 
 from kestrel.cli import output
-from kestrel.cli.arguments import DURATION
+from kestrel.cli.arguments import DURATION, read_password
 from kestrel.launcher.commands import ServerCommand, directory_option, in_catalogue, node_config
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
@@ -21,7 +21,7 @@ _STEPS = {
 
 @click.group()
 def rotate() -> None:
-    """Replace certificates or signing keys."""
+    """Replace certificates, signing keys or root's password."""
 
 
 @rotate.command(cls=ServerCommand)
@@ -89,3 +89,27 @@ def keys(directory: Directory, notice: timedelta, leaked: bool) -> None:
         f"Key {key.id} is published, and starts to sign {when}. Retired {output.plural(len(retired), 'old key')}."
         + warning * bool(stale),
     )
+
+
+@rotate.command("root-password", cls=ServerCommand)
+@directory_option
+@click.option("--password-stdin", is_flag=True, help="Read it from standard input. Default: a random one.")
+def root_password(directory: Directory, password_stdin: bool) -> None:
+    """Give root a new password without signing in, on a catalogue machine, and write it to rucio.cfg there.
+
+    Its tokens are revoked. If the user root was removed from that account, it is entered again.
+    """
+    from kestrel.catalogue.restoring import mending
+    from kestrel.launcher.plan import Plan
+    from kestrel.launcher.root_password import replace
+
+    url = Plan.load(directory).database_url(directory)
+    password = read_password("Password", from_stdin=True) if password_stdin else None
+
+    async def run() -> list[str]:
+        with mending.opened(url) as first:
+            return await replace(first, directory, password)
+
+    if not (notes := in_catalogue(run())):
+        raise LaunchError("Someone else has changed root's password at the same time. Run the command again.")
+    output.show({"file": str(directory.client_config)}, "\n".join(notes))
