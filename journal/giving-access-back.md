@@ -24,3 +24,13 @@ With `--trust-survivor` or `--stopped-first` the operator vouches for all passwo
 **What remains.** A catalogue that an operator begins empty has its grid file's first passwords, and root's first, until the restore replaces it. A disk that is put back has the passwords of its time until then too.
 
 **Test.** `test_no_credential_that_was_once_refused_works_again` in `tests/launcher/test_roots_password.py`.
+
+## Locks
+
+| Option | Outcome |
+|---|---|
+| Record who locked the rule | Parts, restores, subscriptions, handovers and the import would all have to keep that, and older locks have no record |
+| Only administrators lock | It takes away a guard against one's own slips, for no gain |
+| **Anyone locks their own, and only an administrator unlocks** | Chosen: one check, where a rule is changed |
+
+**Cost.** An owner who has locked a rule must ask.

@@ -806,6 +806,11 @@ MUTATIONS = {
         "pass",
         "launcher/test_roots_password.py::test_a_password_whose_change_the_survivor_lacks_stays_out",
     ),
+    "owner-unlocks": skipping(
+        "api/routes/policy/rule_changes.py",
+        "not call.author.admin",
+        "rucio/test_rule_changes.py::test_a_rule_that_an_administrator_has_locked_is_not_unlocked_by_its_owner",
+    ),
     "group-makes-no-administrator": Mutation(
         "catalogue/people/access.sql",
         "a.admin AND NOT m.by_group",

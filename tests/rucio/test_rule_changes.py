@@ -243,10 +243,11 @@ def test_subscriptions_give_rules_to_new_data_and_on_request_to_old(cluster, mei
     cluster.check()
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="owner-lifts-administrators-lock")
 def test_a_rule_that_an_administrator_has_locked_is_not_unlocked_by_its_owner(cluster, mei, uploaded, dataset):
     [rule] = (one["id"] for one in mei.list_did_rules("mei", dataset))
     cluster.cli("rule", "update", rule, "--locked")
     assert mei.get_replication_rule(rule)["locked"]
     with pytest.raises(RucioError, match="AccessDenied"):
         mei.update_replication_rule(rule, {"locked": False})
+    cluster.cli("rule", "update", rule, "--unlocked")
+    mei.update_replication_rule(rule, {"locked": False, "comment": "It is not locked, so this lifts nothing."})

@@ -123,7 +123,8 @@ async def set_paused(tx: Tx, rule: Rule, paused: bool) -> None:
 def _check_unlocked(rule: Rule, new: Rule) -> None:
     if rule.terms.locked and new.terms.locked and _placing(new) != _placing(rule):
         raise UnsupportedOperation(
-            f"Rule {rule.uuid.hex} is locked. Unlock it before changing its copies, stores, grouping or weight."
+            f"Rule {rule.uuid.hex} is locked. An administrator must unlock it before its copies, stores, grouping or "
+            "weight can change."
         )
 
 

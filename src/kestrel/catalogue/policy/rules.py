@@ -506,7 +506,7 @@ async def renew(tx: Tx, rule: Rule, sentence: Sentence, actor: str | None) -> No
 async def remove(tx: Tx, uuid: UUID, author: Author, *, purge: bool | None = None) -> None:
     rule = await take(tx, uuid, author)
     if rule.terms.locked:
-        raise UnsupportedOperation(f"Rule {uuid.hex} is locked. Unlock it before removing it.")
+        raise UnsupportedOperation(f"Rule {uuid.hex} is locked. An administrator must unlock it before its removal.")
     if purge is not None:
         await tx.execute(SQL.set_purge, rule.id, purge)
     await end(tx, [rule.id], "rule.removed", author.person)

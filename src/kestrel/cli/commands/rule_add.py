@@ -35,7 +35,11 @@ def term_options(command: Callable[..., None]) -> Callable[..., None]:
         click.option("--meta", callback=_meta, help="A JSON object, or text, that the event rule.complete carries."),
         click.option("--comment"),
         click.option("--purge/--no-purge", default=None, help="Delete released copies even at caches."),
-        click.option("--locked/--unlocked", default=None, help="Protect the rule from removal and expiry."),
+        click.option(
+            "--locked/--unlocked",
+            default=None,
+            help="Protect the rule from removal and expiry. Only an administrator unlocks it.",
+        ),
         click.option("--priority", type=click.IntRange(1, 5), help="5 is the most urgent, and 3 the default."),
         click.option("--activity", help="A label for the kind of work."),
         click.option("--source", metavar="EXPRESSION", help="Copy only from these stores."),
