@@ -34,3 +34,22 @@ With `--trust-survivor` or `--stopped-first` the operator vouches for all passwo
 | **Anyone locks their own, and only an administrator unlocks** | Chosen: one check, where a rule is changed |
 
 **Cost.** An owner who has locked a rule must ask.
+
+## Sign-ins with no date
+
+Without `auth_time`, a thief's renewed token has the same claims as the owner's new one. Whatever lets the one in lets the other in.
+
+| Option | Outcome |
+|---|---|
+| Decide for each kind of revocation whether it keeps such tokens out | Built for 0.5, with a trigger for the end of a suspension. Removals and issuers were missed |
+| Accept only tokens that Kestrel has itself fetched since | Each renewal would be a write, and a robot that gets its tokens elsewhere would stay out for good |
+| **Every revocation keeps them out until it is lifted** | Chosen. One column, `lifted`, which any revocation clears and only a lift sets. The trigger is gone |
+
+A lift for an account covers only its present members, or it would clear the way for someone who is entered later. It passes over anyone who is still shut out through another account.
+The upgrade counts as lifted just those revocations that kept nobody out any more, so that it locks no administrator out.
+
+**Cost.** One more command at such issuers, also after a restore or a take-over that switched the issuer off.
+
+**What remains.** After a lift, a stolen login that was not ended at the issuer works. The command says so, and asks.
+
+**Test.** `test_no_undated_sign_in_that_was_refused_works_again_without_a_lift` in `tests/api/test_ways_back_in.py`.

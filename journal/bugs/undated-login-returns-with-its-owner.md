@@ -1,15 +1,15 @@
-# At an issuer with no `auth_time`, a stolen login comes back with its owner
+# At an issuer with no `auth_time`, a stolen login came back with its owner
 
-**Known issue (loss).** At an issuer that gives no [`auth_time`](../../docs/access.md), a stolen refresh token that was not ended there works again once its owner is let in again.
-
-**Open.**
+**Fixed.**
 
 **Found by** a model that fixed [the end of a suspension](suspensions-end-revives-stolen-login.md).
 
-**How it shows.** A member is removed and entered again, a dropped issuer is trusted again, or a revocation is lifted. A refresh token from before then works again, unless it was ended at the issuer.
+**How it showed.** A member was removed and entered again, or a dropped issuer was trusted again. A refresh token from before then worked again, unless it was ended at the issuer.
 
-**Cause.** The thief renews at the issuer, and gets a token with the same claims as one from the owner's new sign-in. Whatever accepts the one accepts the other.
+**Cause.** The thief renews at the issuer, and gets a token with the same claims as one from the owner's new sign-in. Only some revocations kept such tokens out, and entering a member ended one.
 
-**Weighed.** Accepting only tokens that Kestrel has itself fetched, for a sign-in since the revocation. Each renewal would be a write, and whoever gets tokens from another program, as a robot does, would stay out for good. Not built.
+**Fix.** [Every revocation does, until an administrator lifts it](../giving-access-back.md#sign-ins-with-no-date). The command asks whether the earlier sign-ins were ended at the issuer, since after a lift nothing can tell the two apart.
 
-**Test.** `test_entering_a_member_again_revives_no_undated_sign_in` in `tests/api/test_ways_back_in.py` is expected to fail.
+**Cost.** One more command, at such issuers.
+
+**Test.** `test_entering_a_member_again_revives_no_undated_sign_in` in `tests/api/test_ways_back_in.py`, which was an expected failure, and the two after it.

@@ -199,6 +199,9 @@ def test_giving_a_right_back_revives_no_token(root, issuer, taking):
     person.enrol()
     time.sleep(TAKES)
     assert working(root, tokens) & ended == set()
+    for account in (person.name, person.group):  # A retirement has removed them, and they are members only now.
+        person.let_in_again(account)
+    assert working(root, tokens) & ended == set()
     fresh = person.tokens()
     assert working(root, fresh) == fresh.keys()
 
@@ -340,6 +343,7 @@ def test_an_idle_process_refuses_a_withdrawn_key(postgres_server, tmp_path, issu
         Issuer(tmp_path) as issuer,
     ):
         root.ok("PUT", "/v1/settings", {"oidc.issuer": issuer.url})
+        root.ok("DELETE", "/v1/revocations", {"issuer": issuer.url})
         name = Person(root, issuer).name
         seen, unseen = (root.with_token(bearer(issuer, name)) for _ in range(2))
         wait_until(lambda: status_of(seen) == 200)

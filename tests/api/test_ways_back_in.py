@@ -1,6 +1,7 @@
 """An issuer goes on renewing tokens and naming groups. Neither brings back access that was taken away."""
 
 import json
+import random
 import secrets
 import time
 
@@ -108,13 +109,52 @@ def test_if_the_issuer_does_not_date_sign_ins_a_revocation_stands_until_it_is_li
     assert earlier("GET", "/accounts/whoami", headers={"X-Rucio-Account": name}).status_code == 401
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="undated-login-returns-with-its-owner")
 def test_entering_a_member_again_revives_no_undated_sign_in(person):
     del person.claims["auth_time"]
     assert person.accounts() == {"name", "group"}
     REVOCATIONS["remove"][0](person)
     if "group" in person.accounts():
         pytest.fail("The earlier sign-in works again.")
+    person.root.ok("DELETE", f"/v1/revocations/{person.group}")
+    assert person.accounts() == {"name", "group"}
+
+
+def test_a_lift_clears_no_way_for_someone_who_is_entered_later(person):
+    del person.claims["auth_time"]
+    assert person.accounts() == {"name", "group"}
+    person.member("DELETE", person.group)
+    person.root.ok("DELETE", f"/v1/revocations/{person.group}")
+    person.member("POST", person.group)
+    assert person.accounts() == {"name"}
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_no_undated_sign_in_that_was_refused_works_again_without_a_lift(root, issuer, groups, folder, seed):
+    """Random revocations, each undone in all but the lift. The right lifts then always let the person in."""
+
+    def trust(*issuers):
+        root.ok("PUT", "/v1/settings", {"oidc.issuer": " ".join(one.url for one in issuers)})
+        root.ok("GET", "/ready")
+
+    with Issuer(folder) as other:
+        trust(other, issuer)  # The groups are those of the first.
+        rng, person = random.Random(seed), Person(root, other, next(groups))
+        del person.claims["auth_time"]
+        everywhere = person.accounts()
+        assert everywhere == {"name", "group"}
+        steps = [*REVOCATIONS.values(), (lambda _: [trust(issuer), trust(other, issuer)], set())]
+        for some in (steps[-1:], rng.sample(steps, 2), rng.sample(steps, 3)):
+            left = everywhere
+            for revoke, spared in some:
+                revoke(person)
+                assert person.accounts() == (left := left & spared)
+            for account in person.name, person.group:
+                root.ok("DELETE", f"/v1/revocations/{account}")
+            assert person.accounts() == (set() if steps[-1] in some else everywhere)
+            root.ok("DELETE", "/v1/revocations", {"issuer": other.url})
+            assert person.accounts() == everywhere
+        trust(issuer)
+        assert "not among the issuers" in root("DELETE", "/v1/revocations", {"issuer": other.url}).text
 
 
 def test_a_removal_from_a_groups_account_stands_until_it_is_lifted(person):

@@ -7,7 +7,7 @@ import psycopg
 from kestrel.catalogue.admin import enrolment
 from kestrel.catalogue.db import migrate
 from kestrel.catalogue.db.database import Database
-from kestrel.catalogue.people import accounts
+from kestrel.catalogue.people import access, accounts
 from tests.catalogue.test_enrolment import MEI, signs_in_as
 from tests.support.database import fresh_database
 
@@ -55,3 +55,35 @@ async def test_an_upgrade_ends_only_the_access_that_had_outlived_its_right(postg
 
         with closing(Database(url)) as db:
             await db.run(work)
+
+
+OF_0_5 = """
+INSERT INTO settings VALUES ('oidc.issuer', 'https://127.0.0.1');
+INSERT INTO accounts (name, kind) SELECT unnest('{entered,revoked,suspended,dropped}'::text[]), 'user';
+INSERT INTO identities (name) SELECT 'SUB=' || name || ', ISS=https://127.0.0.1' || CASE name WHEN 'dropped' THEN '/2' ELSE '' END
+FROM accounts;
+INSERT INTO memberships (identity, account, alone)
+SELECT i.id, a.id, true FROM identities i JOIN accounts a ON i.name ^@ ('SUB=' || a.name || ',');
+INSERT INTO revocations VALUES ('SUB=entered, ISS=https://127.0.0.1', now(), 'entered', false), ('', now(), 'revoked', true),
+    ('ISS=https://127.0.0.1', now(), '', false), ('ISS=https://127.0.0.1/2', now(), '', false);
+UPDATE accounts SET status = 'suspended' WHERE name = 'suspended';
+"""
+
+
+async def test_an_upgrade_takes_for_lifted_only_the_revocations_that_kept_nobody_out(postgres_server, monkeypatch):
+    with fresh_database(postgres_server) as url, psycopg.connect(url, autocommit=True) as catalogue:
+        with monkeypatch.context() as released:
+            released.setattr(migrate, "MIGRATIONS", [one for one in migrate.MIGRATIONS if one.name < "2021"])
+            await migrate.migrate(url)
+        catalogue.execute(OF_0_5)
+        await migrate.migrate(url)
+
+        async def let_in(tx):
+            await accounts.change(tx, "suspended", status="active")
+            logins = [
+                await access.find_login(tx, name, None) for name in await tx.column("SELECT name FROM identities")
+            ]
+            return {one.caller.account for one in logins if not one.refusal(access.Dates(issued=1e12))}
+
+        with closing(Database(url)) as db:
+            assert await db.run(let_in) == {"entered"}

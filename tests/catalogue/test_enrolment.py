@@ -117,7 +117,7 @@ async def test_only_the_account_that_was_revoked_lifts_its_revocation(rig):
         await access.revoke_account(tx, "mei")
         for lifted, stands in ("omar", True), ("mei", False):
             await access.lift_revocation(tx, lifted)
-            assert (await access.find_login(tx, MEI.identity, "higgs")).revocation_stands == stands
+            assert (await access.find_login(tx, MEI.identity, "higgs")).unlifted == stands
 
     await rig.db.run(work)
 

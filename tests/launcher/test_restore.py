@@ -195,7 +195,7 @@ def test_a_restore_gives_back_no_access_that_was_taken_away(cluster, tmp_path):
         cluster.client_as("demoted", "first").get("/v1/deletion")
     assert cluster.client_as("steady", "first", "team").whoami() == "team"
     assert cluster.client_as("left", "first").get("/v1/deletion")["paused"]
-    assert sorted(note.split()[0] for note in restored["notes"]) == sorted(people[1:])
+    assert sorted(note.split()[0] for note in restored["notes"]) == sorted((*people[1:], "root"))
 
 
 def test_a_damaged_backup_changes_nothing(cluster, tmp_path):

@@ -811,6 +811,12 @@ MUTATIONS = {
         "not call.author.admin",
         "rucio/test_rule_changes.py::test_a_rule_that_an_administrator_has_locked_is_not_unlocked_by_its_owner",
     ),
+    "revocation-stays-lifted": Mutation(
+        "catalogue/migrations/2600_lifted_revocations.sql",
+        ", lifted = false;",
+        ";",
+        "api/test_ways_back_in.py::test_no_undated_sign_in_that_was_refused_works_again_without_a_lift",
+    ),
     "group-makes-no-administrator": Mutation(
         "catalogue/people/access.sql",
         "a.admin AND NOT m.by_group",

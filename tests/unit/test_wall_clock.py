@@ -16,6 +16,7 @@ MAY_READ_IT = {
     "grid/signing_keys.py": "stores judge tokens by it",
     "migrations/1360_revocations.sql": "issuers date their sign-ins by it",
     "migrations/1362_last_changes.sql": "catalogues that have parted share no other clock",
+    "migrations/2600_lifted_revocations.sql": "issuers date their sign-ins by it",
     "people/access.sql": "tokens expire, and issuers date theirs, by it",
     "policy/counting.sql": "how long this transaction has run",
     "policy/revision.sql": "a date that was typed needs both clocks",

@@ -17,7 +17,7 @@ from kestrel.catalogue.people import accounts, passwords
 from kestrel.model.accounts import ROOT, Caller, Membership, is_oidc
 from kestrel.model.errors import CannotAuthenticate, InvalidObject, NotFound, UnsupportedOperation
 from kestrel.model.events import Event
-from kestrel.model.settings import OIDC_AUDIENCE, OIDC_SCOPE
+from kestrel.model.settings import OIDC_AUDIENCE, OIDC_ISSUER, OIDC_SCOPE
 
 SQL = statements_beside(__file__)
 
@@ -37,17 +37,17 @@ class Login(NamedTuple):
     by_group: bool
     tokens_revoked: datetime | None
     sign_ins_revoked: datetime | None
-    revocation_stands: bool
+    unlifted: bool
     caller: Caller
 
     def refusal(self, dates: Dates) -> str | None:
         """Of an issuer's token."""
         if dates.signed_in is None:
-            if self.revocation_stands:
+            if self.unlifted:
                 return (
                     "Earlier sign-ins were revoked here, and this token has no auth_time to tell it from theirs. "
                     "Once they are revoked at the issuer too, an administrator can let you in again: "
-                    "kestrel account revoke ACCOUNT --lift"
+                    "kestrel account revoke ACCOUNT --lift. If the issuer was ever dropped here, also with its URL."
                 )
         elif self.sign_ins_revoked and dates.signed_in <= self.sign_ins_revoked.timestamp():
             return "This sign-in was revoked here. A minute after that, sign out at its issuer and sign in again."
@@ -142,22 +142,30 @@ async def revoke_account(tx: Tx, name: str) -> None:
     account = await accounts.named(tx, name)
     await tx.execute(SQL.begin_revoking)
     await tx.execute(SQL.revoke_account, account.id)
-    await tx.execute(SQL.revoke_sign_ins, name, True)
-    await tx.execute(SQL.revoke_people, await tx.column(SQL.own_people, account.id), True)
+    await tx.execute(SQL.revoke_sign_ins, name)
+    await tx.execute(SQL.revoke_people, await tx.column(SQL.own_people, account.id))
     tx.events.append(Event("token.revoked", detail=f"all of {name}"))
 
 
 async def lift_revocation(tx: Tx, name: str) -> None:
-    """Lets in again those whom a revocation or a past suspension keeps out, as their issuer dates no sign-in."""
+    """Lets in again those whom a revocation, a suspension or a removal keeps out, as their sign-ins have no date."""
     if (account := await accounts.named(tx, name)).status != "active":
         raise UnsupportedOperation(f"{name} is suspended. First: kestrel account suspend {name} --undo")
     await tx.execute(SQL.lift, account.id, name)
     tx.events.append(Event("account.changed", detail=f"{name}: its revocation is lifted"))
 
 
+async def lift_issuer(tx: Tx, url: str) -> None:
+    """The same for those whom the dropping of their issuer keeps out."""
+    if url not in tx.grid[OIDC_ISSUER].split():
+        raise UnsupportedOperation(f"{url!r} is not among the issuers in the setting {OIDC_ISSUER.key}.")
+    await tx.execute(SQL.lift_issuer, url)
+    tx.events.append(Event("setting.changed", detail=f"{url}: its revocation is lifted"))
+
+
 async def revoke_all(tx: Tx) -> None:
     await tx.execute(SQL.begin_revoking)
-    await tx.execute(SQL.revoke_sign_ins, "", False)
+    await tx.execute(SQL.revoke_sign_ins, "")
     await tx.execute(SQL.revoke_all)
 
 
@@ -169,7 +177,7 @@ async def set_password(tx: Tx, identity: str, password_hash: str, replacing: str
     id_ = None if is_oidc(identity) else await tx.value(SQL.set_passwords, [identity], [password_hash])
     if id_ is None:
         raise NotFound(f"Nobody signs in with the user name {identity!r}.")
-    await tx.execute(SQL.revoke_people, [id_], False)
+    await tx.execute(SQL.revoke_people, [id_])
     tx.events.append(Event("password.set", detail=identity))
 
 
@@ -220,7 +228,7 @@ async def _set_first_passwords(tx: Tx, given: Mapping[str, str]) -> None:
 
 class _WayIn(IntEnum):
     NONE = 0
-    DATED_BEARER = 1  # A revocation stands, so only if the issuer gives `auth_time`.
+    DATED_BEARER = 1  # A revocation has not been lifted, so only if the issuer gives `auth_time`.
     BEARER = 2
     PASSWORD = 3
 

@@ -12,7 +12,8 @@ WHERE t.digest = ANY($1::bytea[]) AND t.expires_at > wall_now() AND a.status = '
 -- A restore's revocation is of tokens, and not of sign-ins: it names neither a person nor an account.
 SELECT i.id, i.password_hash, m.by_group, r.*, a.id, a.name, a.admin AND NOT m.by_group, i.name
 FROM identities i JOIN usable_memberships m ON m.identity = i.id JOIN accounts a ON a.id = m.account,
-    LATERAL (SELECT max(at), max(at) FILTER (WHERE (identity, account) <> ('', '')), bool_or(stands) IS TRUE
+    LATERAL (SELECT max(at), max(at) FILTER (WHERE (identity, account) <> ('', '')),
+                 bool_or(NOT lifted AND (identity, account) <> ('', '')) IS TRUE
              FROM revocations WHERE identity = ANY(ARRAY[i.name, issuer_of(i.name), '']) AND account = ANY(ARRAY[a.name, ''])) r
 WHERE i.name = $1 AND a.name = coalesce($2, a.name) AND (NOT m.by_group OR coalesce(a.name = ANY($3::text[]), true))
 ORDER BY m.preferred DESC, a.name = i.name DESC, m.by_group, a.id LIMIT 1;
@@ -69,21 +70,29 @@ DELETE FROM tokens WHERE digest = ANY(ARRAY(TABLE family));
 DELETE FROM tokens;
 
 -- name: revoke_sign_ins
-SELECT revoke_sign_ins('', $1, $2);
+SELECT revoke_sign_ins('', $1);
 
 -- name: revoke_people
-SELECT revoke_people($1::int[], $2);
+SELECT revoke_people($1::int[]);
 
 -- name: revoke_account
 DELETE FROM tokens WHERE account = $1 OR (admins IS NOT NULL AND $1 = ANY(admins));
 
 -- name: lift
--- A person stays out while that of any other account of theirs stands, and can be lifted.
-UPDATE revocations SET stands = false WHERE stands AND (identity, account) IN (
+-- The account's own, its present members' past removals, and those of its people, or of members who have no account.
+-- A person stays out while they are shut out, or while that of any other account of theirs can still be lifted.
+UPDATE revocations SET lifted = true WHERE NOT lifted AND (identity, account) IN (
     SELECT '', $2::text UNION ALL
-    SELECT i.name, '' FROM own_accounts o JOIN identities i ON i.id = o.identity WHERE o.account = $1 AND NOT EXISTS (
+    SELECT i.name, $2 FROM memberships m JOIN identities i ON i.id = m.identity WHERE m.account = $1 UNION ALL
+    SELECT i.name, '' FROM identities i WHERE i.id IN (
+        SELECT identity FROM own_accounts WHERE account = $1 UNION
+        SELECT identity FROM memberships m WHERE account = $1 AND NOT EXISTS (SELECT FROM own_accounts WHERE identity = m.identity))
+    AND NOT is_shut_out(i.id) AND NOT EXISTS (
         SELECT FROM own_accounts other JOIN accounts a ON a.id = other.account JOIN revocations r ON (r.identity, r.account) = ('', a.name)
-        WHERE other.identity = i.id AND other.account <> $1 AND a.status = 'active' AND r.stands));
+        WHERE other.identity = i.id AND other.account <> $1 AND a.status = 'active' AND NOT r.lifted));
+
+-- name: lift_issuer
+UPDATE revocations SET lifted = true WHERE (identity, account) = ('ISS=' || $1, '');
 
 -- name: revoke_lapsed
 SELECT revoke_lapsed_tokens();
@@ -123,7 +132,7 @@ WITH added AS (
     JOIN identities i ON i.name = n.name
     ON CONFLICT (identity, account) DO UPDATE SET by_group = false WHERE m.by_group AND NOT excluded.by_group
     RETURNING identity, account),
-lifted AS (UPDATE revocations SET stands = false WHERE stands AND (identity, account) IN (
+entered AS (UPDATE revocations SET stands = false WHERE stands AND (identity, account) IN (
     SELECT n.name, a.name FROM unnest($1, $2) n (name, id) JOIN accounts a USING (id)))
 SELECT i.name, a.name FROM added JOIN identities i ON i.id = added.identity JOIN accounts a ON a.id = added.account;
 
@@ -149,7 +158,8 @@ SELECT m.account FROM identities i JOIN memberships m ON m.identity = i.id WHERE
 
 -- name: administrators_ways_in
 SELECT DISTINCT CASE WHEN i.password_hash IS NOT NULL THEN 'PASSWORD' WHEN EXISTS (
-    SELECT FROM revocations WHERE stands AND identity = ANY(ARRAY[i.name, issuer_of(i.name), '']) AND account = ANY(ARRAY[a.name, ''])
+    SELECT FROM revocations WHERE NOT lifted AND (identity, account) <> ('', '')
+        AND identity = ANY(ARRAY[i.name, issuer_of(i.name), '']) AND account = ANY(ARRAY[a.name, ''])
 ) THEN 'DATED_BEARER' ELSE 'BEARER' END
 FROM accounts a JOIN usable_memberships m ON m.account = a.id JOIN identities i ON i.id = m.identity
 WHERE NOT m.by_group AND a.admin AND (i.password_hash IS NOT NULL OR issuer_of(i.name) IN (

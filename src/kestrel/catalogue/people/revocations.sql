@@ -32,16 +32,17 @@ WHERE o.status <> 'active' AND is_shut_out(o.identity);
 SELECT name, identity FROM reserved_names;
 
 -- name: revocations
-SELECT identity, at, account, stands FROM revocations;
+-- A catalogue that was never migrated cannot say whether one was lifted.
+SELECT identity, at, account, stands, to_jsonb(r) @> '{"lifted": true}' FROM revocations r;
 
 -- name: departures
 -- This and the next are the revocations of 0.4 and earlier.
 SELECT d.identity, d.at, a.name, NOT EXISTS (
-    SELECT FROM memberships m JOIN identities i ON i.id = m.identity WHERE (i.name, m.account) = (d.identity, d.account))
+    SELECT FROM memberships m JOIN identities i ON i.id = m.identity WHERE (i.name, m.account) = (d.identity, d.account)), false
 FROM departures d JOIN accounts a ON a.id = d.account;
 
 -- name: revoked_people
-SELECT identity, at, '', false FROM revoked_people;
+SELECT identity, at, '', false, false FROM revoked_people;
 
 -- name: leavers
 SELECT l.name, a.name FROM leavers l JOIN accounts a ON a.id = l.account;
@@ -61,9 +62,11 @@ WHERE s.url = n.url AND s.keys <> n.keys RETURNING s.name;
 
 -- name: add_revocations
 INSERT INTO revocations AS r
-SELECT * FROM unnest($1::text[], $2::timestamptz[], $3::text[], $4::bool[]) n (identity, at, account, stands)
+SELECT * FROM unnest($1::text[], $2::timestamptz[], $3::text[], $4::bool[], $5::bool[]) n (identity, at, account, stands, lifted)
 WHERE (identity, account) <> ('', '')
-ON CONFLICT (identity, account) DO UPDATE SET at = excluded.at, stands = r.stands OR excluded.stands WHERE excluded.at > r.at;
+ON CONFLICT (identity, account) DO UPDATE SET at = excluded.at, stands = r.stands OR excluded.stands,
+    lifted = r.lifted AND excluded.lifted
+WHERE excluded.at > r.at;
 
 -- name: add_shut_out
 INSERT INTO accounts (name, kind, email, status)
@@ -88,7 +91,7 @@ JOIN accounts a ON a.name = n.account ON CONFLICT DO NOTHING;
 
 -- name: note_put_out
 -- The backup may lack their membership, and a group would then give them another account. It revokes no sign-in.
-INSERT INTO revocations SELECT identity, 'epoch', account, true FROM unnest($1::text[], $2::text[]) n (identity, account)
+INSERT INTO revocations SELECT identity, 'epoch', account, true, true FROM unnest($1::text[], $2::text[]) n (identity, account)
 WHERE identity LIKE 'SUB=%' ON CONFLICT (identity, account) DO UPDATE SET stands = true;
 
 -- name: clear_members

@@ -87,8 +87,8 @@ CREATE TABLE revocations (
     identity text NOT NULL,  -- By name, since one that has left every account is forgotten. Or ISS=URL, or empty for anybody.
     at       timestamptz NOT NULL,
     account  text NOT NULL DEFAULT '',  -- By name, since a restore may lack it. Empty for any.
-    -- Until an administrator lifts it: no group gives that person that account, and a sign-in with no date is refused.
-    stands   boolean NOT NULL DEFAULT false,
+    stands   boolean NOT NULL DEFAULT false,  -- No group gives that person that account, until they are entered again.
+    lifted   boolean NOT NULL DEFAULT false,  -- By an administrator. Until then any sign-in with no date is refused.
     PRIMARY KEY (identity, account)
 );
 
@@ -149,15 +149,15 @@ END $$;
 CREATE VIEW usable_memberships AS
 SELECT m.* FROM memberships m WHERE (SELECT status FROM accounts WHERE id = m.account) = 'active' AND NOT is_shut_out(m.identity);
 
-CREATE FUNCTION revoke_sign_ins(whose text, as_account text, standing boolean) RETURNS void LANGUAGE sql AS $$
-    INSERT INTO revocations AS r VALUES (whose, wall_clock(), as_account, standing)
-    ON CONFLICT (identity, account) DO UPDATE SET at = excluded.at, stands = r.stands OR excluded.stands;
+CREATE FUNCTION revoke_sign_ins(whose text, as_account text) RETURNS void LANGUAGE sql AS $$
+    INSERT INTO revocations AS r VALUES (whose, wall_clock(), as_account, whose <> '' AND as_account <> '')
+    ON CONFLICT (identity, account) DO UPDATE SET at = excluded.at, stands = excluded.stands, lifted = false;
 $$;
 
-CREATE FUNCTION revoke_people(people integer[], standing boolean) RETURNS void LANGUAGE sql AS $$
+CREATE FUNCTION revoke_people(people integer[]) RETURNS void LANGUAGE sql AS $$
     DELETE FROM tokens WHERE identity = ANY(people);
     DELETE FROM tokens WHERE minter = ANY(people);
-    SELECT count(revoke_sign_ins(name, '', standing)) FROM identities WHERE id = ANY(people) AND name LIKE 'SUB=%';
+    SELECT count(revoke_sign_ins(name, '')) FROM identities WHERE id = ANY(people) AND name LIKE 'SUB=%';
 $$;
 
 -- Tokens are deleted, and not merely refused, so that giving a right back revives none of them.
@@ -172,7 +172,7 @@ BEGIN
     administrators := ARRAY(SELECT id FROM accounts WHERE status = 'active' AND admin);
     DELETE FROM tokens WHERE account = ANY(closed);
     DELETE FROM tokens WHERE admins IS NOT NULL AND NOT admins <@ administrators;
-    PERFORM revoke_people(ARRAY(SELECT identity FROM own_accounts WHERE account = ANY(closed) AND is_shut_out(identity)), false);
+    PERFORM revoke_people(ARRAY(SELECT identity FROM own_accounts WHERE account = ANY(closed) AND is_shut_out(identity)));
 END $$;
 
 -- Locks the accounts, and fails unless each of these limits still exists and holds. `stores` is NULL for all, and
@@ -262,29 +262,16 @@ CREATE TRIGGER revoked AFTER DELETE ON memberships EXECUTE FUNCTION after_loss_o
 
 CREATE FUNCTION note_closing() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM revoke_sign_ins('', OLD.name, false) FROM this_cell WHERE id = 0;
+    PERFORM revoke_sign_ins('', OLD.name) FROM this_cell WHERE id = 0;
     RETURN NULL;
 END $$;
 
 CREATE TRIGGER closed AFTER UPDATE ON accounts FOR EACH ROW WHEN (OLD.status = 'active' AND NEW.status <> 'active')
 EXECUTE FUNCTION note_closing();
 
--- A suspension's end revives no sign-in that its issuer does not date. That waits for a word of its own.
-CREATE FUNCTION note_reopening() RETURNS trigger LANGUAGE plpgsql AS $$
-BEGIN
-    UPDATE revocations SET stands = true WHERE (identity, account) = ('', NEW.name);
-    UPDATE revocations SET stands = true WHERE account = '' AND identity = ANY(ARRAY(
-        SELECT i.name FROM own_accounts o JOIN identities i ON i.id = o.identity
-        WHERE o.account = NEW.id AND is_shut_out(o.identity, o.account)));
-    RETURN NULL;
-END $$;
-
-CREATE TRIGGER reopened AFTER UPDATE ON accounts FOR EACH ROW WHEN (OLD.status <> 'active' AND NEW.status = 'active')
-EXECUTE FUNCTION note_reopening();
-
 CREATE FUNCTION note_departure() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM revoke_sign_ins(i.name, a.name, true) FROM identities i, accounts a
+    PERFORM revoke_sign_ins(i.name, a.name) FROM identities i, accounts a
     WHERE (i.id, a.id) = (OLD.identity, OLD.account) AND i.name LIKE 'SUB=%';
     RETURN NULL;
 END $$;

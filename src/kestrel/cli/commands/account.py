@@ -1,7 +1,7 @@
 import click
 
 from kestrel.cli import cli, connect, output
-from kestrel.cli.arguments import password_option, read_password
+from kestrel.cli.arguments import confirm, password_option, read_password, yes_option
 from kestrel.client import route
 from kestrel.model.errors import NotFound
 
@@ -102,12 +102,18 @@ def suspend(name: str, undo: bool) -> None:
 @click.option(
     "--lift",
     is_flag=True,
-    help="After a revocation or a suspension, let in again those whose OpenID Connect tokens have no auth_time. "
-    "First end their earlier sign-ins at the issuer.",
+    help="After a revocation, a suspension or a removal, let in again those whose OpenID Connect tokens have no "
+    "auth_time. For an issuer that was dropped, give its URL in place of ACCOUNT.",
 )
-def revoke(name: str, lift: bool) -> None:
+@yes_option
+def revoke(name: str, lift: bool, yes: bool) -> None:
     """Revoke every token of an account, minted ones too. Its people may sign in again."""
     if lift:
+        risk = "A stolen login with no auth_time would work again."
+        confirm(f"{risk} Have the earlier sign-ins been ended at the issuer?", yes, final=True)
+        if "://" in name:
+            connect().delete("/v1/revocations", {"issuer": name})
+            return output.show({"issuer": name, "revoked": False}, f"Tokens of {name} with no auth_time count again.")
         connect().delete(route("v1", "revocations", name))
         return output.show({"account": name, "revoked": False}, f"Tokens with no auth_time may act as {name} again.")
     connect().delete(route("v1", "tokens", name))

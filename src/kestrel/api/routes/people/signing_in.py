@@ -26,6 +26,10 @@ class Credentials(Input):
     account: str | None = None
 
 
+class Trusted(Input):
+    issuer: str
+
+
 class Token(msgspec.Struct):
     token: str
     account: str
@@ -126,3 +130,9 @@ async def revoke_tokens(call: Call, account: str) -> None:
 async def lift_revocation(call: Call, account: str) -> None:
     """Lets in again those whose issuer gives no `auth_time`. First end their old sign-ins at the issuer."""
     await call.write(lambda tx: access.lift_revocation(tx, account))
+
+
+@route("DELETE", "/v1/revocations", Who.ADMIN)
+async def lift_issuers_revocation(call: Call, body: Trusted) -> None:
+    """The same for all people of an issuer that was dropped, and is trusted again."""
+    await call.write(lambda tx: access.lift_issuer(tx, body.issuer))
