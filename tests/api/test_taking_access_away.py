@@ -331,6 +331,7 @@ def test_a_remembered_bearer_token_is_judged_by_new_settings(root, issuer, setti
     status = status_of(user)
     root.ok("PUT", "/v1/settings", before)
     root.ok("GET", "/ready")
+    root.ok("DELETE", "/v1/revocations", {"issuer": issuer.url})
     assert status == 401
 
 
@@ -343,7 +344,6 @@ def test_an_idle_process_refuses_a_withdrawn_key(postgres_server, tmp_path, issu
         Issuer(tmp_path) as issuer,
     ):
         root.ok("PUT", "/v1/settings", {"oidc.issuer": issuer.url})
-        root.ok("DELETE", "/v1/revocations", {"issuer": issuer.url})
         name = Person(root, issuer).name
         seen, unseen = (root.with_token(bearer(issuer, name)) for _ in range(2))
         wait_until(lambda: status_of(seen) == 200)

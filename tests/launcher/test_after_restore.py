@@ -83,7 +83,8 @@ def test_files_that_were_saved_from_an_erasure_outlive_a_restore(cluster, tmp_pa
         cluster.sql("UPDATE erasures SET due = catalogue_now(), window_from = catalogue_now()")
         cluster.wait_until(lambda: not on_disk(cluster, "unwanted"))
 
-    [note] = cluster.json("restore", tmp_path / "backup", "--yes")["notes"]
+    password, note = cluster.json("restore", tmp_path / "backup", "--yes")["notes"]
+    assert password.startswith("root has a new password")
     cluster.cli("settings", "set", "erasure.window=0s")
     cluster.sql("UPDATE erasures SET due = catalogue_now(), window_from = catalogue_now()")
     cluster.wait_until(lambda: resume(cluster).returncode == 0, every=1)

@@ -129,7 +129,8 @@ def test_a_restore_brings_back_no_erasure_that_was_called_off(start_cluster, tmp
     assert erasures == {f"demo:{name}-set" for name in standing}
     assert [cluster.client.rule(id_).erases for id_ in (extended, dated)] == [False, True]
     assert cluster.client.wait(kept_rule, timeout=60).state == "OK"
-    *spared, prolonged = restored["notes"]
+    password, *spared, prolonged = restored["notes"]
+    assert password.startswith("root has a new password")
     assert sorted(note.split()[0] for note in spared) == sorted(f"demo:{name}-set" for name in called_off)
     assert prolonged == "Rules that keep the longer life or the lock they were given since the backup: 1."
     assert cluster.client.rule(extended).expires_at == later_end

@@ -53,6 +53,8 @@ class Site:
         self.home = write(folder, machines.format(backups=folder / "backups") + some_ports(), grid)
         self.admin, self.app = Cluster(self.home.root), Cluster(self.home.machine("127.0.0.21").root)
         self.nodes = {name: Cluster(folder / f"127.0.0.1{name[-1]}") for name in NODE_NAMES}
+        for machine in self.nodes.values():
+            machine.home = self.home
         self._started = []
 
     def __enter__(self):

@@ -107,6 +107,7 @@ class Cluster:
     def __init__(self, folder, settings=None, *, grid=None, ha=False, database_url=None, cells=None):
         self.dir = Path(folder).resolve()
         self.directory = Directory(self.dir)
+        self.home = Directory(self.dir.parents[1]) if self.dir.parent.name == "machines" else None  # Its deployment's.
         self._settings = {"standin.stores_per_process": 8} | (settings or {})
         self._options, self._variables = ["--ha"] if ha else [], {}
         self.cells = cells or (1 if database_url else self.cells)
@@ -181,8 +182,8 @@ class Cluster:
         result = subprocess.run(
             argv, capture_output=True, text=True, timeout=timeout, **{"env": self.environment} | options
         )
-        if "root has a new password" in result.stdout + result.stderr and self.dir.parent.name == "machines":
-            share_roots_password(self.directory, Directory(self.dir.parents[1]))
+        if "root has a new password" in result.stdout + result.stderr and self.home:
+            share_roots_password(self.directory, self.home)
         if check and result.returncode:
             raise AssertionError(
                 f"kestrel {' '.join(argv[3:])}: exit {result.returncode}\n{result.stdout}{result.stderr}"
