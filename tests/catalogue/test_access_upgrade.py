@@ -60,12 +60,13 @@ async def test_an_upgrade_ends_only_the_access_that_had_outlived_its_right(postg
 OF_0_5 = """
 INSERT INTO settings VALUES ('oidc.issuer', 'https://127.0.0.1');
 INSERT INTO accounts (name, kind) SELECT unnest('{entered,revoked,suspended,dropped}'::text[]), 'user';
-INSERT INTO identities (name) SELECT 'SUB=' || name || ', ISS=https://127.0.0.1' || CASE name WHEN 'dropped' THEN '/2' ELSE '' END
-FROM accounts;
+INSERT INTO identities (name)
+SELECT 'SUB=' || name || ', ISS=https://127.0.0.1' || CASE name WHEN 'dropped' THEN '/2' ELSE '' END FROM accounts;
 INSERT INTO memberships (identity, account, alone)
 SELECT i.id, a.id, true FROM identities i JOIN accounts a ON i.name ^@ ('SUB=' || a.name || ',');
-INSERT INTO revocations VALUES ('SUB=entered, ISS=https://127.0.0.1', now(), 'entered', false), ('', now(), 'revoked', true),
-    ('ISS=https://127.0.0.1', now(), '', false), ('ISS=https://127.0.0.1/2', now(), '', false);
+INSERT INTO revocations VALUES ('SUB=entered, ISS=https://127.0.0.1', now(), 'entered', false),
+    ('', now(), 'revoked', true), ('ISS=https://127.0.0.1', now(), '', false),
+    ('ISS=https://127.0.0.1/2', now(), '', false);
 UPDATE accounts SET status = 'suspended' WHERE name = 'suspended';
 """
 
