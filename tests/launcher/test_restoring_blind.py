@@ -62,7 +62,7 @@ def test_what_no_catalogue_can_confirm_does_not_come_back(start_cluster, tmp_pat
     with pytest.raises(CannotAuthenticate):
         cluster.client_as("ada", "first").whoami()
     assert (restored["replaced"] is None) == (loss == "database")
-    assert ("new password" in "".join(restored["notes"])) == (loss in ("tables", "database"))
+    assert "new password" in "".join(restored["notes"])
     (tmp_path / "after").write_text("The stores take the new key.")
     cluster.cli("upload", tmp_path / "after", "--to", "B", "--dataset", "demo:after-set")
     cluster.cli("recover")
