@@ -11,6 +11,7 @@ import pytest
 
 from kestrel.launcher import binaries, unprivileged
 from kestrel.launcher.ports import free_ports
+from kestrel.model.errors import CannotAuthenticate
 from tests.support.cluster import Cluster, wait_until
 from tests.support.receiver import receiving
 
@@ -94,7 +95,10 @@ def test_the_servers_own_backup_pauses_deletion_and_an_undone_erasure_stays_undo
         assert "Only Kestrel sets" in cluster.cli("settings", "set", "deletion.doubt=", check=False).stderr
         assert len(cluster.json("erase", "--list")) == 1
 
+        former = cluster.profile.password
         cluster.cli("restore", "--in-place", "--yes")
+        with pytest.raises(CannotAuthenticate):
+            cluster.client_as("root", former).whoami()
         assert not doubt(cluster)
         assert cluster.json("erase", "--list") == []
         assert cluster.json("deletion", "status")["paused"]

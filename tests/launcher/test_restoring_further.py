@@ -161,7 +161,6 @@ def test_a_restore_that_dies_just_after_its_swap_leaves_a_backup_and_a_way_in(
     settings = {"backup.to": (folder := tmp_path / "backup")}
     backed_up(SETTINGS | settings).stop()
     new, swapping = start_cluster(SETTINGS | settings, grid=GRID), restore.swapping
-    new.sql("UPDATE identities SET password_hash = NULL")  # So root gets a new password.
 
     @asynccontextmanager
     async def dying(*arguments):
@@ -197,7 +196,6 @@ def test_a_new_cluster_takes_downtimes_from_the_latest_moment_that_it_reads(back
 def test_a_second_restore_that_dies_keeps_the_password_of_a_first_that_died(start_cluster, tmp_path, monkeypatch):
     cluster, swapping = start_cluster(SETTINGS, grid=GRID), restore.swapping
     cluster.cli("backup", tmp_path / "backup")
-    cluster.sql("UPDATE identities SET password_hash = NULL")  # So root gets a new password.
 
     @asynccontextmanager
     async def dying(swaps, *arguments):

@@ -140,7 +140,7 @@ def test_a_password_whose_change_nothing_recorded_stays_out_when_the_catalogue_i
     assert_way_in_but_not_by(cluster, first, "second")
 
 
-def test_root_gets_a_password_on_a_catalogue_machine_with_no_sign_in(start_cluster):
+def test_root_gets_a_password_on_a_catalogue_machine_with_no_sign_in(start_cluster, tmp_path):
     cluster = start_cluster(grid=GRID + OLGA)
     first, token = cluster.profile.password, cluster.client.token()
     asyncio.run(take_over(cluster, trusted=True))  # The operator vouches for it, so that changes no password.
@@ -155,6 +155,9 @@ def test_root_gets_a_password_on_a_catalogue_machine_with_no_sign_in(start_clust
     close_shared_sign_in(cluster)
     cluster.cli("rotate", "root-password")
     assert_way_in_but_not_by(cluster, first, "100% größer")
+    container = {"KESTREL_DIR": str(tmp_path), "KESTREL_DATABASE_URL": cluster.database_url}
+    cluster.cli("rotate", "root-password", env=cluster.environment | container)
+    assert cluster.client_as("root", (tmp_path / "root.password").read_text()).whoami() == "root"
 
 
 def signs_in(cluster, **credential):

@@ -87,8 +87,8 @@ async def restore(
         for swap in reversed(swaps):
             name, more = await swap()
             replaced, notes = name or replaced, notes + more
-    notes += await root_password.hand_over(directory)
     moment, url = min(filter(None, moments), default=None), plan.database_url(directory)
+    notes += await root_password.hand_over(url, directory)
     if awaited := await fellows.awaited():
         return Restored(moment, replaced, Comparison(notes, Counter(), None), awaited)
     comparison = await compare_after_swap(url, directory)

@@ -3,7 +3,7 @@
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import restore
 from kestrel.catalogue.grid import ledger, settings
-from kestrel.catalogue.people import access
+from kestrel.catalogue.people import access, passwords
 from kestrel.catalogue.restoring import doubts, markers
 from kestrel.model.settings import DELETION_DOUBT
 
@@ -34,4 +34,5 @@ async def protect(tx: Tx, fresh_keys: doubts.Keys, *, trusted: bool) -> list[str
     await ledger.begin(tx, f"own backup {await tx.wall():%Y%m%d_%H%M%S_%f}{ledger.MISSING}", [], trusted=trusted)
     await markers.take_over(tx, {}, renew=True)
     await access.revoke_all(tx)
+    await access.enter_root(tx, passwords.WITHDRAWN)  # The comparison gives it another.
     return [] if trusted else await doubts.withhold_access(tx, fresh_keys)

@@ -113,7 +113,7 @@ def recover(directory: Directory) -> None:
     from kestrel.launcher.root_password import hand_over
 
     config = node_config(directory)
-    for note in in_catalogue(hand_over(directory)):
+    for note in in_catalogue(hand_over(config.database_url, directory)):
         output.warn(note)
     comparison = in_catalogue(compare(config.database_url, directory))
     for note in comparison.notes:

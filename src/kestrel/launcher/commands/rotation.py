@@ -100,10 +100,9 @@ def root_password(directory: Directory, password_stdin: bool) -> None:
     Its tokens are revoked. If the user root was removed from that account, it is entered again.
     """
     from kestrel.catalogue.restoring import mending
-    from kestrel.launcher.plan import Plan
     from kestrel.launcher.root_password import replace
 
-    url = Plan.load(directory).database_url(directory)
+    url = node_config(directory).database_url
     password = read_password("Password", from_stdin=True) if password_stdin else None
 
     async def run() -> list[str]:
@@ -112,4 +111,4 @@ def root_password(directory: Directory, password_stdin: bool) -> None:
 
     if not (notes := in_catalogue(run())):
         raise LaunchError("Someone else has changed root's password at the same time. Run the command again.")
-    output.show({"file": str(directory.client_config)}, "\n".join(notes))
+    output.show({"notes": notes}, "\n".join(notes))
