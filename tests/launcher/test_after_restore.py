@@ -126,13 +126,17 @@ def test_what_is_acknowledged_while_a_restore_runs_is_not_taken_back(cluster, tm
     """Calls are made at the worst moment: just after the restore has read who has access."""
     upload(cluster.client, tmp_path, "demo:set", "file")
     cluster.client.post("/v1/erasures/demo/set")
+    cluster.client.post("/v1/apply", {"grid": '[accounts.ops]\nadmin = true\npassword = "hers"'})  # Root's ends.
+    config = cluster.directory.client_config.read_text().replace(cluster.profile.password, "hers")
+    (tmp_path / "rucio.cfg").write_text(config.replace("= root\n", "= ops\n"))
+    as_ops = cluster.environment | {"KESTREL_DIR": str(tmp_path)}
     cluster.cli("backup", tmp_path / "backup")
     take_over, calls = restore._take_over, []
 
     async def and_then_call(*arguments):
         notes = await take_over(*arguments)
         for command in (("erase", "demo:set", "--undo"), ("account", "suspend", "ada")):
-            calls.append(threads.submit(cluster.cli, *command, check=False))
+            calls.append(threads.submit(cluster.cli, *command, check=False, env=as_ops))
         await asyncio.wait(map(asyncio.wrap_future, calls), timeout=5)
         return notes
 

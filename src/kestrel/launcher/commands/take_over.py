@@ -126,6 +126,7 @@ def take_over(
         lines += outcome.notes + [f"They are listed in {listed}."] * bool(outcome.lost)
     if not all(one.complete or one.group.cell or eras.of(one.node).trusted for one in survivors):
         lines.append("Access may have been taken away in what is missing, so only root can sign in.")
+        lines += ["It needs a new password, which the command that finishes gives it."] * isinstance(outcome, list)
         lines.append("Any issuers, groups and proxies are switched off. The event feed has what they were.")
     why = " until `kestrel deletion resume`" if complete else ", because the stores may be ahead of the catalogue"
     lines.append(f"Expiry, erasure and deletion are paused{why}.")
