@@ -46,6 +46,9 @@ FORMS = {
     "xrdfs with owners": (lines(f"-rw-r--r-- ada hep {{1}} {WHEN} /{{0}}", f"drwxr-xr-x ada hep 60 {WHEN} /a\n"), 2),
     "lustre": (lines(f"/{{}} {{}} {WHEN}.123456789"), 2),
     "xml": (XML, 3),
+    "md5sum": (lines("{2:032x}  ./{0}"), 1),
+    "sha256sum of binaries": (lines("{2:064x} */{0}"), 1),
+    "md5sum --tag": (lines("MD5 (/{0}) = {2:032x}"), 1),
 }
 SAVINGS = {
     "as it is": lambda data: data,
@@ -158,6 +161,16 @@ async def test_the_sites_prefix_is_found(rig, audit, listed):
     for prefix in ("", "/data/", "/pnfs/example.org/data/atlas/", "root://se:1094//eos/t/"):
         dump = await audit.judge("A", "".join(f"{prefix}{path}\n" for path in audit.paths("A")).encode())
         assert (dump.files, dump.unlisted, await audit.dark()) == (1 + listed, 1, {"t/stray": "sighted"})
+
+
+async def test_a_column_before_the_paths_is_not_taken_for_their_prefix(rig, audit):
+    for name in ("one", "two", "three"):
+        await rig.upload(name, "A")
+    listing = "".join(f"md5-{number}=/{path}\n" for number, path in enumerate(audit.paths("A")))
+    dump = await audit.judge("A", listing.encode())
+    assert dump.state == "refused" and "other text before its path" in dump.note
+    listing = "".join(f"{number:032x}  /data/{path}\n" for number, path in enumerate(audit.paths("A")))
+    assert (await audit.judge("A", listing.encode())).files == 3
 
 
 async def test_a_prefix_that_fits_no_line_is_refused(rig, audit):

@@ -89,6 +89,51 @@ def test_a_dry_run_warns_of_too_little_room_and_of_a_source_that_cannot_be_read(
         cluster.client.put("/rses/HOME", {"availability_read": True})
 
 
+def test_a_dry_run_warns_of_a_source_that_is_sick(page, cluster):
+    cluster.fault("HOME", "down")
+    try:
+        cluster.wait_until(lambda: any(one["state"] == "sick" for one in cluster.client.get("/v1/stores")), timeout=120)
+        dry_run(page, "demo:run", "OTHER").to_contain_text("HOME has data to be copied, and cannot be read", **PATIENCE)
+        said = cluster.cli("rule", "add", "demo:run", "--where", "OTHER", "--dry-run")
+        assert "HOME has data to be copied" in said.stdout + said.stderr
+    finally:
+        cluster.fault("HOME", "ok")
+    cluster.wait_until(lambda: all(one["state"] == "ok" for one in cluster.client.get("/v1/stores")), timeout=120)
+
+
+def test_a_silent_cell_0_is_named(page, cluster):
+    says(page, "Held bytes", "quotas")
+    with cluster.held("catalogue"):
+        expect(page.locator("#trouble")).to_contain_text("Cell 0", **PATIENCE)
+    expect(page.locator("#trouble")).not_to_contain_text("Cell 0", **PATIENCE)
+
+
+def test_a_dataset_with_more_rules_than_a_page_leads_to_the_others(page, cluster):
+    cluster.cli("dataset", "create", "demo:popular")
+    made = [cluster.client.add_rule("demo:popular", where="|".join(["OTHER"] * n)).id for n in range(1, 53)]
+    says(page, "These are the newest 50", "dataset?did=demo:popular")
+    page.get_by_role("link", name="Older rules").click()
+    says(page, "Rules on demo:popular")
+    expect(page.locator("main tbody tr")).to_have_count(2, **PATIENCE)
+    says(page, made[0][:8])
+
+
+def test_a_rule_whose_answer_is_lost_can_be_made_again_and_is_made_once(page, cluster):
+    def drop(route):
+        route.fetch()
+        route.abort()
+
+    cluster.cli("dataset", "create", "demo:unanswered")
+    dry_run(page, "demo:unanswered", "OTHER").to_contain_text("would be accepted", **PATIENCE)
+    page.route("**/v1/rules", drop, times=1)
+    page.get_by_role("button", name="Make this rule").click()
+    says(page, "The rule may have been made")
+    page.get_by_role("button", name="Make this rule").click()
+    says(page, "What it wants")
+    [rule] = cluster.client.rules("demo:unanswered")
+    says(page, f"Rule {rule.id}")
+
+
 @pytest.mark.usefixtures("page")
 def test_a_refusal_names_no_limit_that_need_not_be_raised(cluster):
     cluster.client.post("/accounts/mei", {"type": "USER"})

@@ -63,6 +63,8 @@ def test_a_stuck_rule_is_explained_by_cause_and_store(cluster, tmp_path):
 def test_a_moving_rule_has_a_time_left(cluster, tmp_path):
     rule = cluster.client.add_rule(upload(cluster, tmp_path, "moving", 300, 20_000), where="SLOW").id
     assert cluster.wait_until(lambda: cluster.json("rule", "explain", rule)["seconds_left"]) > 5
+    why = cluster.json("rule", "explain", rule)
+    assert why["ok"] and abs(sum(group["files"] for group in why["groups"]) - why["unfinished"]) <= 5  # Two readings.
     cluster.client.remove_rule(rule)
 
 

@@ -41,6 +41,13 @@ def test_an_expression_is_evaluated_from_left_to_right(case):
         ("(type=tape", "not closed"),
         ("type=tape|", "it ends"),
         ("tier>high", "compares numbers"),
+        *(
+            (text, "write type=disk")
+            for text in ("type = disk", "type =disk", "type==disk", 'type="disk"', "type:disk")
+        ),
+        ("continent= asia|LYON_DISK", "write continent=asia"),
+        ("type!=tape", r"write \*\\type=tape"),
+        ("type", r"disk or tape\.$"),
         ("(" * 40 + "*" + ")" * 40, "may nest"),
     ],
 )

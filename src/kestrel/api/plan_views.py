@@ -11,6 +11,7 @@ from kestrel.api.replies import Failure
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import sharing
 from kestrel.decisions import plans
+from kestrel.decisions.closures import closures
 from kestrel.decisions.plans import Plan
 from kestrel.model.grid import Grid
 from kestrel.model.rules import Grouping, Terms
@@ -55,12 +56,14 @@ def _obstacles(grid: Grid, plan: Plan) -> list[str]:
         if size > plan.room.get(id_, math.inf) or grid.stores[id_].is_full(now):
             needs = f"{'up to ' * plan.may_share}{format_size(size)}"
             notes.append(f"{grid.stores[id_].name} has no room at present for the {needs} that it would get.")
-    holders = [grid.stores[id_] for id_ in +plan.present if id_ in grid.stores]
-    if sum(plan.present[store.id] for store in holders if store.readable(now)) < plan.bytes:
+    unwritable, unreadable = closures(grid, now)
+    notes += (f"Its copies would wait. {unwritable[id_]}" for id_ in moving if id_ in unwritable)
+    holders = [id_ for id_ in +plan.present if id_ in grid.stores]
+    if sum(plan.present[id_] for id_ in holders if id_ not in unreadable) < plan.bytes:
         notes += (
-            f"{one.name} has data to be copied, and cannot be read at present."
-            for one in holders
-            if not one.readable(now)
+            f"{grid.stores[id_].name} has data to be copied, and cannot be read at present. {unreadable[id_]}"
+            for id_ in holders
+            if id_ in unreadable
         )
     return notes
 

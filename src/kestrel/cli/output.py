@@ -1,9 +1,11 @@
 """Results go to standard output, as text or JSON. Errors and progress go to standard error."""
 
+import os
 import re
 import sys
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from email.utils import parsedate_to_datetime
 from itertools import islice
@@ -99,10 +101,20 @@ def warn(text: str) -> None:
     click.echo(plain(text), err=True)
 
 
+def _give_up_if_unwritable() -> None:
+    """What standard output has not taken would fail again at the exit."""
+    try:
+        sys.stdout.flush()
+    except OSError:
+        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
+
+
 def report_error(kind: str, message: str, details: Mapping[str, object]) -> None:
     click.echo(f"{click.style('Error:', fg='red', bold=True)} {plain(message)}", err=True)
     if wants_json():
-        show({"error": kind, "message": plain(message), "details": details}, "")
+        with suppress(OSError):
+            show({"error": kind, "message": plain(message), "details": details}, "")
+    _give_up_if_unwritable()
 
 
 def plain(text: str) -> str:

@@ -103,7 +103,9 @@ class Root(Suggesting):
 
     def invoke(self, ctx: click.Context) -> Any:
         try:
-            return super().invoke(ctx)
+            result = super().invoke(ctx)
+            sys.stdout.flush()  # So that a full disk is met here.
+            return result
         except KestrelError as error:
             output.report_error(type(error).__name__, error.message, error.details)
             if isinstance(error, ScopeNotFound):

@@ -2,8 +2,9 @@
 
 import csv
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
@@ -14,6 +15,7 @@ from kestrel.model.names import checked_did, parse_adler32, parse_did
 
 AT_ONCE = 500
 CHECKING = 600.0  # Seconds. A store may have to read the files to give their checksums.
+MOST_LINES_IN_A_ROW = 100
 DELIMITERS = "\t|;,"
 HEADINGS = {
     spelling: column
@@ -85,6 +87,8 @@ def read_manifest(file: Path, scope: str | None, prefixes: Iterable[str] = ()) -
             needed = len(REQUIRED) + ("did" in columns)
             for number, line in lines:
                 try:
+                    while not line.startswith("#") and _has_open_quote(line, delimiter):
+                        line += _next_in_quote(lines, line, partial(_is_row, columns, delimiter, scope))
                     cells = _cells(line, delimiter)
                     # A comment is too short to be a row. A row may well start with #N/A or #4712.
                     if sum(map(bool, cells)) >= (needed if line.startswith("#") else 1):
@@ -93,6 +97,27 @@ def read_manifest(file: Path, scope: str | None, prefixes: Iterable[str] = ()) -
                     raise InvalidObject(f"Line {number} of {file.name}: {error}") from None
     except UnicodeError:
         raise InvalidObject(f"{file.name} is not UTF-8 text. Save it as UTF-8.") from None
+
+
+def _has_open_quote(text: str, delimiter: str) -> bool:
+    if '"' not in text:
+        return False
+    next(reader := csv.reader([text, ""], delimiter=delimiter, skipinitialspace=True))
+    return reader.line_num > 1
+
+
+def _next_in_quote(lines: Iterator[tuple[int, str]], so_far: str, is_row: Callable[[str], bool]) -> str:
+    """A stray quote must not swallow the rows after it."""
+    _, line = next(lines, (0, ""))
+    if not line or is_row(line) or so_far.count("\n") >= MOST_LINES_IN_A_ROW:
+        raise InvalidObject("it has a quote that is not closed.")
+    return line
+
+
+def _is_row(columns: list[str | None], delimiter: str, scope: str | None, line: str) -> bool:
+    with suppress(InvalidObject):
+        return bool(_entry(columns, _cells(line, delimiter), scope, ()))
+    return False
 
 
 def _cells(line: str, delimiter: str) -> list[str]:

@@ -33,7 +33,7 @@ class Patterned(NamedTuple):
     """Regular expressions whose first group is the value. A line with no path, such as a folder's, is left out."""
 
     path: str
-    bytes: str
+    bytes: str | None = None
     adler32: str | None = None
 
 
@@ -45,6 +45,8 @@ _PATTERNS = (
     Patterned(rf"^-[-rwx]{{3,9}} +{_WHEN} +\d+ +(.+)", rf"{_WHEN} +(\d+) "),  # xrdfs ls -l
     Patterned(rf"^-[-rwx]{{3,9}} +\S+ +\S+ +\d+ +{_WHEN} +(.+)", rf" (\d+) +{_WHEN} "),  # The same, with owners
     Patterned(rf"^(.+?) +\d+ +{_WHEN}\S*(?: +[-+]\d+)?\s*$", rf" (\d+) +{_WHEN}"),  # Lustre
+    Patterned(r"^[0-9a-fA-F]{32,128} [ *]([^ ].*)"),  # md5sum and its kin
+    Patterned(r"^(?:MD5|SHA\d+|BLAKE2b) \((.+)\) = [0-9a-fA-F]+\s*$"),  # The same, with --tag
 )
 _LISTED_FOLDER = re.compile(r"d[-rwx]{3,9} ")
 

@@ -54,7 +54,7 @@ class Explanation(Struct):
     unfinished: int
     pending: bool  # More copies are still to be worked out.
     stuck_since: datetime | None
-    seconds_left: float | None  # None if there is nothing to go by.
+    seconds_left: float | None  # For the copies that can be made. None if there is nothing to go by.
     groups: list[Group]
     paused: bool = False
 
@@ -63,6 +63,24 @@ def pause_of(grid: Grid, activity: str, *, paused: bool) -> str | None:
     if paused:
         return "The rule is paused. To let it go on: kestrel rule resume"
     return f"An operator has paused the activity {activity!r}." if activity in grid[PAUSED_ACTIVITIES] else None
+
+
+def without_finished(queued: Sequence[Queued], files: int, size: int) -> list[Queued]:
+    """A task keeps its finished files until all are done, while the locks say that only `files` are unfinished.
+
+    Those that have failed are counted anew at each try, so it is the others that shrink.
+    """
+    going = [one for one in queued if not one.failed]
+    files -= sum(one.files for one in queued if one.failed)
+    size -= sum(one.bytes for one in queued if one.failed)
+    listed, listed_size = sum(one.files for one in going), sum(one.bytes for one in going)
+    shrunk = [one for one in queued if one.failed]
+    for one in going:
+        own = min(one.files, max(0, -(-one.files * files // listed)))
+        own_size = min(one.bytes, max(0, one.bytes * size // (listed_size or 1)))
+        files, size, listed, listed_size = files - own, size - own_size, listed - one.files, listed_size - one.bytes
+        shrunk += [one._replace(files=own, bytes=own_size)] if own else []
+    return shrunk
 
 
 def explain(
@@ -88,7 +106,7 @@ def explain(
     groups = [*merged.values(), *_unqueued(rule, locks, queued)] if progress.state is not RuleState.OK else []
     groups.sort(key=lambda group: (not group.stuck, -group.files))
     known = [seconds for seconds in seconds_at_stores if seconds is not None and not pause]
-    foreseeable = progress.state is RuleState.REPLICATING and known and len(known) == len(seconds_at_stores)
+    foreseeable = known and len(known) == len(seconds_at_stores) and not any(one.stuck for one in merged.values())
     left = 0.0 if progress.state is RuleState.OK else max(known) if foreseeable else None
     unfinished = progress.replicating + progress.stuck
     return Explanation(

@@ -1,5 +1,6 @@
 """Why a rule is not done yet, and which of its files are waiting."""
 
+from collections import defaultdict
 from collections.abc import Collection, Sequence
 from datetime import datetime
 from typing import NamedTuple
@@ -11,8 +12,9 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.policy import progress
 from kestrel.catalogue.policy.buffers import NOT_ARCHIVED
+from kestrel.decisions import time_left
 from kestrel.decisions.closures import closures
-from kestrel.decisions.explaining import Explanation, Queued, explain
+from kestrel.decisions.explaining import Explanation, Queued, explain, without_finished
 from kestrel.decisions.fairness import BYTES_LIKE_A_FILE
 from kestrel.model.counts import LockStatus
 from kestrel.model.errors import RuleNotFound
@@ -54,12 +56,26 @@ async def of(tx: Tx, rule: Rule) -> Explanation:
         raise RuleNotFound(f"Rule {rule.uuid.hex} has ended.")
     locks = {LockStatus(part): (count, size) for part, count, size in await tx.rows(SQL.locks, rule.id)}
     queued = [Queued(*row) for row in await tx.rows(SQL.queued, rule.id, STUCK_AFTER)]
-    stores = list({group.store for group in queued})
+    queued = without_finished(queued, *locks.get(LockStatus.REPLICATING, (0, 0)))
+    moment = clock.of(tx.grid.cell).now()
+    seconds = await _seconds_at_stores(tx, rule, queued, moment)
     queued += [Queued(*row) for row in await tx.rows(SQL.buffered, rule.id, list(tx.grid.down), NOT_ARCHIVED)]
-    left = await tx.rows(SQL.work_left, rule.id, stores, BYTES_LIKE_A_FILE)
-    rates = dict(map(tuple, await tx.rows(SQL.rates, stores, BYTES_LIKE_A_FILE)))
-    seconds = [work / rates[store] if store in rates else None for store, work in left]
-    return explain(tx.grid, clock.of(tx.grid.cell).now(), rule, now, locks, queued, seconds)
+    return explain(tx.grid, moment, rule, now, locks, queued, seconds)
+
+
+async def _seconds_at_stores(tx: Tx, rule: Rule, queued: Sequence[Queued], now: datetime) -> list[float | None]:
+    since = {one.store: one.since for one in sorted(queued, key=lambda one: one.since, reverse=True)}
+    left = await tx.rows(SQL.work_left, rule.id, list(since), BYTES_LIKE_A_FILE)
+    ended = defaultdict(list)
+    for store, *bucket in await tx.rows(SQL.ended, list(since), BYTES_LIKE_A_FILE, time_left.LONGEST):
+        ended[store].append(time_left.Ended(*bucket))
+    costs = {
+        store: sum(one.files + one.bytes / BYTES_LIKE_A_FILE for one in queued if one.store == store) for store in since
+    }
+    return [
+        time_left.seconds_left(work * costs[store] / own, (now - since[store]).total_seconds(), ended[store])
+        for store, work, own in left
+    ]
 
 
 def of_all(each: Sequence[Explanation], whole: Progress) -> Explanation:
@@ -75,7 +91,7 @@ def of_all(each: Sequence[Explanation], whole: Progress) -> Explanation:
         next_attempt=_earliest,
     )
     known = [one.seconds_left for one in each if one.seconds_left is not None]
-    foreseeable = whole.state is RuleState.REPLICATING and len(known) == len(each)
+    foreseeable = len(known) == len(each) and any(known)
     return replace(
         each[0],
         state=whole.state,

@@ -13,16 +13,17 @@ SELECT store, '{}'::int[], store, true, true, false, files, bytes, coalesce(fail
 FROM buffered b JOIN stores s ON s.id = b.store WHERE rule = $1 AND (store = ANY($2::int[]) OR failing_since IS NOT NULL);
 
 -- name: work_left
--- At each store: the work that is done before ours ends, if rules share equally.
+-- At each store: the work that is done before ours ends, if rules share equally. And our own.
 WITH backlog AS MATERIALIZED (
     SELECT store, rule, sum(size + bytes / $3::float8) AS cost FROM tickets WHERE store = ANY($2::int[]) GROUP BY 1, 2)
-SELECT store, (SELECT sum(least(other.cost, own.cost)) FROM backlog other WHERE other.store = own.store)
+SELECT store, (SELECT sum(least(other.cost, own.cost)) FROM backlog other WHERE other.store = own.store), own.cost
 FROM backlog own WHERE rule = $1;
 
--- name: rates
--- The work that each store has taken in a second, over the last minute.
-SELECT destination, sum(files + bytes / $2::float8) / greatest(extract(epoch FROM catalogue_now() - min(bucket)), 1)
-FROM link_totals WHERE bucket > catalogue_now() - interval '1 minute' AND destination = ANY($1::int[]) AND files > 0 GROUP BY 1;
+-- name: ended
+-- The work that each store has taken, for each bucket of the last $3 seconds.
+SELECT destination, extract(epoch FROM catalogue_now() - bucket)::float8, sum(files)::bigint, sum(files + bytes / $2::float8)
+FROM link_totals WHERE bucket > catalogue_now() - make_interval(secs => $3) AND destination = ANY($1::int[]) AND files > 0
+GROUP BY destination, bucket;
 
 -- name: stuck
 (SELECT id FROM tasks WHERE rule = $1 AND attempts > 0 LIMIT $4)

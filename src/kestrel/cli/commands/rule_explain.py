@@ -29,7 +29,8 @@ def _describe(why: dict[str, Any]) -> None:
     if why["stuck_since"] and why["state"] != "OK":
         output.say(f"It first got stuck {output.when(why['stuck_since'])}. Kestrel keeps trying.")
     if why["seconds_left"]:
-        output.say(f"About {format_duration(timedelta(seconds=max(1, why['seconds_left'])))} left, at the recent rate.")
+        left = format_duration(timedelta(seconds=max(1, why["seconds_left"])))
+        output.say(f"About {left} left{' for what is not stuck' * (why['state'] == 'STUCK')}, at the recent rate.")
     for group in why["groups"][:MOST_GROUPS]:
         where = f" for {group['store']}" if group["store"] else ""
         output.heading(

@@ -64,8 +64,13 @@ async def _prefix_of(context: Context, store: Store, dump: Dump, lines: list[str
         readings = _readings(_spread(sample, PROBED))
         found = await asyncio.gather(*(_is_file(context, store, path) for _, path in readings))
         fitting = [prefix for (prefix, _), fits in zip(readings, found, strict=True) if fits]
-    if fitting:
-        return Counter(fitting).most_common(1)[0][0]
+    for prefix, count in Counter(fitting).most_common(1):
+        if count == 1 and len(fitting) > 2:
+            raise InvalidObject(
+                f"Each line of the dump has other text before its path, such as {prefix[:300]!r}. "
+                "Send only the paths, or separate the columns by tabs."
+            )
+        return prefix
     if own and any(line.startswith(own) for line in lines):
         return own
     raise InvalidObject(

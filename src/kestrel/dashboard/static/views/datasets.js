@@ -105,7 +105,7 @@ async function whereDatasetIs(parts, length) {
 
 export async function dataset({ did = "" }) {
   const parts = split(did);
-  const [found, { rules }] = await Promise.all([
+  const [found, { rules, next }] = await Promise.all([
     get(route("dids", ...parts), { dynamic_depth: "FILE" }), get("/v1/overview/rules", { state: "all", did }),
   ]);
   const [lost, erasing, { warning, places }, read] = await Promise.all([
@@ -126,7 +126,8 @@ export async function dataset({ did = "" }) {
         Reads: read && (read.reads ? `${count(read.reads)}, the last ${when(read.read_at)}` : "none"),
       })),
       places && card("Where it is", null, places)),
-    card("Rules", null, ruleTable(rules, "It has no rule of its own.")),
+    card("Rules", null, ruleTable(rules, "It has no rule of its own."),
+      next && h("p.note", `These are the newest ${rules.length}. `, link("Older rules", "rules", { state: "all", did, before: next }))),
   ];
   return { title: did, command: `kestrel dataset show ${quoted(did)}`, body };
 }

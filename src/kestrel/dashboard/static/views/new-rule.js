@@ -72,7 +72,10 @@ export async function newRule(query) {
     if (asked !== edits) return;
     triedAt = Date.now();
     age.textContent = when(triedAt);
-    const make = () => send(request, false).then(({ id }) => go("rule", { id }), refuse);
+    const button = h("div", h("button", { type: "button", onclick: () => make() }, "Make this rule"));
+    const unanswered = (error) =>
+      tell(banner("warn", `${error.message} The rule may have been made. Pressing again makes no second one.`), button);
+    const make = () => send(request, false).then(({ id }) => go("rule", { id }), (error) => (error.status >= 429 ? unanswered : refuse)(error));
     tell(
       banner("ok", "This rule would be accepted. Nothing has been changed yet."),
       warnings,
@@ -87,7 +90,7 @@ export async function newRule(query) {
         Command: h("code", commandFor(request)),
         Tried: age,
       }),
-      h("div", h("button", { type: "button", onclick: make }, "Make this rule")));
+      button);
   }
 
   function preview(event) {

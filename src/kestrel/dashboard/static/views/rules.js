@@ -1,6 +1,6 @@
 import { get, orRefusal, route } from "../api.js";
 import { h } from "../dom.js";
-import { count, duration, percent, plural, quoted, secondsSince, size, when } from "../format.js";
+import { count, duration, percent, plural, quoted, size, when } from "../format.js";
 import {
   badge, banner, bar, card, columns, didLink, facts, filters, key, link, refusedFilter, ruleLink, storeLink, table, tabs, title,
 } from "../parts.js";
@@ -13,19 +13,20 @@ const PAGE = 50;
 const RATE_SPAN_MS = 60000;
 const samples = new Map(); // For each rule in progress, [time, bytes verified] over the last minute.
 
-// From the rate that this page has seen, or until it has seen one, from the rate since the rule was made.
+// For lists, where asking the server about each rule would cost too much. Copies that end in bursts get no figure.
 function timeLeft(one) {
   if (one.state !== "REPLICATING") {
     samples.delete(one.id);
     return null;
   }
   const now = Date.now();
-  const seen = (samples.get(one.id) ?? []).filter(([at]) => now - at < RATE_SPAN_MS);
-  samples.set(one.id, [...seen, [now, one.bytes_ok]]);
+  const seen = [...(samples.get(one.id) ?? []).filter(([at]) => now - at < RATE_SPAN_MS), [now, one.bytes_ok]];
+  samples.set(one.id, seen);
   if (one.pending) return "planning";
-  const [[then, before] = []] = seen;
-  const rate = now - then > 3000 ? (1000 * (one.bytes_ok - before)) / (now - then) : one.bytes_ok / secondsSince(one.created_at);
-  return rate > 0 ? duration(Math.max(1, (one.bytes - one.bytes_ok) / rate)) : "waiting";
+  const [[then, before]] = seen;
+  const thirds = [0, 1, 2, 3].map((n) => seen.findLast(([at]) => 3 * (at - then) <= n * (now - then))[1]);
+  const steady = thirds.slice(1).every((verified, n) => verified > thirds[n]);
+  return steady ? duration(Math.max(1, ((one.bytes - one.bytes_ok) * (now - then)) / (1000 * (one.bytes_ok - before)))) : null;
 }
 
 const total = (one) => one.ok + one.replicating + one.stuck;
@@ -53,16 +54,16 @@ export function ruleTable(list, empty, brief = false) {
 }
 
 export async function rules(query) {
-  const { state = "active", account, cause, store, before } = query;
+  const { state = "active", account, did, cause, store, before } = query;
   const [found, causes] = await Promise.all([
-    orRefusal(get("/v1/overview/rules", { state, account, cause, store, before, limit: PAGE })),
+    orRefusal(get("/v1/overview/rules", { state, account, did, cause, store, before, limit: PAGE })),
     state === "stuck" && !cause && !account && get("/v1/overview/problems").then(({ stuck }) => stuck),
   ]);
   const form = filters("rules", query, ["account", "Account"]);
   if (found instanceof Error) return refusedFilter("Rules", form, found);
   const states = { active: "In progress", stuck: "Stuck", all: "All" };
   const body = [
-    title(cause ? `Stuck rules: ${causeName(query)}` : "Rules", tabs("rules", { account }, "state", state, states), h(".end", form)),
+    title(cause ? `Stuck rules: ${causeName(query)}` : did ? `Rules on ${did}` : "Rules", tabs("rules", { account }, "state", state, states), h(".end", form)),
     causes.length > 0 && card("By cause", null, table(causes, "",
       ["Cause", (one) => link(causeName(one), "rules", { state, cause: one.cause, store: one.store })],
       ["Rules", (one) => count(one.rules), "figure"], ["Since", (one) => when(one.since), "figure"],
@@ -71,7 +72,7 @@ export async function rules(query) {
       found.next && h("p.note", link("Older rules", "rules", { ...query, before: found.next })),
       state === "active" && found.rules.length === PAGE && h("p.note", `These are the ${PAGE} with the most left to do.`)),
   ];
-  const whose = account ? `--account ${quoted(account)}` : "--all";
+  const whose = did ? quoted(did) : account ? `--account ${quoted(account)}` : "--all";
   const which = state === "stuck" ? " --state stuck" : "";
   return { title: "Rules", command: `kestrel rule list ${whose}${which}`, body };
 }
@@ -88,10 +89,10 @@ const waits = (groups) =>
     ["Who can act", (one) => one.who_can_act, "prose"]);
 
 export async function rule({ id = "" }) {
-  const [terms, { groups }, { rules: [one] }] = await Promise.all([
+  const [terms, { groups, seconds_left }, { rules: [one] }] = await Promise.all([
     get(route("rules", id)), get(route("v1", "rules", id, "explanation")), get("/v1/overview/rules", { id }),
   ]);
-  const left = timeLeft(one);
+  const left = seconds_left > 0 && duration(Math.max(1, seconds_left)) + (one.state === "STUCK" ? ", for what is not stuck" : "");
   const body = [
     title(["Rule ", h("code", one.id)], badge(one.state)),
     one.error && banner("bad", one.error),
