@@ -135,8 +135,11 @@ def judge_run(cluster, scenario, machines, timeline):
     if "check" not in scenario.shape.without:
         verdicts.append(_check(cluster))
         print(verdicts[-1])
+    if not (held := all(condition.met for condition in verdicts)):
+        print(*report.suspects(ledger, cluster.client), sep="\n")
+        print(f"This machine's logs are in {clusters.copy_logs(cluster)}.")
     print(*report.summary(ledger, machines, verdicts), sep="\n", flush=True)
-    return all(condition.met for condition in verdicts)
+    return held
 
 
 def _check(cluster):

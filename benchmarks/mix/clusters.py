@@ -132,6 +132,14 @@ def _scratch(stack, inside):
     return folder
 
 
+def copy_logs(cluster):
+    """To a folder that outlives the run."""
+    kept = Path(tempfile.mkdtemp(prefix="kestrel-mix-logs-"))
+    if (logs := cluster.directory.root / "logs").exists():
+        shutil.copytree(logs, kept, dirs_exist_ok=True)
+    return kept
+
+
 def _keep_logs(folder):
     if (logs := folder / "cluster" / "logs").exists():
         shutil.copytree(logs, folder / "logs", dirs_exist_ok=True)

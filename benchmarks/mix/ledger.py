@@ -22,6 +22,7 @@ ALREADY_DOOMED = "An unlocked replica was handed to deletion before the rule was
 class Work(NamedTuple):
     due: float
     done: float
+    stores: tuple[str | None, ...] = ()  # Where it is done, and then its source if that is known.
 
 
 class Stay(NamedTuple):
@@ -136,9 +137,9 @@ class Ledger:
         if self.scenario.needs_hung(rule):
             self.left_out += int(due) in self.scenario.shape.window
             return
-        self.copies.append(Work(due, came if verified else NEVER))
+        self.copies.append(Work(due, came if verified else NEVER, (rule.store, rule.source)))
         if came < NEVER:
-            self.deletions.append(Work(rule.expires, left))
+            self.deletions.append(Work(rule.expires, left, (rule.store,)))
 
     def _verified(self, rule):
         """A copy in a store's log counts only if its rule turned OK, or still has time to."""

@@ -193,6 +193,20 @@ def reports(ledger, client, start):
     yield f"Every report is in {file.name}."
 
 
+def suspects(ledger, client):
+    """For a run that missed: the stores of the work that is overdue, and what Kestrel says is wrong."""
+    end = ledger.scenario.shape.window.stop
+    for noun, works in (("copies", ledger.copies), ("deletions", ledger.deletions)):
+        overdue = [work for work in works if work.due + OLDEST < end <= work.done]
+        for place, word in enumerate(("at", "from")):
+            counts = Counter(store for work in overdue for store in work.stores[place : place + 1] if store)
+            if most := ", ".join(f"{count:,} {word} {store}" for store, count in counts.most_common(EXAMPLES)):
+                yield f"Of {len(overdue):,} overdue {noun}: {most}."
+    for problem in client.get("/v1/status").get("problems", ()):  # other.py may time a version that has none.
+        for case in problem["cases"][:EXAMPLES]:
+            yield f"Kestrel reports {problem['kind']}. {case['subject']}: {case['detail']:.300}"
+
+
 def _history(rule, name, client, start):
     """Kestrel's side of the story, which excuses nothing."""
     for event in client.stream("GET", f"/v1/history/{rule.scope}/{name}"):

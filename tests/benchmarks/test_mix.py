@@ -1,6 +1,7 @@
 """The mix offers what the specification says, and its judge notices each kind of miss."""
 
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -15,8 +16,8 @@ import pytest
 from benchmarks.background import Dataset
 from benchmarks.mix import clusters, report
 from benchmarks.mix.__main__ import highest
-from benchmarks.mix.ledger import ALREADY_DOOMED, DOOMED, LOCKED, NEVER_LISTED, UNEXPLAINED, Ledger
-from benchmarks.mix.records import Change, Evidence, Machine, Seen, Sighting, Tally, Upload
+from benchmarks.mix.ledger import ALREADY_DOOMED, DOOMED, LOCKED, NEVER_LISTED, UNEXPLAINED, Ledger, Work
+from benchmarks.mix.records import NEVER, Change, Evidence, Machine, Seen, Sighting, Tally, Upload
 from benchmarks.mix.scenario import OLDEST, Shape, draw
 from benchmarks.mix.trace import Step, key_of
 from kestrel.model.names import replica_path
@@ -186,6 +187,17 @@ def test_every_report_is_counted_and_kept(tmp_path, monkeypatch):
     assert all(text in kept.read_text() for text in [*paths, "copying -> leftover"]) and str(kept) in printed[-1]
 
 
+def test_a_run_that_misses_names_the_stores_of_its_overdue_copies():
+    ledger = Story().ledger()
+    ledger.copies += [Work(-100, NEVER, ("HERE", "THERE"))] * 2 + [Work(-100, NEVER, ("HERE", None))]
+    status = {"problems": [{"kind": "store_sick", "cases": [{"subject": "HERE", "detail": "It refuses."}]}]}
+    assert list(report.suspects(ledger, SimpleNamespace(get=lambda _: status))) == [
+        "Of 3 overdue copies: 3 at HERE.",
+        "Of 3 overdue copies: 2 from THERE.",
+        "Kestrel reports store_sick. HERE: It refuses.",
+    ]
+
+
 SMALL_RUN = {"k": 1, "duration": 10, "lifetime": 10, "big": 5000, "files": 5000, "stores": 8, "accounts": 50}
 
 
@@ -202,6 +214,9 @@ def test_a_run_finds_a_planted_bug_that_deletes_locked_replicas(bug):
     output = mix(*sizes, "--without=check", PYTHONPATH=path, PLANTED_BUG=bug).communicate()[0]
     assert f"MISS  {PROMISES}" in output and f"Breach: {LOCKED}" in output, output
     Path(output.partition("Every report is in ")[2].partition(".\n")[0]).unlink()
+    logs = Path(output.partition("logs are in ")[2].partition(".\n")[0])
+    assert "started" in next(logs.glob("reaper*")).read_text()
+    shutil.rmtree(logs)
 
 
 @pytest.mark.slow

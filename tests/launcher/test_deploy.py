@@ -185,6 +185,14 @@ def test_a_wrong_file_is_explained_and_nothing_is_written(tmp_path, machines, me
     assert not (tmp_path / "home").exists()
 
 
+def test_a_new_cluster_with_several_real_stores_must_say_where_guard_copies_may_go(tmp_path):
+    grid = "".join(f'[stores.{name}]\nurl = "https://{name}.example.org/"\n' for name in ("A", "B"))
+    with pytest.raises(InvalidObject, match="guard_stores"):
+        write(tmp_path, grid=grid)
+    write(tmp_path, MACHINES + '[settings]\nupload.guard_stores = "A"', grid)
+    write(tmp_path, grid=grid)  # It was asked once.
+
+
 @pytest.mark.slow
 def test_the_cluster_works_on_without_its_primary_and_one_api_machine(tmp_path):
     home = write(tmp_path, MACHINES + some_ports())

@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from kestrel.model.errors import UnsupportedOperation
 from tests.launcher.test_after_restore import GRID, SETTINGS, on_disk, upload
 
 pytestmark = pytest.mark.slow
@@ -45,6 +46,10 @@ def test_a_trial_leaves_the_stores_to_the_old_cluster_and_a_successor_takes_them
     new.cli("recover")
     new.wait_until(lambda: not new.json("deletion", "status")["resume_after"])
     assert "takes the stores" in new.cli("status", check=False).stdout
+    with pytest.raises(UnsupportedOperation, match="This restore is a trial"):
+        upload(new.client, tmp_path, "demo:trial-set", "trial")
+    new.cli("audit", "accept", "A", "--yes")
+    assert new.cli("upload", tmp_path / "grid.toml", "--to", "A", "--dataset", "demo:x", check=False).returncode
     upload(old.client, tmp_path, "demo:during-set", "during")
     erase(old, "demo:during-set")
     old.wait_until(lambda: not on_disk(old, "during"))

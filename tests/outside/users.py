@@ -139,7 +139,14 @@ class Users:
     def rebalance(self):
         self._stopping.wait(2)
         store = random.choice(POOL)
-        self.call("rebalance", "PUT", f"/v1/stores/{store}/rebalance", {"bytes": 150_000}, account="root", store=store)
+        self.call(
+            "rebalance",
+            "PUT",
+            f"/v1/stores/{store}/rebalance",
+            {"bytes": 150_000, "again": True},
+            account="root",
+            store=store,
+        )
 
 
 def _some(items):

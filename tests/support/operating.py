@@ -116,7 +116,9 @@ class Operated(World):
         """All that can go, which a refusal tells."""
         refusal = await self.answer("PUT", path := f"/v1/stores/{store}/rebalance", {"bytes": 10**6, "to": other})
         most = re.search(r"only ([1-9]\d*) B can", str(refusal))
-        return await self.dry_first("PUT", path, {"bytes": int(most[1]), "to": other}) if most else refusal
+        return (
+            await self.dry_first("PUT", path, {"bytes": int(most[1]), "to": other, "again": True}) if most else refusal
+        )
 
     async def lose(self, name):
         stores = sorted(self.db.grid.stores[one.store].name for one in (await self.file(name)).available)

@@ -96,7 +96,8 @@ def test_repeating_a_rebalance_that_is_half_done_adds_nothing(site):
     wait_until(lambda: site.client.get("/v1/stores/AGAIN1/rebalance")["bytes_left"] == 10_000, 120, every=0.3)
     assert "is paused" in site.client.get("/v1/stores/AGAIN1/rebalance")["why"]
     assert site.rebalance("AGAIN1", bytes=20_000)["moves"] == []
-    for how, code in (("--bytes", "20kB"), 1), (("--status",), 75):  # Only what can always be repeated says so.
+    # Only what can always be repeated says so.
+    for how, code in (("--bytes", "20kB", "--again"), 1), (("--bytes", "20kB"), 75), (("--status",), 75):
         waited = site.cli("store", "rebalance", "AGAIN1", *how, "--wait", "--timeout", "0.1s", check=False)
         assert waited.returncode == code and "10 kB of 20 kB have left" in waited.stdout
 
@@ -112,6 +113,10 @@ def test_a_later_try_of_a_rebalance_that_has_ended_moves_nothing_more(site):
         site.rebalanced("LOST1")
         assert len(site.datasets_at("LOST1")) == 1
     assert answers == answers[:1] * 3
+    assert "--again" in site.cli("store", "rebalance", "LOST1", "--bytes", "10kB", "--wait").stdout
+    assert len(site.datasets_at("LOST1")) == 1
+    site.cli("store", "rebalance", "LOST1", "--bytes", "10kB", "--again", "--wait")
+    assert site.datasets_at("LOST1") == []
 
 
 def test_rules_that_share_files_move_together_to_a_store_that_has_no_copy_yet(site):

@@ -51,7 +51,7 @@ def test_two_rebalances_in_a_row_do_not_merge_two_copies(site, kind):
         site.gather(name := "pairs", "CONTAINER", "pair-container")
     rules = [site.keep(name, store, "PAIR3") for store in ("PAIR1", "PAIR2")]
     with site.held("evaluator"):
-        site.rebalance("PAIR1", bytes=1)
+        site.rebalance("PAIR1", bytes=1, again=True)
         with pytest.raises(KestrelError, match="that lacks a copy"):
             site.rebalance("PAIR2", bytes=1)
     site.rebalanced("PAIR1")

@@ -22,7 +22,7 @@ from kestrel.model.cells import Cell
 from kestrel.model.errors import InvalidObject
 from kestrel.model.grid_file import GridFile, flattened, parse_grid_file
 from kestrel.model.node import API_ROLES
-from kestrel.model.settings import TOKEN_ISSUER
+from kestrel.model.settings import GUARD_STORES, TOKEN_ISSUER
 from kestrel.model.spelling import suggestion
 
 UNDECLARED_CORES = 128  # Shared by the machines whose cores the file does not give. Unused connections cost memory.
@@ -63,12 +63,23 @@ def deploy(cluster_file: Path, home: Directory) -> list[Directory]:
             'backup.to = "/var/backups/kestrel", or backup.to = "" to have no backup.'
         )
 
+    if not earlier and GUARD_STORES.key not in settings | dict(grid.settings) and _has_several_sites(grid):
+        raise InvalidObject(
+            f"{cluster_file} does not say which stores may hold a copy of anyone's upload while it settles. "
+            f'Under [settings], add {GUARD_STORES.key} = "*" for any, or an expression such as "tier=1".'
+        )
+
     write_private(saved, msgspec.json.encode(passwords))
     for host, plan in plans.items():
         plan.save(home.machine(host))
     issue_certificates(home, renew=False)
     write_client_config(home, api_urls, passwords.root)
     return [home.machine(host) for host in plans]
+
+
+def _has_several_sites(grid: GridFile) -> bool:
+    """Stand-ins are on the cluster's own machines."""
+    return sum(entry.standin is None for entry in grid.stores.values()) > 1
 
 
 def _latest_plan(home: Directory) -> Plan | None:

@@ -1,6 +1,7 @@
 """A store's marker is a folder with a random name under its root. It shows that the store has its mount."""
 
 import re
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from kestrel.model.stores import Store, StoreKind
@@ -26,6 +27,11 @@ def is_marker(name: str) -> bool:
 def notice_for(marker: str) -> str:
     """The folder that tells the cluster with this marker that another has taken its place."""
     return f"{marker}-replaced"
+
+
+def has_begun_claim(stores: Iterable[Store]) -> bool:
+    """Whether a restored cluster has a marker of its own beside the backup's, at any store."""
+    return any(one.url and one.marker and one.former_markers and one.marker not in one.former_markers for one in stores)
 
 
 def who_replaced(store: Store) -> str:

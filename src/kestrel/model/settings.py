@@ -194,7 +194,13 @@ FORMER_API = _define(
     str,
     "After a restore from version 0.3 or earlier, that cluster's URL. While it answers, this one claims no store.",
 )
-SAFEGUARDS = frozenset(one.key for one in (RESTORED_AT, RESUME_AFTER, TAKEN_OVER_AT, DELETION_DOUBT))
+PREDECESSOR = _define(
+    "deletion.predecessor",
+    "",
+    str,
+    "After a restore, the URL of the backup's cluster. While another answers there, this one is a trial.",
+)
+SAFEGUARDS = frozenset(one.key for one in (PREDECESSOR, RESTORED_AT, RESUME_AFTER, TAKEN_OVER_AT, DELETION_DOUBT))
 CHECK_FOLLOWING = _define(
     "check.following", "false", parse_flag, "Set by Kestrel while a long `kestrel check` needs to know what changes."
 )

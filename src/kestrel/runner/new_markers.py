@@ -10,11 +10,11 @@ from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import markers
 from kestrel.decisions.store_habits import is_redirector
-from kestrel.model.errors import ServiceUnavailable
-from kestrel.model.markers import MOUNT_SIGN, Roll, what_to_make
+from kestrel.model.errors import ServiceUnavailable, UnsupportedOperation
+from kestrel.model.markers import MOUNT_SIGN, Roll, has_begun_claim, what_to_make
 from kestrel.model.settings import RESTORED_AT
 from kestrel.model.stores import Store
-from kestrel.runner.notices import is_read_only, serve_notices
+from kestrel.runner.notices import is_read_only, require_no_trial, serve_notices
 from kestrel.storage.driver import Driver
 from kestrel.storage.errors import Failure, OffMarker, StorageError
 
@@ -34,7 +34,7 @@ class NewMarkers:
             try:
                 marked = await self._marked(driver, store)
                 return replace(store, marker=marked.marker, marked_at=marked.marked_at, unmarked=marked.unmarked)
-            except ServiceUnavailable as error:
+            except (ServiceUnavailable, UnsupportedOperation) as error:
                 self._failures[store.id] = StorageError(error.message, store=store.id, kind=Failure.BUSY)
             except StorageError as error:
                 self._failures[store.id] = error
@@ -57,6 +57,8 @@ class NewMarkers:
         await self._db.refresh_grid()
 
     async def _look(self, driver: Driver, store: Store) -> None:
+        if not has_begun_claim(self._db.grid.stores.values()):
+            await require_no_trial(self._db)
         awaited = replace(store, marker=store.next_marker)
         if is_redirector(store):
             roll = await driver.call_roll(awaited)

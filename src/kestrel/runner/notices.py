@@ -3,6 +3,7 @@
 import asyncio
 import ssl
 from contextlib import suppress
+from datetime import datetime
 
 import msgspec
 
@@ -11,7 +12,7 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.grid import Grid
 from kestrel.model.markers import is_marker, notice_for
-from kestrel.model.settings import FORMER_API
+from kestrel.model.settings import FORMER_API, PREDECESSOR, RESTORED_AT
 from kestrel.model.stores import Store
 from kestrel.net.client import Http
 from kestrel.net.wire import HttpError
@@ -24,6 +25,7 @@ _PATIENCE = 5.0  # Seconds.
 
 class _Ping(msgspec.Struct):
     version: str
+    restored_at: datetime | None = None
 
 
 async def serve_notices(db: Database, driver: Driver, store: Store) -> bool:
@@ -56,19 +58,35 @@ async def _own_markers(tx: Tx) -> set[str]:
     return {name for store in tx.grid.stores.values() for name in (store.marker, store.next_marker) if name}
 
 
-async def require_no_deaf_predecessor(grid: Grid) -> None:
+async def _ask(url: str, path: str) -> _Ping | None:
     """Its certificate is not checked: its authority may be unknown here, and an answer can only make us wait."""
-    if not (url := grid[FORMER_API]):
-        return
-    http, version = Http(None), ""
+    http = Http(None)
     http.tls.check_hostname, http.tls.verify_mode = False, ssl.CERT_NONE
     try:
         with suppress(HttpError, TimeoutError, msgspec.DecodeError):
             async with asyncio.timeout(_PATIENCE):
-                with await http.send("GET", f"{url.rstrip('/')}/ping", {}, _PATIENCE, follow=False) as reply:
-                    version = msgspec.json.decode(await reply.read(1024), type=_Ping).version
+                with await http.send("GET", url.rstrip("/") + path, {}, _PATIENCE, follow=False) as reply:
+                    return msgspec.json.decode(await reply.read(1024), type=_Ping)
+        return None
     finally:
         await http.close()
+
+
+async def require_no_trial(db: Database) -> None:
+    """Before its first claim. It is a trial while the backup's cluster works on, unless that is this very one."""
+    if not (url := db.grid[PREDECESSOR]) or not (answer := await _ask(url, "/ready")):
+        return
+    await db.refresh_grid()
+    if db.grid[PREDECESSOR] and answer.restored_at != db.grid[RESTORED_AT]:
+        raise UnsupportedOperation(
+            f"This restore is a trial, and takes no new file or store: the backup's cluster works on at {url}. "
+            "To put this one in its place, stop that one, or run: kestrel deletion resume"
+        )
+
+
+async def require_no_deaf_predecessor(grid: Grid) -> None:
+    answer = await _ask(url, "/ping") if (url := grid[FORMER_API]) else None
+    version = answer.version if answer else ""
     if version.startswith(_DEAF_VERSIONS):
         raise UnsupportedOperation(
             f"The cluster that the backup came from still answers at {url}. Its version, {version}, heeds no claim "

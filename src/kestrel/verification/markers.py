@@ -15,12 +15,12 @@ from kestrel.decisions.store_habits import is_redirector
 from kestrel.decisions.store_kinds import trust_in
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.files import DISCARDED, File, Replica
-from kestrel.model.markers import SEEN_FOR, notice_for, who_replaced
+from kestrel.model.markers import SEEN_FOR, has_begun_claim, notice_for, who_replaced
 from kestrel.model.settings import DELETION_PAUSED, RESTORED_AT, TAKEN_OVER_AT
 from kestrel.model.stores import Store
 from kestrel.model.tasks import Later
 from kestrel.runner.context import Context
-from kestrel.runner.notices import is_read_only, require_no_deaf_predecessor, serve_notices
+from kestrel.runner.notices import is_read_only, require_no_deaf_predecessor, require_no_trial, serve_notices
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.verification.overlaps import ends_with, one_copy
 
@@ -104,6 +104,8 @@ class Renewal:
     async def require_notice(self, store: Store) -> None:
         """Before it takes a new file, which is dark to the backup's cluster."""
         await require_no_deaf_predecessor(self._context.db.grid)
+        if self._first_to_claim():
+            await require_no_trial(self._context.db)
         [failure] = await self._each(self._give_notice, [store])
         if failure and not (is_read_only(store, failure) and await self._tell_elsewhere(store, failure)):
             raise ServiceUnavailable(
@@ -128,7 +130,7 @@ class Renewal:
         return [one for one in self._context.db.grid.stores.values() if one.former_markers and one.marker and one.url]
 
     def _has_begun(self) -> bool:
-        return any(one.marker not in one.former_markers for one in self._unclaimed())
+        return has_begun_claim(self._context.db.grid.stores.values())
 
     def _first_to_claim(self) -> list[Store]:
         """A first file at a store that is new or read-only ends the trial too."""

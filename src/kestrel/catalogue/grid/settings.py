@@ -27,6 +27,7 @@ from kestrel.model.settings import (
     OIDC_SCOPE,
     OIDC_TRUST,
     PAUSED_ACTIVITIES,
+    PREDECESSOR,
     RESTORED_AT,
     RESUME_AFTER,
     Doubt,
@@ -76,6 +77,7 @@ async def change(tx: Tx, values: Mapping[str, str], *, revoking: bool = True) ->
         raise UnsupportedOperation("The backup's cluster may still be running. To check that: kestrel deletion resume")
     if resuming:
         await tx.execute(RESUME_WEBHOOKS)  # The restore was no trial.
+        await tx.execute("DELETE FROM settings WHERE key = $1", PREDECESSOR.key)
     await note_lowered(tx, values)
     if revoking:
         await _revoke_distrusted(tx, values)

@@ -32,6 +32,7 @@ async def protect(tx: Tx, fresh_keys: doubts.Keys, *, trusted: bool) -> list[str
     await restore.pause_deletion(tx)
     await settings.settle_doubt(tx)
     await ledger.begin(tx, f"own backup {await tx.wall():%Y%m%d_%H%M%S_%f}{ledger.MISSING}", [], trusted=trusted)
+    await markers.note_predecessor(tx, lacked=())
     await markers.take_over(tx, {}, renew=True)
     await access.revoke_all(tx)
     await access.enter_root(tx, passwords.WITHDRAWN)  # The comparison gives it another.

@@ -9,7 +9,7 @@ from typing import Any
 
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import settings
-from kestrel.model.settings import FORMER_API, TOKEN_ISSUER
+from kestrel.model.settings import FORMER_API, PREDECESSOR, TOKEN_ISSUER
 
 Known = Mapping[tuple[str, str], tuple[Any, ...]]  # By the store's name and URL.
 
@@ -29,6 +29,7 @@ async def read(tx: Tx) -> Known:
 
 async def note_predecessor(tx: Tx, lacked: Collection[str]) -> None:
     """A cluster so old that its backup `lacked` that migration heeds no claim. So it must be seen to have stopped."""
+    await settings.change(tx, {PREDECESSOR.key: tx.grid[TOKEN_ISSUER]})
     if _FIRST_TO_HEED_CLAIMS in lacked:
         await settings.change(tx, {FORMER_API.key: tx.grid[TOKEN_ISSUER]})
 

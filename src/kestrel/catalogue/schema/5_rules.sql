@@ -90,6 +90,7 @@ CREATE TABLE rebalanced (
     -- What was at the store then. Of rows that move together, the first has it all. NULL if version 0.4 began it.
     files bigint,
     bytes bigint,
+    asked bigint,  -- The amount that the store's last command named, if any.
     PRIMARY KEY (store, did, rule)
 );
 

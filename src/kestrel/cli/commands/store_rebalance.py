@@ -25,10 +25,11 @@ MOST_SHOWN = 50
     "--to-fill", "fill", type=Parsed("PERCENT", parse_share), help="Or leave it at most so full, such as 80%."
 )
 @click.option("--to", metavar="EXPRESSION", help="Only to these stores.")
+@click.option("--again", is_flag=True, help="Move as many --bytes as last time once more. Otherwise it is a repeat.")
 @click.option("--dry-run", is_flag=True, help="Show what would go where, and change nothing.")
 @click.option("--wait", is_flag=True, help="Wait until the old copies have gone.")
 @click.option(
-    "--timeout", type=DURATION, help="Give up waiting after this long. With --bytes the exit code is 1, else 75."
+    "--timeout", type=DURATION, help="Give up waiting after this long. With --again the exit code is 1, else 75."
 )
 @click.option("--status", is_flag=True, help="Change nothing, and show how far the last one has got.")
 def rebalance(
@@ -36,6 +37,7 @@ def rebalance(
     size: int | None,
     fill: float | None,
     to: str | None,
+    again: bool,
     dry_run: bool,
     wait: bool,
     timeout: timedelta | None,
@@ -44,12 +46,14 @@ def rebalance(
     """Move whole datasets to other stores that their rules allow. Nothing goes before it is safe there."""
     if (size is not None) + (fill is not None) + status != 1:
         raise click.UsageError("Give one of --bytes, --to-fill and --status.")
+    if again and size is None:
+        raise click.UsageError("--again goes with --bytes.")
     if (status and (to is not None or dry_run)) or (dry_run and wait) or (timeout is not None and not wait):
         raise click.UsageError(
             "--status takes only --wait, a dry run cannot be waited for, and --timeout needs --wait."
         )
-    request = {"bytes": size, "to_fill": fill, "to": "*" if to is None else to, "dry_run": dry_run}
-    if size is None or dry_run:
+    request = {"bytes": size, "to_fill": fill, "to": "*" if to is None else to, "dry_run": dry_run, "again": again}
+    if not again or dry_run:
         if not _finishes(name, None if status else request, wait, timeout):
             click.get_current_context().exit(Exit.TRY_AGAIN)
         return
@@ -107,7 +111,9 @@ def _describe_plan(plan: dict[str, Any]) -> None:
         amount = f"{output.size(plan['bytes'])} in {output.plural(plan['files'], 'file')}"
         output.say(f"{'Would move' if plan['dry_run'] else 'Moving'} {amount} off {name}.")
     if plan["bytes_under_way"]:
-        output.say(f"{output.size(plan['bytes_under_way'])} of an unfinished rebalance were counted towards it.")
+        output.say(f"{output.size(plan['bytes_under_way'])} of the last rebalance were counted towards it.")
+        if not moves:
+            output.say("Once that has ended, --again moves as much once more.")
     if plan["bytes_short"]:
         output.warn(f"That is {output.size(plan['bytes_short'])} too little, since rules changed meanwhile.")
 

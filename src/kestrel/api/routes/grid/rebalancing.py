@@ -26,6 +26,7 @@ class Rebalancing(Input):
     to_fill: Annotated[float, msgspec.Meta(ge=0, le=1)] | None = None  # Of its capacity.
     to: str = "*"
     dry_run: bool = False
+    again: bool = False  # Otherwise the last rebalance counts towards the same amount, also once it has ended.
 
 
 class Rehoming(msgspec.Struct):
@@ -41,7 +42,7 @@ class RebalancePlan(msgspec.Struct):
     dry_run: bool
     files: int
     bytes: int
-    bytes_under_way: int  # Of an unfinished rebalance. They count towards this one.
+    bytes_under_way: int  # Of a rebalance that is unfinished, or asked for as much. They count towards this one.
     bytes_short: int  # Their rules changed meanwhile, so they were left.
     moves: list[Rehoming]
 
@@ -56,6 +57,7 @@ async def rebalance(call: Call, name: str, body: Rebalancing) -> RebalancePlan:
     earlier, chosen = await reports.of(db, store), list[choosing.Moving]()
     # A repeat must add nothing. What has gone already shows in the store's fill, but not in an amount.
     own, goes_on = sum(one.bytes for one in begun), bool(begun) or not earlier.done
+    goes_on |= bool(body.bytes) and body.bytes == earlier.bytes_asked and not body.again
     counted = max(own, earlier.bytes - earlier.bytes_kept) if body.bytes and goes_on else earlier.bytes_left
     if (wanted := wanted - counted) > 0:
         try:
@@ -78,6 +80,7 @@ async def rebalance(call: Call, name: str, body: Rebalancing) -> RebalancePlan:
     async def write(work: Work[None], some: Sequence[choosing.Moving]) -> None:
         async def noted(tx: Tx) -> None:
             await work(tx)
+            await reports.note_asked(tx, store.id, body.bytes)
             await tries.note_part(tx, call.numbered_try, described(some))
 
         await call.write(noted)

@@ -1,6 +1,7 @@
 """What anyone may ask of the service itself."""
 
 import asyncio
+from datetime import datetime
 from typing import Any
 
 import msgspec
@@ -10,7 +11,7 @@ from kestrel.api import openapi
 from kestrel.api.call import Call
 from kestrel.api.table import Who, all_routes, route
 from kestrel.model.errors import ServiceUnavailable
-from kestrel.model.settings import TOKEN_ISSUER
+from kestrel.model.settings import RESTORED_AT, TOKEN_ISSUER
 from kestrel.runner.context import Context
 from kestrel.storage import tokens
 
@@ -19,6 +20,10 @@ READY_WITHIN = 2.0
 
 class Version(msgspec.Struct):
     version: str
+
+
+class Ready(Version, omit_defaults=True):
+    restored_at: datetime | None = None  # By this a restored cluster tells itself from the one that it came from.
 
 
 class Discovery(msgspec.Struct):
@@ -34,13 +39,13 @@ async def ping(call: Call) -> Version:
 
 
 @route("GET", "/ready", Who.PUBLIC)
-async def ready(call: Call) -> Version:
+async def ready(call: Call) -> Ready:
     """Answers 200 if the catalogue can commit, and 503 if not."""
     try:
-        await asyncio.wait_for(call.current_grid(), READY_WITHIN)
+        grid = await asyncio.wait_for(call.current_grid(), READY_WITHIN)
     except TimeoutError:
         raise ServiceUnavailable("The catalogue is not answering.") from None
-    return Version(kestrel.__version__)
+    return Ready(kestrel.__version__, grid[RESTORED_AT])
 
 
 @route("GET", "/.well-known/openid-configuration", Who.PUBLIC)

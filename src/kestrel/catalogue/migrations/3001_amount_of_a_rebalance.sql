@@ -1,0 +1,1 @@
+ALTER TABLE rebalanced ADD asked bigint;
