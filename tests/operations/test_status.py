@@ -22,6 +22,7 @@ def expect_only(site, *kinds):
     site.wait_until(lambda: listed(site).keys() == set(kinds) == measured(), timeout=90, every=0.3)
     text = site.cli("status").stdout
     assert ("All is well" in text) == (not kinds)
+    assert "makes no backup" in text
     return text
 
 

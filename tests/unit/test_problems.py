@@ -166,3 +166,9 @@ def test_every_kind_is_tested_and_in_the_manual():
     rows = re.findall(r"^\| `(\w+)` \| (urgent|warning|notice) \|", manual, re.MULTILINE)
     assert set(rows) == {(kind.name, kind.severity) for kind in KINDS}
     assert {kind for kind, _ in WRONG} == {kind.name for kind in KINDS}
+
+
+def test_a_quota_that_is_passed_is_not_called_near_its_limit():
+    [problem] = found(survey=Survey(quotas=[QuotaUse("mei", "*", 6_000_000, 0), QuotaUse("ada", "*", 95, 100)]))
+    assert "or over" in problem.summary
+    assert [case.detail for case in problem.cases] == ["It is over its limit: 6 MB of 0 B.", "95% of 100 B is used."]

@@ -428,12 +428,14 @@ def dark_files(now: Measures) -> Iterator[Case]:
             yield Case(audit.store, detail, count, store=audit.store)
 
 
-@_kind("notice", "{n} quota{s} near the limit", "kestrel quota list --all", "a-rule-is-stuck")
+@_kind("notice", "{n} quota{s} near or over the limit", "kestrel quota list --all", "a-rule-is-stuck")
 def quota_tight(now: Measures) -> Iterator[Case]:
     tight = [one for one in now.survey.quotas if one.used and one.used >= NEARLY_FULL * one.limit]
     for one in sorted(tight, key=lambda one: one.limit / one.used):
         where = "all stores" if one.expression == "*" else one.expression
-        yield Case(f"{one.account} at {where}", _share(one.used, one.limit), account=one.account)
+        over = f"It is over its limit: {format_size(one.used)} of {format_size(one.limit)}."
+        detail = over if one.used > one.limit else _share(one.used, one.limit)
+        yield Case(f"{one.account} at {where}", detail, account=one.account)
 
 
 @_kind("warning", "{n} failing link{s}", "kestrel link list", "a-link-fails")

@@ -206,7 +206,13 @@ class _Evaluation:
             return found
         if not (term := _TERM.fullmatch(token)):
             raise self._error(f"expected a store or an attribute, not {token!r}")
+        if not term[2] and self._tokens and self._tokens[-1] in "=!:":
+            raise self._error(f"write {self._as_meant(token)}, with no space, quote or other sign")
         return self._test(term[1], term[2] or "=", term[3] or "true")
+
+    def _as_meant(self, key: str) -> str:
+        value = next((token for token in reversed(self._tokens) if _TERM.fullmatch(token)), "VALUE")[:100]
+        return f"*\\{key}={value}" if self._tokens[-1] == "!" else f"{key}={value}"
 
     def _test(self, key: str, relation: str, wanted: str) -> StoreIds:
         if (on := self._switched_on.get(key)) is not None:
@@ -221,6 +227,7 @@ class _Evaluation:
         if self._strict and key in _CASELESS_KEYS and relation == "=" and wanted.lower() not in _TYPES:
             # In Rucio it is a free attribute. Here it would match nothing, and so exclude nothing.
             having = (f"{other}={wanted}" for other, known in self._index.values.items() if wanted in known)
+            having = (term for term in having if wanted != "true")  # Every store's name has that value.
             hint = f" Did you mean {meant}?" if (meant := min(having, default=None)) else suggestion(wanted, _TYPES)
             raise InvalidRSEExpression(f"No store can have {key}={wanted}: a store's type is disk or tape.{hint}")
         if relation == "=":

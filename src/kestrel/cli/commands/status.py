@@ -23,6 +23,8 @@ def _describe(now: dict[str, Any]) -> None:
         _describe_problem(problem)
     if not now["problems"]:
         output.say("All is well.")
+    if now.get("backed_up") is False:
+        output.say("Kestrel makes no backup of the catalogue. To begin one: kestrel up --set backup.to=FOLDER")
     stores = sorted(now["stores"], key=lambda store: (store["state"] == "ok", store["name"]))
     output.say()
     output.table(STORE_HEADINGS, map(store_row, stores[:STORES_SHOWN]), empty="No stores.")

@@ -76,6 +76,7 @@ class Status(msgspec.Struct):
     queues: Sequence[Queue] | None  # These two are null while a cell is silent.
     stuck_rules: int | None
     cells: list[CellInfo]  # Empty if there is only one.
+    backed_up: bool  # Whether Kestrel has been told to back the catalogue up continuously.
 
 
 def _state(store: Store, time: datetime) -> tuple[StoreState, str | None]:
@@ -147,6 +148,7 @@ async def show_status(call: Call) -> Status:
         None if now.silent else now.queues,
         None if now.silent else now.stuck_rules,
         [_cell(cell, own) for cell, own in now.cells.items()],
+        bool(now.backups),
     )
 
 
