@@ -1,15 +1,15 @@
-# A tape that archives at once and mounts slowly fails its test
+# A tape that archives at once and mounts slowly failed its test
 
-**Known issue (stuck or slow).** So does a tape that archives a file within moments and takes over 30 s to stage it.
-
-**Open.**
+**Fixed.**
 
 **Found by:** an independent test of the fixes to early writes and stores' tests, by a model
 
-**How it shows:** A sound stand-in archives each file before the next request, and takes 45 s to mount. It fails `kestrel store test`, and so gets no rules. With 5 s it passes.
+**How it showed:** A sound stand-in archived each file before the next request, and took 45 s to mount. It failed `kestrel store test`, and so got no rules.
 
 **Cause:** [The test stages its file](distant-tape-always-fails-its-test.md), but waits only 30 s for that.
 
-**Tried:** Nothing, for lack of time.
+**Fix:** A step whose file is still being recalled is [not tested](../untried-steps.md), which is no failure. A recall that is refused or fails still fails the step.
 
-**Test:** `tests/known/trials/quick-tape-with-slow-mount-fails-its-test.py`.
+**Cost:** Such a tape can pass without having been read.
+
+**Test:** `tests/drivers/test_tape_selftest.py`, `test_a_slow_mount_leaves_steps_untried_and_fails_none` and the next.

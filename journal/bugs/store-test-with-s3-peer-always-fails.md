@@ -1,15 +1,15 @@
-# `kestrel store test DISK --with S3` fails a sound disk
+# `kestrel store test DISK --with S3` failed a sound disk
 
-**Known issue (stuck or slow).** `kestrel store test` fails a sound WebDAV store if `--with` names an S3 store, and leaves its test files. It then gets no new rules until it has passed with another peer.
-
-**Open.**
+**Fixed.**
 
 **Found by:** an independent test of the fixes to early writes and stores' tests, by a model
 
-**How it shows:** The steps that copy and delete fail, and five test files stay at the disk. The other way round passes, unless the peer is a tape that archives at once.
+**How it showed:** The steps that copy and delete failed, and five test files stayed at the disk. The other way round passed, unless the peer was a tape that archives at once.
 
-**Cause:** A WebDAV store's test uses its own driver for the peer, and so sends COPY and PROPFIND to a bucket. The bucket's test [holds no file](distant-tape-always-fails-its-test.md) at a tape.
+**Cause:** A WebDAV store's test used its own driver for the peer, and so sent COPY and PROPFIND to a bucket. The bucket's test [held no file](distant-tape-always-fails-its-test.md) at a tape.
 
-**Tried:** Nothing, for lack of time.
+**Fix:** [Both tests share](../untried-steps.md) their copies, their holds at tape and their clearing up. Those go through the mover's own choice of driver.
 
-**Test:** `tests/known/trials/store-test-with-s3-peer-always-fails.py`.
+**Cost:** None.
+
+**Test:** `tests/drivers/test_s3.py`, `test_a_bucket_and_a_webdav_store_pass_with_each_other`.

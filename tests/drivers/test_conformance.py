@@ -22,6 +22,7 @@ from kestrel.storage.drivers import drivers
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.tokens import url_of
 from kestrel.storage.webdav.driver import WebDav
+from tests.support.checks import problems
 from tests.support.seaweed import Seaweed
 from tests.support.standins import GO, Standins, speaking
 from tests.support.xrootd import running_xrootd
@@ -291,7 +292,7 @@ async def test_two_real_servers_copy_to_each_other(driver, issuer, tmp_path):
         running_xrootd(tmp_path / "one", issuer.url, issuer.identity, "ONE") as one,
         running_xrootd(tmp_path / "two", issuer.url, issuer.identity, "TWO") as two,
     ):
-        assert dict(await driver.test(one.store, two.store))["copy"] is None
+        assert problems(await driver.test(one.store, two.store))["copy"] is None
 
 
 @only_webdav

@@ -16,6 +16,7 @@ from kestrel.standin.log import read_log
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.webdav.driver import WebDav
 from kestrel.storage.webdav.selftest import check_store
+from tests.support.checks import problems
 from tests.support.standins import Standins
 
 DATA = os.urandom(200_000)
@@ -199,7 +200,7 @@ async def test_an_ok_that_copied_nothing_is_a_failure(driver, sites, path):
     ("name", "step", "cause"), [("no-copy", "copy", "third-party"), ("no-digest", "checksum", "adler32")]
 )
 async def test_the_self_test_names_what_is_wrong(driver, sites, name, step, cause):
-    assert cause in dict(await check_store(driver, sites[name].store))[step]
+    assert cause in problems(await check_store(driver, sites[name].store))[step]
 
 
 async def test_a_checksum_that_never_comes_costs_one_request(impatient, sites, path):

@@ -8,6 +8,7 @@ import time
 import zlib
 from contextlib import closing
 from dataclasses import replace
+from itertools import permutations
 from urllib.parse import urlsplit
 
 import pytest
@@ -17,6 +18,7 @@ from kestrel.decisions import store_habits
 from kestrel.model.access_keys import AccessKeys, read_credentials
 from kestrel.model.errors import InvalidObject
 from kestrel.model.stores import Seal, Store, StoreKind
+from kestrel.standin.spec import TapeSpec
 from kestrel.storage import signposts
 from kestrel.storage.driver import Sums
 from kestrel.storage.drivers import drivers
@@ -25,6 +27,7 @@ from kestrel.storage.s3 import lending, listings, outbound
 from kestrel.storage.s3.labels import label
 from kestrel.storage.s3.signing import Ban
 from kestrel.storage.s3.writes import Writes
+from tests.support.checks import problems
 from tests.support.seaweed import KEYS, Seaweed
 from tests.support.standins import Standins
 from tests.support.xrootd import running_xrootd
@@ -196,7 +199,7 @@ async def test_a_bucket_with_versions_fails_its_test(driver, server):
     bucket = server.bucket()
     versions = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
     bucket.call("PUT", None, {"versioning": ""}, versions).raise_for_status()
-    assert "keeps versions" in dict(await driver.test(bucket.store))["no versions"]
+    assert "keeps versions" in problems(await driver.test(bucket.store))["no versions"]
 
 
 @pytest.mark.parametrize("outage", ["503", "cut"])
@@ -280,6 +283,21 @@ async def test_a_lent_url_takes_its_bytes_and_copies_no_other_object(driver, ser
     else:
         monkeypatch.setattr(driver.webdav, "push", use)
         await driver.s3.push(bucket.store, "source", bucket.store, path, sums_of(DATA), None)
+
+
+@pytest.mark.parametrize("tape", [None, TapeSpec(archive_delay=0, mount_delay=0)], ids=["disk", "quick tape"])
+async def test_a_bucket_and_a_webdav_store_pass_with_each_other(issuer, driver, bucket, tmp_path, tape):
+    with Standins(tmp_path, issuer, {"peer": {"tape": tape}}) as standins:
+        for pair in permutations([bucket.store, standins["peer"].store]):
+            assert [check for check in await driver.test(*pair) if check.problem or check.untried] == []
+        assert not [*standins["peer"].root.glob(".kestrel-test/*")]
+    assert not await driver.list_folder(bucket.store, ".kestrel-test")
+
+
+async def test_a_server_that_can_take_no_uploads_passes_for_copies(driver, bucket, other, monkeypatch):
+    monkeypatch.setattr(lending, "BANS", [Ban.IMPLIED])
+    checks = await driver.test(bucket.store, other.store)
+    assert [(check.name, check.problem) for check in checks if check.problem or check.untried] == [("upload", None)]
 
 
 async def test_a_server_at_which_no_signature_forbids_that_takes_no_upload(driver, bucket, path, monkeypatch):

@@ -20,6 +20,7 @@ from kestrel.standin.power import cut_power
 from kestrel.standin.spec import TapeSpec
 from kestrel.storage.driver import Checked, Facts
 from kestrel.storage.errors import Failure, StillOpen, StorageError, TooSmall
+from tests.support.checks import problems
 from tests.support.standins import Standins, speaking
 from tests.support.xrootd import make_marker, programs, running_xrootd, running_xrootd_cluster
 
@@ -181,7 +182,7 @@ async def test_a_power_cut_spares_only_what_a_check_called_synced(driver, site, 
 async def test_the_test_finds_that_a_readers_token_can_rename(driver, standins):
     assert not any(check.problem for check in await driver.test(standins["eos"].store))
     site = standins["eos-of-two-accounts"]
-    assert "kestrel-read-only" in dict(await driver.test(site.store))["no overwriting"]
+    assert "kestrel-read-only" in problems(await driver.test(site.store))["no overwriting"]
     assert not list(site.root.glob(".kestrel-test/*"))
 
 

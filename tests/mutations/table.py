@@ -1656,6 +1656,18 @@ MUTATIONS = {
         "min(one, other,",
         "audit/test_import_whole.py::test_of_two_ends_that_were_both_changed_the_later_holds_and_is_listed",
     ),
+    "refused-recall-is-untried": Mutation(
+        "storage/trial.py",
+        "in gone if path in self._staging]",
+        "in gone]",
+        "drivers/test_tape_selftest.py::test_a_tape_that_refuses_to_recall_still_fails",
+    ),
+    "slow-mount-fails": Mutation(
+        "storage/trial.py",
+        "self._staging.add(path)",
+        "pass",
+        "drivers/test_tape_selftest.py::test_a_slow_mount_leaves_steps_untried_and_fails_none",
+    ),
     "import-anothers-lifetime": Mutation(
         "client/importing/descriptions.py",
         "_follow_lifetimes(job, own, ours)",

@@ -5,7 +5,7 @@ from typing import Any, cast
 
 from kestrel.model.stores import Store, StoreKind
 from kestrel.storage.busy import PATIENCE
-from kestrel.storage.driver import Driver
+from kestrel.storage.driver import Check, Driver
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.s3.driver import S3
 from kestrel.storage.s3.outbound import Outbound
@@ -42,6 +42,10 @@ class _Drivers(_ByStore):
         if source.kind is StoreKind.S3 and destination.kind is not StoreKind.S3:
             return self._outbound.copy(source, source_path, destination, *rest, **named)
         return self._by_kind[destination.kind].copy(source, source_path, destination, *rest, **named)
+
+    def test(self, store: Store, peer: Store | None = None) -> Awaitable[list[Check]]:
+        """The peer may be of another kind."""
+        return self._by_kind[store.kind].test(store, peer, cast(Driver, self))
 
     async def close(self) -> None:
         for driver in set(self._by_kind.values()):

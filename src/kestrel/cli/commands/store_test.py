@@ -17,9 +17,16 @@ def try_store(name: str, peer: str | None) -> None:
     output.listing(
         checks,
         ["check", "result", "problem"],
-        lambda check: [check["name"], "FAILED" if check["problem"] else "OK", check["problem"] or ""],
+        lambda check: [check["name"], *_result(check)],
         empty="Nothing was tried.",
     )
     if any(check["problem"] for check in checks):
         click.get_current_context().exit(Exit.FAILED)
-    click.echo(f"Uploads are {uploads_at(connect().store(name))}", err=True)
+    if not any(check["name"] == "upload" and check["untried"] for check in checks):
+        click.echo(f"Uploads are {uploads_at(connect().store(name))}", err=True)
+
+
+def _result(check: dict[str, str]) -> tuple[str, str]:
+    if check["problem"]:
+        return "FAILED", check["problem"]
+    return ("NOT TESTED", check["untried"]) if check["untried"] else ("OK", "")

@@ -385,8 +385,8 @@ class S3:
     def tape(self, store: Store) -> None:
         return None
 
-    async def test(self, store: Store, peer: Store | None = None) -> list[Check]:
-        return await check_store(self, store, peer)
+    async def test(self, store: Store, peer: Store | None = None, drivers: Driver | None = None) -> list[Check]:
+        return await check_store(self, store, peer, drivers or self)
 
     async def abilities(self, store: Store) -> Abilities:
         return Abilities(moves_safely=True)

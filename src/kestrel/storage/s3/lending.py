@@ -13,7 +13,7 @@ from kestrel.storage.errors import CanOverwrite, Failure, StorageError
 from kestrel.storage.s3.calls import Calls, refusal
 from kestrel.storage.s3.signing import COPY_SOURCE, Ban, Fields, as_source
 from kestrel.storage.s3.writes import Write, Writes
-from kestrel.storage.webdav.selftest import FOLDER
+from kestrel.storage.trial import FOLDER
 from kestrel.storage.webdav.session import Answer
 
 BANS = list(Ban)  # In the order of trying.

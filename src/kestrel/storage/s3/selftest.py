@@ -1,21 +1,18 @@
 """Tries each operation on an S3 store, and says what is wrong."""
 
-import hashlib
 import os
-import secrets
-import zlib
-from collections.abc import AsyncIterator
+from functools import partial
 from typing import TYPE_CHECKING
 
 from kestrel.model.stores import Seal, Store
 from kestrel.net.clock import clock
-from kestrel.storage.driver import Check, Facts, Sums
-from kestrel.storage.errors import Failure
+from kestrel.storage.driver import Check, Driver
+from kestrel.storage.errors import CanOverwrite, Failure
 from kestrel.storage.s3.calls import document
 from kestrel.storage.s3.labels import adler32_in, etag_of
 from kestrel.storage.s3.signing import signed_url
 from kestrel.storage.tokens import url_of
-from kestrel.storage.webdav.selftest import ADVICE, FOLDER, Wrong, run_step
+from kestrel.storage.trial import ADVICE, FOLDER, Trial, Untried, Wrong, run_step
 
 if TYPE_CHECKING:
     from kestrel.storage.s3.driver import S3
@@ -23,24 +20,22 @@ if TYPE_CHECKING:
 _ADVICE = ADVICE | {Failure.DENIED: "Check its keys, their region, and their rights in the bucket."}
 
 
-async def check_store(driver: "S3", store: Store, peer: Store | None) -> list[Check]:
-    trial = _Trial(driver, store, peer or store)
+async def check_store(driver: "S3", store: Store, peer: Store | None, drivers: Driver) -> list[Check]:
+    trial = _Trial(driver, drivers, store, peer or store)
     checks = [await run_step("write", trial.write, _ADVICE)]
     if checks[0].problem:
         return checks
     steps = {"checksum": trial.checksum, "read": trial.read, "folders": trial.folders, "upload": trial.upload}
-    steps |= {"copy": trial.copy, "no versions": trial.no_versions, "signatures required": trial.signatures_required}
+    steps |= {"copy": partial(trial.while_on_disk, trial.copy), "no versions": trial.no_versions}
+    steps |= {"signatures required": trial.signatures_required}
     steps |= {"signatures expire": trial.signatures_expire, "delete": trial.delete}
     return checks + [await run_step(name, step, _ADVICE) for name, step in steps.items()]
 
 
-class _Trial:
-    def __init__(self, driver: "S3", store: Store, peer: Store) -> None:
-        self._driver, self._store, self._peer = driver, store, peer
-        self._written: list[tuple[Store, str]] = []
-        self._path, self._data = "", os.urandom(4096)
-        md5 = hashlib.md5(self._data, usedforsecurity=False).digest()
-        self._sums, self._etag = Sums(len(self._data), zlib.adler32(self._data), md5), etag_of([md5])
+class _Trial(Trial):
+    def __init__(self, driver: "S3", drivers: Driver, store: Store, peer: Store) -> None:
+        super().__init__(drivers, store, peer)
+        self._driver, self._data = driver, os.urandom(4096)
 
     async def write(self) -> None:
         if not await self._driver.has_folder(self._store, ""):
@@ -50,7 +45,7 @@ class _Trial:
     async def checksum(self) -> None:
         driver, store = self._driver, self._store
         head = await driver.calls.send(store, "HEAD", self._path)
-        if head.header("etag").strip('"') != self._etag:
+        if head.header("etag").strip('"') != etag_of([self._sums.md5 or b""]):
             raise Wrong("Its ETags are not MD5s, so it cannot verify a copy. Some kinds of encryption cause that.")
         if adler32_in(head.header, self._sums.size) is None:
             raise Wrong("It does not keep an object's metadata.")
@@ -60,7 +55,7 @@ class _Trial:
             raise Wrong("It completes a write whose bytes have another MD5 than Kestrel names.")
 
     async def read(self) -> None:
-        await self._expect_intact(self._path)
+        await self._expect_copy(self._path)
         if (status := await self._status("GET", self._driver.sign(self._store, "read", self._path, _soon()))) != 200:
             raise Wrong(f"The store answered {status} to a signed URL, so users cannot download.")
 
@@ -72,7 +67,10 @@ class _Trial:
 
     async def upload(self) -> None:
         driver, store, final = self._driver, self._store, self._new_path(self._store)
-        server = await driver.server_for_upload(store, final, self._sums)
+        try:
+            server = await driver.server_for_upload(store, final, self._sums)
+        except CanOverwrite as refusal:
+            raise Untried(f"{refusal} Until then it takes no uploads, and Kestrel carries its copies.") from None
         [(url, _)] = driver.sign_parts(store, "", self._sums.size, _soon(), server)
         if await self._status("PUT", url, self._data + b"more") < 300:
             raise Wrong("An uploader can write more bytes than its URL was signed for.")
@@ -80,14 +78,7 @@ class _Trial:
             raise Wrong(f"The store answered {status} to an upload.")
         await driver.seal(store, "", final, Seal.MOVE, server, sums=self._sums)
         await self._status("PUT", url, self._data[::-1])
-        await self._expect_intact(final)
-
-    async def copy(self) -> None:
-        store, peer = self._store, self._peer
-        there, back = self._new_path(peer), self._new_path(store)
-        await self._driver.driver_of(peer).copy(store, self._path, peer, there)
-        await self._driver.copy(peer, there, store, back, sums=self._sums)
-        await self._expect_intact(back)
+        await self._expect_copy(final)
 
     async def no_versions(self) -> None:
         answer = await self._driver.calls.send(self._store, "GET", None, {"versioning": ""}, allow=(501,))
@@ -104,28 +95,11 @@ class _Trial:
         if not await self._driver.exists(self._store, path):
             raise Wrong("A request that expired a minute ago deleted a file: check the store's clock.")
 
-    async def delete(self) -> None:
-        for store, path in self._written:
-            await self._driver.driver_of(store).delete(store, path, _soon())
-            if await self._driver.driver_of(store).exists(store, path):
-                raise Wrong(f"{store.name} still shows {path} after deleting it.")
-
-    def _new_path(self, store: Store) -> str:
-        self._written.append((store, f"{FOLDER}/{secrets.token_hex(8)}"))
-        return self._written[-1][1]
-
-    async def _put(self) -> str:
-        async def chunks() -> AsyncIterator[bytes]:
-            yield self._data
-
-        await self._driver.put(self._store, path := self._new_path(self._store), self._sums.size, chunks)
-        return path
-
     async def _status(self, method: str, url: str, body: bytes | None = None) -> int:
         return (await self._driver.calls.session.call(self._store, method, url, {}, body)).status
 
-    async def _expect_intact(self, path: str) -> None:
-        if await self._driver.read_facts(self._store, path) != Facts(self._sums.size, self._sums.adler32):
+    async def _expect_copy(self, path: str) -> None:
+        if await self._driver.read_facts(self._store, path) != self._facts:
             raise Wrong(f"It does not give back the bytes that were written at {path}.")
 
 

@@ -16,9 +16,10 @@ from kestrel.net.clock import clock
 from kestrel.storage.driver import UNSUMMED, Checked, Facts
 from kestrel.storage.errors import Failure, StillOpen, StorageError
 from kestrel.storage.tokens import url_of
+from kestrel.storage.trial import FOLDER
 from kestrel.storage.webdav.redirectors import at_server
 from kestrel.storage.webdav.sealing import Checking, move
-from kestrel.storage.webdav.selftest import FOLDER, put_large_enough
+from kestrel.storage.webdav.selftest import put_large_enough
 
 if TYPE_CHECKING:
     from kestrel.storage.webdav.driver import WebDav

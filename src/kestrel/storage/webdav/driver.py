@@ -503,8 +503,8 @@ class WebDav:
     def tape(self, store: Store) -> TapeApi:
         return self._tape
 
-    async def test(self, store: Store, peer: Store | None = None) -> list[Check]:
-        return await check_store(self, store, peer)
+    async def test(self, store: Store, peer: Store | None = None, drivers: Driver | None = None) -> list[Check]:
+        return await check_store(self, store, peer, drivers)
 
     async def abilities(self, store: Store) -> Abilities:
         return await abilities_of(self, store)

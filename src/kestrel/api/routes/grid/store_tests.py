@@ -20,6 +20,7 @@ class Trial(Input):
 class Outcome(msgspec.Struct):
     name: str
     problem: str | None
+    untried: str | None = None  # Why the step could not be tried. That is no failure.
 
 
 @route("POST", "/v1/stores/{rse}/test", Who.ADMIN)
