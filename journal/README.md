@@ -13,6 +13,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Sentences: the plain meaning, or a refusal](sentences.md)
 - [Luck that belongs to the dataset, and leaving a full store](placing-together.md)
 - [Pinging idle stores](idle-stores.md)
+- [A source that fails counts against its link, if it blocks a way round](failing-sources.md)
 - [A step of a store's test that could not be tried is no failure](untried-steps.md)
 - [Matching a thousand subscriptions](subscriptions.md)
 - [Subscriptions decide once](decide-once.md)

@@ -1,15 +1,15 @@
-# A source that answers and serves nothing keeps files from going round
+# A source that answered and served nothing kept files from going round
 
-**Known issue (stuck or slow).** Files do not [go round](../../docs/links.md#going-round) a link that is off while another source has a link, answers, and serves nothing.
-
-**Open.**
+**Fixed.**
 
 **Found by:** an independent test of stores, links and the stock client, by a model
 
-**How it shows:** The link from a healthy copy is off, and a stop leads round it. The file's other copy is at a disk whose reads fail, or at a tape whose tape API is down. The rule stays stuck. If that store is wholly down, the file goes round.
+**How it showed:** The link from a healthy copy was off, and a stop led round it. The file's other copy was at a disk whose reads failed, or at a tape whose tape API was down. The rule stayed stuck.
 
-**Cause:** `detours.usable_sources` leaves out only stores that are down. So a destination is not cut off while a failing source has a link to it.
+**Cause:** A file goes round only if no source has a working link. A failure that was plainly the source's never counted against its link.
 
-**Weighed, and not built:** To count such a source as cut while a sound one remains. The planner and the mover must agree on that, also as the source recovers. No fix was tried.
+**Fix:** Where another source's link is cut, [it does](../failing-sources.md). The link's breaker trips, and the file goes round as for any failing link.
 
-**Test:** `tests/known/doors/failing-source-blocks-the-way-round.py`.
+**Cost:** Until a trial succeeds, all files for that store leave the link alone.
+
+**Test:** `tests/transfers/test_links.py`, `test_files_go_round_although_a_source_that_serves_nothing_has_a_link`.

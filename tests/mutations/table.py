@@ -1668,6 +1668,12 @@ MUTATIONS = {
         "pass",
         "drivers/test_tape_selftest.py::test_a_slow_mount_leaves_steps_untried_and_fails_none",
     ),
+    "failing-source-keeps-its-link": Mutation(
+        "daemons/mover/link_breakers.py",
+        "if source in blamed:",
+        "if False:",
+        "transfers/test_links.py::test_files_go_round_although_a_source_that_serves_nothing_has_a_link",
+    ),
     "import-anothers-lifetime": Mutation(
         "client/importing/descriptions.py",
         "_follow_lifetimes(job, own, ours)",

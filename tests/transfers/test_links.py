@@ -11,7 +11,7 @@ import pytest
 from kestrel.standin.library import work_done
 from tests.support.cluster import Cluster, wait_until
 
-TRIOS = ["FOUR", "COST", "NEAR", "CAP", "CUT", "OFF", "LAG", "LOCK"]
+TRIOS = ["FOUR", "COST", "NEAR", "CAP", "CUT", "OFF", "LAG", "LOCK", "DUMB", "MUTE"]
 TAPES = {
     "ONCE": 'drives = 1, drive_rate = "200kB", buffer = "100kB"',
     "LEFT": 'drives = 1, mount_delay = "0.1s"',
@@ -26,6 +26,8 @@ GRID = (
     "".join(f"[stores.{name}{n}]\n" for name in TRIOS for n in (1, 2, 3))
     + "".join(f'[stores.{name}]\ntype = "tape"\nstandin = {{ {table} }}\n' for name, table in TAPES.items())
     + "".join(f"[stores.{name}]\n" for name in ("FOUR4", "FOUR5", "FOUR6", "OFF4", "A", "B", "ABROAD", "BESIDE"))
+    + '[stores.DUMB]\nstandin = { dialect = "dcache" }\n'
+    + '[stores.MUTE]\ntype = "tape"\nstandin = { dialect = "dcache" }\n'
     + '[stores.SLOW]\nstandin = { rate = "5kB" }\n'
     + "".join(f'[accounts.{name}]\nscopes = ["{name}"]\nquotas = {{ "*" = "1TB" }}\n' for name in ("root", "ada"))
 )
@@ -125,6 +127,18 @@ def test_a_cut_link_is_named_and_gone_round_until_it_is_mended(site):
 
 
 @pytest.mark.slow
+@pytest.mark.parametrize(("source", "fault"), [("DUMB", "dead-disks"), ("MUTE", "tape-api-down")])
+def test_files_go_round_although_a_source_that_serves_nothing_has_a_link(site, source, fault):
+    """There are too few files for that source to be called sick."""
+    sound, stop, goal = (f"{source}{n}" for n in (1, 2, 3))
+    site.put(source, sound, 3)
+    site.meet(site.ask(source, source))
+    site.cli("link", "set", sound, goal, "--off")
+    with site.faulty(source, fault):
+        site.meet(site.ask(source, goal, source=f"{source}|{sound}|{stop}"))
+    assert site.sources(goal) == {stop: 3}
+
+
 def test_files_go_round_however_many_of_their_stores_are_cut_off(site):
     site.put("four", "FOUR1", 5)
     site.meet(site.ask("four", "FOUR1|FOUR2|FOUR3|FOUR4", copies=4))

@@ -18,6 +18,15 @@ def is_cut_off(grid: Grid, now: datetime, store: int, holders: Collection[int], 
     return bool(sources) and all(grid.network.is_cut(source, store) for source in sources)
 
 
+def before_a_way_round(
+    grid: Grid, now: datetime, store: int, holders: Collection[int], expression: str | None
+) -> list[int]:
+    """The sources that would have to fail before the file goes round from another, whose link is cut."""
+    sources = usable_sources(grid, now, holders, expression)
+    cut = {source for source in sources if grid.network.is_cut(source, store)}
+    return [source for source in sources if cut - {source}]
+
+
 def next_stop(
     grid: Grid,
     now: datetime,

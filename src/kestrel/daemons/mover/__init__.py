@@ -63,6 +63,7 @@ class Mover:
             self._intake.fresh = False
             asyncio.get_running_loop().call_soon(self._writer.hurry)  # After those copies' first steps.
         for task in actions.settle:
+            self._outcomes.links.settled(task, time.monotonic())
             self._writer.settle(task)
         for flow in actions.recall:
             self._recalls.offer(flow)

@@ -8,9 +8,11 @@ from collections.abc import Collection
 from functools import partial
 
 from kestrel.catalogue.queues import links
-from kestrel.decisions import breakers
+from kestrel.decisions import breakers, detours
 from kestrel.decisions.breakers import Failures
+from kestrel.decisions.scheduling.flows import OpenTask
 from kestrel.model.links import Ends
+from kestrel.model.tasks import STUCK_AFTER
 from kestrel.net.clock import clock
 from kestrel.runner.context import Context
 
@@ -38,6 +40,17 @@ class LinkBreakers:
         decisive = persistent and now - self._worked_at.get(ends, -math.inf) > breakers.FORGIVEN_AFTER
         self._failures[ends] = Failures(earlier.first_at, now, earlier.times + 1, error, decisive)
         self.news.set()
+
+    def settled(self, task: OpenTask, now: float) -> None:
+        """A source's own failures count against its link where that link keeps files from going round from another."""
+        grid, flow, store = self._db.grid, task.flow, task.ticket.store
+        if not (task.left and flow.standing and grid.network.has_cuts):
+            return
+        blamed = {later.blamed: later.reason for later in task.left.values() if later.delay is None}
+        expression, persistent = flow.standing.source_expression or None, task.ticket.failures >= STUCK_AFTER
+        for source in detours.before_a_way_round(grid, clock.now(), store, flow.key.sources, expression):
+            if source in blamed:
+                self.failed((source, store), blamed[source], now, persistent=persistent)
 
     def is_tripping(self, ends: Ends) -> bool:
         return ends in self._failures and self._failures[ends].decisive and ends not in self._db.grid.network.broken
