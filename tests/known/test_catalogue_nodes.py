@@ -1,14 +1,12 @@
 """Open bugs of the replicated catalogue and its backup."""
 
 import asyncio
-import os
-import time
+import shutil
 from contextlib import ExitStack, closing, suppress
 
 import psycopg
 import pytest
 
-from kestrel.launcher.directory import Directory
 from kestrel.launcher.plan import Plan
 from kestrel.model.node import NodeConfig
 from kestrel.runner.context import Context
@@ -17,7 +15,6 @@ from tests.launcher.test_take_over import lose_all_but, site  # noqa: F401
 from tests.support.backups import backup_problems, now, wait_until_backed_up, write_wal
 from tests.support.cluster import wait_until
 from tests.support.nodes import STEADY_ROLES, Nodes
-from tests.unit.test_etcd_member import counting, node_in
 
 pytestmark = pytest.mark.known
 CLUSTER = {"ha": True, "grid": "[stores.ONE]", "settings": STEADY_ROLES}
@@ -42,7 +39,7 @@ def test_a_whole_old_machine_and_a_node_that_was_away_since_do_not_serve_without
             cluster.cli("stop", primary)
             away.enter_context(nodes.down(spare))
             with cluster.held(f"{primary}-etcd"):
-                count = (record := cluster.dir / f"{primary}.etcd-count").read_bytes()
+                old_log = shutil.copytree(log := cluster.directory.etcd_data(primary), cluster.dir / "etcd.snapshot")
                 nodes.copy_disk(primary)
             cluster.cli("start", primary)
         assert takes_writes(cluster)
@@ -50,7 +47,8 @@ def test_a_whole_old_machine_and_a_node_that_was_away_since_do_not_serve_without
         dead.enter_context(nodes.down(standby))
         with nodes.down(primary):
             nodes.put_back_old_disk(primary)
-            record.write_bytes(count)  # The machine's folder goes back with it.
+            shutil.rmtree(log)  # The machine's folder goes back with it.
+            old_log.rename(log)
         away.close()
         if takes_writes(cluster) and not cluster.sql("SELECT FROM pg_tables WHERE tablename = 'acknowledged'"):
             pytest.fail("The catalogue serves, and lacks an acknowledged write.")
@@ -84,24 +82,6 @@ def test_a_moment_in_a_long_failure_of_the_backup_folder_can_be_restored(backed_
     if "does not hold" in done.stderr:
         pytest.fail(done.stderr)
     done.check_returncode()
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="k07-count-stands-while-member-runs")
-def test_a_snapshot_from_while_the_machines_folder_hung_shows_as_old(tmp_path):
-    odometer = node_in(Directory(tmp_path)).odometer
-    with counting(tmp_path, "echo; exec sleep 600") as process:
-        process.stdout.readline()
-        (record := tmp_path / "record").hardlink_to(odometer.record)
-        os.mkfifo(hanging := tmp_path / "hanging")
-        hanging.rename(odometer.record)
-        time.sleep(1)
-        snapshot = odometer.on_disk.read_bytes()
-        time.sleep(2)
-        ended = process.poll() is not None
-        process.kill()
-    record.rename(odometer.record)
-    odometer.on_disk.write_bytes(snapshot)
-    assert ended or odometer.was_put_back()
 
 
 @pytest.mark.xfail(raises=FAILS, strict=True, reason="container-trusts-put-back-cell-0")

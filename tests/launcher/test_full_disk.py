@@ -31,6 +31,9 @@ def on_small_disks(folder, disks, size, *options):
     mounts = " && ".join(f"mkdir -p {disk} && mount -t tmpfs -o size={size} none {disk}" for disk in disks)
     if subprocess.run(["env", *PRIVATELY, mounts], cwd=folder, capture_output=True).returncode:
         pytest.skip("a small disk needs user namespaces")
+    for node in set(disks) & set(NODE_NAMES):  # Its etcd member's log fills up with it.
+        Directory(folder).etcd_data(node).symlink_to(folder / node / "log")
+        mounts += f" && mkdir {node}/log"
     (folder / "grid.toml").write_text(GRID)
     up = ["up", "--detach", f"--dir={folder}", "--grid=grid.toml", f"--until-exit-of={os.getpid()}", *options]
     command = [*PRIVATELY, f'{mounts} && exec "$@"', "sh", sys.executable, "-m", "kestrel", *up]

@@ -16,9 +16,11 @@ from tests.launcher.test_failover import CLUSTER, nodes, probe  # noqa: F401
 pytestmark = pytest.mark.slow
 
 
-def wait_for_words(cluster, words):
+def wait_for_words(cluster, *either):
     before = len(cluster.log("supervisor"))
-    return lambda: cluster.wait_until(lambda: words in cluster.log("supervisor")[before:], what=words)
+    return lambda: cluster.wait_until(
+        lambda: any(words in cluster.log("supervisor")[before:] for words in either), what=either[0]
+    )
 
 
 @pytest.mark.parametrize("which", [0, 1], ids=["primary", "synchronous standby"])
@@ -57,73 +59,62 @@ def test_a_primary_that_was_stopped_in_good_order_needs_no_other_holder(cluster,
             assert cluster.primary() == primary
 
 
-def test_an_old_disk_does_not_vote_with_a_node_that_was_away_since(cluster, nodes, probe):  # noqa: F811
+@pytest.mark.parametrize("back", ["disk", "folder"])
+def test_an_old_disk_does_not_vote_with_a_node_that_was_away_since(cluster, nodes, probe, back):  # noqa: F811
     primary, standby, spare = nodes.settle()
+    log, old_log = cluster.directory.etcd_data(primary), cluster.dir / "etcd.snapshot"
     with ExitStack() as away, ExitStack() as dead:
         with cluster.paused(f"{standby}-patroni"):
             cluster.cli("stop", primary)
             away.enter_context(nodes.down(spare))
-            nodes.copy_disk(primary)
+            if back == "disk":
+                nodes.copy_disk(primary)
+            else:
+                with nodes.frozen(primary):
+                    shutil.copytree(log, old_log)
             cluster.cli("start", primary)
         probe.wait_for_writes()
-        refused = wait_for_words(cluster, f"{primary} does not start: its etcd member's disk is older")
+        why = "it was not stopped in good order" if back == "disk" else "its etcd member's log may be older"
+        refusals = f"{primary} does not start: {why}", f"{primary} lacks writes that it once held"
+        refused = wait_for_words(cluster, *refusals)
         dead.enter_context(nodes.down(standby))
         with nodes.down(primary):
-            nodes.put_back_old_disk(primary)
+            if back == "disk":
+                nodes.put_back_old_disk(primary)
+            else:
+                shutil.rmtree(log)
+                old_log.rename(log)
         away.close()
         refused()
-        assert not cluster.processes(f"{primary}-etcd") and not cluster.processes(primary)
+        assert bool(cluster.processes(f"{primary}-etcd")) == (back == "disk") and not cluster.processes(primary)
 
 
-def test_three_disks_that_are_put_back_on_purpose_serve_although_the_thirds_is_the_latest(cluster, nodes):  # noqa: F811
-    *holders, third = nodes.settle()
-    for name in holders:
-        nodes.copy_disk(name)
-    cluster.sql("CREATE TABLE latest AS SELECT 1 AS one")
-    [end] = cluster.sql("SELECT (pg_current_wal_flush_lsn() - '0/0')::bigint AS mark")
-    cluster.wait_until(lambda: all(nodes.view().marks.get(name, 0) >= end["mark"] for name in NODE_NAMES))
-    with ExitStack() as last:
-        with cluster.held(*NODE_NAMES):
-            roles = {"leader": holders[0], "quorum": 0, "sync_standby": holders[1]}  # A copy may have moved them.
-            nodes.note("sync", json.dumps(roles).encode())
-            nodes.show_roles_to(third)
-            last.enter_context(cluster.held(f"{holders[0]}-etcd"))  # The third's member must be among the first two.
-            with cluster.held(f"{holders[1]}-etcd", f"{third}-etcd", "watchdog"):
-                for name in holders:
-                    nodes.put_back_old_disk(name)
-                for name in NODE_NAMES:
-                    (cluster.dir / f"{name}.etcd-count").unlink()
-        nodes.view()
-    assert nodes.settle(240)[0] == third
-    assert cluster.sql("SELECT one FROM latest") == [{"one": 1}]
-
-
-def put_back_uncounted_disk(cluster, name):
+def put_back_uncounted_log(cluster, name):
     """Copies etcd's, and later puts it back, while supervisor and watchdog stand still. Returns whether it passes."""
+    odometer = Plan.load(cluster.directory).catalogue.node(cluster.directory, name).odometer
     (supervisor := Roster.load(cluster.directory).find_supervisor()).suspend()
     try:
         with cluster.paused(f"{name}-watchdog"):
             time.sleep(1)  # For a count that is under way.
-            record = cluster.dir / f"{name}.etcd-count"
             shutil.copytree(etcd := cluster.directory.etcd_data(name), snapshot := cluster.dir / "etcd.snapshot")
-            counts = {record.read_bytes()}
+            counts = {odometer.on_disk.read_bytes()}
             with suppress(AssertionError):
-                cluster.wait_until(lambda: counts.add(record.read_bytes()) or len(counts) > 2, 15)
+                cluster.wait_until(lambda: counts.add(odometer.on_disk.read_bytes()) or len(counts) > 2, 15)
             cluster.kill(f"{name}-etcd", f"{name}-watchdog")
         shutil.rmtree(etcd)
         snapshot.rename(etcd)
-        return not Plan.load(cluster.directory).catalogue.node(cluster.directory, name).odometer.was_put_back()
+        return not odometer.was_put_back()
     finally:
         supervisor.resume()
 
 
 def test_a_snapshot_from_while_supervisor_and_watchdog_stood_still_does_not_vote(cluster, nodes, probe):  # noqa: F811
     spare = nodes.settle()[2]
-    replaced = wait_for_words(cluster, f"The etcd member of {spare} has no usable disk")
-    assert not put_back_uncounted_disk(cluster, spare)
+    replaced = wait_for_words(cluster, f"The etcd member of {spare} has no usable log")
+    assert not put_back_uncounted_log(cluster, spare)
     replaced()
     node = Plan.load(cluster.directory).catalogue.node(cluster.directory, spare)
-    cluster.wait_until(lambda: not node.odometer.was_put_back())  # The new member's disk passes.
+    cluster.wait_until(lambda: not node.odometer.was_put_back())  # The new member's log passes.
 
 
 def test_a_standby_that_dies_just_before_its_promotion_keeps_its_disk(cluster, nodes):  # noqa: F811

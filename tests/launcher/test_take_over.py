@@ -266,24 +266,58 @@ def test_the_machine_that_took_over_can_be_replaced_and_another_take_over(site, 
 
 
 @pytest.mark.slow
-def test_three_disks_that_move_to_new_folders_stay_in_their_era(site, tmp_path):
+def test_three_disks_that_move_to_new_folders_go_on_in_a_later_era(site, tmp_path):
     lose_all_but(site, heir := site.roles()[0]).cli(*VOUCHED)
     for name in set(NODE_NAMES) - {heir}:
         site.boot(name)
     site.roles()
     site.admin.client.create_dataset("demo:before")
-    era = site.app.sql(f"SELECT {ERA} AS era")
+    [era] = site.app.sql(f"SELECT {ERA} AS era")
     site.lose(*NODE_NAMES)
     for name, machine in site.nodes.items():
         (machine.dir / name).rename(disk := tmp_path / "moved")
         site.replace(name)
         disk.rename(machine.dir / name)
-        (machine.dir / f"{name}.joined").touch()
+    take_over_from_latest(site, "but etcd knows of none")
+    assert site.app.sql(f"SELECT {ERA} AS era")[0]["era"] > era["era"]
+    assert site.admin.client.get("/dids/demo/before")
+    site.admin.client.create_dataset("demo:after")
+
+
+@pytest.mark.slow
+def test_three_disks_that_are_put_back_on_purpose_serve_although_the_thirds_is_the_latest(site):
+    *holders, third = site.roles()
+    for name in holders:
+        Nodes(site.nodes[name]).copy_disk(name)
+    site.app.sql("CREATE TABLE latest AS SELECT 1 AS one")
+    site.roles()
+    wait_until(lambda: has_table(site, third, "latest"))
+    site.lose(*NODE_NAMES)
+    for name, machine in site.nodes.items():
+        shutil.rmtree(machine.directory.etcd_data(name))
+        if name in holders:
+            Nodes(machine).put_back_old_disk(name)
+    assert take_over_from_latest(site, "its etcd member has no log") == third
+    assert site.app.sql("SELECT one FROM latest") == [{"one": 1}]
+
+
+def has_table(site, name, table):
+    with psycopg.connect(Nodes(site.nodes[name]).admin_url(name), dbname="kestrel") as connection:
+        return connection.execute("SELECT FROM pg_tables WHERE tablename = %s", [table]).rowcount
+
+
+def take_over_from_latest(site, waiting):
+    """Starts all three, and tries each until one is not refused for being behind."""
     for name in NODE_NAMES:
         site.boot(name)
-    site.roles()
-    assert site.app.sql(f"SELECT {ERA} AS era") == era
-    site.admin.client.create_dataset("demo:after")
+    for name in NODE_NAMES:
+        wait_until(lambda name=name: waiting in (site.nodes[name].dir / "said").read_text(), 120)
+    for name in NODE_NAMES:
+        done = site.nodes[name].cli("take-over", "--yes", "--trust-survivor", check=False)
+        if "Only it may take over" not in done.stderr:
+            assert not done.returncode, done.stderr
+            return site.roles()[0]
+    raise AssertionError("Each is behind another.")
 
 
 def held_commit(machine, table):

@@ -120,22 +120,20 @@ async def test_a_new_machine_votes_as_a_founder_only_on_the_word_of_both_others(
         assert way == ("new" if set(states) <= {"blank", "has not"} else None), states
 
 
-async def test_a_disk_does_not_vote_with_a_new_folder_or_after_a_take_over(nodes):
+async def test_a_log_does_not_vote_if_it_is_put_back_or_from_before_a_take_over(nodes):
     node, odometer = nodes[0], nodes[0].odometer
 
     async def way_in(count):
-        (odometer.on_disk.parent / "member" / "wal").mkdir(parents=True, exist_ok=True)
-        odometer.on_disk.write_bytes(count.to_bytes(8))
+        (odometer.beside_log.parent / "member" / "wal").mkdir(parents=True, exist_ok=True)
+        odometer.beside_log.write_bytes(count.to_bytes(8))
         return await etcd._way_in(node, Members(node, {}), gave_up=False)
 
-    assert not await way_in(500)
-    odometer.record.write_bytes((500).to_bytes(8))
+    assert await way_in(499) == "existing"
+    odometer.advance()
+    assert not await way_in(499)
     assert await way_in(500) == "existing"
     eras.enter(node, Era(5, TWO), Stage.BEGUN)
     Interim(node, node.hosts, postgres.Sizing(), AsyncMock())._forget_etcd()
-    odometer.advance()
-    assert not await way_in(500)
-    odometer.record.write_bytes((9).to_bytes(8))  # Version 0.4 began to count anew.
     assert not await way_in(500)
 
 

@@ -1189,9 +1189,21 @@ MUTATIONS = {
     ),
     "old-etcd-disk-votes": Mutation(
         "launcher/ha/odometer.py",
-        "return bool(record) and _read(self.on_disk) not in (record, record + 1)",
+        "return read(self.beside_log) < read(self.on_disk)",
         "return False",
         "launcher/test_returning_disks.py::test_an_old_disk_does_not_vote_with_a_node_that_was_away_since",
+    ),
+    "old-etcd-log-is-moved": Mutation(
+        "launcher/ha/etcd_log.py",
+        "if not _former_is_latest(node):",
+        "if False:",
+        "unit/test_etcd_member.py::test_a_log_of_an_earlier_release_is_moved_only_if_it_is_the_latest",
+    ),
+    "etcd-log-is-moved-again": Mutation(
+        "launcher/ha/etcd_log.py",
+        " or node.odometer.beside_log.exists()",
+        "",
+        "unit/test_etcd_member.py::test_no_snapshot_of_the_nodes_disk_takes_a_vote_back",
     ),
     "uncounted-etcd-disk-votes": Mutation(
         "launcher/ha/odometer.py",

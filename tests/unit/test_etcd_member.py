@@ -1,15 +1,18 @@
+import shutil
 import signal
 import subprocess
 import time
-from contextlib import contextmanager
-from unittest.mock import AsyncMock
+from contextlib import contextmanager, suppress
+from itertools import count as steps
+from unittest.mock import AsyncMock, Mock
 
 import psutil
 import pytest
 
 from kestrel.launcher import roster
 from kestrel.launcher.directory import Directory
-from kestrel.launcher.ha import etcd
+from kestrel.launcher.ha import etcd, etcd_log
+from kestrel.launcher.ha.consensus import Unanswered
 from kestrel.launcher.ha.node import Address, Node
 from tests.support.cluster import wait_until
 
@@ -49,17 +52,72 @@ async def test_a_member_whose_folder_is_a_link_joins_afresh_and_leaves_its_neigh
     directory, target = Directory(tmp_path), tmp_path / "quick-disk"
     (wal := target / "member" / "wal").mkdir(parents=True)
     (neighbour := target / "notes").touch()
-    (link := directory.etcd_data("one")).parent.mkdir()
-    link.symlink_to(target)
-    node = node_in(directory)
-    node.odometer.record.write_bytes((9).to_bytes(8) * 2)  # The disk was put back.
+    (link := directory.etcd_data("one")).symlink_to(target)
+    (node := node_in(directory)).odometer.advance()
+    node.odometer.on_disk.write_bytes((9).to_bytes(8))  # The log was put back.
     others = members(id=1, clientURLs=["2"])
     assert await etcd._way_in(node, others, gave_up=False) is None
     others = members(id=2)
     assert await etcd._way_in(node, others, gave_up=False) == "existing"
-    node.odometer.advance()
     assert not wal.exists() and not node.odometer.was_put_back()
     assert link.is_symlink() and neighbour.exists()
+
+
+def as_left_by_0_5(node, count, record, vote="last"):
+    (wal := node.directory.home / "one/etcd/member/wal").mkdir(parents=True, exist_ok=True)
+    (wal / "0.wal").write_text(vote)
+    (wal.parents[1] / "count").write_bytes(count.to_bytes(8))
+    if record:
+        node.file("etcd-count").write_bytes(record.to_bytes(8))
+
+
+async def vote_of(node):
+    """With which the member starts while the others are silent."""
+    others = AsyncMock(**{"membership.side_effect": Unanswered})
+    others.only = lambda member: others
+    if await etcd._way_in(node, others, gave_up=False):
+        return (node.directory.etcd_data("one") / "member/wal/0.wal").read_text()
+    return None
+
+
+@pytest.mark.parametrize(
+    ("count", "record", "joined", "votes"),
+    [(7, 7, True, True), (8, 7, True, True), (6, 7, True, False), (7, 0, True, True), (7, 0, False, False)],
+    ids=["stopped", "power cut", "put back", "before 0.3", "new folder"],
+)
+async def test_a_log_of_an_earlier_release_is_moved_only_if_it_is_the_latest(tmp_path, count, record, joined, votes):
+    as_left_by_0_5(node := node_in(Directory(tmp_path)), count, record)
+    if not joined:
+        node.file("joined").unlink()
+    assert etcd_log.exists(node) and etcd_log.can_vote(node) == votes
+    assert await vote_of(node) == ("last" if votes else None)
+    assert (tmp_path / "one/etcd").exists() != votes
+
+
+async def test_a_log_is_moved_whole_wherever_that_is_cut_short(tmp_path, monkeypatch):
+    for step in steps():
+        (folder := tmp_path / str(step)).mkdir()
+        as_left_by_0_5(node := node_in(Directory(folder)), 7, 7)
+        with monkeypatch.context() as killed, suppress(InterruptedError):
+            killed.setattr(etcd_log, "sync", Mock(side_effect=[None] * step + [InterruptedError]))
+            etcd_log.move_in(node)
+            break
+        assert await vote_of(node) == "last" and not (folder / "one/etcd").exists()
+    assert step > 3
+
+
+async def test_no_snapshot_of_the_nodes_disk_takes_a_vote_back(tmp_path):
+    """Not even one that the count cannot tell from the latest, as when the machine's folder hung."""
+    as_left_by_0_5(node := node_in(Directory(tmp_path)), 7, 7, "earlier")
+    assert await vote_of(node) == "earlier"
+    node.odometer.advance()
+    (node.directory.etcd_data("one") / "member/wal/0.wal").write_text("last")
+    shutil.rmtree(tmp_path / "one")
+    as_left_by_0_5(node, 7, 7, "earlier")
+    assert await vote_of(node) == "last"
+    etcd_log.discard(node)
+    as_left_by_0_5(node, 7, 7, "earlier")
+    assert await vote_of(node) is None
 
 
 def counting(folder, script):
@@ -70,7 +128,7 @@ def counting(folder, script):
 def test_a_member_ends_with_its_odometer(tmp_path):
     with counting(tmp_path, "echo $$; exec sleep 60") as odometer:
         member = psutil.Process(int(odometer.stdout.readline()))
-        first = (record := tmp_path / "one.etcd-count").read_bytes()
+        first = (record := node_in(Directory(tmp_path)).odometer.on_disk).read_bytes()
         wait_until(lambda: record.read_bytes() > first)
         odometer.kill()
     assert roster.wait_until_gone([member], 20)
@@ -81,7 +139,7 @@ def test_the_count_goes_on_although_its_process_is_paused(tmp_path):
         try:
             odometer.stdout.readline()
             for _ in range(4):
-                before = (record := tmp_path / "one.etcd-count").read_bytes()
+                before = (record := node_in(Directory(tmp_path)).odometer.on_disk).read_bytes()
                 wait_until(lambda before=before, record=record: record.read_bytes() > before, 20)
                 odometer.send_signal(signal.SIGSTOP)
         finally:
@@ -89,62 +147,32 @@ def test_the_count_goes_on_although_its_process_is_paused(tmp_path):
 
 
 @contextmanager
-def unwritable(odometer):
-    """Every write fails, for root too. The record is then as its last write left it."""
-    (kept := odometer.record.with_name("kept")).hardlink_to(odometer.record)
-    (folder := odometer.record.with_name("full")).symlink_to(odometer.record.parent)
-    folder.rename(odometer.record)
+def unwritable(count):
+    """Every write fails, for root too. The count is then as its last write left it."""
+    (kept := count.with_name("kept")).hardlink_to(count)
+    (folder := count.with_name("full")).symlink_to(count.parent)
+    folder.rename(count)
     yield
-    kept.rename(odometer.record)
+    kept.rename(count)
 
 
-def stays_paused(member):
-    wait_until(lambda: member.status() == psutil.STATUS_STOPPED, 20)
-    time.sleep(1.2)
-    return member.status() == psutil.STATUS_STOPPED
-
-
+@pytest.mark.parametrize("failing", ["beside_log", "on_disk"])
 @pytest.mark.parametrize("end", [signal.SIGTERM, signal.SIGKILL], ids=["stop", "power cut"])
-def test_a_disk_is_sound_although_the_last_counts_could_not_be_recorded(tmp_path, end):
+def test_a_log_is_sound_although_the_last_counts_could_not_be_written(tmp_path, end, failing):
     odometer = node_in(Directory(tmp_path)).odometer
     with counting(tmp_path, "echo; exec sleep 600") as process:
         process.stdout.readline()
-        with unwritable(odometer):
-            time.sleep(2)
+        with unwritable(getattr(odometer, failing)):
+            time.sleep(1.2)
             process.send_signal(end)
             process.wait(20)
     assert not odometer.was_put_back()
 
 
-def test_a_member_does_nothing_that_a_snapshot_could_lack_while_its_count_cannot_be_recorded(tmp_path):
-    odometer = node_in(Directory(tmp_path)).odometer
-    with counting(tmp_path, "echo $$; exec sleep 600") as process:
-        try:
-            member = psutil.Process(int(process.stdout.readline()))
-            with unwritable(odometer):
-                assert stays_paused(member)
-                member.resume()
-                assert stays_paused(member)
-                snapshot = int.from_bytes(odometer.on_disk.read_bytes())
-            wait_until(lambda: member.status() != psutil.STATUS_STOPPED, 20)
-            wait_until(lambda: int.from_bytes(odometer.record.read_bytes()) > snapshot, 20)
-        finally:
-            process.kill()
-    assert not odometer.was_put_back()
-    odometer.on_disk.write_bytes(snapshot.to_bytes(8))
-    assert odometer.was_put_back()
-
-
-def test_a_member_starts_only_once_its_count_is_recorded(tmp_path):
+def test_a_member_starts_only_once_its_count_is_written(tmp_path):
     (odometer := node_in(Directory(tmp_path)).odometer).advance()
-    before = odometer.on_disk.read_bytes()
-    with unwritable(odometer):
-        process = counting(tmp_path, "true")
-        wait_until(lambda: odometer.on_disk.read_bytes() > before, 20)
-        with pytest.raises(subprocess.TimeoutExpired):
-            process.wait(1)
-    with process:
-        assert process.wait(20) == 0
+    with unwritable(odometer.beside_log), counting(tmp_path, "echo") as process:
+        assert not process.stdout.read() and process.wait(20)
 
 
 @pytest.mark.parametrize(("script", "status"), [("exit 2", 2), ("kill $$", -signal.SIGKILL)])

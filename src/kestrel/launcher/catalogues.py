@@ -178,7 +178,7 @@ class Replicated(Catalogue):
             manage = _manager(node, sizing)
             watch = kestrel_run("watchdog", f"--dir={directory.root}", f"--cell={directory.cell}", f"--node={name}")
             member = Program("etcd", directory.program(name, "etcd"), partial(etcd.command, node), patience=2)
-            # A member with an old disk fails until both others are there to replace it.
+            # A member with an old log fails until both others are there to replace it.
             relies_on_others = node.file("joined").exists() and len(self.hosted) < len(self.group)
             members.append(replace(member, outlasts_failures=relies_on_others, outdated=eras.until_next(node)))
             manager = Program("patroni", directory.program(name, "patroni"), manage, patience=_SHUTDOWN_SECONDS)

@@ -144,4 +144,5 @@ class Directory:
         return Path(os.path.realpath(data)) if os.path.islink(data) else data
 
     def etcd_data(self, node: str) -> Path:
-        return self.home / node / "etcd"
+        """In the machine's folder, so that the node's disk can go back without taking any vote with it."""
+        return self.home / f"{node}.etcd"

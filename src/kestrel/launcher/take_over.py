@@ -85,7 +85,8 @@ def examine(group: Group, node: Node, backups: Path | None, heard: dict[str, Wor
     """
     name = node.directory.program(node.name)
     found, end = data_folder.control(node.data), data_folder.end_of_wal(node.data)
-    if not found or not end or found.system != belonging.recorded(node.directory) or half_rewound.is_spoilt(node.data):
+    is_own = found and belonging.recorded(node.directory) in (None, found.system)  # The folder may be new.
+    if not found or not end or not is_own or half_rewound.is_spoilt(node.data):
         raise LaunchError(f"{name} has no whole copy of the catalogue in {node.data}. Restore a backup instead.")
     era = eras.of(node)
     if era.is_led_by(node) and (era.stage is Stage.BEGUN or _serves_as_heir(node, heard)):

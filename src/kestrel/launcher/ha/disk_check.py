@@ -71,7 +71,7 @@ class _DiskCheck:
         has_disk = not await asyncio.to_thread(data_folder.is_empty, node.data)
         if belonging.recorded(node.directory) is not None or (has_disk and node.name in missing):
             return (
-                "it has had a catalogue, but etcd knows of none, as when the other two machines were both replaced. "
+                "it has had a catalogue, but etcd knows of none, as when two machines' folders were replaced. "
                 "Bring one of their disks back, or run `kestrel take-over` here"
             )
         if node.name in missing:

@@ -1,9 +1,8 @@
-"""Starts a node's etcd member, and replaces the member if its disk is empty, old or damaged."""
+"""Starts a node's etcd member, and replaces the member if its log is missing, old or damaged."""
 
 import asyncio
 import logging
 import math
-import shutil
 import time
 from collections import deque
 from contextlib import nullcontext, suppress
@@ -11,7 +10,7 @@ from typing import Any
 
 from kestrel.client.private_files import write_private
 from kestrel.launcher import binaries
-from kestrel.launcher.ha import eras, words
+from kestrel.launcher.ha import eras, etcd_log, words
 from kestrel.launcher.ha.consensus import Consensus, Unanswered
 from kestrel.launcher.ha.eras import Stage
 from kestrel.launcher.ha.node import Address, Node
@@ -21,31 +20,28 @@ log = logging.getLogger(__name__)
 
 _SILENCE = 10.0
 _WAITING = (
-    "%s does not start: its etcd member has no disk, and can join only while both others run. If two disks are "
+    "%s does not start: its etcd member has no log, and can join only while both others run. If two nodes are "
     "lost for good, run `kestrel take-over` on the third machine."
 )
 _REPLACED = "%s does not start: another host has its place in etcd, until both others run with this one in their plan."
 _PUT_BACK = (
-    "%s does not start: its etcd member's disk is older than when it last ran, and can catch up only while both others "
-    "run. If you have put back all three disks, and give up what was written since, remove %s on each machine."
-)
-_UNKNOWN = (
-    "%s does not start: its etcd member's disk has never run with this machine's folder, and can catch up only while "
-    "both others run. If you know that the disk is the latest that the node had, create the empty file %s."
+    "%s does not start: its etcd member's log may be older than when it last ran, and can catch up only while both "
+    "others run. If they never will, run `kestrel take-over` on the machine that has the latest disk."
 )
 
 
 async def command(node: Node, gave_up: bool) -> list[str]:
     """Waits until the member may start.
 
-    A member that has forgotten what it promised must not vote under its old identity. An old disk shows by its
-    odometer, or else etcd exits at the leader's first heartbeat. Such a member, like one with no disk, leaves the group
+    A member that has forgotten what it promised must not vote under its old identity. An old log shows by its
+    odometer, or else etcd exits at the leader's first heartbeat. Such a member, like one with no log, leaves the group
     and joins as a stranger. Only the other two together can allow that, and then they hold all that was decided.
     """
     while eras.of(node).stage in (Stage.BEGUN, Stage.INTERIM):
         await asyncio.sleep(0.1)
     await wait_until_in(node)
-    async with node.session() as session, nullcontext() if node.has_etcd_log else words.answering(node, for_etcd=True):
+    answering = nullcontext() if etcd_log.exists(node) else words.answering(node, for_etcd=True)
+    async with node.session() as session, answering:
         others = Consensus(session, node.others)
         speak_at = time.monotonic() + _SILENCE
         while not (state := await _way_in(node, others, gave_up)):
@@ -53,8 +49,6 @@ async def command(node: Node, gave_up: bool) -> list[str]:
                 speak_at = math.inf
                 await _say_why(node, others)
             await asyncio.sleep(0.2)
-    if node.has_etcd_log and node.odometer.on_disk.exists() and not node.odometer.record.exists():
-        write_private(node.file("put-back"), "")  # The operator's word, until the node's server runs.
     program = await asyncio.to_thread(binaries.program, "etcd")
     return node.odometer.command(program, *_options(node), f"--initial-cluster-state={state}")
 
@@ -63,12 +57,7 @@ async def _say_why(node: Node, others: Consensus) -> None:
     with suppress(Unanswered):
         if _namesake(node, await others.membership()):
             return log.warning(_REPLACED, node.name)
-    if not node.has_etcd_log:
-        log.warning(_WAITING, node.name)
-    elif node.has_run_here:
-        log.warning(_PUT_BACK, node.name, node.odometer.record)
-    else:
-        log.warning(_UNKNOWN, node.name, node.file("joined"))
+    log.warning(_PUT_BACK if etcd_log.exists(node) else _WAITING, node.name)
 
 
 async def wait_for_majority(node: Node) -> None:
@@ -84,15 +73,15 @@ async def wait_for_majority(node: Node) -> None:
 
 
 async def _way_in(node: Node, others: Consensus, gave_up: bool) -> str | None:
-    data = node.directory.etcd_data(node.name)
-    has_disk = await asyncio.to_thread(node.can_vote)
+    await asyncio.to_thread(etcd_log.move_in, node)
+    has_log = await asyncio.to_thread(etcd_log.can_vote, node)
     # All three disks may fill at once, and the members must not then all start afresh.
-    if has_disk and (not gave_up or node.disk_is_full or _ran_out_of_room(node)):
+    if has_log and (not gave_up or node.disk_is_full or _ran_out_of_room(node)):
         return "existing"
     try:
         members = await others.membership()
     except Unanswered:
-        return "existing" if has_disk else "new" if await _is_new(node, others) else None
+        return "existing" if has_log else "new" if await _is_new(node, others) else None
     if namesake := _namesake(node, members):
         await _remove_if_replaced(node, others, namesake)
         return None
@@ -102,13 +91,12 @@ async def _way_in(node: Node, others: Consensus, gave_up: bool) -> str | None:
     try:
         await others.view()
     except Unanswered:
-        return "existing" if has_disk else None
+        return "existing" if has_log else None
     with suppress(Unanswered):  # Refused while the other two have been in touch for under 5 s; the next look tells.
         if own:
-            log.warning("The etcd member of %s has no usable disk, and joins afresh.", node.name)
+            log.warning("The etcd member of %s has no usable log, and joins afresh.", node.name)
             await others.call("cluster/member/remove", {"ID": str(own["id"])})
-        shutil.rmtree(data / "member", ignore_errors=True)  # The folder itself may be a link, which this skips.
-        node.odometer.remove()
+        await asyncio.to_thread(etcd_log.discard, node)
         await others.call("cluster/member/add", {"peerURLs": [node.address.https(node.address.etcd_peer)]})
     return None
 
@@ -119,7 +107,7 @@ async def _is_new(node: Node, others: Consensus) -> bool:
     A replacement's folder looks just like a founder's, and one member alone may have been away ever since. So it takes
     the word of both others: each has never had a log itself, or has not seen this member run.
     """
-    if node.has_etcd_log:
+    if etcd_log.exists(node):
         return False
 
     async def has_seen_it(other: Address) -> bool | None:

@@ -26,7 +26,6 @@ class _Answer(msgspec.Struct):
     question: int  # The revision of the latest one that was seen before the disk was read.
     end: WalEnd | None  # None for a disk that is of no use.
     full: bool = False
-    put_back_in_vain: bool = False
 
 
 def other_holders(node: Node, view: View) -> set[str]:
@@ -59,22 +58,11 @@ def lacks_room(name: str, view: View) -> bool:
     return bool((answer := _answer_of(name, view)) and answer.full)
 
 
-def was_put_back_in_vain(node: Node) -> bool:
-    """The operator put its disk back, and gave up what was written since. That disk was then set aside as too old."""
-    return node.file("put-back").exists() and data_folder.is_empty(node.data)
-
-
-def says_put_back_in_vain(name: str, view: View) -> bool:
-    """Since it was named."""
-    answer = _answer_of(name, view)
-    return bool(answer and answer.put_back_in_vain and answer.question > view.revisions["sync"])
-
-
 async def answer_if_asked(node: Node, consensus: Consensus, view: View, *, cannot_start: bool) -> None:
     question, earlier = view.revisions.get(_QUESTION, 0), _answer_of(node.name, view)
     if question > (earlier.question if earlier else 0):
         end = None if cannot_start else await asyncio.to_thread(usable_end, node, view)
-        answer = _Answer(question, end, node.disk_is_full, await asyncio.to_thread(was_put_back_in_vain, node))
+        answer = _Answer(question, end, node.disk_is_full)
         await consensus.note(f"disks/{node.name}", msgspec.json.encode(answer))
 
 

@@ -24,6 +24,7 @@ from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.ha import (
     clone,
     eras,
+    etcd_log,
     giving_up,
     half_rewound,
     heirs,
@@ -37,7 +38,6 @@ from kestrel.launcher.ha.consensus import Consensus, Unanswered
 from kestrel.launcher.ha.eras import Stage
 from kestrel.launcher.ha.node import Address, Node
 from kestrel.launcher.ha.words import Word
-from kestrel.launcher.locks import locked
 from kestrel.launcher.ports import free_ports
 
 log = logging.getLogger(__name__)
@@ -118,10 +118,8 @@ class Interim:
 
     def _forget_etcd(self) -> None:
         node = self._node
-        with locked(node.odometer.lock):  # Once the member has ended.
-            shutil.rmtree(node.directory.etcd_data(node.name) / "member", ignore_errors=True)
-            node.odometer.advance()  # It goes on counting, so that a disk of the era before shows as old.
-            node.file("joined").unlink(missing_ok=True)
+        etcd_log.discard(node)
+        node.file("joined").unlink(missing_ok=True)
         giving_up.forget(node)
         last_contact.forget(node)
 

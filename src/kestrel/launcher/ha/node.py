@@ -12,6 +12,7 @@ from urllib.parse import quote
 import aiohttp
 import msgspec
 
+from kestrel.launcher import data_folder
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.ha.odometer import Odometer
 from kestrel.launcher.postgres import ADMIN
@@ -66,8 +67,8 @@ class Node:
     @property
     def disk_is_full(self) -> bool:
         with suppress(FileNotFoundError):
-            disks = {self.data.parent, self.directory.etcd_data(self.name).parent}
-            return any(shutil.disk_usage(disk).free < LEAST_ROOM for disk in disks)
+            disks = {self.data.parent, self.directory.etcd_data(self.name)}
+            return any(shutil.disk_usage(disk).free < LEAST_ROOM for disk in disks if disk.exists())
         return False
 
     def file(self, suffix: str) -> Path:
@@ -76,20 +77,8 @@ class Node:
 
     @property
     def odometer(self) -> Odometer:
-        return Odometer(self.directory.etcd_data(self.name) / "count", self.file("etcd-count"))
-
-    @property
-    def has_etcd_log(self) -> bool:
-        return (self.directory.etcd_data(self.name) / "member" / "wal").exists()
-
-    @property
-    def has_run_here(self) -> bool:
-        """A new folder cannot tell how old a disk is. Versions before 0.3 kept no count."""
-        return self.odometer.record.exists() or self.file("joined").exists()
-
-    def can_vote(self) -> bool:
-        """With the disk that its etcd member has."""
-        return self.has_etcd_log and self.has_run_here and not self.odometer.was_put_back()
+        beside_log = self.directory.etcd_data(self.name) / "count"
+        return Odometer(beside_log, data_folder.beside(self.data, "etcd-count"), self.file("etcd-lock"))
 
     def admin_url(self, address: Address) -> str:
         return tls_url(ADMIN, self.admin_password, [address], self.directory)

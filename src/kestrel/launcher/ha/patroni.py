@@ -43,8 +43,6 @@ async def command(node: Node, sizing: postgres.Sizing, gave_up: bool) -> list[st
             await etcd.wait_for_majority(node)
             node.data.parent.mkdir(exist_ok=True)
             await disk_check.wait_until_fit(node, sizing.backed_up)
-        if node.file("put-back").exists() and (moved := eras.of_moved_disk(node)):  # The operator has vouched for it.
-            eras.enter(node, moved, moved.stage)
     password_file(node)
     _write_script(node, "rewind", sys.executable, "-P", "-m", rewind.__name__, str(binaries.program("pg_rewind")))
     _write_script(node, "clone", sys.executable, "-P", "-m", clone.__name__, *clone_command())

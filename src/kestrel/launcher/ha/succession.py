@@ -46,28 +46,6 @@ async def name_successor_if_due(
             )
 
 
-async def name_third_if_due(node: Node, session: aiohttp.ClientSession, consensus: Consensus, view: View) -> None:
-    """When all three disks were put back on purpose, the third node's may be the only one that is new enough."""
-
-    def forget_once_serving() -> None:
-        if node.file("put-back").exists() and find_postmaster(node.data):
-            node.file("put-back").unlink()
-
-    await asyncio.to_thread(forget_once_serving)
-    standby = view.synchronous
-    if view.leader or view.last_primary != node.name or not standby:
-        return
-    if not await asyncio.to_thread(holders.was_put_back_in_vain, node):
-        return
-    [third] = [other for other in node.others if other.name != standby]
-    if not holders.says_put_back_in_vain(standby, view):
-        await holders.ask(consensus)
-    elif (standing := await _standing(node, session, third)) and await consensus.name_successor(
-        view, third.name, standing[0]
-    ):
-        log.warning("Of the three disks that were put back, that of %s is the latest, and leads.", third.name)
-
-
 async def successor_of_unfollowed(node: Node) -> tuple[str, int] | None:
     """A standby, and its timeline, if that has all that this primary had at its promotion, and neither follows it.
 

@@ -38,7 +38,7 @@ from kestrel.launcher.ha.node import Address, Node, ask_patroni
 from kestrel.launcher.ha.node_reports import NodeReports
 from kestrel.launcher.ha.placing import Placing
 from kestrel.launcher.ha.stepping_out import SteppingOut
-from kestrel.launcher.ha.succession import name_successor_if_due, name_third_if_due
+from kestrel.launcher.ha.succession import name_successor_if_due
 
 log = logging.getLogger(__name__)
 
@@ -114,7 +114,6 @@ class _Watchdog:
                 await holders.answer_if_asked(node, consensus, view, cannot_start=broken)
                 lent = await lending.lend_if_asked(node, consensus, view, lent)
                 await name_successor_if_due(node, self._session, consensus, view, cannot_start=broken)
-                await name_third_if_due(node, self._session, consensus, view)
             except Unanswered:
                 continue
             except (OSError, subprocess.SubprocessError) as error:

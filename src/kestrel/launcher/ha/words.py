@@ -18,7 +18,7 @@ from kestrel.catalogue.db.primary import ERA, MANAGED
 from kestrel.launcher import belonging, data_folder, roster
 from kestrel.launcher.data_folder import WalEnd
 from kestrel.launcher.errors import LaunchError
-from kestrel.launcher.ha import eras, half_rewound
+from kestrel.launcher.ha import eras, etcd_log, half_rewound
 from kestrel.launcher.ha.eras import Era, Stage
 from kestrel.launcher.ha.node import Address, Node, ask_patroni
 
@@ -45,7 +45,7 @@ class Word(msgspec.Struct, frozen=True):
     end: WalEnd | None = None  # Of that copy, if it was asked for and can be told.
     runs: bool = False  # Its server does,
     leads: bool = False  # as a primary.
-    can_vote: bool = True
+    can_vote: bool = True  # In an etcd that knows the catalogue.
     blank: bool = False  # Its etcd member may start, and has no log. Its server cannot tell.
 
 
@@ -62,11 +62,10 @@ def has_copy(node: Node) -> bool:
 def _own(node: Node, with_end: bool) -> Word:
     era, copy = eras.of(node), has_copy(node)
     end = data_folder.end_of_wal(node.data) if copy and with_end else None
-    blank = era.stage in (Stage.GATHERED, Stage.WHOLE) and not node.has_etcd_log
+    blank = era.stage in (Stage.GATHERED, Stage.WHOLE) and not etcd_log.exists(node)
     copy = bool(end) if with_end else copy
-    return Word(
-        era.number, era.heir, node.hosts, era.stage is Stage.WHOLE, copy, end, can_vote=node.can_vote(), blank=blank
-    )
+    votes = etcd_log.can_vote(node) and belonging.recorded(node.directory) is not None
+    return Word(era.number, era.heir, node.hosts, era.stage is Stage.WHOLE, copy, end, can_vote=votes, blank=blank)
 
 
 @asynccontextmanager
