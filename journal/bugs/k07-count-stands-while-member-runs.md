@@ -1,17 +1,13 @@
-# A snapshot from while the count hangs does not show as old (K7)
-
-**Known issue (loss).** A snapshot of a catalogue node's disk does not show as old if the machine's folder hung from then until the machine went down. Put back while a second node is down and the third is behind, it can cost acknowledged writes.
-
-**Partly fixed.**
+# A snapshot from while the count hung did not show as old (K7)
 
 **Found by** a review of the documented limits, by a model.
 
-**How it shows.** The machine's folder hangs, or a debugger holds the counting process, while the etcd member runs on. A snapshot of `catalogue-N/` from then matches the record, if the machine goes down before the count goes on. Put back while a second node is down and the third is behind, it can cost acknowledged writes.
+**How it showed.** The machine's folder hung, or a debugger held the counting process, while the etcd member ran on. A snapshot of `catalogue-N/` from then matched the record, if the machine went down before the count went on. Put back while a second node was down and the third behind, it could cost acknowledged writes.
 
-**Cause.** Etcd does not wait for the count. So the last half second before a power cut is never covered either.
+**Cause.** Etcd does not wait for the count. So the last half second before a power cut was never covered either.
 
-**Fixed so far.** A count that is [paused, or cannot be recorded](k07-paused-counter-hides-old-disk.md).
+**Fix.** [Etcd's log lies in the machine's folder](../etcd-log.md), so the node's disk holds no vote.
 
-**Weighed.** Killing a member whose count stands would restart members whenever the system's disks are slow, all three at once if they share storage. Counting on the disk without waiting for the record would shut sound disks out after a plain power cut. Only keeping etcd's log in the machine's folder closes the gap, and that moves every sync of etcd to the system's disk. Not built.
+**Cost.** Etcd syncs on that folder's disk. Three disks that are put back or moved together need a take-over. The count now guards that folder, with the same blind moments.
 
-**Test.** `test_a_snapshot_from_while_the_machines_folder_hung_shows_as_old` in `tests/known/test_catalogue_nodes.py` is expected to fail.
+**Test.** `test_no_snapshot_of_the_nodes_disk_takes_a_vote_back` in `tests/unit/test_etcd_member.py`, and `test_an_old_disk_does_not_vote_with_a_node_that_was_away_since` in `tests/launcher/test_returning_disks.py`.

@@ -11,6 +11,6 @@ would restart the member of every machine that freezes. This one harms nothing.
 
 The count also stood while its record could not be written, as in a folder that had become read-only. It first went on, on the disk, which [shut sound disks out](sound-disks-shut-out-after-record-failed.md). Now the member waits for the record.
 
-**Cost.** A machine in that state has no vote in etcd. [A count that hangs](k07-count-stands-while-member-runs.md) is still open.
+**Cost.** A machine in that state has no vote in etcd. The wait went when [the log moved](../etcd-log.md).
 
-**Test.** `test_the_count_goes_on_although_its_process_is_paused` in `tests/unit/test_etcd_member.py`, and `test_a_member_does_nothing_that_a_snapshot_could_lack_while_its_count_cannot_be_recorded`.
+**Test.** `test_the_count_goes_on_although_its_process_is_paused` in `tests/unit/test_etcd_member.py`.

@@ -36,7 +36,7 @@ without an acknowledged table.
 as a stranger. That covers a disk at `catalogue-N/`, or that folder, put back by more than half a second of running.
 The member [dies with that process](uncounted-etcd-disk-votes.md).
 
-**Cost.** Four small synced writes a second. After all three disks are put back on purpose, the operator removes `catalogue-N.etcd-count`.
+**Cost.** Four small synced writes a second. The log [has since moved](../etcd-log.md) into the machine's folder, and the count guards that.
 
 **Test.** `tests/launcher/test_returning_disks.py`, `test_an_old_disk_does_not_vote_with_a_node_that_was_away_since`. Seen to fail without the fix.
 

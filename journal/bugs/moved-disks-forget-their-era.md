@@ -10,6 +10,6 @@
 
 **Tried first.** Believing any disk at the start. Another catalogue's disk in a replacement could then have made the two sound nodes give theirs up.
 
-**Cost.** None.
+**Cost.** None. Since [etcd's log has moved](../etcd-log.md), three such disks go on by a take-over.
 
-**Test.** `test_three_disks_that_move_to_new_folders_stay_in_their_era` in `tests/launcher/test_take_over.py`.
+**Test.** `test_three_disks_that_move_to_new_folders_go_on_in_a_later_era` in `tests/launcher/test_take_over.py`.

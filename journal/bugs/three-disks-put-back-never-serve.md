@@ -9,6 +9,6 @@
 **Fix.** Removing the count is the operator's word that those are given up. Each node keeps that word until it is let in. If both named nodes have it
 and have lost their disks, the last primary names the third.
 
-**Cost.** None.
+**Cost.** None. Since [etcd's log has moved](../etcd-log.md), a take-over does this instead.
 
-**Test.** `test_three_disks_that_are_put_back_on_purpose_serve_although_the_thirds_is_the_latest` in `tests/launcher/test_returning_disks.py`.
+**Test.** `test_three_disks_that_are_put_back_on_purpose_serve_although_the_thirds_is_the_latest` in `tests/launcher/test_take_over.py`.

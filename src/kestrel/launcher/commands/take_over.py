@@ -17,6 +17,7 @@ _WAITING = (
     "Took over. Now replace the lost machines: calls get 503 until the first has copied this one. "
     "To serve before that, and risk what is then written on this disk alone, run the command again with --one-disk."
 )
+_TO_FINISH = "Once a replacement has joined, run `kestrel recover` here. It also writes any new password for root."
 _PRICE = (
     "So erasures will be called off, and if cell 0 may lack writes, only root can sign in. "
     "If you know better, see --stopped-first and --trust-survivor."
@@ -119,7 +120,7 @@ def take_over(
         if silent := ", ".join(str(number) for number in outcome if number not in waiting):
             lines.append(f"Cell {silent} does not answer. Take it over too, or run `kestrel recover` once it is back.")
         if not complete:
-            lines += ["Once a replacement has joined, run `kestrel recover` here to finish."] * bool(waiting)
+            lines += [_TO_FINISH] * bool(waiting)
             lines += ["A cell that may lack writes serves only then."] * (len(plan.groups(directory)) > 1)
     else:
         notes, listed = notes + outcome.notes, outcome.lost_list
