@@ -11,4 +11,4 @@
 
 **Cost.** A machine's folder that alone is put back makes its member join afresh.
 
-**Test.** `test_a_disk_does_not_vote_with_a_new_folder_or_after_a_take_over` in `tests/launcher/test_trusting_disks.py`.
+**Test.** `test_a_log_does_not_vote_if_it_is_put_back_or_from_before_a_take_over` in `tests/launcher/test_trusting_disks.py`.

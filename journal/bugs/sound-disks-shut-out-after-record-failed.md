@@ -12,4 +12,4 @@
 
 **Weighed.** Sealing the disk when its member ends. That costs no vote, but a power cut would still shut sound disks out. Ending the member: the supervisor would count failures, after which it gives the disk up.
 
-**Tests.** `test_a_disk_is_sound_although_the_last_counts_could_not_be_recorded` in `tests/unit/test_etcd_member.py`, and the two after it.
+**Tests.** `test_a_log_is_sound_although_the_last_counts_could_not_be_written` in `tests/unit/test_etcd_member.py`, and the two after it.
