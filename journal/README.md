@@ -125,6 +125,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Replacing a silent standby in under a second](replacing-a-standby.md)
 - [Going on from one node of three](take-over.md)
 - [Where etcd's log lies](etcd-log.md)
+- [Comparing the nodes](comparing-nodes.md)
 - [Letting a node that waits answer for its disk](waiting-nodes.md)
 - [A catalogue whose parts are far apart](distance.md)
 - [Machines that are sick but alive](sick-machines.md)

@@ -12,6 +12,6 @@ is gone, as after a week away. The mark is waived only if that point is known.
 
 **Tried and failed.** Waiving nothing for a former primary. One that was merely long away was then cloned, which `test_catching_up.py` forbids.
 
-**Cost.** A hole that 0.4 let in [is not seen afterwards](hole-from-0-4-stays-in-standby.md), so the upgrade steps say to clone such a node.
+**Cost.** A hole that 0.4 let in is found only by [a comparison of the nodes](hole-from-0-4-stays-in-standby.md).
 
 **Test.** `test_a_former_primarys_disk_rejoins_only_if_it_has_all_that_it_wrote` in `tests/launcher/test_trusting_disks.py`.

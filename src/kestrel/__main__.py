@@ -6,6 +6,7 @@ cli.borrow("kestrel.launcher.commands.cluster", "up", "down", "ps", "fault", "ru
 cli.borrow("kestrel.launcher.commands.upkeep", "deploy", "binaries", "restart", "stop", "start", "migrate")
 cli.borrow("kestrel.launcher.commands.take_over", "take-over")
 cli.borrow("kestrel.launcher.commands.backups", "backup", "restore", "recover")
+cli.borrow("kestrel.launcher.commands.check", "check")
 cli.borrow("kestrel.launcher.commands.cells", "cell")
 cli.borrow("kestrel.launcher.commands.rotation", "rotate")
 

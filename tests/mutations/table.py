@@ -723,7 +723,7 @@ MUTATIONS = {
     ),
     "migration-settles-first": Mutation(
         "catalogue/db/migrate.py",
-        "await _settle_crossings(url, connection)",
+        "await settle_crossings(url, connection)",
         "pass",
         f"{OF_ACROSS}a_migration_settles_what_is_prepared",
     ),
@@ -1192,6 +1192,13 @@ MUTATIONS = {
         "return read(self.beside_log) < read(self.on_disk)",
         "return False",
         "launcher/test_returning_disks.py::test_an_old_disk_does_not_vote_with_a_node_that_was_away_since",
+    ),
+    "node-with-a-hole-serves": Mutation(
+        "launcher/ha/holes.py",
+        "elif primary.name not in alike:",
+        "elif False:",
+        "launcher/test_holes.py::"
+        "test_an_upgrade_stays_closed_if_the_node_that_leads_has_a_hole_and_goes_on_from_a_sound_one",
     ),
     "old-etcd-log-is-moved": Mutation(
         "launcher/ha/etcd_log.py",

@@ -58,9 +58,13 @@ class ReleasedCluster(Cluster):
     def environment(self):
         return super().environment | ({"PYTHONPATH": str(self._source)} if self._source else {})
 
-    def upgrade(self):
+    def install(self):
+        """Today's code, without starting it."""
         self.stop()
         self._source = None
+
+    def upgrade(self):
+        self.install()
         self.start()
 
     def populate(self, backup=None):

@@ -13,7 +13,7 @@ from kestrel.launcher import belonging, founding
 from kestrel.launcher.catalogues import Catalogue, Replicated
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
-from kestrel.launcher.ha import eras
+from kestrel.launcher.ha import eras, holes
 from kestrel.launcher.ha.health import wait_until_redundant
 from kestrel.launcher.ha.node import Node
 from kestrel.launcher.ha.patroni import keep_wal, raise_limits, share_patience
@@ -82,6 +82,8 @@ class Group:
                 if self.admin_url:
                     await founding.create_database(self.admin_url, self.url)  # Until this, a founding may begin again.
                     await self._require_own()
+                    if self.nodes:
+                        await holes.rule_out(self.nodes, self.admin_url, self.url)
                 filled = await fill()
                 if await founding.is_founded(self.url, None):
                     if self.admin_url:

@@ -26,7 +26,7 @@ from kestrel.launcher.comparison import Comparison, compare
 from kestrel.launcher.directory import cell_folder
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.group import Group
-from kestrel.launcher.ha import eras, half_rewound, heirs, last_contact, timelines, words
+from kestrel.launcher.ha import eras, half_rewound, heirs, holes, last_contact, timelines, words
 from kestrel.launcher.ha.eras import Era, Stage
 from kestrel.launcher.ha.node import Address, Node
 from kestrel.launcher.ha.words import Word
@@ -235,6 +235,8 @@ async def _end_crossings(node: Node, url: str) -> bool:
 
 async def _protect(group: Group, node: Node, private: Address, url: str) -> None:
     era = eras.of(node)
+    if await holes.may_have_one(node.admin_url(private)):  # The others will be clones of this one.
+        await holes.conclude(node.admin_url(private))
     await migrate(url)
     async with connected(url) as connection:
         reached = await connection.fetchval("SELECT reading FROM clock")

@@ -51,7 +51,7 @@ async def migrate(url: str) -> list[str]:
         for _ in range(ATTEMPTS):
             if not (missing := await _missing(connection)):
                 return []
-            await _settle_crossings(url, connection)
+            await settle_crossings(url, connection)
             try:
                 await _apply(connection, missing, first=f"BEGIN; {_FREEZE_LIMIT}", last="COMMIT")
             except (asyncpg.LockNotAvailableError, asyncpg.DeadlockDetectedError):
@@ -101,7 +101,7 @@ def reach_from(url: str, connection: asyncpg.Connection) -> verdicts.Reach:
     return reach
 
 
-async def _settle_crossings(url: str, connection: asyncpg.Connection) -> None:
+async def settle_crossings(url: str, connection: asyncpg.Connection) -> None:
     """A prepared transaction keeps its locks, and no steward may be running."""
     for branch in await verdicts.prepared(connection):
         try:

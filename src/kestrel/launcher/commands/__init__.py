@@ -25,13 +25,17 @@ FOLDER = click.Path(file_okay=False, path_type=Path, resolve_path=True)
 
 class ServerCommand(Command):
     def invoke(self, ctx: click.Context) -> Any:
-        if not all(map(find_spec, ("asyncpg", "patroni", "rattler"))):
-            raise LaunchError(
-                f"`{ctx.command_path}` needs the server, and only the client is installed. "
-                "Install kestrel-dm again with its extra: in a clone, pip install '.[server]'"
-            )
-        _remember_eras(ctx.params.get("directory"))
+        require_server(ctx)
         return super().invoke(ctx)
+
+
+def require_server(ctx: click.Context) -> None:
+    if not all(map(find_spec, ("asyncpg", "patroni", "rattler"))):
+        raise LaunchError(
+            f"`{ctx.command_path}` needs the server, and only the client is installed. "
+            "Install kestrel-dm again with its extra: in a clone, pip install '.[server]'"
+        )
+    _remember_eras(ctx.params.get("directory"))
 
 
 def _remember_eras(directory: Directory | None) -> None:

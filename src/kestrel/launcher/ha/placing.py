@@ -22,6 +22,7 @@ from kestrel.launcher.ha import wishes
 from kestrel.launcher.ha.consensus import Consensus, Unanswered, View
 from kestrel.launcher.ha.node import Node, ask_patroni
 from kestrel.launcher.ha.node_reports import SAMPLES, NodeReports
+from kestrel.launcher.roster import Roster
 
 log = logging.getLogger(__name__)
 
@@ -86,6 +87,8 @@ class Placing:
                 if view.synchronous != rising:
                     await wishes.make(self._node.data, wishes.STANDBY, rising)
                     continue
+                if not (await asyncio.to_thread(Roster.load, self._node.directory)).ready:
+                    continue  # An upgrade may have moved the primary, to compare it as a standby.
                 await self._consensus.note("moves", msgspec.json.encode([*moves, time.time()]))
                 log.warning("The primary belongs on %s, so %s hands over.", rising, view.leader)
                 request = {"leader": view.leader, "candidate": rising}
