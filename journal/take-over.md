@@ -34,6 +34,19 @@ The fence cannot, since they confirm each other's commits. Nor can the timeline,
 So each take-over begins an *era*, a setting that every server shows. Nodes ask each other for it, and processes remember the latest. Where no packet passes between old and new, the stores are the only
 common ground, so they are [claimed](markers.md#claiming-the-stores) at once.
 
+### Word through the stores
+
+The claim stopped only the old side's deletions. Its API went on acknowledging writes that would be given up. [No design ends that](bugs/k09-cut-off-nodes-work-on.md) in a whole cut, but most cuts leave some store that both sides reach.
+
+| Option | Outcome |
+|---|---|
+| Stop the API when a store shows the claim | A trial restore that was resumed by mistake would stop the real cluster. And the claim is cell 0's, and waits for a commit |
+| Ask each store for one agreed name | A site that sees the question can make the folder, and stop the whole catalogue |
+| List each root for a folder that names a catalogue and its era, sealed with the signing key | Chosen (`runner/era_signs.py`). Finding it counts as meeting a server of that era, so the rest was there. A restore into a new cluster has another identifier, and begins no era |
+
+It costs nothing while all three nodes answer. While one is silent, each API process and registrar lists up to three roots every two seconds, and each root at most once in ten.
+The folders stay. If no auditor of the new side is running, they wait for one, and so for the first replacement.
+
 ## Whether anything is missing
 
 It cannot be proved from the survivor. A site that burns, and one that is cut off, names its other node and burns later, look the same from outside. So deletion is always paused, and the

@@ -1,8 +1,6 @@
 # Two old nodes that are cut off from a take-over go on acknowledging writes (K9)
 
-**Known issue (loss).** If the two nodes that a [take-over](../../docs/lost-site.md) gave up for lost are only cut off, an API machine that is cut off with them goes on acknowledging writes. Those are given up when they rejoin, and stay only on the disks that are set aside.
-
-**Open. No fix exists while nothing passes between the two sides.**
+**A limit. No fix exists while nothing passes between the two sides.** An API that is cut off with the two old nodes goes on acknowledging writes. Those are given up when they rejoin, and stay only on the disks that are set aside.
 
 **Found by** a review of the documented limits, and reproduced by an independent test of old and empty disks, both by models.
 
@@ -20,9 +18,18 @@ Nor can both sides' writes be kept when they meet. Each may have acknowledged th
 
 So a fix must give up 1, and need an operator for the loss of one site, or give up 2, and have no take-over. Otherwise only the operator can tell a cut from a fire, which is step 1 of a take-over.
 
-**Weighed, and not built.** The proof leaves out a cut that is not whole, where both sides still reach a store.
-Closing the API when a store shows another cluster's claim would only shorten the time, and would let a trial that was resumed by mistake stop the real cluster.
+**Tried, to refute that.**
+
+| Way | Where it fails |
+|---|---|
+| Two nodes need a majority of the stores, and so does a take-over | The stores are then voters. The side that has half of them or more can burn, and the other stands still. A grid may have one store |
+| Two nodes ask the stores only while the third is silent, and go on if none answers | That is the narrowing below. A whole cut is the case in which none answers |
+| The take-over first makes the stores refuse the old side's tokens | It reaches only the stores on its own side. And a rule or a name is acknowledged without any store |
+| The survivor acknowledges nothing until a second disk has it | It does so now. But a replacement can be set up on its side |
+| Keep the old side's writes, and merge them | Two that took one name cannot both stand. The disks that are set aside keep them for a person to judge |
+| Have no take-over | A restore into a new cluster splits in the same way |
 
 **What was narrowed.** Old nodes now hear of a take-over from [an heir that does not serve yet](take-over-does-not-look-again.md), and a machine that has met the new side [never goes back](restarted-api-forgets-take-over.md).
+Where both sides reach a store, the old side's API [hears of it there](../take-over.md#word-through-the-stores), and stops.
 
-**Test.** `test_two_nodes_that_cannot_hear_of_a_take_over_acknowledge_nothing` in `tests/known/test_catalogue_nodes.py`, as an expected failure.
+**Test.** `test_two_nodes_that_cannot_hear_of_a_take_over_acknowledge_nothing` in `tests/known/test_catalogue_nodes.py`, as an expected failure. The narrowing is tested in `tests/catalogue/test_era_signs.py`, and by `test_an_api_that_is_cut_off_with_the_old_nodes_hears_of_the_take_over_from_a_store`.

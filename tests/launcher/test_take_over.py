@@ -17,6 +17,7 @@ import pytest
 
 from kestrel.catalogue.db.primary import ERA, Lookout, Server
 from kestrel.catalogue.db.verdicts import Branch
+from kestrel.client import Client
 from kestrel.launcher import roster
 from kestrel.launcher.deployment import deploy
 from kestrel.launcher.founding import system_of
@@ -25,6 +26,7 @@ from kestrel.launcher.ha.eras import Era, Stage
 from kestrel.launcher.ha.node import NODE_NAMES, Address
 from kestrel.launcher.plan import Plan
 from kestrel.launcher.take_over import finish, protect
+from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.node import ALL_ROLES
 from tests.launcher.test_after_restore import upload
 from tests.launcher.test_deploy import some_ports, write
@@ -191,6 +193,23 @@ def test_a_survivor_that_was_left_behind_says_so_and_assumes_the_worst(site, tmp
     assert site.roles()[0] == survivor
     assert site.app.sql("SELECT name FROM dids WHERE name IN ('new', 'unseen')") == [{"name": "new"}]
     wait_until(lambda: not site.admin.cli("deletion", "resume", check=False).returncode, 120, every=1)
+
+
+@pytest.mark.slow
+def test_an_api_that_is_cut_off_with_the_old_nodes_hears_of_the_take_over_from_a_store(site):
+    *old, survivor = site.roles()
+    with site.app.held("api", "registrar"):
+        lose_all_but(site, survivor).cli("take-over", "--yes", "--trust-survivor")
+        wait_until(lambda: any(name.startswith(".kestrel-era-") for name in markers_at(site, "A")), 120)
+        site.lose(survivor)  # To them, it is the same as a cut.
+        shutil.rmtree(site.app.directory.seen_eras)  # The daemons have met it, and play the other side.
+        for name in old:
+            site.boot(name)
+        wait_until(lambda: roster.Roster.load(site.nodes[old[0]].directory).ready, 240)
+    wait_until(lambda: list(site.app.directory.seen_eras.glob("*")), 120)
+    site.nodes[old[0]].sql("CREATE TABLE committed ()")
+    with Client(site.admin.profile, patience=0) as client, pytest.raises(ServiceUnavailable):
+        client.create_dataset("demo:doomed")
 
 
 def is_left_out(machine):

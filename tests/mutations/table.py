@@ -1426,6 +1426,12 @@ MUTATIONS = {
         'else ""',
         "launcher/test_take_over.py::test_at_no_step_of_a_take_over_is_a_write_acknowledged_from_one_disk",
     ),
+    "forged-era-sign": Mutation(
+        "runner/era_signs.py",
+        " and sign[0] in signs_of(self._context.db.grid, system, era)",
+        "",
+        "catalogue/test_era_signs.py::test_no_sign_of_another_catalogue_or_key_or_of_its_own_era_stops_it",
+    ),
     "heirs-namesake-does-not-lead": Mutation(
         "launcher/ha/eras.py",
         " and not self.heard",

@@ -18,6 +18,7 @@ from contextlib import closing, suppress
 from functools import partial
 from typing import NamedTuple
 from urllib.parse import urlsplit
+from weakref import WeakSet
 
 import asyncpg
 from asyncpg.connect_utils import SessionAttribute
@@ -45,6 +46,29 @@ _WITH_SYSTEM = f"{_TIMELINE}, system_identifier::text FROM pg_control_system()"
 class Server(NamedTuple):
     host: str
     port: int
+
+
+class Sighting(NamedTuple):
+    """What this process knows of a replicated catalogue."""
+
+    system: str
+    era: int
+    lacks_a_node: bool
+
+
+_lookouts: "WeakSet[Lookout]" = WeakSet()
+
+
+def sightings() -> list[Sighting]:
+    return [Sighting(one._system, one._era // 2, bool(one._silent)) for one in _lookouts if one._system]
+
+
+async def hear_of(system: str, era: int) -> None:
+    """As if a server of that era had answered."""
+    for lookout in list(_lookouts):
+        if lookout._system == system:
+            lookout._enter(2 * era)
+    await asyncio.to_thread(seen_eras.note, system, 2 * era)
 
 
 def servers_in(url: str) -> list[Server]:
@@ -85,10 +109,12 @@ class Lookout:
         self._url, self._on_change, self._settings = url, on_change, {"application_name": name}
         self._timelines: dict[Server, str] = {}  # Of the servers that say now that they are primary.
         self._primary: Server | None = None
-        self._era = 0
+        self._system, self._era = "", 0
+        self._silent: set[Server] = set()
         self._round_trips = deque[float](maxlen=5)
         self._found = asyncio.Event()
         self._watching: list[asyncio.Task[None]] = []
+        _lookouts.add(self)
         self.resume()
 
     def resume(self) -> None:
@@ -123,6 +149,7 @@ class Lookout:
         return await asyncio.wait_for(self._named(), CONNECT_TIMEOUT)
 
     def close(self) -> None:
+        self._silent.clear()
         while self._watching:
             self._watching.pop().cancel()
 
@@ -136,11 +163,14 @@ class Lookout:
                     await self._listen(server, connection)
                 finally:
                     connection.terminate()
+            self._silent.add(server)
             self._note(server, None)
             await asyncio.sleep(_EVERY)
 
     async def _listen(self, server: Server, connection: asyncpg.Connection) -> None:
         [(timeline, era, system)] = await connection.fetch(_WITH_SYSTEM, timeout=_PATIENCE)
+        self._system = system
+        self._silent.discard(server)
         self._enter(recorded := seen_eras.latest(system))
         shunned = False
         while True:

@@ -13,6 +13,7 @@ from kestrel.daemons.auditor.collecting import collect
 from kestrel.daemons.auditor.inspecting import inspect
 from kestrel.daemons.auditor.judging import judge
 from kestrel.daemons.auditor.scratch import remove_orphans
+from kestrel.runner import era_signs
 from kestrel.runner.context import Context
 from kestrel.runner.process import together
 from kestrel.runner.retrying import retry_set_aside
@@ -30,6 +31,7 @@ async def main(context: Context) -> None:
         context.repeat(partial(_follow_up_losses, context), every=0.5, dozes=True),
         context.repeat(partial(_seek_lost_files, context), every=0.5, dozes=True),
         context.repeat(partial(strays.assist, context.db), every=60, woken_by=context.wakeups.listen(strays.QUEUE)),
+        context.repeat(era_signs.EraSigns(context).leave, every=era_signs.EVERY),
         retry_set_aside(context, SEEKING),
     )
 
