@@ -11,6 +11,7 @@ import pytest
 from kestrel.launcher.ha import holes
 from kestrel.launcher.ha.node import NODE_NAMES
 from kestrel.launcher.postgres import OWNER
+from kestrel.launcher.roster import Roster
 from tests.support.backups import as_admin
 from tests.support.cluster import wait_until
 from tests.support.database import running_server
@@ -84,7 +85,7 @@ def test_an_upgrade_stays_closed_if_the_node_that_leads_has_a_hole_and_goes_on_f
 
         with Nodes(cluster).down(holed, third):
             cluster.cli("take-over", "--yes", "--trust-survivor", "--node", sound)
-        wait_until(lambda: cluster.processes("api"), 180)
+        wait_until(lambda: Roster.load(cluster.directory).ready, 180)
         Nodes(cluster).settle(240)
         assert [ask(cluster, name, BY_INDEX) for name in NODE_NAMES] == [[(2,)]] * 3
         assert list(cluster.dir.glob(f"{holed}/postgres.until-*"))
