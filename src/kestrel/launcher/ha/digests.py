@@ -16,7 +16,8 @@ TABLES = """SELECT oid::regclass::text FROM pg_class
 _DIGEST = "SELECT count(*), sum(hashtextextended(ctid::text || ROW(whole.*)::text, 0)) FROM ONLY {} whole"
 _SNAPSHOT = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT"
 # Every transaction starts by reading the first table, so the others are then soon free.
-_STAND_STILL = "BEGIN; SET LOCAL lock_timeout = '1s'; LOCK grid_version; LOCK {} IN SHARE MODE"
+_STAND_STILL = """BEGIN; SET LOCAL lock_timeout = '1s'; SET LOCAL idle_in_transaction_session_timeout = '5s';
+    LOCK grid_version; LOCK {} IN SHARE MODE"""
 _FLUSHED = "SELECT pg_logical_emit_message(false, '', '', true)"
 _TO_REPLAY = 2.0  # Seconds.
 _TRIES = 15
