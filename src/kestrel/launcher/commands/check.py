@@ -3,6 +3,7 @@
 import asyncio
 
 import click
+from click.core import ParameterSource
 
 from kestrel.cli import output
 from kestrel.cli.commands.check import check as recount
@@ -22,6 +23,8 @@ from kestrel.launcher.errors import LaunchError
 @click.pass_context
 def check(ctx: click.Context, directory: Directory, nodes: bool) -> None:
     if not nodes:
+        if ctx.get_parameter_source("directory") is ParameterSource.COMMANDLINE:
+            raise click.UsageError("--dir goes with --nodes. The recount is made by the cluster of your profile.")
         ctx.invoke(recount)
         return
     require_server(ctx)
