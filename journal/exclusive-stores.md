@@ -20,14 +20,32 @@ One mark, off by default: only Kestrel writes here, and nothing here is a link o
 | Does the mark follow a store to a new URL? | No, unless it is given again | It is a word about one folder |
 | Which stores have it after an upgrade? | The stand-ins, by the launcher | A migration cannot tell a stand-in that imitates XRootD from the real one. The column is NULL until somebody has said, so a `--no-exclusive` lasts |
 
+## New stores
+A store [deep within another](bugs/k30-deeply-nested-store-counts-twice.md) counted as a second place until the search got there, which can take days.
+
+| Option | Outcome |
+|---|---|
+| The new store takes no rules until the search has ended | Not taken. It would refuse every upload there, and one neighbour that is down would close it for good |
+| A provisional entry in `shows` | Not taken. It starts a drift, and holds up guard copies |
+| Accept the rule, and withhold `OK` | Not taken. It needs a new state of rules |
+| The new store lists its doubts in `unsearched`, and each such pair is one place for the placer | Taken. Only a rule that needs both is refused |
+
+The list is made once and only shrinks, so it moves no rule, and a restart opens no doubt again. For that reason a new URL adds none: the store's rules would be moved on a mere doubt.
+A pair leaves the list when both walks have ended with both markers showing, or when a mark or a site settles it.
+
+## One site in two spellings
+Sites were compared as text, so `lyon` and `Lyon` [were two](bugs/one-site-in-two-spellings.md). Now `Store.site` is folded, and only people and expressions see the spelling.
+To rewrite the attributes would take stores from rules that say `site=Lyon`. To refuse a second spelling would not help a catalogue that has both, and would stop an import.
+
 ## `site` is not required for adoption
 The manual used to ask for a `site` at each store with adopted files, since naming two sites switched the search for links off. That made safety rest on a word that was given for another purpose.
-Now no value of `site` switches anything off. Only the mark does, and a store without a site is as safe as one with. So there was nothing left to require.
+Now that takes the mark, and a store without a site is as safe as one with. A new store without one is in doubt with more stores, and so only waits longer. So there was nothing left to require.
 
 ## What it costs users
 - Without the mark, adopted spare copies and foreign dark files stay until the site removes them, and count against no capacity or quota. Once it is given, they need two dumps and an approval.
 - One store with adoptions and no mark makes deletions at all stores ask every cell. While it is down, the spare copies of its files wait.
 - A mirror that kept its dates looks like a link, so Kestrel's copy beside it stays too.
+- Two new stores with large trees, no mark and no different sites take no rule's copies together for days. An import into such a grid lists those rules as refused.
 
 ## What is left
 A false mark. And a link that is made to a path of Kestrel's while that is being deleted leads nowhere.

@@ -1,8 +1,6 @@
 # A store deep within another counted as a second place
 
-**Known issue (wrong answer).** A store that lies deep within another, where its URL does not say so, counts as a second place until [the search](../../docs/storage.md) gets there, at 500 folders a minute.
-
-**Partly fixed.**
+**Fixed.**
 
 **Found by** a model that read the manual's limits and the journal against the promises.
 
@@ -15,9 +13,7 @@ It has no limit of depth: from 16 levels on, only a folder that lists the same a
 
 **Cost.** A site's own tree is listed once after each new store and each start of the verifier, at 500 folders a minute. Each round of it also asks twice for every store's marker.
 
-**Open.** Until the search gets there, the two stores count as two places. `test_two_stores_are_not_two_places_before_the_search_has_ended` is expected to fail.
+**The time before the search's end.** A new store now records the earlier stores that it may lie within or hold, and counts as one place with each until both walks have ended.
+[The design](../exclusive-stores.md#new-stores) has the options and the cost. Stores that name different sites, and one that only changes its URL, count as separate until the search finds otherwise.
 
-**Weighed, and not built.** Counting them as one meanwhile. A tree of a million folders takes 33 hours, and nearly all such stores are distinct. A rule for two copies would have one for that long, where it now has two that at worst share a storage.
-To make the copy and only withhold `OK` would need a new state of rules.
-
-**Test.** `tests/audit/test_overlap.py`, `test_the_search_goes_on_where_its_budget_ended_until_it_has_seen_all` and `test_the_search_passes_over_nothing`.
+**Test.** `tests/audit/test_overlap.py`: `test_two_stores_are_not_two_places_before_the_search_has_ended`, `test_a_search_that_was_hindered_tells_nothing_apart` and `test_the_search_passes_over_nothing`.

@@ -1,15 +1,15 @@
-# A store that is switched off as a second name strands the files that it has confirmed
+# A store that was switched off as a second name stranded the files that it had confirmed
 
-**Known issue (stuck or slow).** If a store has taken uploads before Kestrel finds that it is another's second name, and switches it off, files that are only there cannot be read or drained. Their rules say OK.
-
-**Open.**
+**Fixed.**
 
 **Found by:** an independent test of stores, links and the stock client, by a model
 
-**How it shows:** A site's new door is added as a store while its old one is down, and takes uploads. The old one returns, and Kestrel switches the new one off. Files whose only copy is listed there cannot be read or drained, while their rule says OK. `kestrel store set --read` is undone within seconds, and the drain blames an operator. No bytes are lost.
+**How it showed:** A site's new door was added as a store while its old one was down, and took uploads. The old one returned, and Kestrel switched the new one off. Files whose only copy was listed there could not be read or drained, while their rule said OK. No bytes were lost.
 
-**Cause:** `switch_off_twins` closes reading too, whatever the store holds, and the survey runs again as soon as it is switched on.
+**Cause:** `switch_off_twins` closed reading too, whatever the store held, and the survey ran again as soon as it was switched on.
 
-**Weighed, and not built:** To close only writing at a twin that has replicas. That is decided in cell 0, which does not see the other cells' replicas. And a twin that stays open must be drained by deleting on storage that it shares. No fix was tried.
+**Fix:** It closes writing and deleting, and never reading. While the store drains, its operator may open it for deletion. It is then guarded as a store within another is: no copy is its own witness.
 
-**Test:** `tests/known/doors/switched-off-twin-strands-its-files.py`.
+**Cost:** The drain ends only after `kestrel store set STORE --delete`.
+
+**Test:** `test_a_second_name_is_read_and_can_be_drained` in `tests/audit/test_overlap.py`.

@@ -6,6 +6,8 @@ from functools import partial
 
 import pytest
 
+from kestrel.catalogue.admin import draining
+from kestrel.catalogue.cells import grid_changes
 from kestrel.catalogue.grid import stores
 from kestrel.catalogue.lifecycle import lost_files
 from kestrel.catalogue.queues import health
@@ -279,13 +281,13 @@ async def test_a_store_whose_address_now_leads_to_another_is_no_witness_for_it(r
 async def one_place(rig):
     """Whether A and B count as one, and both are still in use."""
     await rig.db.refresh_grid()
-    return rig.store("A").overlaps(rig.store("B")) and not await sql(rig, "SELECT FROM stores WHERE NOT can_read")
+    return rig.store("A").overlaps(rig.store("B")) and not await sql(rig, "SELECT FROM stores WHERE NOT can_delete")
 
 
 @pytest.mark.parametrize("how", ["new", "switched on again"])
 async def test_a_second_name_is_switched_off(rig, how):
     async def switched_off():
-        return await sql(rig, "SELECT name FROM stores WHERE NOT (can_read OR can_write OR can_delete)")
+        return await sql(rig, "SELECT name FROM stores WHERE can_read AND NOT (can_write OR can_delete)")
 
     alias(rig, "B", rig.sites["A"].root)
     if how == "new":
@@ -294,7 +296,7 @@ async def test_a_second_name_is_switched_off(rig, how):
     async with rig.running(verifier):
         assert await eventually(switched_off, 20) == [("B",)]
         if how == "switched on again":
-            await change_store(rig, "B", can_read=True)
+            await change_store(rig, "B", can_write=True)
             assert await eventually(switched_off, 20) == [("B",)]
 
 
@@ -397,12 +399,110 @@ async def test_the_search_passes_over_nothing(rig, monkeypatch, hindrance):
     assert await one_place(rig)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="k30-deeply-nested-store-counts-twice")
-async def test_two_stores_are_not_two_places_before_the_search_has_ended(rig, monkeypatch):
+async def add_b_afresh(rig):
+    """A and B name no site, and are not exclusive."""
+    await sql(rig, "DELETE FROM stores WHERE name = 'B'")
+    await change_store(rig, "A", exclusive=False, attributes={})
+    await rig.db.run(lambda tx: stores.save(tx, {"B": {"url": rig.sites["B"].store.url, "kind": "standin"}}))
+    await rig.db.refresh_grid()
+    await markers.mark_new_stores(rig.context)
+    await rig.db.refresh_grid()
+    await rig.upload("f", "A")
+
+
+async def take_two_copies(rig):
+    await rig.db.refresh_grid()
+    with suppress(InsufficientTargetRSEs):
+        await rig.remove_rule(await rig.add_rule("f", "A|B", copies=2))
+        return True
+    return False
+
+
+@pytest.mark.parametrize("within", ["AB", "BA", None])
+async def test_two_stores_are_not_two_places_before_the_search_has_ended(rig, monkeypatch, within):
     monkeypatch.setattr(nesting, "BUDGET", 1)
-    alias(rig, "B", rig.sites["A"].root / "groups/2024/disk")
-    await nesting.Search(rig.context).step()
-    assert await one_place(rig)
+    monkeypatch.setattr(overlaps, "RETRY", 0)
+    await add_b_afresh(rig)
+    if within:
+        alias(rig, within[0], rig.sites[within[1]].root / "groups/2024/disk")
+    else:
+        (rig.sites["A"].root / "groups/2024/disk").mkdir(parents=True)
+    with pytest.raises(InsufficientTargetRSEs, match="B is new"):
+        await rig.add_rule("f", "A|B", copies=2)
+    await rig.add_rule("f", "B")
+    search, taken = nesting.Search(rig.context), []
+    for _ in range(10):
+        await search.step()
+        taken.append(await take_two_copies(rig))
+    assert not any(taken[:3]) and any(taken) == taken[-1] == (not within) and not rig.store("B").unsearched
+
+
+@pytest.mark.parametrize("hindrance", ["A is unmounted", "B is unmounted", "a folder fails", "a find is not saved"])
+async def test_a_search_that_was_hindered_tells_nothing_apart(rig, monkeypatch, hindrance):
+    async def failing(store, folder, list_folder=rig.context.driver.list_folder):
+        if folder == "groups/":
+            raise StorageError("its disk is away", store=store.id, kind=Failure.OTHER)
+        return await list_folder(store, folder)
+
+    monkeypatch.setattr(overlaps, "RETRY", 0)
+    await add_b_afresh(rig)
+    alias(rig, "B", inner := rig.sites["A"].root / "groups/2024/disk")
+    search = nesting.Search(rig.context)
+    if hindrance == "a find is not saved":
+        with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
+            patch.setattr(overlaps.markers, "note_others", lambda *_, **__: 1 / 0)
+            await search.step()
+        monkeypatch.setattr(nesting, "BUDGET", 1)
+    elif hindrance == "a folder fails":
+        monkeypatch.setattr(rig.context.driver, "list_folder", failing)
+    elif hindrance == "A is unmounted":
+        set_fault(rig.sites["A"].state, "unmounted")
+    else:
+        shutil.rmtree(inner)
+    for _ in range(3):
+        await search.step()
+        assert not await take_two_copies(rig)
+
+
+@pytest.mark.parametrize("word", [{"exclusive": True}, "site"])
+async def test_the_operators_word_ends_the_doubt_for_good(rig, word):
+    await add_b_afresh(rig)
+    for name in "AB":
+        assert not await take_two_copies(rig)
+        await change_store(rig, name, **{"attributes": {"site": name}} if word == "site" else word)
+    assert await take_two_copies(rig)
+    await change_store(rig, "A", exclusive=False, attributes={})
+    assert await take_two_copies(rig)
+
+
+async def test_a_second_name_is_read_and_can_be_drained(rig, audit):
+    await rig.upload("theirs", "A", b"old door")
+    await rig.upload("f", "B")
+    for name, store in ("theirs", "A"), ("f", "B"):
+        await rig.add_rule(name, f"{store}|C")
+    alias(rig, "B", rig.sites["A"].root)
+    survey = overlaps.Survey(rig.context)
+
+    async def switches():
+        await survey.step()
+        await rig.db.refresh_grid()
+        return [(one.can_read, one.can_write, one.can_delete) for one in map(rig.store, "AB")]
+
+    assert await switches() == [(True, True, True), (True, False, False)]
+    await change_store(rig, "B", can_delete=True)
+    assert (await switches())[1] == (True, False, False)
+    await grid_changes.make(rig.db, lambda tx: draining.start(tx, "B", "C", move_rules=False, dead=False))
+    await change_store(rig, "B", can_delete=True)
+    assert (await switches())[1] == (True, False, True)
+    await audit.twice("B")
+
+    async def emptied():
+        return [one.store for one in (await rig.file("f")).replicas] == [rig.store("C").id]
+
+    async with rig.running():
+        await eventually(emptied)
+    assert [path.read_bytes() for path in rig.sites["A"].root.rglob("theirs.*")] == [b"old door"]
+    assert rig.on_disk("f").keys() == {"C"}
 
 
 async def test_two_surveys_that_disagree_leave_one_name_in_use(rig):
@@ -429,7 +529,7 @@ async def test_only_a_store_that_was_down_is_looked_at_again(rig, monkeypatch):
     assert [await step(), await step()] == [["A", "C"], []]
     await rig.db.run(lambda tx: health.reset(tx, rig.store("B").id, Direction.BOTH))
     assert [await step(), await step(), await step()] == [["B"], ["A", "B", "C"], []]
-    assert await sql(rig, "SELECT name FROM stores WHERE NOT can_read") == [("B",)]
+    assert await sql(rig, "SELECT name FROM stores WHERE NOT can_write") == [("B",)]
 
 
 async def test_a_marker_that_was_copied_with_its_data_switches_no_store_off(rig):
@@ -472,5 +572,5 @@ async def test_a_second_name_is_found_once_wiped_storage_has_been_accepted(rig, 
     for step in (survey.step, partial(markers.mark_new_stores, rig.context), survey.step):
         await rig.db.refresh_grid()
         await step()
-    off = await sql(rig, "SELECT name FROM stores WHERE NOT can_read")
+    off = await sql(rig, "SELECT name FROM stores WHERE NOT can_write")
     assert off == [("B",)] if accepted == "AB" else await one_place(rig)

@@ -1369,7 +1369,7 @@ MUTATIONS = {
     ),
     "overlapping-stores-are-one-place": skipping(
         "decisions/placement.py",
-        "any(map(store.overlaps, self._chosen if store.shows else showing))",
+        "any(map(store.may_overlap, self._chosen if store.entangled else showing))",
         "audit/test_overlap.py::test_a_store_within_another_does_not_share_a_rules_copies_with_it",
     ),
     "marker-before-deletion": Mutation(
@@ -1509,6 +1509,48 @@ MUTATIONS = {
         "other.exclusive and target.site",
         "target.site",
         "audit/test_exclusive_stores.py::test_a_hostile_site_loses_no_bytes_and_every_listed_replica_can_be_read",
+    ),
+    "new-store-in-doubt": Mutation(
+        "model/stores.py",
+        " or other.id in self.unsearched or self.id in other.unsearched",
+        "",
+        "audit/test_overlap.py::test_two_stores_are_not_two_places_before_the_search_has_ended",
+    ),
+    "hindered-search": Mutation(
+        "verification/nesting.py",
+        "or walk.unread or walk.failed:",
+        "or walk.unread:",
+        "audit/test_overlap.py::test_a_search_that_was_hindered_tells_nothing_apart",
+    ),
+    "unsaved-find": Mutation(
+        "verification/nesting.py",
+        " and inner.marker not in walk.found",
+        "",
+        "audit/test_overlap.py::test_a_search_that_was_hindered_tells_nothing_apart",
+    ),
+    "twin-is-read": Mutation(
+        "catalogue/grid/stores.sql",
+        "SET can_write = false,",
+        "SET can_read = false, can_write = false,",
+        "audit/test_overlap.py::test_a_second_name_is_read_and_can_be_drained",
+    ),
+    "no-url-at-plain-store": Mutation(
+        "api/sources.py",
+        "store.redirects_plain or ",
+        "",
+        "transfers/test_plain_http.py::test_no_url_is_signed_at_a_store_that_was_seen_to_redirect_so",
+    ),
+    "site-in-any-case": Mutation(
+        "model/stores.py",
+        ".casefold()",
+        "",
+        "catalogue/test_site_spellings.py::test_two_spellings_are_one_place",
+    ),
+    "respelt-site-is-swept": Mutation(
+        "catalogue/policy/drift.py",
+        "clause.distinct_sites and self._has_two_spellings(clause)",
+        "False",
+        "catalogue/test_site_spellings.py::test_the_upgrade_places_a_rule_again_that_has_taken_both",
     ),
     "dark-twin": Mutation(
         "verification/last_look.py",

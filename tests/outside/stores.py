@@ -30,7 +30,7 @@ class Stores:
         cluster.cli("store", "add", XROOTD, "--kind", "xrootd", "--url", site.store.url)
         cluster.cli("store", "add", S3, "--kind", "s3", "--url", bucket.store.url, "--keys", bucket.server.keys_file)
         for store, root in (XROOTD, site.root), (S3, bucket.root):
-            cluster.cli("store", "set", store, "--settling", "0s")
+            cluster.cli("store", "set", store, "--settling", "0s", "--attribute", f"site=at-{store}")
             self._roots[store], self._looks[store] = root, (time.time(), set())
 
     def paths(self, store):

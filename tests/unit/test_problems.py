@@ -125,6 +125,14 @@ WRONG = [
     ("files_hidden", {"survey": Survey(hidden=[Hidden("A", 2)])}),
     ("store_closed", {"grid": grid(can_read=False)}),
     ("store_closed", {"grid": grid(downtimes=[(NOW, None)], sick_reading_since=NOW)}),
+    ("store_without_tls", {"grid": grid(redirects_plain=True)}),
+    (
+        "store_unsearched",
+        {
+            "grid": Grid([Store(1, "A", "https://a/"), Store(2, "B", "https://b/", unsearched=(1,))]),
+            "stored": {1: Contents(), 2: Contents()},
+        },
+    ),
     ("store_not_exclusive", {"grid": grid(adopts=True)}),
     ("dark_files", {"survey": audited(dark={DarkState.SUSPECTED: 1})}),
     ("quota_tight", {"survey": Survey(quotas=[QuotaUse("mei", "*", 5, 0)])}),

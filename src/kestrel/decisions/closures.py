@@ -42,6 +42,8 @@ def _why(store: Store, now: datetime, direction: str, switched_on: bool) -> str:
     if store.in_downtime(now):
         until = f" until {end.astimezone(UTC):%Y-%m-%d %H:%M} UTC" if (end := store.down_until(now)) else ""
         return f"{store.name} is in scheduled downtime{until}."
+    if store.redirects_plain and direction == "writing":
+        return f"{store.name} redirects to plain http."
     if store.draining and direction == "writing":
         return f"{store.name} is being drained."
     sickness = str(store.sickness).removeprefix(f"{store.name}: ")

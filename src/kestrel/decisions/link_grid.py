@@ -12,7 +12,7 @@ from kestrel.model.stores import Store
 
 LEVELS: dict[str, Callable[[Store], str]] = {  # Finest first.
     "store": lambda store: store.name,
-    "site": lambda store: store.site,
+    "site": lambda store: store.site_name,
     "continent": lambda store: store.attributes.get("continent", "elsewhere"),
 }
 

@@ -294,6 +294,28 @@ def store_overlapping(now: Measures) -> Iterator[Case]:
                 break
 
 
+@_kind("notice", "{n} new store{s} not yet told apart", "kestrel status", "a-new-store-is-searched-for")
+def store_unsearched(now: Measures) -> Iterator[Case]:
+    in_use = {store.id: store for store in now.grid.stores.values() if store.in_use}
+    for store in in_use.values():
+        others = [one for one in map(in_use.get, store.unsearched) if one and not store.overlaps(one)]
+        if others:
+            named = others[0].name + f" and {len(others) - 1:,} more" * (len(others) > 1)
+            detail = (
+                f"It counts as one place with {named}, until their folders have been searched. "
+                "That ends at once if they name different sites, or are both marked exclusive."
+            )
+            yield Case(store.name, detail, store=store.name)
+
+
+@_kind("warning", "{n} store{s} redirecting to plain http", "kestrel store test STORE", "a-store-is-sick")
+def store_without_tls(now: Measures) -> Iterator[Case]:
+    for store in now.grid.stores.values():
+        if store.redirects_plain and store.in_use:
+            detail = "Nothing is written there, and its readers go through the API. Its site must switch TLS on."
+            yield Case(store.name, detail, store=store.name)
+
+
 @_kind("warning", "{n} data server{s} without a marker", "kestrel status", "a-data-server-lacks-its-marker")
 def server_unmarked(now: Measures) -> Iterator[Case]:
     for store in now.grid.stores.values():
@@ -404,7 +426,6 @@ def audit_overdue(now: Measures) -> Iterator[Case]:
 
 @_kind("notice", "{n} store{s} closed to readers", "kestrel store list", "a-store-is-sick")
 def store_closed(now: Measures) -> Iterator[Case]:
-    """Mostly by plan, but Kestrel also switches off a store that overlaps another."""
     for store in now.grid.stores.values():
         if not store.readable(now.time) and (files := now.stored[store.id].files):
             why = "It is in downtime" if store.in_downtime(now.time) else "Its reading is switched off"

@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Mapping
 
 from kestrel.model.links import distance_key
-from kestrel.model.stores import Store
+from kestrel.model.stores import Store, as_place
 
 _FARTHEST = 1_000_000  # Stands for a distance that nobody has stated.
 
@@ -35,4 +35,4 @@ class Viewpoints:
         self._elsewhere = Ranks(stores, [])
 
     def ranks(self, site: str | None) -> Ranks:
-        return self._known.get(site, self._elsewhere)
+        return self._known.get(site and as_place(site), self._elsewhere)

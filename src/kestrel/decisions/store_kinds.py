@@ -70,6 +70,16 @@ def may_link_into(target: Store, other: Store) -> bool:
     return not vouched and other.tape <= target.tape and StoreKind.S3 not in (target.kind, other.kind)
 
 
+def may_share_a_site(one: Store, other: Store) -> bool:
+    """A store that names no site may be at any."""
+    return one.site == other.site or not ("site" in one.attributes and "site" in other.attributes)
+
+
+def may_hold(outer: Store, inner: Store) -> bool:
+    """Whether only a search can tell that the two are separate places. A tape and a disk are, wherever they lie."""
+    return not outer.exclusive and outer.tape == inner.tape and may_share_a_site(outer, inner)
+
+
 def why_kept(store: Store, path: str) -> str | None:
     """Why a path that Kestrel has no record of making must stay. Its site may write there at any moment."""
     if store.exclusive or is_own_path(path):

@@ -35,7 +35,7 @@ def attributes_of(store: Store) -> dict[str, str]:
         **store.attributes,
         store.name: "true",
         "rse": store.name,
-        "site": store.site,
+        "site": store.site_name,
         "type": kind,
         "rse_type": kind,
         "istape": str(store.tape).lower(),

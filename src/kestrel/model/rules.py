@@ -15,7 +15,7 @@ from kestrel.model.directory import draw_id
 from kestrel.model.errors import InvalidObject
 from kestrel.model.metadata import is_deeper
 from kestrel.model.names import Did
-from kestrel.model.stores import Store
+from kestrel.model.stores import Store, as_place
 from kestrel.model.timeline import Timeline
 
 DEFAULT_ACTIVITY = "User Subscriptions"
@@ -83,7 +83,11 @@ class Clause:
         """No two of the clause's copies may have the same. None if the store cannot be told apart, and so is no use."""
         if not self.distinct_sites:
             return store.id
-        return store.site if self.apart_by == "site" else store.attributes.get(self.apart_by)
+        value = self.spelt_at(store)
+        return value and as_place(value)
+
+    def spelt_at(self, store: Store) -> str | None:
+        return store.site_name if self.apart_by == "site" else store.attributes.get(self.apart_by)
 
 
 # For each clause, if some end before their rule does. None for one that lasts as long as the rule.

@@ -1,9 +1,11 @@
 """A store: one disk or tape endpoint."""
 
+import unicodedata
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import datetime, timedelta
 from enum import StrEnum
+from functools import lru_cache
 from typing import NamedTuple, cast
 
 from kestrel.model.access_keys import AccessKeys
@@ -32,6 +34,12 @@ class Seal(StrEnum):
 
 COMPUTED_ATTRIBUTES = ("rse", "type", "rse_type", "istape")  # They follow from a store's name and type.
 NO_REPORT = "none"  # As a store's `space_report`.
+
+
+@lru_cache(maxsize=10_000)
+def as_place(value: str) -> str:
+    """Values that differ only in case or spaces are one place, or a slip would put two copies into one building."""
+    return "".join(unicodedata.normalize("NFKC", value).casefold().split())
 
 
 class FreeSpace(NamedTuple):
@@ -123,6 +131,9 @@ class Store:
     marker_since: datetime | None = None  # When it got this marker, URL and kind.
     keys: AccessKeys | None = None  # Of an S3 store.
     adopts: bool | None = False  # Some cell may list a path of the site's there. None until they have been asked.
+    # Earlier stores from which it has yet to be told apart. It only ever shrinks, so it moves no rule.
+    unsearched: tuple[int, ...] = ()
+    redirects_plain: bool = False  # It has sent a reader to plain http, though its operator has not allowed that.
     closed_since: datetime | None = field(default=None, compare=False)  # For writing, as far as this cell knows.
     timeline: Timeline = field(default=LEVEL, compare=False, repr=False)  # Downtimes are by the time of day.
 
@@ -133,6 +144,8 @@ class Store:
         object.__setattr__(self, "moving_servers", tuple(self.moving_servers))
         object.__setattr__(self, "former_markers", tuple(self.former_markers))
         object.__setattr__(self, "unmarked", tuple(self.unmarked))
+        object.__setattr__(self, "unsearched", tuple(self.unsearched or ()))
+        object.__setattr__(self, "redirects_plain", bool(self.redirects_plain))
         object.__setattr__(self, "downtimes", tuple(Downtime(*pair) for pair in self.downtimes))
         object.__setattr__(self, "kind", self.kind and StoreKind(self.kind))
         object.__setattr__(self, "seal", self.seal and Seal(self.seal))
@@ -145,8 +158,14 @@ class Store:
         return f"_FORMER_{self.id}"
 
     @property
-    def site(self) -> str:
+    def site_name(self) -> str:
+        """As it is spelt, for people and for expressions."""
         return self.attributes.get("site", self.name)
+
+    @property
+    def site(self) -> str:
+        """The same for all stores of one site."""
+        return as_place(self.site_name)
 
     @property
     def without_tls(self) -> bool:
@@ -199,6 +218,15 @@ class Store:
         """One may be a folder of the other, or another name for it. So they are one place for a rule's copies."""
         return other.id in self.shows.values() or self.id in other.shows.values()
 
+    def may_overlap(self, other: "Store") -> bool:
+        """Also while the search for one within the other has not ended."""
+        return self.overlaps(other) or other.id in self.unsearched or self.id in other.unsearched
+
+    @property
+    def entangled(self) -> bool:
+        """Of two stores that may overlap, one is."""
+        return bool(self.shows or self.unsearched)
+
     @property
     def scratch_slots(self) -> int:
         """Of both its limits on copies, those that the movers leave to copies within it. With none, Kestrel reads."""
@@ -222,7 +250,7 @@ class Store:
     @property
     def takes_rules(self) -> bool:
         """It may be chosen for new copies."""
-        return self.can_write and not self.failed_test
+        return self.can_write and not self.failed_test and not self.redirects_plain
 
     @property
     def limit(self) -> int | None:
@@ -274,7 +302,7 @@ class Store:
         return self.can_read and not self.in_downtime(now)
 
     def writable(self, now: datetime) -> bool:
-        return self.can_write and not self.draining and not self.in_downtime(now)
+        return self.can_write and not (self.draining or self.redirects_plain or self.in_downtime(now))
 
     def takes_scratch(self, now: datetime) -> bool:
         """A copy that is made only to read another can be written, and will go again."""

@@ -16,6 +16,7 @@ from kestrel.runner.batcher import batched_writes
 from kestrel.runner.context import Context
 from kestrel.storage.driver import Facts
 from kestrel.storage.errors import Failure, OffMarker, StorageError, WithoutTls
+from kestrel.verification import plain_redirects
 from kestrel.verification.checks import MISSING, facts_of, fault_in, fault_of, worth_reading
 
 MAY_BE_AWAY = "It is not found, but a data server may be away."
@@ -81,6 +82,8 @@ class Looks:
 
     async def unserved(self, file: File, replica: Replica, error: StorageError | None = None) -> str:
         """Returns only once a store that is otherwise well has failed for this replica for `verify.patience`."""
+        if isinstance(error, WithoutTls):
+            await plain_redirects.note(self._context, self._context.db.grid.stores[replica.store])
         if error and (error.kind is Failure.BUSY or isinstance(error, OffMarker | WithoutTls)):
             raise error
         grid, how = self._context.db.grid, error or "it is not found"

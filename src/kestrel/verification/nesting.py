@@ -7,10 +7,14 @@ from collections import deque
 from collections.abc import Collection, Container, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 from typing import NamedTuple
 
+from kestrel.catalogue.cells import grid_changes
+from kestrel.catalogue.grid import stores
 from kestrel.catalogue.people import scopes
 from kestrel.decisions.store_habits import is_redirector
+from kestrel.decisions.store_kinds import may_hold, may_share_a_site
 from kestrel.model.stores import Store
 from kestrel.runner.context import Context
 from kestrel.storage.errors import Failure, StorageError
@@ -36,6 +40,7 @@ class _Walk:
     unread: deque[_Folder] = field(default_factory=lambda: deque([_Folder("")]))
     failed: list[_Folder] = field(default_factory=list)
     missed: set[int] = field(default_factory=set)  # Stores that did not show their own markers while it went on.
+    found: set[str] = field(default_factory=set)  # Markers.
     at: float = field(default_factory=time.monotonic)  # Its last step.
 
 
@@ -44,6 +49,7 @@ class Search(Survey):
 
     It goes through the whole tree for each new marker, for each that was away meanwhile, and once a day.
     Otherwise it looks only near the top, and at the folders that have failed.
+    A new store is one place with each that it may lie within or hold, until the walks of both have ended.
     """
 
     def __init__(self, context: Context) -> None:
@@ -64,21 +70,34 @@ class Search(Survey):
         away |= await self._away(asked) if walking else {}
         for store in in_use:
             if walk := self._walks.get(store.id):
-                if walk.at >= began:
-                    walk.missed.update(id_ for id_, other in away.items() if _may_be_within(store, other))
+                if walk.at >= began:  # Other sites' wait for the daily walk. Among many, one is always returning.
+                    walk.missed.update(id_ for id_, other in away.items() if may_share_a_site(store, other))
                 if not walk.unread and walk.missed - away.keys():
                     del self._walks[store.id]
+        present = {store.id: store for store in in_use if store.marker and store.id not in away}
+        pairs = ((one, present[id_]) for one in present.values() for id_ in one.unsearched if id_ in present)
+        if settled := [pair for pair in pairs if self._has_told(*pair) and self._has_told(*pair[::-1])]:
+            await grid_changes.note(self._context.db, partial(stores.note_searched, pairs=settled))
         return twins
 
-    async def _away(self, stores: Sequence[Store]) -> dict[int, Store]:
+    def _has_told(self, outer: Store, inner: Store) -> bool:
+        """Whether the one lies within the other. A find counts once it is on record."""
+        if outer.overlaps(inner) or not may_hold(outer, inner):
+            return True
+        if not (walk := self._walks.get(outer.id)) or walk.unread or walk.failed:
+            return False
+        sought = walk.sought >= {outer.url, outer.marker, inner.marker} and not walk.missed & {outer.id, inner.id}
+        return sought and inner.marker not in walk.found
+
+    async def _away(self, asked: Sequence[Store]) -> dict[int, Store]:
         async def shows(store: Store) -> bool:
             with suppress(StorageError):
                 async with self._turns:
                     return not store.down and await self._context.driver.has_folder(store, store.marker or "")
             return False
 
-        shown = await asyncio.gather(*map(shows, stores))
-        return {store.id: store for store, there in zip(stores, shown, strict=True) if not there}
+        shown = await asyncio.gather(*map(shows, asked))
+        return {store.id: store for store, there in zip(asked, shown, strict=True) if not there}
 
     async def _markers_at(self, store: Store, wanted: Collection[str], folders: set[str]) -> set[str] | None:
         known = await self._context.db.read(scopes.everything)
@@ -123,13 +142,9 @@ class Search(Survey):
                 for name in (entry.name for entry in entries if entry.bytes is None):
                     if name in wanted:
                         shown.add(path + name)
+                        self._walks[store.id].found.add(name)
                     elif not (
                         looping or name.startswith(".kestrel-") or (path[:-1] in known and _OURS.fullmatch(name))
                     ):
                         unread.append(_Folder(f"{path}{name}/", (*above, listing)))
         return shown
-
-
-def _may_be_within(outer: Store, inner: Store) -> bool:
-    """Others wait for the daily walk. Among many stores, one is always returning."""
-    return len({one.attributes["site"] for one in (outer, inner) if "site" in one.attributes}) < 2

@@ -55,26 +55,27 @@ async def one_copy(driver: Driver, first: Place, second: Place) -> bool | None:
 class Survey:
     """Looks at every store whenever one is added, moved or switched on.
 
-    Of two that each show the other's marker at their roots, the later is a second name, and is switched off. A marker
+    Of two that each show the other's marker at their roots, the later is a second name, and is only read. A marker
     that shows only one way may be a copy. Nothing tells that from a store within another, or from a door with an old
     listing. So the two stay in use, and count as one place.
     """
 
     def __init__(self, context: Context) -> None:
         self._context = context
-        self._surveyed: set[tuple[int, str, str | None]] = set()
+        self._surveyed: set[tuple[int, str, str | None, bool]] = set()  # The last: for more than a twin may do.
         self._shown: dict[int, set[str]] = {}  # The paths of the markers at each store that has answered.
         self._next = self._next_retry = 0.0
         self._turns = asyncio.Semaphore(AT_ONCE)
 
     async def step(self) -> None:
         in_use = [store for store in self._context.db.grid.stores.values() if store.in_use]
-        known = {(store.id, store.url, store.marker) for store in in_use}
+        known = {(store.id, store.url, store.marker, False) for store in in_use}
+        known |= {(one.id, one.url, one.marker, True) for one in in_use if _is_open(one)}
         if not known <= self._surveyed or time.monotonic() > self._next:
             self._shown, self._next = {}, 0.0
             if twins := await self._find_twins(in_use):
                 await grid_changes.note(self._context.db, partial(stores.switch_off_twins, twins=twins))
-            known = {entry for entry in known if all(entry[0] != twin.id for twin, _ in twins)}
+            known = {entry for entry in known if not (entry[3] and any(entry[0] == twin.id for twin, _ in twins))}
             self._next = time.monotonic() + EVERY
         elif time.monotonic() > self._next_retry and await self._find_twins(in_use):
             self._next = 0.0  # The other stores' listings are too old to act on.
@@ -124,6 +125,10 @@ class Survey:
         return shown
 
 
+def _is_open(store: Store) -> bool:
+    return store.can_write or (store.can_delete and not store.draining)
+
+
 def _likely_folders(in_use: Sequence[Store]) -> set[str]:
     """A store that is a folder of another mostly has that folder at the end of its URL. These lead there."""
     paths = [[part for part in urlsplit(store.url).path.split("/") if part] for store in in_use]
@@ -140,7 +145,7 @@ def _news(store: Store, paths: Iterable[str], owners: Mapping[str, Store]) -> di
 def _twins(in_use: Sequence[Store], shown: Mapping[int, set[str]]) -> Iterator[tuple[Store, Store]]:
     """Each store that is to give way, with its earlier twin."""
     owners = {store.marker: store for store in in_use}
-    for store in in_use:
+    for store in filter(_is_open, in_use):
         for other in (owners[path] for path in shown.get(store.id, ()) if path in owners):
             if other.id < store.id and store.marker in shown.get(other.id, ()):
                 yield store, other

@@ -45,3 +45,8 @@ async def fold(db: Database) -> bool:
         return alone and bool(await tx.value(SQL.fold, FOLDED_AT_ONCE) == FOLDED_AT_ONCE)
 
     return bool(await db.peek(lambda tx: tx.value(SQL.unfolded))) and await db.run(oldest)
+
+
+async def some_files(tx: Tx, store: int, share: float) -> list[int]:
+    """One block of the store's files, from that share of the way through their ids."""
+    return await tx.column(SQL.some_files, store, share)

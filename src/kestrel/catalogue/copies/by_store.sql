@@ -25,3 +25,10 @@ merged AS (
     WHEN MATCHED THEN UPDATE SET bits = (bits & staying) | come
     WHEN NOT MATCHED AND bit_count(come) > 0 THEN INSERT (store, block, bits) VALUES (new.store, new.block, come))
 SELECT count(*) FROM taken;
+
+-- name: some_files
+SELECT files_at($1, first, first + 511) FROM (
+    SELECT 512 * coalesce(
+        (SELECT min(block) FROM store_files WHERE store = $1 AND block >= low + floor($2::float8 * (high - low))::bigint),
+        (SELECT files[array_position(stores, $1)] >> 9 FROM store_changes WHERE $1 = ANY(stores) LIMIT 1))
+    FROM (SELECT min(block), max(block) FROM store_files WHERE store = $1) span (low, high)) start (first);

@@ -2,7 +2,8 @@
 
 import json
 import re
-from collections.abc import Collection, Iterable, Mapping
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from dataclasses import replace
 from datetime import UTC, datetime
 from itertools import pairwise
@@ -12,7 +13,8 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.catalogue.grid import differences
 from kestrel.decisions import downtimes
-from kestrel.decisions.store_habits import is_known_to_move, is_s3
+from kestrel.decisions.store_habits import is_known_to_move, is_s3, may_go_plain
+from kestrel.decisions.store_kinds import may_hold
 from kestrel.model import read_urls
 from kestrel.model.audit import DUMPS_FOLDER, is_data_path
 from kestrel.model.errors import InvalidObject, UnsupportedOperation
@@ -96,6 +98,8 @@ async def note_test(tx: Tx, tested: Store, failure: str | None) -> None:
     now = (await hold(tx)).get(tested.name)
     if now and now.dialect == tested.dialect:
         await save(tx, {tested.name: {"failed_test": failure}})
+        if not failure:
+            await note_redirects(tx, tested, plain=False)
 
 
 async def note_abilities(tx: Tx, tried: Store, found: Abilities) -> None:
@@ -140,21 +144,58 @@ async def save(tx: Tx, changes: Mapping[str, Mapping[str, Any]]) -> dict[str, St
     await tx.for_all(SQL.save_dialect, [(store.id, store.token_base, store.failed_test) for store in changed])
     await tx.for_all(SQL.save_keys, [(store.id, store.keys and store.keys.packed()) for store in changed])
     await tx.for_all(SQL.save_sealing, map(_sealing, changed))
+    mended = (one for one in changed if one.redirects_plain and (may_go_plain(one) or _is_another(old[one.name], one)))
+    await tx.for_all(SQL.save_redirects, [(store.id, False) for store in mended])
+    doubts = _unsearched(stores.values(), {store.id for store in changed}, {store.id for store in old.values()})
+    await tx.for_all(SQL.save_unsearched, doubts)
     return stores
+
+
+def _unsearched(stores: Collection[Store], changed: set[int], known: set[int]) -> Iterator[tuple[int, str]]:
+    """A new store is in doubt with each earlier one. A mark or a site that settles a doubt does so for good."""
+    by_id = {store.id: store for store in stores}
+    for store in stores:
+        ids = {*store.unsearched} if store.id in known else {id_ for id_ in by_id if id_ < store.id}
+        others = (by_id[id_] for id_ in (ids & by_id.keys() if store.id in changed else ids & changed))
+        ids -= {other.id for other in others if not (may_hold(other, store) or may_hold(store, other))}
+        if len(ids) != len(store.unsearched):
+            yield store.id, " ".join(map(str, sorted(ids)))
+
+
+async def note_searched(tx: Tx, pairs: Iterable[tuple[Store, Store]]) -> None:
+    """The search has told the first of each pair from the second, unless either has moved since."""
+    now, apart = await hold(tx), defaultdict[str, set[int]](set)
+    for store, other in pairs:
+        if all(
+            one.name in now and (now[one.name].id, now[one.name].url) == (one.id, one.url) for one in (store, other)
+        ):
+            apart[store.name].add(other.id)
+    left = {now[name].id: [str(id_) for id_ in now[name].unsearched if id_ not in ids] for name, ids in apart.items()}
+    await tx.for_all(SQL.save_unsearched, [(id_, " ".join(ids)) for id_, ids in left.items()])
+
+
+async def note_redirects(tx: Tx, met: Store, *, plain: bool) -> None:
+    """Whether it sends readers to plain http."""
+    now = (await hold(tx)).get(met.name)
+    if now and now.dialect == met.dialect and now.redirects_plain != plain and not may_go_plain(now):
+        await tx.for_all(SQL.save_redirects, [(now.id, plain)])
+        detail = f"{now.name}: it {'redirects' if plain else 'no longer redirects'} to plain http"
+        tx.events.append(Event("store.changed", store=now.id, detail=detail))
 
 
 async def switch_off_twins(tx: Tx, twins: Iterable[tuple[Store, Store]]) -> None:
     """The first of each pair was found on the storage of the second. One that has moved since is left alone.
 
-    So is one whose twin is off already: two surveys may disagree on which is to give way.
+    Only the later of two gives way, whatever two surveys say. It is still read, since it may have confirmed uploads,
+    and its operator may open it for deletion once it drains.
     """
     now = await hold(tx)
     for twin, other in twins:
         unmoved = all(now.get(store.name, store).url == store.url for store in (twin, other))
         kept = now.get(other.name)
-        in_use = kept and kept.in_use
-        if unmoved and in_use and await tx.value(SQL.switch_off, twin.id):
-            detail = f"It shows the same storage as {other.name}, so it is switched off."
+        gives_way = kept and kept.in_use and kept.id < twin.id
+        if unmoved and gives_way and await tx.value(SQL.switch_off, twin.id):
+            detail = f"It shows the same storage as {other.name}, so it is closed for writing and deleting."
             tx.events.append(Event("store.overlapping", store=twin.id, detail=detail))
 
 

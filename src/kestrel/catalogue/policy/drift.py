@@ -33,6 +33,7 @@ class Drift:
         self._before = replace(self._now, tape=tape, attributes=attributes)
         names = {self._now.name, self._now.name.removesuffix(self._now.former_suffix)}
         self._indexes = [StoreIndex([replace(self._before, name=name)]) for name in names]
+        self._spellings: dict[str, int] = {}  # Of its place, by attribute.
 
     def concerns(
         self, clauses: Iterable[Clause], weight: str | None, stores: Sequence[int] | None, moves: Moves
@@ -51,7 +52,15 @@ class Drift:
             or not (heir or now.id in self._grid.index.matching(clause.expression))
             or weight_of(now, weight) is None
             or clause.place_of(now) != clause.place_of(self._before)
+            or (clause.distinct_sites and self._has_two_spellings(clause))
         )
+
+    def _has_two_spellings(self, clause: Clause) -> bool:
+        """Its place has. Up to version 0.5 they were two places, and a rule may have taken both."""
+        if clause.apart_by not in self._spellings:
+            there = (one for one in self._grid.stores.values() if clause.place_of(one) == clause.place_of(self._now))
+            self._spellings[clause.apart_by] = len(set(map(clause.spelt_at, there)))
+        return self._spellings[clause.apart_by] > 1
 
 
 def clauses_of(column: Iterable[Mapping[str, Any]]) -> Iterable[Clause]:

@@ -79,7 +79,9 @@ CREATE TABLE stores (
     marker_since       timestamptz,
     keys               text,  -- Of an S3 store: the key's id, its secret and the region, with spaces between.
     adopts             boolean DEFAULT false,  -- Set before any cell registers a site's path there. NULL if unknown.
-    exclusive          boolean  -- The operator's word that only Kestrel writes there. NULL if not asked for this URL.
+    exclusive          boolean,  -- The operator's word that only Kestrel writes there. NULL if not asked for this URL.
+    unsearched         integer[],  -- Earlier stores that may lie within it, or it within them, until the search has ended.
+    redirects_plain    boolean  -- It has sent a reader to plain http.
 );
 
 CREATE TABLE restores (

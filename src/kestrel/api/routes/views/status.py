@@ -88,6 +88,8 @@ def _state(store: Store, time: datetime) -> tuple[StoreState, str | None]:
         return "draining", None
     if store.failed_test:
         return "off", f"no new rules until it passes its test: {store.failed_test}"
+    if store.redirects_plain:
+        return "off", "it redirects to plain http"
     switches = {"reading": store.can_read, "writing": store.can_write, "deleting": store.can_delete}
     off = [name for name, on in switches.items() if not on]
     return ("off", f"no {', '.join(off)}") if off else ("ok", None)
@@ -97,7 +99,7 @@ def _stores(grid: Grid, contents: Mapping[int, Contents], silent: Sequence[int],
     return [
         StoreInfo(
             *(store.name, store.url, store.read_urls, "tape" if store.tape else "disk"),
-            *(store.site, store.attributes, store.limit, store.capacity),
+            *(store.site_name, store.attributes, store.limit, store.capacity),
             *(store.reported_capacity, store.reported_at, store.report_problem, store.space_report),
             *(_UNKNOWN if silent else contents[store.id]),
             *_state(store, time),
