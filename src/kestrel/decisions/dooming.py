@@ -17,6 +17,7 @@ WITNESS_VALIDITY = timedelta(seconds=30)
 LEAVING_RETRY = 20.0
 AS_SOURCE = "An unfinished copy needs it as its source."
 SETTLING = "is still settling"
+READ_FIRST = "Its witness must be read first."
 RECALLING = "is being recalled"
 FOR_UNDO = "An undo may want it."
 

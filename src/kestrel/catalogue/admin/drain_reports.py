@@ -11,6 +11,7 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import stores
 from kestrel.catalogue.policy import progress
+from kestrel.decisions.dooming import READ_FIRST
 from kestrel.decisions.draining import Cause
 from kestrel.model.errors import NotFound, ServiceUnavailable
 from kestrel.model.settings import DELETION_PAUSED
@@ -102,7 +103,7 @@ async def report(tx: Tx, name: str) -> Report:
     errors = {id_: one.error for id_, one in states.items()}
     obstacles = {
         Cause.LAST_COPY: errors.get(stuck_move),
-        Cause.DELETING: _closed_to_deletion(tx, store) or await tx.value(SQL.failing_deletion, store.id),
+        Cause.DELETING: _closed_to_deletion(tx, store) or await failing_deletion(tx, store.id),
         Cause.WRITING: store.sickness if store.down else await tx.value(SQL.failing_archival, store.id),
         Cause.LOST: LOST,
     }
@@ -113,6 +114,11 @@ async def report(tx: Tx, name: str) -> Report:
         groups.append(Group(Cause(cause), count, bytes_, example, uuid and uuid.hex, account, bool(obstacle), why))
     done = drain["emptied"] and not files
     return Report(name, drain["destination"], drain["started_at"], done, files, size, groups, len(rows) > MOST_GROUPS)
+
+
+async def failing_deletion(tx: Tx, store: int) -> str | None:
+    error: str | None = await tx.value(SQL.failing_deletion, store, READ_FIRST)
+    return error
 
 
 def _closed_to_deletion(tx: Tx, store: Store) -> str | None:

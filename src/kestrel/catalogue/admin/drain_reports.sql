@@ -12,9 +12,12 @@ SELECT r.id FROM rules r JOIN drain_moves m ON (m.file, m.rule) = (r.did, r.id)
 WHERE r.stuck_since IS NOT NULL AND r.announced = 'STUCK' AND m.store = $1 LIMIT 1;
 
 -- name: failing_deletion
+-- One that says $2 waits for the verifier. That ends by itself, unless its readings fail.
 SELECT error FROM (
     SELECT error, attempts FROM tasks WHERE job = 'reap' AND store = $1 AND holder IS NULL LIMIT 1000) queued
-WHERE attempts > 0 LIMIT 1;
+WHERE attempts > 0 AND (error <> $2 OR EXISTS (
+    SELECT FROM (SELECT attempts FROM tasks WHERE job = 'probe' AND holder IS NULL LIMIT 1000) readings WHERE attempts > 0))
+LIMIT 1;
 
 -- name: failing_archival
 SELECT error FROM (SELECT error FROM tasks WHERE job = 'archive' AND store = $1 LIMIT 1000) queued
