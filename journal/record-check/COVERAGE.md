@@ -85,7 +85,7 @@ The checker was tried on a clean record with planted faults: late bytes at S3, e
 | A call that got 401 at its first try had changed nothing | An upload's start had committed, and was waiting for S3 when its account was suspended |
 | A file was erased only once, and a rule's last change stood | `restore --to` took both back |
 | A guard copy came only at a command's start or end | It came 1 s after the PUT of a slow command |
-| An event came no sooner than 2 s before its date, less the clock's error | After a jump ahead, dates are 10 s later than that ([an open bug](../bugs/stamps-after-jump-have-old-date.md)). So events that it had received by 19.3 s were taken to be from 24.6 s |
+| An event came no sooner than 2 s before its date, less the clock's error | After a jump ahead, dates are 10 s later than that ([a bug, since fixed](../bugs/stamps-after-jump-have-old-date.md)). So events that it had received by 19.3 s were taken to be from 24.6 s |
 | A jump could shorten a lifetime only after its end | clocks.md lets it take 10 s from any wait that is running. It still counts only once for a lifetime and its window |
 | A file was in its dataset at the erasure if it was at that event's earliest date | Its detaching got 200 later than that date, so the dataset was still there |
 | A replica that was hidden for 8 s was back at the census | Its date was 3,008 s off by the primary's clock, and clocks.md says that it becomes a duration |

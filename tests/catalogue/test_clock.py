@@ -6,6 +6,7 @@ from itertools import cycle, islice
 
 import pytest
 
+from kestrel.api import dates
 from kestrel.catalogue.db import database, timekeeping
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.policy import revision, rules
@@ -105,7 +106,6 @@ async def test_an_undo_gives_a_rule_the_time_that_it_had_left(rig, jump):
     assert left == pytest.approx(HOUR, abs=NEARLY)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stamps-after-jump-have-old-date")
 async def test_what_happens_just_after_a_jump_ahead_is_dated_by_the_new_clock(rig):
     async def before_it_is_noticed(tx):
         await tx.execute("UPDATE clock SET moment = catalogue_clock(), reading = wall_clock() - $1::interval", HOUR)
@@ -116,7 +116,9 @@ async def test_what_happens_just_after_a_jump_ahead_is_dated_by_the_new_clock(ri
 
     stamp = await rig.db.run(before_it_is_noticed)
     await rig.db.refresh_grid()
-    assert abs(rig.db.grid.timeline.to_wall(stamp) - datetime.now(UTC)) < NEARLY
+    assert abs(dates.shown(stamp, datetime) - datetime.now(UTC)) < NEARLY
+    # What a deletion rests on is no later than it may have been.
+    assert abs(rig.db.grid.timeline.to_wall(stamp) - (datetime.now(UTC) - HOUR)) < NEARLY
 
 
 async def test_an_outage_moves_the_dates_to_come_and_not_those_that_are_past(rig):

@@ -4,7 +4,7 @@ Every moment that Kestrel stores or reckons with is by the catalogue's clock, wh
 time of day. The few that are not have the type `WallTime`.
 """
 
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from collections.abc import Iterable
 from datetime import UTC, datetime, timedelta
 from typing import Annotated, NamedTuple
@@ -28,8 +28,15 @@ class Timeline:
         self._offsets = [timedelta(), *(gap.wall - gap.moment for gap in self.gaps)]
 
     def to_wall(self, moment: datetime) -> WallTime:
-        """What the time of day was then. For a moment to come, what it will be if there is no further gap."""
+        """What the time of day was then. For a moment to come, what it will be if there is no further gap.
+
+        A gap's own moment spans the gap. This gives its start, which is the safe date for tokens and the audit.
+        """
         return _shifted(moment, self._offsets[bisect_left(self._moments, moment)])
+
+    def shown(self, moment: datetime) -> WallTime:
+        """Like `to_wall`, for people. Nothing is stamped within an outage, so a gap's own moment is from its end."""
+        return _shifted(moment, self._offsets[bisect_right(self._moments, moment)])
 
     def from_wall(self, date: WallTime) -> datetime:
         """For one within a gap, the moment of that gap. For one that came twice, the second time."""

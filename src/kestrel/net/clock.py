@@ -72,10 +72,10 @@ class Clock(CellClock):
         return self.others.get(f"cell {cell}", self) if self.others else self
 
     def to_wall(self, moment: datetime) -> WallTime:
-        """By the clock of the cell that it came from."""
+        """As answers show it, by the clock of the cell that it came from."""
         if moment.tzinfo is UTC:
-            return self.timeline.to_wall(moment)
-        return self.others.get(moment.tzname(), self).timeline.to_wall(moment).astimezone(UTC)
+            return self.timeline.shown(moment)
+        return self.others.get(moment.tzname(), self).timeline.shown(moment).astimezone(UTC)
 
     def seconds(self) -> float:
         own = time.time()

@@ -120,7 +120,7 @@ async def suspicions(
     async def read(tx: Tx) -> list[tuple[WallTime, asyncpg.Record]]:
         timeline = tx.grid.timeline
         rows = await tx.rows(SQL.suspicions, timeline.from_wall(since), least, list(stores), MOST_SUSPICIONS + 1)
-        return [(timeline.to_wall(row["last_at"]), row) for row in rows]
+        return [(timeline.shown(row["last_at"]), row) for row in rows]
 
     found = [pair for own in (await db.everywhere(lambda cell: cell.read(read))).values() for pair in own]
     if len(found) > MOST_SUSPICIONS:
