@@ -23,6 +23,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Reads that let a daemon give work up](fencing-the-daemons.md)
 - [One clock](one-clock.md)
 - [Noticing that a site's own server has gone back](own-server.md)
+- [Answers from a complete reading](whole-answers.md)
 - [Waits across cells](waits-across-cells.md)
 - [Several orders on one DID](several-orders.md)
 - [Where the record cannot tell, the data stays](doubts-keep-data.md)

@@ -1,23 +1,18 @@
 # A saved upload stayed listed at the store that lost it
 
-**Known issue (wrong answer).** If a power cut shows as no outage and takes a few of many unsettled replicas, they can stay listed until a reader, the scrubber or an audit finds them.
-
-**Open for a small loss that shows as no outage.**
-
 **Found by** an independent test, by a model.
 
-**How it showed.** After a power cut, an upload that a guard copy had saved stayed listed at the store that lost it until its settling ended. Readers got 404 there.
+**How it showed.** After a power cut, an upload that a guard copy had saved stayed listed at the store that lost it. Readers got 404 there.
 
-**Cause.** Both copies are listed once the file is saved, and the first was looked at again only when it had settled. A rule's copy is listed unsettled too, and waited for the scrubber or an audit.
+**Cause.** A replica is listed before it has settled if its file is safe elsewhere. It then waited for a reader, the scrubber or an audit.
 
-**Fix.** When a disk that does not sync comes back from being down, the verifier checks every replica that was listed there within a settling time of the outage (`verification/returns.py`).
-For cuts that show as no outage, it asks every 5 s for the size of up to 20 unsettled replicas. One that is missing or short starts the same checks (`verification/unseen_cuts.py`).
+**Fix.** The transaction that lists a new replica at a disk that does not sync also queues a `recheck`, due when it has settled. See [the design](../whole-answers.md).
 
-**Cost.** One check for each such replica after a cut. Otherwise one read and at most 20 requests in 5 s, or [one to each such store](busy-store-hides-unseen-cut.md), for each verifier.
+Two earlier fixes stay, since they find most losses in seconds and not minutes. When such a disk comes back from being down, its young replicas are checked (`verification/returns.py`).
+And up to 20 are sampled every 5 s, of which one that is missing starts the same checks (`verification/unseen_cuts.py`).
 
-**What it does not see.** With thousands of unsettled replicas it is a sample, and can miss a small loss. Nor does it read bytes. Those are found like any other lost replica.
+**Cost.** One request for each such replica. A small loss shows only at the end of the settling time.
 
-**Weighed, and not built.** Listing the first copy only when it has settled would make each upload's rule wait ten minutes.
-A look at every replica once it has settled would close the gap. It needs a queue, and one more request for each copy to such a disk.
+**What it does not see.** It reads no bytes. A replica that keeps its size and its cached checksum is found like any other rot.
 
-**Test.** `tests/transfers/test_returning_stores.py`.
+**Test.** `tests/transfers/test_returning_stores.py`, `test_each_loss_that_no_sample_sees_is_unlisted_once_it_would_have_settled` and the next.

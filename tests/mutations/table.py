@@ -1955,6 +1955,12 @@ MUTATIONS = {
         "elif False and",
         "cells/test_completion.py::test_a_last_file_and_a_close_during_a_poll_do_not_make_it_seem_complete",
     ),
+    "settled-replica-is-not-checked": Mutation(
+        "catalogue/copies/files.py",
+        "to_recheck(*alike[0], tx.grid)",
+        "()",
+        "transfers/test_returning_stores.py::test_each_loss_that_no_sample_sees_is_unlisted_once_it_would_have_settled",
+    ),
     "undo-forgets-division": Mutation(
         "model/erasure.py",
         "(Reason.DRAIN, Reason.DIVIDED, Reason.DRIFT)",

@@ -10,10 +10,11 @@ from kestrel.daemons import mover, verifier
 from kestrel.verification import unseen_cuts
 from kestrel.verification.returns import Returns
 from tests.support.rig import eventually
+from tests.support.trust import Doubts
 from tests.transfers import test_saving
 from tests.transfers.test_saving import claimed, cut, holders
 
-grid = test_saving.grid
+grid, calls = test_saving.grid, test_saving.calls
 
 
 async def test_what_a_store_has_lost_in_its_outage_is_unlisted_on_its_return(grid):
@@ -51,21 +52,62 @@ async def test_it_is_unlisted_also_if_the_cut_was_too_short_to_show(grid, monkey
         await eventually(is_true_to_storage, 10)
 
 
-MISSED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="saved-upload-listed-where-it-was-lost")
-
-
-@pytest.mark.parametrize("lost", [pytest.param(0, marks=MISSED), 2])
-async def test_a_loss_is_seen_among_more_unsettled_replicas_than_one_sample_takes(start, monkeypatch, lost):
+async def test_a_loss_is_seen_among_more_unsettled_replicas_than_one_sample_takes(start, monkeypatch):
     monkeypatch.setattr(unseen_cuts, "AT_ONCE", 2)
     monkeypatch.setattr(unseen_cuts.probes, "add_unsettled", check_all := AsyncMock())
     rig = await start()
-    file = [await rig.upload(name, "A") for name in "fgh"][lost]
+    file = [await rig.upload(name, "A") for name in "fgh"][2]
     await rig.change("A", settling=test_saving.SETTLING)
     (rig.sites["A"].root / file.path(*file.available)).unlink()
     cuts = unseen_cuts.UnseenCuts(rig.context)
     for _ in range(10):
         await cuts.step()
     assert check_all.called
+
+
+async def listed_at(rig, store):
+    return await rig.value(
+        "SELECT count(*) FROM replicas WHERE state = 'available' AND store = $1", rig.store(store).id
+    )
+
+
+@pytest.mark.parametrize("arrival", ["copied", "uploaded"])
+async def test_each_loss_that_no_sample_sees_is_unlisted_once_it_would_have_settled(start, monkeypatch, arrival):
+    monkeypatch.setattr(unseen_cuts.UnseenCuts, "step", AsyncMock(return_value=None))
+    rig = await start()
+    await rig.change("A", settling=test_saving.SETTLING)
+    await rig.fill("set", "B", 5)
+    if arrival == "copied":
+        async with rig.running():
+            await rig.until_state(rule := await rig.add_rule("set", "A"))
+        await rig.remove_rule(rule)
+    else:
+        for name in (f"set-{n}" for n in range(5)):
+            await rig.upload(name, "A", name.encode().ljust(100))
+    rig.on_disk("set-0")["A"].unlink()
+    rig.on_disk("set-3")["A"].write_bytes(b"")
+    assert await listed_at(rig, "A") == 5
+    assert not await rig.value(
+        "SELECT count(*) FROM tasks WHERE job::text = 'recheck' AND due < catalogue_now() + '9min'"
+    )
+    await rig.advance(test_saving.SETTLING)
+    async with rig.running(verifier):
+        await rig.until("SELECT count(*) = 0 FROM tasks WHERE job::text = 'recheck'")
+    assert await listed_at(rig, "A") == 3 and await listed_at(rig, "B") == 5
+
+
+async def test_that_check_costs_one_request_and_only_where_a_cut_can_take_a_replica(start, calls):
+    rig = await start()
+    for name in "AC":
+        await rig.change(name, settling=test_saving.SETTLING)
+    await rig.db.run(lambda tx: tx.execute("UPDATE stores SET syncs = true WHERE name = 'C'"))
+    await rig.db.refresh_grid()
+    for store in "BAC":
+        file = await rig.upload("f", store)
+    assert await rig.value("SELECT array_agg(store) FROM tasks WHERE job = 'recheck'") == [rig.store("A").id]
+    calls.clear()
+    await verifier.Verifier(rig.context).probe(Doubts(rig).task("recheck", "A", file), file.id)
+    assert len([url for _, url in calls if "/f." in url]) == 1
 
 
 @pytest.mark.parametrize("running", [False, True])

@@ -393,6 +393,7 @@ async def main(context: Context) -> None:
         Worker(context, Job.UPLOAD, checker.unclaimed, room=2000, sift=uploads.still_open).run(),
         Worker(context, Job.ARCHIVE, verifier.confirm_on_tape, room=2000, sift=uploads.still_unsafe).run(),
         Worker(context, Job.CHECK, verifier.probe, room=1000).run(),
+        Worker(context, Job.RECHECK, verifier.probe, room=1000).run(),
         Worker(context, Job.PROBE, verifier.probe, room=100).run(),
         Worker(context, Job.RESCUE, verifier.rescue, room=100).run(),
         context.repeat(verifier.recalls.end_needless, every=1),

@@ -17,7 +17,7 @@ from kestrel.model.attempts import guard_rule
 from kestrel.model.counts import Charge, Counter, CounterKey, LockStatus, Occupancy
 from kestrel.model.files import DISCARDED, EVICTED, NOBODY, DidState, File, Lock, Replica, ReplicaState
 from kestrel.model.grid import Grid
-from kestrel.model.stores import Seal
+from kestrel.model.stores import Seal, Store
 from kestrel.model.tasks import Job
 
 _INCARNATION = attrgetter("incarnation")
@@ -127,6 +127,21 @@ def needs(file: File) -> set[Need]:
     if attempted:  # No rule's task will come to these attempts, should their mover die.
         found.update(Need(Job.COPY, store) for store in attempted)
     return found
+
+
+def may_lose_new_replicas(store: Store) -> bool:
+    return bool(store.settling) and not (store.tape or store.syncs)
+
+
+def to_recheck(before: File, file: File, grid: Grid) -> list[Store]:
+    """Where this change lists bytes that a power cut may yet take. A registration lists bytes that lay there already."""
+    return [
+        store
+        for replica in file.available
+        if may_lose_new_replicas(store := grid.stores[replica.store])
+        and not before.still(replica)
+        and (replica.read_at or any(one.incarnation == replica.incarnation for one in before.replicas))
+    ]
 
 
 def is_repair(before: File, file: File, need: Need, dead: Collection[int]) -> bool:

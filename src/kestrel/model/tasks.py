@@ -19,6 +19,7 @@ class Job(StrEnum):
     UPLOAD = "upload"  # Verify or give up an open upload.
     ARCHIVE = "archive"  # Confirm arrival on tape, or see that an upload on disk is saved.
     CHECK = "check"  # Ask the store for an available replica's size and checksum.
+    RECHECK = "recheck"  # The same, once a new replica has settled.
     PROBE = "probe"  # Really read an available replica.
     RESCUE = "rescue"  # Look for good bytes of a lost file.
 

@@ -4,6 +4,7 @@ from datetime import datetime, timedelta
 from functools import partial
 
 from kestrel.catalogue.audit import probes
+from kestrel.decisions.consequences import may_lose_new_replicas
 from kestrel.runner.context import Context
 
 NOTICED_WITHIN = timedelta(minutes=2)  # Between an outage's start and its record, either way.
@@ -16,7 +17,7 @@ class Returns:
 
     async def step(self) -> None:
         for store in list(self._db.grid.stores.values()):
-            if store.tape or store.syncs or not store.settling:
+            if not may_lose_new_replicas(store):
                 continue
             if store.sick_reading_since and store.sick_writing_since:
                 self._down_since.setdefault(store.id, max(store.sick_reading_since, store.sick_writing_since))

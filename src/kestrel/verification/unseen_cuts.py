@@ -1,4 +1,7 @@
-"""Samples the listed replicas that have yet to settle, since a power cut may be too short to show as an outage."""
+"""Samples the listed replicas that have yet to settle, since a power cut may be too short to show as an outage.
+
+This only finds a loss sooner: each replica is checked anyhow once it has settled.
+"""
 
 import asyncio
 import random
@@ -10,6 +13,7 @@ from functools import partial
 from kestrel.catalogue.audit import probes
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.decisions.consequences import may_lose_new_replicas
 from kestrel.model.files import File, Replica, ReplicaState
 from kestrel.runner.context import Context
 from kestrel.storage.errors import StorageError
@@ -30,7 +34,7 @@ class UnseenCuts:
 
     async def step(self) -> None:
         stores = self._context.db.grid.stores.values()
-        if exposed := [one.id for one in stores if one.settling and not (one.tape or one.syncs)]:
+        if exposed := [one.id for one in stores if may_lose_new_replicas(one)]:
             sample = await self._context.db.peek(partial(self._sample, stores=exposed))
             await asyncio.gather(*(self._look(*one) for one in sample))
 

@@ -1,6 +1,6 @@
 -- Queues, workers and traffic. Only the queues' vacuums never pause: at full speed, one over a large index keeps look-ups from the disk.
 
-CREATE TYPE task_job AS ENUM ('copy', 'reap', 'upload', 'archive', 'probe', 'rescue', 'check');
+CREATE TYPE task_job AS ENUM ('copy', 'reap', 'upload', 'archive', 'probe', 'rescue', 'check', 'recheck');
 
 -- Files that need work at one store. A task only says where to look: the work is decided from the files' state.
 CREATE TABLE tasks (

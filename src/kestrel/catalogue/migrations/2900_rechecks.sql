@@ -1,0 +1,2 @@
+-- A replica is checked again once it has settled.
+ALTER TYPE task_job ADD VALUE 'recheck';
