@@ -16,3 +16,11 @@ A sample of the unsettled replicas [missed small losses](bugs/saved-upload-liste
 The task's row travels in the statement that the transaction sends anyhow, so a copy or an upload gains no statement. One row has up to 100 files of a store and a transaction.
 Later the verifier makes one request for each file. For each batch of up to 1,000 files it claims, reads twice and writes twice.
 Stores that sync or do not settle, tapes and registrations cost nothing. Throughput was not measured.
+
+## Copies in the accounts
+
+A mover gathered its copies in memory, and [a kill lost them](bugs/k37-accounts-miscount.md). Adding to the totals in the recording transaction would hold a destination's row of the day through each commit, for all its movers.
+So that transaction appends one row to `traffic_batches`, whatever its number of copies, in the statement that it sends anyhow. Every 2 s any mover moves those rows into the totals.
+
+A copy gains no statement and no request. A mover gains one unfenced read in 2 s, and a busy one runs three statements for each 100 batches, where it ran four in 2 s.
+The mover no longer has to guess whether a commit whose answer was lost has counted.

@@ -17,6 +17,7 @@ PASSING = {
     "loose_paths",
     "event_batches",
     "link_totals",
+    "traffic_batches",
     "traffic_days",
     "stored_elsewhere",
     "tasks",

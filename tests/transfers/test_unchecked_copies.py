@@ -2,11 +2,13 @@
 
 import asyncio
 import os
+from unittest.mock import AsyncMock
 
 import pytest
 
 from kestrel.catalogue.copies import files
 from kestrel.daemons import evaluator, mover
+from kestrel.daemons.mover.outcomes import Outcomes
 from kestrel.daemons.mover.writer import Writer
 from kestrel.decisions import transitions
 from kestrel.decisions.scheduling import scheduler
@@ -68,6 +70,28 @@ async def test_a_copy_that_is_adopted_counts_once_as_traffic(start, monkeypatch,
         await rig.place("last", "C")
         await rig.until(carried, "C")
     assert await rig.value("SELECT count(*) FROM events WHERE detail = 'adopted'") == await rig.value(carried, "B") == 1
+
+
+@pytest.mark.parametrize("answer", ["arrives", "is lost"])
+async def test_the_copies_of_a_killed_mover_count_once(start, monkeypatch, answer):
+    rig, record = await start(), Writer.record
+    await rig.fill("set", "A", 3)
+
+    async def unanswered(*arguments):
+        await record(*arguments)
+        raise ServiceUnavailable("The catalogue went away while saving.")
+
+    with monkeypatch.context() as killed:  # It gets no further than recording its copies.
+        killed.setattr(Outcomes, "publish", AsyncMock(return_value=None))
+        if answer == "is lost":
+            killed.setattr(Writer, "record", unanswered)
+        async with rig.running(evaluator, mover):
+            await rig.place("set", "B")
+    for _ in range(2):
+        await Outcomes(rig.context).publish()
+    for table, source in ("traffic_days", "A"), ("link_totals", rig.store("A").id):
+        carried = f"SELECT ARRAY[sum(files), sum(bytes)] FROM {table} WHERE source = $1"
+        assert await rig.value(carried, source) == [3, 300]
 
 
 @pytest.mark.parametrize("rule_ends", [False, True])

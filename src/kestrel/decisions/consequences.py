@@ -134,7 +134,7 @@ def may_lose_new_replicas(store: Store) -> bool:
 
 
 def to_recheck(before: File, file: File, grid: Grid) -> list[Store]:
-    """Where this change lists bytes that a power cut may yet take. A registration lists bytes that lay there already."""
+    """Where this change lists bytes that a power cut may yet take. A registration's lay there already."""
     return [
         store
         for replica in file.available

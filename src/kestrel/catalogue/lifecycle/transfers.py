@@ -12,7 +12,7 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.lifecycle import detours, full_ways, tape_folders
 from kestrel.catalogue.lifecycle.detours import Detours
 from kestrel.catalogue.lifecycle.tape_folders import Folders
-from kestrel.catalogue.queues import backlog, leases, links, tasks
+from kestrel.catalogue.queues import backlog, leases, links, tasks, traffic
 from kestrel.catalogue.queues.tasks import Remainder
 from kestrel.decisions import saving, transitions
 from kestrel.decisions.consequences import needs
@@ -75,6 +75,7 @@ class Result(NamedTuple):
     detail: str | None
     source: Replica | None = None  # What a verified copy was made from, which it has shown to be sound.
     began: datetime | None = None  # No byte of the source was read before this.
+    link: traffic.Key | None = None  # What a verified copy counts for.
 
 
 Answer = Transfer | NoRoom | Capped | bool | None
@@ -92,6 +93,7 @@ async def advance(
     requeued: Requeued = defaultdict(dict)
     diverted: Requeued = defaultdict(dict)
     answers: list[Answer | Later] = []
+    carried: dict[traffic.Key, traffic.Totals] = defaultdict(traffic.Totals)
     async with files.hold(tx, [step.file for step in steps]) as held:
         ours = await leases.held(tx, mover, stores) if stores else {}
         room = await space.hold_room(tx, _needs(held, steps, ours) if tx.grid.cells else dict.fromkeys(ours, 0))
@@ -103,7 +105,10 @@ async def advance(
         take = take_share or credit.take
         for step in steps:
             if isinstance(step, Result):
-                answers.append(_end(tx, held.get(step.file), step))
+                answers.append(was_open := _end(tx, held.get(step.file), step))
+                if was_open and step.link:
+                    carried[step.link].files += 1
+                    carried[step.link].bytes += held[step.file].bytes
             elif ours.get(step.ticket.store) == step.ticket.portion:
                 stuck = step.ticket.attempts >= STUCK_AFTER and step.ticket.blamed == step.ticket.store
                 if (stuck or step.stalled) and step.file in held:
@@ -114,6 +119,7 @@ async def advance(
                     _divert(held[step.file], step.ticket, ways, diverted)
             else:
                 answers.append(Later("Another mover has taken the store over.", delay=0))
+    traffic.note(tx, carried)
     await links.save_credit(tx, credit)
     await tasks.enqueue(tx, requeued)
     await tasks.enqueue(tx, await detours.not_yet_queued(tx, diverted))

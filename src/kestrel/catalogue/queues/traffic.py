@@ -2,8 +2,10 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass
-from datetime import UTC, timedelta
+from datetime import UTC, datetime, timedelta
 from hashlib import blake2b
+
+import msgspec
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
@@ -12,6 +14,7 @@ SQL = statements_beside(__file__)
 
 BUCKET = timedelta(seconds=10)
 KEPT = timedelta(hours=1)
+NOTES_A_FOLD = 100  # Each may have a thousand links.
 LONGEST_ACTIVITY = 200  # Characters. It must fit in an index.
 
 Key = tuple[int, int, str]  # A source, a destination and an activity.
@@ -33,8 +36,30 @@ def label_of(activity: str) -> str:
     return activity[: LONGEST_ACTIVITY - len(digest)] + digest
 
 
+def note(tx: Tx, carried: Mapping[Key, Totals]) -> None:
+    """Counts copies in the transaction that records them. It only appends, so movers never meet on a row."""
+    if copies := [(*key, totals.files, totals.bytes) for key, totals in carried.items()]:
+        tx.defer(SQL.note, [(msgspec.json.encode(copies).decode(),)])
+
+
+async def any_noted(tx: Tx) -> bool:
+    return bool(await tx.value(SQL.any_noted))
+
+
+async def fold(tx: Tx) -> bool:
+    """Adds up the oldest notes. Returns whether more may be waiting."""
+    notes = await tx.rows(SQL.take, NOTES_A_FOLD)
+    await _add(tx, [(at, (*link,), Totals(files, size)) for at, copies in notes for *link, files, size in copies])
+    return len(notes) == NOTES_A_FOLD
+
+
 async def add(tx: Tx, carried: Mapping[Key, Totals]) -> None:
-    rows = [(*key, totals.files, totals.bytes, totals.failed, totals.error) for key, totals in carried.items()]
-    today = (await tx.wall()).astimezone(UTC).date()
-    await tx.execute(SQL.add, *zip(*sorted(rows), strict=True), BUCKET, today)
-    await tx.execute(SQL.trim, KEPT)
+    now = await tx.now()
+    await _add(tx, [(now, *one) for one in carried.items()])
+
+
+async def _add(tx: Tx, carried: list[tuple[datetime, Key, Totals]]) -> None:
+    days = {at: tx.grid.timeline.shown(at).astimezone(UTC).date() for at in {at for at, _, _ in carried}}
+    if rows := [(at, days[at], *key, one.files, one.bytes, one.failed, one.error) for at, key, one in carried]:
+        await tx.execute(SQL.add, *zip(*rows, strict=True), BUCKET)
+        await tx.execute(SQL.trim, KEPT)

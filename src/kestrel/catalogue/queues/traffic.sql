@@ -1,17 +1,29 @@
+-- name: note
+INSERT INTO traffic_batches (carried) SELECT carried::jsonb FROM unnest($1::text[]) carried;
+
+-- name: any_noted
+SELECT true FROM traffic_batches ORDER BY id LIMIT 1;
+
+-- name: take
+DELETE FROM traffic_batches WHERE id = ANY(ARRAY(SELECT id FROM traffic_batches ORDER BY id LIMIT $1 FOR UPDATE SKIP LOCKED))
+RETURNING at, carried;
+
 -- name: add
--- A destination has one mover, or a few, so its rows are seldom waited for.
-WITH new (source, destination, activity, files, bytes, failed, error) AS (
-    SELECT * FROM unnest($1::int[], $2::int[], $3::text[], $4::bigint[], $5::bigint[], $6::bigint[], $7::text[])),
+-- Rows are written in order, so movers that add at once take turns.
+WITH new (at, day, source, destination, activity, files, bytes, failed, error) AS (
+    SELECT * FROM unnest($1::timestamptz[], $2::date[], $3::int[], $4::int[], $5::text[], $6::bigint[], $7::bigint[],
+        $8::bigint[], $9::text[])),
 lately AS (
     INSERT INTO link_totals AS t (bucket, source, destination, activity, files, bytes, failed, error)
-    SELECT date_bin($8, catalogue_now(), 'epoch'), * FROM new
+    SELECT date_bin($10, at, 'epoch'), source, destination, activity, sum(files), sum(bytes), sum(failed), max(error)
+    FROM new GROUP BY 1, 2, 3, 4 ORDER BY 1, 2, 3, 4
     ON CONFLICT (bucket, source, destination, activity) DO UPDATE SET files = t.files + excluded.files,
         bytes = t.bytes + excluded.bytes, failed = t.failed + excluded.failed, error = coalesce(excluded.error, t.error))
 INSERT INTO traffic_days AS t (day, source, destination, activity, files, bytes, failed)
-SELECT $9, coalesce(s.name, ''), d.name, activity, sum(files), sum(bytes), sum(failed)
+SELECT day, coalesce(s.name, ''), d.name, activity, sum(files), sum(bytes), sum(failed)
 FROM new, LATERAL (SELECT name FROM stores WHERE id = source OFFSET 0) s,
     LATERAL (SELECT name FROM stores WHERE id = destination OFFSET 0) d
-GROUP BY d.name, activity, ROLLUP (s.name) ORDER BY 2, 3, 4
+GROUP BY day, d.name, activity, ROLLUP (s.name) ORDER BY 1, 2, 3, 4
 ON CONFLICT (day, source, destination, activity) DO UPDATE
 SET files = t.files + excluded.files, bytes = t.bytes + excluded.bytes, failed = t.failed + excluded.failed;
 

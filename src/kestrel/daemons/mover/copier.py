@@ -3,14 +3,14 @@
 import asyncio
 import random
 import time
-from collections.abc import Awaitable, Iterable
+from collections.abc import Iterable
 from datetime import datetime
 from functools import partial
 
 from kestrel.catalogue.lifecycle import replicas, transfers
 from kestrel.catalogue.lifecycle.transfers import Capped, Ending, NoRoom
 from kestrel.daemons.mover import room, strays
-from kestrel.daemons.mover.outcomes import Mishap, Outcomes, Side
+from kestrel.daemons.mover.outcomes import Mishap, Outcomes, Side, counts_for
 from kestrel.daemons.mover.source_readings import SourceReadings
 from kestrel.daemons.mover.writer import Writer
 from kestrel.decisions import saving
@@ -50,7 +50,7 @@ class Copier:
             context.db, lambda tx, cuts: transfers.note_cut(tx, context.worker, cuts)
         )
         self._doubted: dict[tuple[int, int], datetime | None] = {}  # By task and source: its last reading by then.
-        self._came_from: dict[int, int | None] = {}  # For attempts that were left open. None if it has been counted.
+        self._came_from: dict[int, int] = {}  # For attempts that may have been left open.
         self._md5s = Md5s(context)
         self._readings = SourceReadings(context)
         self._tasks: dict[Copy, asyncio.Task[None]] = {}
@@ -109,8 +109,10 @@ class Copier:
             if copy.task.ticket.attempts >= STUCK_AFTER:  # It may lie on a dead server, which a new path avoids.
                 await self._writer.record(copy, replica, Ending.FAILED)
             raise
-        recording = self._writer.record(copy, replica, Ending.FAILED if fault else Ending.ADOPTED, "adopted")
-        await (recording if fault else self._counted(copy, file, replica, recording))
+        if fault:
+            await self._writer.record(copy, replica, Ending.FAILED)
+        else:
+            await self._record_verified(copy, replica, Ending.ADOPTED, "adopted")
         if fault and (beyond := await self._found_cut((copy.task.ticket.id, copy.file)) - DEADLY) >= 0:
             rest = min(LONGEST_RETRY, FIRST_REST * 2 ** min(beyond, 20)) * random.uniform(0.5, 1)
             raise Obstructed("Several movers ended while they made this copy.", delay=rest)
@@ -142,26 +144,31 @@ class Copier:
         self._outcomes.succeeded(copy, now)
         detail = f"from {stores[lane.source].name}"
         ending = Ending.SYNCED if await self._saves_by_sync(file, replica) else Ending.VERIFIED
-        recording = self._writer.record(copy, replica, ending, detail, source, file.seen_at)
-        if not await self._counted(copy, file, replica, recording):
+        if not await self._record_verified(copy, replica, ending, detail, source, file.seen_at):
             await strays.hand_to_reaper(self._context, file, replica)
             raise Later("Another mover took this copy over.", delay=0.25)
         self._scheduler.backlog.note_present(lane.store, file.id, now)
 
-    async def _counted(self, copy: Copy, file: File, replica: Replica, recording: Awaitable[object]) -> bool:
-        """Whether the verified attempt was still open. Only then is it traffic, or if we cannot know."""
-        source, accepted = self._came_from.pop(replica.incarnation, copy.lane.source), True
+    async def _record_verified(
+        self,
+        copy: Copy,
+        replica: Replica,
+        ending: Ending,
+        detail: str,
+        source: Replica | None = None,
+        began: datetime | None = None,
+    ) -> bool:
+        """Whether the attempt was still open. Only then is it traffic."""
+        origin = self._came_from.pop(replica.incarnation, copy.lane.source)
         try:
-            accepted = bool(await recording)
+            return bool(
+                await self._writer.record(copy, replica, ending, detail, source, began, counts_for(copy, origin))
+            )
         except Exception:
-            self._leave_open(replica, None)
+            self._leave_open(replica, origin)
             raise
-        finally:
-            if accepted and source:
-                self._outcomes.count(copy, source, file.bytes)
-        return accepted
 
-    def _leave_open(self, replica: Replica, source: int | None) -> None:
+    def _leave_open(self, replica: Replica, source: int) -> None:
         if len(self._came_from) > MOST_DOUBTED:
             self._came_from.clear()
         self._came_from[replica.incarnation] = source

@@ -53,6 +53,11 @@ class Mishap(NamedTuple):
         return self.side is Side.EITHER and not self.suspect
 
 
+def counts_for(copy: Copy, source: int) -> traffic.Key:
+    rule = copy.task.flow.standing
+    return source, copy.lane.store, traffic.label_of(rule.activity) if rule and rule.activity else DEFAULT_ACTIVITY
+
+
 def _persists(ticket: Ticket) -> bool:
     """With one source, its failures all count against the same link."""
     return len(ticket.sources) > 1 and ticket.failures >= STUCK_AFTER
@@ -65,7 +70,7 @@ class Outcomes:
         self.news = asyncio.Event()
         self.links = LinkBreakers(context)
         self._headway, self._marked_at = Headway(), -math.inf
-        self._carried: Outbox[dict[traffic.Key, Totals]] = Outbox(lambda: defaultdict(Totals), traffic.add)
+        self._failures: Outbox[dict[traffic.Key, Totals]] = Outbox(lambda: defaultdict(Totals), traffic.add)
         self._evidence: dict[tuple[int, Direction], Evidence] = {}
         self._complaints: dict[tuple[int, Direction], str] = {}
 
@@ -73,17 +78,6 @@ class Outcomes:
         self._breakers.heard_of(lane.source, now)
         self._breakers.heard(lane.store, now)
         self._headway.advanced((lane.source, lane.store), now)
-
-    def _totals(self, copy: Copy, source: int) -> Totals:
-        rule = copy.task.flow.standing
-        activity = traffic.label_of(rule.activity) if rule and rule.activity else DEFAULT_ACTIVITY
-        return self._carried.gathered[source, copy.lane.store, activity]
-
-    def count(self, copy: Copy, source: int, size: int) -> None:
-        """Once for each verified copy."""
-        totals = self._totals(copy, source)
-        totals.files += 1
-        totals.bytes += size
 
     def succeeded(self, copy: Copy, now: float) -> None:
         lane = copy.lane
@@ -100,7 +94,8 @@ class Outcomes:
             self._headway.refused((copy.lane.source, copy.lane.store), time.monotonic())
         if mishap.side in (None, Side.BUSY):
             return
-        now, lane, file, totals = time.monotonic(), copy.lane, copy.file, self._totals(copy, copy.lane.source)
+        now, lane, file = time.monotonic(), copy.lane, copy.file
+        totals = self._failures.gathered[counts_for(copy, lane.source)]
         totals.failed += 1
         totals.error = mishap.text
         if mishap.unfit:
@@ -159,7 +154,11 @@ class Outcomes:
             await self._db.refresh_grid()
 
     async def publish(self) -> None:
-        await self._carried.send(self._db)
+        """The copies that any mover has recorded, and this one's failed attempts."""
+        more = await self._db.peek(traffic.any_noted)
+        while more:
+            more = await self._db.run(traffic.fold)
+        await self._failures.send(self._db)
 
     async def close(self) -> None:
         with suppress(TimeoutError, ServiceUnavailable):

@@ -11,6 +11,7 @@ from typing import NamedTuple, cast
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.lifecycle import transfers
 from kestrel.catalogue.lifecycle.transfers import Answer, Capped, Ending, NoRoom, Request, Result, Transfer
+from kestrel.catalogue.queues import traffic
 from kestrel.catalogue.queues.tasks import Remainder
 from kestrel.decisions.link_caps import Take
 from kestrel.decisions.scheduling.flows import OpenTask
@@ -67,9 +68,11 @@ class Writer:
         detail: str | None = None,
         source: Replica | None = None,
         began: datetime | None = None,
+        link: traffic.Key | None = None,
     ) -> asyncio.Future[Answer]:
         """Its answer is true if the attempt was still open."""
-        return (self._heavy if copy.heavy else self._light)(Result(copy.file, replica, ending, detail, source, began))
+        result = Result(copy.file, replica, ending, detail, source, began, link)
+        return (self._heavy if copy.heavy else self._light)(result)
 
     def settle(self, task: OpenTask) -> None:
         remainder = remainder_of(task.ticket.id, task.ticket.attempts, task.left, task.ticket.failures)
