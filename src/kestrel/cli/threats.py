@@ -11,10 +11,13 @@ NAMED = 10
 
 def to_be_erased(did: Did | str, *, beneath: bool = False, but_for: str = "") -> list[str]:
     """In words. `but_for` is a rule that is being removed, and its "delete after" with it."""
-    found = []
-    with suppress(DataIdentifierNotFound):
-        found = connect().get("/v1/erasures", did=str(did), beneath=beneath)
-    names = list(dict.fromkeys(one["did"] for one in found if one["rule"] != but_for))
+    names: dict[str, None] = {}
+    with suppress(DataIdentifierNotFound):  # A listing that breaks off raises, so silence is never taken for safety.
+        for one in connect().stream("GET", "/v1/erasures", query={"did": str(did), "beneath": beneath}):
+            if one["rule"] != but_for:
+                names[one["did"]] = None
+            if len(names) > NAMED:
+                break
     lines = [f"{name} is to be ERASED, last copies included. See: kestrel erase --list {name}" for name in names]
     return lines[:NAMED] + ["So are others. See: kestrel erase --list"] * (len(lines) > NAMED)
 

@@ -1,11 +1,13 @@
 """All that will erase a DID, sooner or later. Every answer that speaks of that asks here."""
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import AsyncIterator, Collection, Iterable
+from functools import partial
 from itertools import islice, product
 from typing import NamedTuple
 from uuid import UUID
 
+from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import orders, subjects
@@ -18,6 +20,7 @@ SQL = statements_beside(__file__)
 # Members, and orders of any DID, that are gone through in turn. The search is whole once either are fewer.
 SEARCHED = 10_000, 50_000, 250_000
 JUDGED_AT_ONCE = 500
+ORDERS_A_PAGE = 20_000
 
 
 class Threat(NamedTuple):
@@ -72,13 +75,38 @@ async def beneath(tx: Tx, collection: int, most: int) -> Beneath:
     named: dict[int, list[Threat]] = {}
     ids = sorted(found[collection])
     for start in range(0, len(ids), JUDGED_AT_ONCE):
-        for id_, some in (await threats(tx, ids[start : start + JUDGED_AT_ONCE])).items():
-            if own := [one for one in some if one.on == id_]:
-                named[id_] = own
+        named |= await _own_threats(tx, ids[start : start + JUDGED_AT_ONCE])
         if len(named) >= most:
             whole = False
             break
     return Beneath([one for own in islice(named.values(), most) for one in own], whole)
+
+
+async def _own_threats(tx: Tx, ids: list[int]) -> dict[int, list[Threat]]:
+    found = await threats(tx, ids)
+    return {id_: own for id_, some in found.items() if (own := [one for one in some if one.on == id_])}
+
+
+async def all_beneath(db: Database, collection: int) -> AsyncIterator[list[int]]:
+    """Every DID beneath it in this cell that has an order in force, perhaps twice. Each page is a read of its own."""
+    async for ids in _candidates(db, collection):
+        for start in range(0, len(ids) or 1, JUDGED_AT_ONCE):  # Even an empty page shows that the search goes on.
+            some = ids[start : start + JUDGED_AT_ONCE]
+            yield list(await db.read(partial(_own_threats, ids=some))) if some else []
+
+
+async def _candidates(db: Database, collection: int) -> AsyncIterator[list[int]]:
+    if not await db.read(lambda tx: tx.value(SQL.any_order)):
+        return
+    found, whole = await db.read(lambda tx: _search(tx, [collection], SEARCHED))
+    if whole:
+        yield sorted(found[collection])
+        return
+    # Rules come first, so that a "delete after" which expires meanwhile is found among the erasures.
+    for statement, key in (SQL.page_of_rules, [0, 0]), (SQL.page_of_erasures, [0]):
+        while rows := await db.read(lambda tx: tx.rows(statement, *key, ORDERS_A_PAGE)):  # noqa: B023 - awaited at once.
+            key, ids = list(rows[-1]), [row["did"] for row in rows]
+            yield await db.read(lambda tx: tx.column(SQL.among, ids, collection))  # noqa: B023
 
 
 async def suspects(tx: Tx, ids: Collection[int]) -> set[int]:

@@ -31,3 +31,15 @@ SELECT ancestor, given.did FROM given,
     LATERAL (SELECT given.did || ARRAY(SELECT dataset FROM contents WHERE file = given.did) AS near OFFSET 0) own, above(near)
 WHERE ancestor = ANY($1::bigint[]) AND ancestor <> given.did
 UNION ALL SELECT NULL, NULL FROM given HAVING count(*) = $2;
+
+-- name: page_of_rules
+SELECT account, did FROM rules WHERE erases AND NOT ended AND (account, did) > ($1::int, $2::bigint) ORDER BY account, did LIMIT $3;
+
+-- name: page_of_erasures
+SELECT did FROM erasures WHERE did > $1 ORDER BY did LIMIT $2;
+
+-- name: among
+-- Those of $1 that lie beneath $2.
+SELECT DISTINCT given.did FROM unnest($1::bigint[]) given (did),
+    LATERAL (SELECT given.did || ARRAY(SELECT dataset FROM contents WHERE file = given.did) AS near OFFSET 0) own, above(near)
+WHERE ancestor = $2 AND ancestor <> given.did;

@@ -66,12 +66,8 @@ async def undo_erasure(call: Call, scope: str, name: str) -> Undone:
 @route("GET", "/v1/erasures", Who.USER)
 async def list_erasures(call: Call, query: ErasureFilter) -> AsyncIterator[list[Erasure]]:
     if query.did:
-        ids = await rule_cells.about(call, parse_did(query.did), lambda tx, entry: erasures.concerning(tx, entry.id))
-        if query.beneath:
-            found = await parts.read_each(call.context.db, ids[:1], lambda tx, own: forecast.beneath(tx, own[0], PAGE))
-            ids += [threat.on for some in found for threat in some.threats]
-        by_home = homes.by_cell({id_: home_of(id_) for id_ in ids}).items()
-        yield [one for cell, own in by_home for one in await call.read(partial(erasures.of, ids=own), at=cell)]
+        async for some in _erasures_of(call, parse_did(query.did), beneath=query.beneath):
+            yield some
         return
 
     async def page(tx: Tx, after: int) -> tuple[list[Erasure], int]:
@@ -96,6 +92,21 @@ async def list_erasures(call: Call, query: ErasureFilter) -> AsyncIterator[list[
     for pages_of in ordered, foretold:
         async for some in interleaved(call.context.db, pages_of):
             yield some
+
+
+async def _erasures_of(call: Call, did: Did, *, beneath: bool) -> AsyncIterator[list[Erasure]]:
+    db, told = call.context.db, set[int]()
+
+    async def described(ids: list[int]) -> list[Erasure]:
+        by_home = homes.by_cell({id_: home_of(id_) for id_ in ids if id_ not in told})
+        told.update(ids)
+        return [one for cell, own in by_home.items() for one in await call.read(partial(erasures.of, ids=own), at=cell)]
+
+    ids = await rule_cells.about(call, did, lambda tx, entry: erasures.concerning(tx, entry.id))
+    yield await described(ids)
+    for cell in await parts.where(db, ids[:1]) if beneath else ():
+        async for some in forecast.all_beneath(db.cell(cell), ids[0]):
+            yield await described(some)
 
 
 async def _account(tx: Tx, name: str | None) -> int | None:
