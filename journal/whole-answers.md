@@ -24,3 +24,20 @@ So that transaction appends one row to `traffic_batches`, whatever its number of
 
 A copy gains no statement and no request. A mover gains one unfenced read in 2 s, and a busy one runs three statements for each 100 batches, where it ran four in 2 s.
 The mover no longer has to guess whether a commit whose answer was lost has counted.
+
+## Totals over several cells
+
+A container's totals could [count half of a crossing](bugs/k34-figures-of-cells-are-stale.md). Only the last option was built.
+
+| Option | Judged |
+|---|---|
+| The change takes the gates of all containers above it | One stranded branch would stop their other datasets |
+| The reader shares the gate of each dataset beneath | A wide container would overflow the table of locks |
+| Read twice, and compare | A container that is being filled never gives the same figures twice |
+| Changes share a gate on each container above, and a reader takes it alone | Readers of a popular container would take turns. And a link that is made later lies above a change that does not have its gate |
+| Each side shares its own gate, and then passes the other's | Chosen |
+
+A change shares `REGROUPING` on what it changed, and then waits until nobody has `TOTALLING` above that. A reader shares `TOTALLING` on what it reads, and starts again if anybody has `REGROUPING` beneath that.
+Each takes its own first, so at least one sees the other. A change does that in every cell before any commits, and keeps its gate in each until that one has.
+
+Changes that stay in one cell take neither, so uploads cost no more. They are whole in any case, but of two in different cells a sum may have only the later.

@@ -1,17 +1,16 @@
-# With several cells, some figures are stale or partial
-
-**Known issue (wrong answer).** With [several cells](../../docs/cells.md), a container's totals, and a dataset's at each store, can count half of a change that is made during the call.
-
-**Open.** It is partly fixed.
+# With several cells, some figures were stale or partial
 
 **Found by** a model that read the manual's limits and the journal against the promises.
 
-**How it shows.** A spread container's totals, and a dataset's at each store, can count half of a change that is made during the call.
+**How it showed.** A spread collection's totals, and a dataset's at each store, could count half of a change that was made during the call.
+`quota_left` in a rule's answer could be 2 s old. The dashboard's busiest rules and worst links were chosen among each cell's own.
 
-**Cause.** Each part is read by itself. A change holds only its own dataset's gate. If it held those of all containers above it, one stranded branch would stop their other datasets too.
+**Cause.** Each part was read by itself, and a crossing's cells commit one after the other.
 
-**Fixed so far.** `quota_left` in a rule's answer could be 2 s old, and is now read anew for each batch of answers. The dashboard's busiest rules and worst links were chosen among each cell's own, and are now chosen from all. That costs a read of every cell for each batch of rules under a finite limit, and more rows for each view of the dashboard. `tests/cells/test_as_on_one_cell.py` tests the quota and the rules, and failed without the fixes.
+**Fix.** Totals are read in one crossing, which prepares nothing. [Two shared gates](../whole-answers.md) keep it apart from crossings that change members beneath it.
+`quota_left` is read anew for each batch of answers, and the dashboard chooses from all cells.
 
-A dataset's own length and bytes are now read with its gates held in all parts. That makes the read a crossing, which prepares nothing, and changes to several parts wait for it. `tests/cells/test_totals.py` tests that.
+**Cost.** An attachment or a detachment in several cells sends two more statements to each, and waits for readings of the collections above it. A reading tries again while such a change commits,
+so behind a stranded branch it gets a 503. It also walks the collections beneath it twice. A batch of rules under a finite limit reads every cell.
 
-**Test.** `tests/known/test_several_cells.py`: `test_a_spread_containers_totals_have_all_of_a_change_or_none` is expected to fail.
+**Test.** `tests/cells/test_totals.py`, and `tests/cells/test_as_on_one_cell.py` for the quota and the rules.

@@ -1,9 +1,17 @@
-"""A spread dataset's totals are those of one instant."""
+"""A spread collection's totals have all of a change to its members, or none."""
 
 import asyncio
 
+import pytest
+
+from kestrel.catalogue.db import database
+from kestrel.catalogue.lifecycle import spread_collections
+from kestrel.catalogue.lifecycle.collections import Attachment
 from kestrel.catalogue.names import listings
 from kestrel.model.cells import home_of
+from kestrel.model.errors import ServiceUnavailable
+from tests.support.crossings import after
+from tests.support.rig import did
 
 
 async def length_during_a_change(spread, monkeypatch, name):
@@ -31,3 +39,72 @@ async def length_during_a_change(spread, monkeypatch, name):
 
 async def test_a_spread_datasets_totals_have_all_of_a_change_or_none(spread, monkeypatch):
     assert await length_during_a_change(spread, monkeypatch, "d") in (3, 5)
+
+
+async def test_a_spread_containers_totals_have_all_of_a_change_or_none(spread, monkeypatch):
+    await spread.container("all", cell=0)
+    await spread.attach("all", "d")
+    assert await length_during_a_change(spread, monkeypatch, "all") in (3, 5)
+
+
+async def length_of(world, name):
+    at_home = await world.rig(home_of(id_ := world.ids[name])).db.read(lambda tx: listings.describe_at_home(tx, [id_]))
+    return (await listings.summed(world.db, at_home.values()))[id_].length
+
+
+async def files_at_stores(world, name):
+    return sum(one.available_length for one in await listings.presence(world.db, [world.ids[name]]))
+
+
+def attach_to_two(world):
+    requests = [Attachment(did(f"e{cell}"), [did(f"g{cell}")], world.author) for cell in (1, 2)]
+    return world.change("e1", lambda tx: spread_collections.attach(tx, requests))
+
+
+CHANGES = {
+    "files join": (lambda world: world.attach("d", "g1", "g2"), 5),
+    "files leave": (lambda world: world.detach("d", "f1", "f2"), 1),
+    "files join two datasets": (attach_to_two, 5),
+    "a dataset leaves": (lambda world: world.detach("c", "d"), 0),
+}
+
+
+@pytest.mark.parametrize("change", CHANGES)
+async def test_no_figure_is_given_while_a_change_beneath_is_committed_in_some_cells_only(spread, monkeypatch, change):
+    act, in_the_end = CHANGES[change]
+    await spread.container("top", cell=0)
+    await spread.attach("top", "c")
+    for cell in 1, 2:
+        await spread.upload(f"g{cell}", "A", cell=cell)
+        await spread.create(f"e{cell}", cell=cell)
+        await spread.attach("c", f"e{cell}")
+    seen = []
+
+    async def read():
+        with monkeypatch.context() as impatient:
+            impatient.setattr(database, "PATIENCE", 0)
+            figures = (figure(spread, "top") for figure in (length_of, files_at_stores))
+            seen.extend(await asyncio.gather(*figures, return_exceptions=True))
+
+    with after("leader committed", read):
+        await act(spread)
+    assert [type(one) for one in seen] == [ServiceUnavailable] * 2, seen
+    assert await length_of(spread, "top") == await files_at_stores(spread, "top") == in_the_end
+
+
+async def test_readers_hold_up_no_reader_and_a_change_no_change_beside_it(spread, monkeypatch):
+    await spread.create("e", cell=1)
+    await spread.attach("c", "e")
+    for name in "g1", "g2", "h1", "h2":
+        await spread.upload(name, "A", cell=int(name[1]))
+    with after("leader committed", lambda: asyncio.wait_for(spread.attach("e", "h1", "h2"), 20)):
+        await spread.attach("d", "g1", "g2")
+    describe, together = listings.describe, asyncio.Barrier(2)
+
+    async def at_once(tx, ids):
+        if tx.crossing and tx.grid.cell == 1:
+            await asyncio.wait_for(together.wait(), 10)
+        return await describe(tx, ids)
+
+    monkeypatch.setattr(listings, "describe", at_once)
+    assert await asyncio.gather(length_of(spread, "c"), length_of(spread, "c")) == [7, 7]

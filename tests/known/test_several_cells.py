@@ -9,7 +9,6 @@ from kestrel.catalogue.db import database
 from tests.cells import conftest, test_mending
 from tests.cells.test_quota import standing, take
 from tests.cells.test_stranded_branches import stranded
-from tests.cells.test_totals import length_during_a_change
 from tests.support.world import World
 
 cells, world, spread = conftest.cells, conftest.world, conftest.spread
@@ -38,14 +37,6 @@ async def test_long_work_that_borrows_and_goes_down_holds_up_no_charge_in_anothe
         done, _ = await asyncio.wait([charge := asyncio.create_task(take(world, "near", 150, 1))], timeout=15)
     await charge
     assert done
-
-
-@pytest.mark.known
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="k34-figures-of-cells-are-stale")
-async def test_a_spread_containers_totals_have_all_of_a_change_or_none(spread, monkeypatch):
-    await spread.container("all", cell=0)
-    await spread.attach("all", "d")
-    assert await length_during_a_change(spread, monkeypatch, "all") in (3, 5)
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="restored-cell-passes-quota")

@@ -1775,6 +1775,18 @@ MUTATIONS = {
         "pass",
         OF_READING + "no_reader_sees_half_of_an_attachment_while_its_cells_commit",
     ),
+    "totals-of-half-a-commit": Mutation(
+        "catalogue/names/regrouping.py",
+        "await tx.lock(Gate.REGROUPING, ids, shared=True)",
+        "pass",
+        "cells/test_totals.py::test_no_figure_is_given_while_a_change_beneath_is_committed_in_some_cells_only",
+    ),
+    "change-overtakes-totals": Mutation(
+        "catalogue/names/regrouping.py",
+        "SAVEPOINT passing; {passing};",
+        "SAVEPOINT passing;",
+        "cells/test_totals.py::test_a_spread_containers_totals_have_all_of_a_change_or_none",
+    ),
     "late-try-of-unknown-name": Mutation(
         "api/name_cells.py",
         "call.refused_early |= leader not in cells",

@@ -36,6 +36,7 @@ class Crossing:
         self.leader, self._begin, self.directory = leader, begin, directory
         self.others: dict[int, Tx] = {}
         self.subjects: set[int] = set()  # Its collections and calls: see `Database.finish_crossings`.
+        self.regrouped: set[int] = set()  # The collections whose members it changes.
         self.counted: set[int] = set()  # The accounts whose use it reads in all cells: see `Uncounted`.
         self.sending = False  # See `Tx.expect_parts`.
         self.untimed = False  # See `NeedsTime`.

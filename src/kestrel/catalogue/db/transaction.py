@@ -65,6 +65,8 @@ class Gate(IntEnum):
     FOLLOWING = 26  # Taken alone while a collection is sent, at its home and in each part.
     SPREADING = 27  # Of a collection, to one cell and then to any. It only saves work.
     RIGHT_OF_WAY = 28
+    REGROUPING = 290  # This and the next: see `regrouping`.
+    TOTALLING = 291
     SCRATCH_LOANS = 53
     STORE_FILES = 62
     CHECK = 63
@@ -96,6 +98,7 @@ class Across(Protocol):
     """What work sees of an `across.Crossing`."""
 
     subjects: set[int]
+    regrouped: set[int]
     directory: "Directory"
     counted: set[int]
     sending: bool

@@ -10,7 +10,7 @@ from kestrel.catalogue.db.database import Database, Work
 from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.catalogue.lifecycle import collections
 from kestrel.catalogue.lifecycle.collections import Attachment
-from kestrel.catalogue.names import dids, homes, parts
+from kestrel.catalogue.names import dids, homes, parts, regrouping
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.parts import following, spreading
 from kestrel.model.cells import home_of
@@ -110,6 +110,7 @@ async def _with_parts(
     for there, share in shares.items():
         for id_ in await _bring_parents(there, share.values()):
             changed[id_].append(there)
+    regrouping.note(tx, set(changed))
     await _keep_readers_out({id_: cells for id_, cells in changed.items() if len(cells) > 1})
     return shares
 

@@ -94,9 +94,7 @@ async def summed(db: Database, described: Iterable[Description]) -> dict[int, De
     """With the totals of all their parts."""
     found = {one.id: one._replace(length=0, bytes=0) if one.spread else one for one in described}
     if spread := [id_ for id_, one in found.items() if one.spread]:
-        datasets = [id_ for id_ in spread if found[id_].type == "DATASET"]
-        each = await parts.read_each(db, set(spread).difference(datasets), describe)
-        for some in each + await parts.read_at_rest(db, datasets, describe):
+        for some in await parts.read_at_rest(db, spread, describe):
             for id_, part in some.items():
                 one = found[id_]
                 found[id_] = one._replace(length=one.length + part.length, bytes=one.bytes + part.bytes)
@@ -126,7 +124,7 @@ async def datasets_with(db: Database, guid: UUID) -> list[Did]:
 
 async def presence(db: Database, collections: Collection[int]) -> list[Presence]:
     """Of each dataset beneath the collections, at each store that has some of it."""
-    answers = await parts.read_each(db, collections, _presence_of_parts)
+    answers = await parts.read_at_rest(db, collections, _presence_of_parts)
     if len(answers) == 1:
         return [one for one in answers[0] if one.store]
     wholes: dict[int, dict[int, Presence]] = defaultdict(dict)  # One row of each part.

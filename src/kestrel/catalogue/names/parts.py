@@ -13,6 +13,7 @@ from typing import TypeVar
 
 from kestrel.catalogue.db.database import Database, side_by_side
 from kestrel.catalogue.db.transaction import Gate, Tx
+from kestrel.catalogue.names import regrouping
 from kestrel.model.cells import home_of
 from kestrel.model.errors import KestrelError
 
@@ -70,29 +71,41 @@ async def _settled(tx: Tx, ids: list[int]) -> None:
 
 async def read_each(db: Database, ids: Collection[int], work: Callable[[Tx, list[int]], Awaitable[T]]) -> list[T]:
     """What the work reads in each cell that has any of these DIDs, of those that it has."""
+    return await _read_in(db, await where(db, ids), work)
 
+
+async def _read_in(
+    db: Database, cells: Mapping[int, list[int]], work: Callable[[Tx, list[int]], Awaitable[T]]
+) -> list[T]:
     async def read(cell: int, own: list[int]) -> T:
         return await db.cell(cell).read(lambda tx: work(tx, own))
 
-    return await side_by_side(starmap(read, (await where(db, ids)).items()))
+    return await side_by_side(starmap(read, cells.items()))
 
 
 class _Read(KestrelError):
     """Ends a crossing that has written nothing. Each cell is fenced, and none prepares."""
 
 
-async def read_at_rest(db: Database, ids: list[int], work: Callable[[Tx, list[int]], Awaitable[T]]) -> list[T]:
-    """Like `read_each`, and it sees all or none of a change to their members. That waits, so the work must be brief."""
+async def read_at_rest(db: Database, ids: Collection[int], work: Callable[[Tx, list[int]], Awaitable[T]]) -> list[T]:
+    """Like `read_each`, and it sees all or none of a change to members beneath them, which may wait for it."""
     answers: list[T] = []
 
+    async def read_part(part: Tx, own: list[int]) -> T:
+        await regrouping.keep_out(part, own)
+        return await work(part, own)
+
     async def read(tx: Tx) -> None:
-        answers[:] = await side_by_side(starmap(work, (await at_rest(tx, ids)).items()))
+        answers[:] = await side_by_side(starmap(read_part, (await of_each(tx, ids)).items()))
         raise _Read("Nothing was changed.")
 
-    if ids:
-        await where(db, ids)  # It finds a cell that is away or new, and holds nothing meanwhile.
-        with suppress(_Read):
-            await db.cell(home_of(ids[0])).run(read)
+    cells = await where(db, ids)  # It finds a cell that is away or new, and holds nothing meanwhile.
+    if sum(map(len, cells.values())) == len(ids):
+        unspread = await _read_in(db, cells, work)
+        if await where(db, ids) == cells:
+            return unspread
+    with suppress(_Read):
+        await db.cell(home_of(next(iter(ids)))).run(read)
     return answers
 
 

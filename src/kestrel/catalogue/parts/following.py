@@ -13,7 +13,7 @@ from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx, side_by_side
 from kestrel.catalogue.erasure import erasing
-from kestrel.catalogue.names import parts
+from kestrel.catalogue.names import parts, regrouping
 from kestrel.catalogue.parts import rows
 from kestrel.catalogue.parts.rows import Difference
 from kestrel.catalogue.policy import former_locks, pending, rules, windows
@@ -32,6 +32,7 @@ async def send(tx: Tx) -> None:
     changed = await side_by_side(home.column(SQL.take_unsent) for home in tx.crossing.members)
     tx.require_time(len(ids := set[int]().union(*changed)))
     await follow(tx, ids)
+    await regrouping.await_readers(tx)
 
 
 async def send_owed(db: Database) -> None:
@@ -143,6 +144,7 @@ async def _follow_upward(home: Tx, part: Tx, ids: list[int], known: rows.Reading
         await pending.add_walks(part, map(Walk, {row["child"] for row in new}))
     if gone := links.gone:
         await rows.drop(part, rows.LINKS, gone)
+        regrouping.note(part, {row["parent"] for row in gone})  # Also by an erasure.
         await pending.add_walks(part, (Walk(child, releasing=True) for child in {row["child"] for row in gone}))
         windows.note_release(part, {row["child"] for row in gone})
     if links.new or links.gone:  # Other rules are above it now.
