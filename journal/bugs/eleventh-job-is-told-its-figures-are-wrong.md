@@ -13,3 +13,5 @@
 **Cost:** A wrong figure is then not caught beforehand. And a registration that comes while its own write still runs is refused, where it used to wait. It can be repeated.
 
 **Test:** `tests/unit/test_look_before_registering.py`, one case of which failed without the fix. The find's script passes.
+
+**Since then:** this code and its test have gone. [A write is only the source of an upload](../writes-are-sources.md).

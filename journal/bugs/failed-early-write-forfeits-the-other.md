@@ -1,15 +1,13 @@
-# A failed early write at one store forfeits the good one at another
+# A failed early write at one store forfeited the good one at another
 
-**Known issue (broken promise).** What `--no-register` wrote to two stores cannot be registered at one once its registration at the other has failed, if that store was down then or its bytes could not be [compared first](../../docs/rucio.md).
-
-**Open.**
+**Fixed.**
 
 **Found by:** an independent test of the last fixes to uploads, by a model
 
-**How it shows:** A file is written to A and B with `--no-register`. Its registration at A fails, and then B's good bytes cannot be registered.
+**How it showed:** A file was written to A and B with `--no-register`. Its registration at A failed, and then B's good bytes could not be registered.
 
-**Cause:** Both paths have one id, which ends with the failed file. No fix was tried, since [those to its neighbour](no-register-cannot-be-registered-once-name-exists.md) bred bugs.
+**Cause:** Both paths had one id, which ended with the failed file.
 
-**Narrowed:** [A look before the registration](wrong-figure-deletes-early-write.md) now refuses A's bytes without making the file. This is left where that look cannot tell, as when A is down.
+**Fix:** [A write is only the source of an upload](../writes-are-sources.md). The id in its path is never a file's.
 
-**Test:** `tests/known/early/failed-early-write-forfeits-the-other.py`.
+**Test:** `test_a_wrong_figure_that_was_pending_leaves_the_write_and_frees_its_name`.

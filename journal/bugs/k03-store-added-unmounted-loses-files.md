@@ -12,4 +12,4 @@
 
 **Not taken.** Only the random name, as at a cluster: the site could not prepare the store before it is added. Letting an unconfirmed store take files but bear no witness: a grid of one store would still lose them.
 
-**Test.** `tests/drivers/test_real_storage.py`, `test_a_store_gets_no_marker_until_its_site_has_shown_that_its_disk_is_mounted`.
+**Test.** `tests/drivers/test_real_storage.py`, `test_a_store_gets_no_marker_and_no_upload_until_its_site_has_shown_its_disk`.

@@ -1,16 +1,13 @@
-# What `--no-register` wrote cannot be registered once the name exists
+# What `--no-register` wrote could not be registered once the name existed
 
-**Known issue (broken promise).** What `rucio upload --no-register` wrote cannot be registered once the file has been registered at another store. Upload it again.
-
-**Open.**
+**Fixed.**
 
 **Found by:** an independent test of uploads and storage, by a model
 
-**How it shows:** A file is written to B with `--no-register`, and then registered or uploaded at A. `add_replicas` at B is refused, though the bytes lie there.
+**How it showed:** A file was written to B with `--no-register`, and then registered or uploaded at A. `add_replicas` at B was refused, though the bytes lay there.
 
-**Cause:** A path holds its file's id. An early path is taken only while no file has that id, and a plain upload draws a new one.
+**Cause:** A path held its file's id, and was taken only while no file had that id. Two changes to that each bred a bug: [a failed try forfeited the paths](failed-try-elsewhere-forfeits-early-write.md), and [a registration got 500](early-registration-beside-failing-one-gets-500.md).
 
-**Tried:** Two changes each passed their test, bred a bug, and were undone. A new file took the id of its name's early paths, and [a failed try then forfeited them](failed-try-elsewhere-forfeits-early-write.md).
-An early path could be taken while its file existed, which [gave a 500](early-registration-beside-failing-one-gets-500.md).
+**Fix:** [A write is only the source of an upload](../writes-are-sources.md). The id in its path is never a file's.
 
-**Test:** `test_it_can_be_registered_though_another_store_has_the_file_by_then`, expected to fail.
+**Test:** `test_it_can_be_registered_though_another_store_has_the_file_by_then`.

@@ -11,8 +11,8 @@ It was the same for a name that was registered at another store.
 
 **Tried:** Refusing such a path. No refusal before the write can tell the client's options apart: its first 15 requests, through the PUT, are the same, and none states a size or checksum.
 
-**Fix:** The paths of a failed upload by Rucio's client [stay on record as unregistered writes](../writes-are-sources.md). They go at once only if that job is refused its claim.
+**Fix:** The paths of a failed upload by Rucio's client [stay on record as unregistered writes](../writes-are-sources.md).
 
-**Cost:** What a killed job wrote stays until an audit, or until its account deletes it. Bytes under a name that stands for others cannot be registered.
+**Cost:** What a killed or garbled job wrote stays until an audit, or until its account deletes it. Bytes under a name that stands for others cannot be registered.
 
 **Test:** `test_it_stays_though_a_dead_try_had_stated_other_bytes`.

@@ -15,3 +15,5 @@
 **Tried:** Deleting them at once for lack of room too. [That took a file that fitted](second-try-deletes-early-write-that-fits.md).
 
 **Test:** `tests/rucio/test_unregistered.py`: `test_it_is_kept_for_a_day_after_a_refusal_and_can_still_be_registered`. It failed without the fix.
+
+**Since then:** this code and its test have gone. [A write is only the source of an upload](../writes-are-sources.md).

@@ -13,3 +13,5 @@
 **Cost:** None.
 
 **Test:** `tests/unit/test_look_before_registering.py`, one case of which failed without the fix. The find's script passes.
+
+**Since then:** this code and its test have gone. [A write is only the source of an upload](../writes-are-sources.md).

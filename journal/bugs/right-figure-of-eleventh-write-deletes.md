@@ -1,16 +1,15 @@
-# Registering an early write deletes ten newer ones, and fails
+# Registering an early write deleted ten newer ones, and failed
 
-**Known issue (loss).** A registration takes only the ten newest `--no-register` writes of a name. If it states an older one, and they have other bytes, it fails and they are deleted.
-
-**Open.**
+**Fixed.**
 
 **Found by:** an independent test of the last fixes, by a model
 
-**How it shows:** A name is written with `--no-register`, and then ten times with other bytes. A registration with the first one's figures fails, and the ten are deleted.
+**How it showed:** A name was written with `--no-register`, and then ten times with other bytes. A registration with the first one's figures failed, and the ten were deleted.
 
-**Cause:** [The look before it](wrong-figure-deletes-early-write.md) finds a path that may be right, but the registration takes only the ten newest. They fail its check.
-The look's first form refused that call. [Widening it](ten-tries-let-wrong-figure-delete.md) brought back what happened before there was any.
+**Cause:** The registration took only the ten newest, and they failed its check.
 
-**Tried:** Nothing, for lack of time. The registration should take the path that the look has found.
+**Fix:** [A write is only the source of an upload](../writes-are-sources.md). Every write of the stated size is tried, the newest first.
 
-**Test:** `tests/known/roots/right-figure-of-eleventh-write-deletes.py`.
+**Cost:** Each wrong one of that size makes an `upload.failed` event.
+
+**Test:** `test_the_right_figures_find_the_first_of_many_writes_and_the_others_stay`.

@@ -5,12 +5,12 @@ from urllib.parse import quote
 
 import pytest
 
-from kestrel.catalogue.lifecycle import early_paths, signed_uploads
 from kestrel.daemons import evaluator, mover
 from kestrel.decisions import transitions
 from kestrel.model.audit import did_in_path, is_data_path
 from kestrel.model.files import ReplicaState
 from kestrel.model.names import dataset_folder
+from tests.support.early_writes import register_early, write_early
 from tests.support.rig import did, only
 
 DATA = b"physics"
@@ -33,9 +33,7 @@ async def test_a_name_of_any_length_can_be_read_from_each_of_its_paths(rig, audi
 
 
 async def test_a_long_name_that_is_written_before_it_is_registered_is_found_where_it_was_written(rig, audit):
-    store, upload = rig.store("A"), audit.existing("x" * 210, "A", "", DATA).upload
-    path = await rig.db.run(lambda tx: early_paths.reserve(tx, upload.did, store, rig.author))
-    await rig.db.run(lambda tx: early_paths.vouch(tx, store, path, rig.author, writing=True))
-    file, replica = only(await rig.db.run(lambda tx: signed_uploads.start_early(tx, upload)))
+    path = await write_early(rig, name := "x" * 210, "A")
+    file, replica = await register_early(rig, name, "A", DATA)
     assert file.path(replica) == path
-    assert did_in_path(file.path(file.sealed(replica)), len(DATA), zlib.adler32(DATA)) == upload.did
+    assert did_in_path(file.path(file.sealed(replica)), len(DATA), zlib.adler32(DATA)) == did(name)

@@ -7,7 +7,7 @@ from functools import partial
 
 import pytest
 
-from kestrel.catalogue.lifecycle import early_paths, signed_uploads, uploads
+from kestrel.catalogue.lifecycle import early_paths, uploads
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.people import scopes
 from kestrel.catalogue.policy import evaluation, limits, planning, quotas, rules
@@ -20,6 +20,7 @@ from kestrel.model.errors import (
 )
 from kestrel.model.names import Did
 from tests.catalogue.test_races import blocked_or_done, uncommitted
+from tests.support.early_writes import register_early, write_early
 from tests.support.rig import did, only
 from tests.support.rule_steps import add_as, change_store, new_account, retire, sql
 
@@ -83,41 +84,29 @@ async def test_held_copies_leave_no_room_for_uploads_or_for_rules_on_other_files
 async def test_what_is_written_before_its_registration_is_paid_for_from_then_or_refused(rig):
     await rig.set_quota("*", 10)
 
-    async def register(tx, name, size):
-        path = await early_paths.reserve(tx, did(name), rig.store("A"), rig.author)
-        await early_paths.vouch(tx, rig.store("A"), path, rig.author, writing=True)
-        return only(await signed_uploads.start_early(tx, uploads.Upload(did(name), size, 1, "A", rig.author)))
-
+    for name in "large", "f":
+        await write_early(rig, name, "A")
     with pytest.raises(InsufficientAccountLimit, match="needs 11 B"):
-        await rig.db.run(partial(register, name="large", size=11))
-    await rig.db.run(partial(register, name="f", size=10))
+        await register_early(rig, "large", "A", bytes(11))
+    await register_early(rig, "f", "A", bytes(10))
     assert await bill(rig) == (0, 10)
     with pytest.raises(InsufficientAccountLimit):  # With no room left, it gets no path to write to.
         await rig.db.run(lambda tx: early_paths.reserve(tx, did("g"), rig.store("A"), rig.author))
 
 
 async def test_an_early_write_gets_an_answer_though_its_twin_at_another_store_fails_meanwhile(rig, monkeypatch):
-    async def write(tx, store):
-        path = await early_paths.reserve(tx, did("f"), rig.store(store), rig.author)
-        await early_paths.vouch(tx, rig.store(store), path, rig.author, writing=True)
-
-    def register(store):
-        return rig.db.run(
-            partial(signed_uploads.start_early, upload=uploads.Upload(did("f"), 10, 1, store, rig.author))
-        )
-
     async def after_the_failure(tx, wanted, start=uploads.start):
         monkeypatch.undo()
         await rig.fail_upload(*at_a)
         return await start(tx, wanted)
 
     for store in "AB":
-        await rig.db.run(partial(write, store=store))
-    at_a = only(await register("A"))
+        await write_early(rig, "f", store)
+    at_a = await register_early(rig, "f", "A", bytes(10))
     monkeypatch.setattr(uploads, "start", after_the_failure)
-    opened = await register("B")
-    assert await sql(rig, "SELECT state::text FROM dids WHERE id = $1", at_a.file.id) == [("abandoned",)]
-    assert at_a.file.id not in [one.file.id for one in opened if isinstance(one, uploads.Opening)]
+    opened = await register_early(rig, "f", "B", bytes(10))
+    assert not await sql(rig, "SELECT FROM dids WHERE id = $1 AND state <> 'abandoned'", at_a.file.id)
+    assert opened.is_to_be_written and opened.file.id != at_a.file.id
 
 
 async def test_a_file_that_one_batch_names_twice_is_paid_for_once(rig):

@@ -4,6 +4,7 @@ import os
 import subprocess
 import sys
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -11,12 +12,20 @@ import pytest
 from kestrel.launcher.certificates import Authority
 from kestrel.model.stores import StoreKind
 from tests.support.cluster import wait_until
+from tests.support.early_writes import lying_in, require_writes_to_outlast_failures
+from tests.support.rucio import Rucio, RucioError
 from tests.support.standins import Issuer
 from tests.support.xrootd import make_marker, running_xrootd
 
 pytestmark = pytest.mark.slow
 
-CLUSTER = {"grid": '[stores.HOME]\n[stores.BACK]\n[accounts.root]\nscopes = ["demo"]\nquotas = { "*" = "1TB" }\n'}
+CLUSTER = {
+    "grid": """
+        stores = { HOME = {}, BACK = {} }
+        accounts.root = { scopes = ["demo"], quotas = { "*" = "1TB" } }
+        accounts.ann = { scopes = ["ann"], quotas = { "*" = "1TB" }, password = "a long password" }
+    """
+}
 EVENTS = """SELECT e.kind FROM events e JOIN dids d ON d.id = e.did JOIN stores s ON s.id = e.store
     WHERE d.name = %s AND s.name = 'SPACES'"""
 PUT_OFF = "SELECT FROM tasks WHERE error LIKE '%may be away%'"
@@ -71,15 +80,33 @@ def test_files_flow_through_real_stores_and_are_reaped(cluster, servers, tmp_pat
     cluster.check()
 
 
-def test_a_store_gets_no_marker_until_its_site_has_shown_that_its_disk_is_mounted(cluster, tmp_path):
+@pytest.fixture
+def rucio(cluster, tmp_path):
+    with Rucio(tmp_path / "ann", cluster.url, cluster.ca_file, "ann", password="a long password") as one:
+        yield one
+
+
+def test_a_store_gets_no_marker_and_no_upload_until_its_site_has_shown_its_disk(cluster, rucio, tmp_path):
     identity = Authority(cluster.directory.authority(cluster.directory.identity)).issue(tmp_path / "tls")
     with running_xrootd(tmp_path / "bare", cluster.url, identity, "BARE", mounted=False) as site:
         cluster.cli("store", "add", "BARE", "--url", site.store.url, "--kind", "xrootd")
         tried = cluster.cli("store", "test", "BARE", check=False)
         assert tried.returncode and ".kestrel-mounted" in tried.stdout
         assert not list(site.root.glob(".kestrel-????????????????"))
+        (path := tmp_path / "unmounted").write_bytes(b"physics")
+        item = {"path": path, "rse": "BARE", "did_scope": "ann"}
+        refused = cluster.cli("upload", path, "--to", "BARE", "--dataset", "demo:unmounted-set", check=False)
+        assert refused.returncode and ".kestrel-mounted" in refused.stdout + refused.stderr
+        for options in {}, {"register_after_upload": True}, {"no_register": True}:
+            with pytest.raises(RucioError):
+                rucio.upload([item | options])
+        assert not list(site.root.rglob("unmounted*")) and not cluster.sql("SELECT FROM dids WHERE name = 'unmounted'")
+
         make_marker(site, ".kestrel-mounted")
+        cluster.cli("store", "set", "BARE", "--settling", "0s")
+        rucio.upload([item])
         wait_until(lambda: cluster.sql("SELECT FROM stores WHERE name = 'BARE' AND marker IS NOT NULL"))
+        require_writes_to_outlast_failures(rucio, "BARE", "ann", tmp_path, partial(lying_in, [site.root], "ann"))
 
 
 def test_a_link_to_a_partition_that_is_away_is_told_from_a_lost_file(cluster, tmp_path):

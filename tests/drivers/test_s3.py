@@ -111,7 +111,8 @@ async def test_an_upload_shows_only_once_it_is_sealed_and_its_url_is_then_dead(d
     assert await driver.describe(store, own, write) is None
     assert server.http.put(url, DATA).ok
     assert (await driver.describe(store, own, write)).bytes == len(DATA)
-    assert await driver.describe(store, path, write) is await driver.check(store, path, len(DATA)) is None
+    assert await driver.describe(store, path, write) == (len(DATA), None)  # A failed upload leaves it there.
+    assert await driver.stat(store, path) is await driver.check(store, path, len(DATA)) is None
     await asyncio.gather(*(driver.seal(store, own, path, Seal.MOVE, write, sums=sums) for _ in range(8)))
     assert not server.http.put(url, DATA[::-1]).ok
     await driver.seal(store, own, path, Seal.MOVE, write, sums=sums)  # As after a crash.

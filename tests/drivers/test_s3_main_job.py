@@ -12,6 +12,7 @@ import requests
 from kestrel.launcher.certificates import Authority
 from kestrel.model.errors import FileConsistencyMismatch
 from tests.support.cluster import wait_until
+from tests.support.early_writes import lying_in, require_writes_to_outlast_failures
 from tests.support.rucio import Rucio, RucioError
 from tests.support.seaweed import KEYS, Seaweed
 
@@ -128,9 +129,13 @@ def test_the_stock_client_uploads_and_downloads(bucket, rucio, tmp_path, options
     rucio.cli("upload", "--rse", "S3", "--scope", "ann", *options, path)
     rucio.cli("download", "--dir", tmp_path, f"ann:{path.name}")
     assert (tmp_path / "ann" / path.name).read_bytes() == data
-    if options and size > 8 << 20:  # SeaweedFS gives its copy another ETag, so the client's object is left to a reaper.
+    if options:  # The client's object goes once its copy is saved.
         wait_until(lambda: len(bucket.glob(f"ann/*/{path.name}.*")) == 1, LONG, every=0.2)
     assert [one.read_bytes() for one in bucket.glob(f"ann/*/{path.name}.*")] == [data]
+
+
+def test_what_the_stock_client_wrote_outlasts_failed_registrations(bucket, rucio, tmp_path):
+    require_writes_to_outlast_failures(rucio, "S3", "ann", tmp_path, partial(lying_in, [bucket], "ann"))
 
 
 def test_a_file_of_over_5_gib_gets_parts_and_the_stock_client_is_told_so(cluster, bucket, rucio):

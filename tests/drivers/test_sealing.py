@@ -8,9 +8,11 @@ import time
 import zlib
 from contextlib import asynccontextmanager
 from dataclasses import replace
+from functools import partial
 from urllib.parse import urlsplit
 
 import pytest
+import requests
 
 from kestrel.decisions.store_habits import seal_of
 from kestrel.model.stores import Seal, Store, StoreKind
@@ -239,3 +241,19 @@ async def test_xrootd_shows_a_writer_under_the_name_that_it_opened(driver, site,
         with pytest.raises(StillOpen):
             await driver.require_closed(store, path)
     await driver.require_closed(store, path)
+
+
+@pytest.mark.parametrize("name", [real("real")])
+def test_an_uploads_url_reaches_no_path_beside_its_own(issuer, site, path):
+    """Its listed replica is such a path. It does reach all beneath its own, and XRootD has no token that does not."""
+    token = issuer.signer.signed_url(site.store, "create", path, time.time() + 600).partition("?")[2]
+    send = partial(requests.request, verify=issuer.identity.ca_file, timeout=60)
+    beside = site.plant(f"{path}-final", b"listed")
+    assert send("PUT", f"{site.store.url}{path}?{token}", data=b"own").ok
+    for other in f"{path}-final", f"{path}-new", f"{path}/%2e%2e/{beside.name}":
+        for method in "PUT", "PUT", "DELETE":
+            assert not send(method, f"{site.store.url}{other}?{token}", data=b"other").ok
+        assert not send("MOVE", f"{site.store.url}{path}?{token}", headers={"Destination": site.store.url + other}).ok
+    assert {one.name: one.read_bytes() for one in beside.parent.iterdir() if one.name != path.rpartition("/")[2]} == {
+        beside.name: b"listed"
+    }

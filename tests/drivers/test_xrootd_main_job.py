@@ -14,12 +14,15 @@ import requests
 
 from kestrel.launcher.certificates import Authority
 from tests.support.cluster import wait_until
+from tests.support.early_writes import lying_in, require_writes_to_outlast_failures
+from tests.support.rucio import Rucio
 from tests.support.xrootd import running_xrootd_cluster, wait_for_marker, xrdcp
 
 pytestmark = pytest.mark.slow
 
 CLUSTER = {
-    "grid": '[stores.HOME]\n[stores.BACK]\n[accounts.root]\nscopes = ["demo"]\nquotas = { "*" = "1TB" }\n',
+    "grid": '[stores.HOME]\n[stores.BACK]\n[accounts.root]\nscopes = ["demo"]\nquotas = { "*" = "1TB" }\n'
+    '[accounts.ann]\nscopes = ["ann"]\nquotas = { "*" = "1TB" }\npassword = "a long password"\n',
     "settings": {"audit.grace": "2s"},
 }
 LONG = 240  # Seconds. Each question about a name that no server has takes five.
@@ -172,3 +175,9 @@ def test_an_upload_url_writes_at_one_server_and_cannot_hide_the_replica(cluster,
     assert [requests.get(url, verify=cluster.ca_file, timeout=60).content for _ in range(3)] == [b"first"] * 3
     own = [path for root in roots(servers) for path in root.glob("demo/*/once.*") if path.name not in ticket["url"]]
     assert [path.read_bytes() for path in own] == [b"first"]
+
+
+def test_what_the_stock_client_wrote_outlasts_failed_registrations(cluster, servers, tmp_path):
+    with Rucio(tmp_path / "ann", cluster.url, cluster.ca_file, "ann", password="a long password") as rucio:
+        lying = partial(lying_in, roots(servers), "ann")
+        require_writes_to_outlast_failures(rucio, "CLUSTER", "ann", tmp_path, lying)

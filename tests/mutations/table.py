@@ -30,6 +30,7 @@ NAMES_GUARD, OF_DIRECTORY = "catalogue/migrations/0620_directory.sql", "cells/te
 ACROSS, OF_ACROSS = "catalogue/db/across.py", "cells/test_across.py::test_"
 OF_PARTS, OF_RACES = "cells/test_parts.py::test_", "cells/test_parts_races.py::test_"
 OF_PATHS, OF_AUDITS = "cells/test_paths.py::test_", "cells/test_audits.py::test_"
+OF_SOURCES = "transfers/test_early_sources.py::test_"
 OF_RULE_ROUTES = "cells/test_rule_routes.py::test_"
 OF_NAMES, OF_READING = "cells/test_names_api.py::test_", "cells/test_reading_parts.py::test_"
 ALLOWANCES, OF_QUOTA = "catalogue/migrations/0730_allowances.sql", "cells/test_quota.py::test_"
@@ -496,6 +497,40 @@ MUTATIONS = {
         "daemons/verifier.py",
         "not fault and unread",
         "transfers/test_upload_safety.py::test_an_upload_that_reaches_tape_early_is_read_back_after_its_settling",
+    ),
+    "failed-write-is-not-kept": Mutation(
+        "decisions/uploading.py",
+        "if attempt.source or not attempt.by_name:",
+        "if True:",
+        OF_SOURCES + "other_bytes_under_a_known_name_outlast_their_upload_and_can_be_registered",
+    ),
+    "failed-source-is-deleted": Mutation(
+        "catalogue/lifecycle/early_paths.py",
+        "if not kept and not uploading.record_of(upload).source:",
+        "if not kept:",
+        OF_SOURCES + "a_wrong_figure_that_was_pending_leaves_the_write_and_frees_its_name",
+    ),
+    "wrong-figure-makes-a-lost-file": skipping(
+        "decisions/attempts.py",
+        "(attempt.stated or attempt.source) and not attempt.restored",
+        OF_SOURCES + "a_wrong_figure_that_was_pending_leaves_the_write_and_frees_its_name",
+    ),
+    "source-goes-without-a-witness": Mutation(
+        "verification/early_bytes.py",
+        "one.equal and await _is_spare(context, store, file)",
+        "one.equal",
+        OF_SOURCES + "a_source_stays_while_its_copy_is_in_doubt",
+    ),
+    "edit-passes-for-an-equal-write": Mutation(
+        "verification/early_bytes.py",
+        " and read.md5 == md5",
+        "",
+        OF_SOURCES + "only_the_writes_that_equal_the_saved_file_go",
+    ),
+    "upload-without-a-marker": skipping(
+        "api/new_files.py",
+        "store.awaits_marker",
+        "drivers/test_real_storage.py::test_a_store_gets_no_marker_and_no_upload_until_its_site_has_shown_its_disk",
     ),
     "rucios-command-waits-in-its-claim": Mutation(
         "api/routes/copies/rucio_uploads.py",

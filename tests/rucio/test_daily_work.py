@@ -1,6 +1,7 @@
 """The stock client's daily commands, on a running cluster, with real bytes."""
 
 import zlib
+from contextlib import suppress
 from datetime import datetime, timedelta
 from pathlib import Path
 from uuid import uuid4
@@ -22,7 +23,12 @@ def did(name):
 
 
 def stored(cluster, store, path):
-    return [found.read_bytes() for found in cluster.store_files(store) if found.name.startswith(path.name)]
+    """A file that is deleted meanwhile is left out."""
+    contents = []
+    for found in cluster.store_files(store):
+        with suppress(FileNotFoundError):
+            contents += [found.read_bytes()] if found.name.startswith(path.name) else []
+    return contents
 
 
 def replicas(client, path, **options):
@@ -111,7 +117,8 @@ def test_a_file_can_be_registered_after_it_is_written(cluster, mei, new_file, da
     path = new_file()
     for rse, into in (("GENEVA_DISK", dataset), ("LYON_DISK", None)):  # As in Rucio, a second attachment is refused.
         mei.upload([item(path, into, rse, register_after_upload=True)])
-        assert stored(cluster, rse, path) == [path.read_bytes()]
+        assert set(stored(cluster, rse, path)) == {path.read_bytes()}
+        cluster.wait_until(lambda rse=rse: len(stored(cluster, rse, path)) == 1)  # Its source goes.
     assert replicas(mei, path)["states"] == {"GENEVA_DISK": "AVAILABLE", "LYON_DISK": "AVAILABLE"}
     assert [file["name"] for file in mei.list_files("mei", dataset)] == [path.name]
 

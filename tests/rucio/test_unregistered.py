@@ -1,7 +1,9 @@
 """What the stock client writes before, or without, a registration."""
 
 import json
+import re
 import zlib
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import pytest
@@ -26,7 +28,6 @@ def unregistered(cluster, path, account="mei"):
     return json.loads(cluster.cli("unregistered", "list", f"*:{path.name}", "--account", account, "--json").stdout)
 
 
-@pytest.mark.xfail(strict=True, raises=RucioError, reason="no-register-cannot-be-registered-once-name-exists")
 @pytest.mark.parametrize("first", ["registered afterwards", "uploaded plainly"])
 def test_it_can_be_registered_though_another_store_has_the_file_by_then(cluster, mei, new_file, first):
     mei.upload([item(path := new_file(), rse="CHICAGO_DISK", no_register=True)])
@@ -37,7 +38,7 @@ def test_it_can_be_registered_though_another_store_has_the_file_by_then(cluster,
         mei.add_replicas("GENEVA_DISK", [stated(path)])
     mei.add_replicas("CHICAGO_DISK", [stated(path)])
     assert replicas(mei, path)["rses"].keys() == {"GENEVA_DISK", "CHICAGO_DISK"}
-    assert stored(cluster, "CHICAGO_DISK", path) == [path.read_bytes()]
+    cluster.wait_until(lambda: stored(cluster, "CHICAGO_DISK", path) == [path.read_bytes()])
 
 
 def test_it_can_be_registered_though_a_try_at_another_store_has_failed(cluster, mei, new_file):
@@ -73,6 +74,7 @@ def test_it_is_kept_after_a_refusal_and_can_still_be_registered(cluster, mei, ne
         (1000, {"adler32": "00000002"}),
         (1000, {"md5": "0" * 32}),
         (20_000_000, {"adler32": "00000002"}),
+        (20_000_000, {"md5": "0" * 32}),
     ],
 )
 def test_it_can_be_registered_after_a_call_with_a_wrong_figure(cluster, mei, new_file, size, wrong):
@@ -81,7 +83,7 @@ def test_it_can_be_registered_after_a_call_with_a_wrong_figure(cluster, mei, new
         mei.add_replicas("CHICAGO_DISK", [stated(path) | wrong])
     mei.add_replicas("CHICAGO_DISK", [stated(path)])
     assert replicas(mei, path)["rses"].keys() == {"CHICAGO_DISK"}
-    assert stored(cluster, "CHICAGO_DISK", path) == [path.read_bytes()]
+    cluster.wait_until(lambda: stored(cluster, "CHICAGO_DISK", path) == [path.read_bytes()])
 
 
 def test_a_wrong_figure_deletes_none_of_many_tries(cluster, mei, new_file):
@@ -105,6 +107,8 @@ def test_it_stays_though_a_dead_try_had_stated_other_bytes(cluster, mei, new_fil
     [kept] = cluster.wait_until(lambda: unregistered(cluster, path))
     assert kept["bytes"] == len(other) and stored(cluster, "GENEVA_DISK", path) == [other]
     assert not is_doomed(cluster, path)
+    mei.add_replicas("GENEVA_DISK", [stated(path)])
+    cluster.wait_until(lambda: stored(cluster, "GENEVA_DISK", path) == [other] and not unregistered(cluster, path))
 
 
 def test_its_writer_can_have_it_deleted_and_nobody_else(cluster, mei, raj, new_file):
@@ -127,17 +131,41 @@ def test_bytes_beyond_the_quota_stay_and_stop_further_writes_until_they_are_dele
             poor.upload([item(path := new_file(), did_scope="poor", register_after_upload=True)])
         cluster.wait_until(lambda: unregistered(cluster, path, "poor"))
         assert stored(cluster, "GENEVA_DISK", path) == [path.read_bytes()] and not is_doomed(cluster, path)
-        for afterwards in True, False:
+        for afterwards in True, False:  # Under that name, since each cell counts its own.
             with pytest.raises(RucioError):
-                poor.upload([small(refused := new_file(b"x"), register_after_upload=afterwards)])
-            assert not stored(cluster, "GENEVA_DISK", refused)
+                poor.upload([small(new_file(b"x"), did_name=path.name, register_after_upload=afterwards)])
+            assert stored(cluster, "GENEVA_DISK", path) == [path.read_bytes()]
         cluster.cli("unregistered", "delete", "--account", "poor", "--yes")
         poor.upload([small(new_file(b"x"), register_after_upload=True)])
     cluster.wait_until(lambda: not stored(cluster, "GENEVA_DISK", path))
 
 
-def test_a_write_goes_at_once_if_its_own_claim_is_refused(cluster, mei, new_file):
-    with cluster.faulty("SAOPAULO_DISK", "corrupt"), pytest.raises(RucioError):
-        mei.upload([item(path := new_file(), rse="SAOPAULO_DISK")])
-    assert any(one.op == "put" and path.name in one.path for one in cluster.store_log("SAOPAULO_DISK"))
-    cluster.wait_until(lambda: not stored(cluster, "SAOPAULO_DISK", path))
+def test_the_right_figures_find_the_first_of_many_writes_and_the_others_stay(cluster, mei, new_file):
+    mei.upload([item(path := new_file(b"first"), no_register=True)])
+    first, later = stated(path), [b"%*d" % (5 + number % 2, number) for number in range(11)]
+    for data in later:
+        path.write_bytes(data)
+        mei.upload([item(path, no_register=True)])
+    mei.add_replicas("GENEVA_DISK", [first])
+    cluster.wait_until(lambda: sorted(stored(cluster, "GENEVA_DISK", path)) == sorted([b"first", *later]))
+    cluster.wait_until(lambda: len(unregistered(cluster, path)) == len(later))
+
+
+def test_thirteen_jobs_register_one_file_and_leave_one_copy(cluster, mei, new_file):
+    path = new_file()
+    command = "--legacy", "upload", "--register-after-upload", "--rse", "GENEVA_DISK", "--scope", "mei", path
+    with ThreadPoolExecutor(13) as jobs:
+        outcomes = list(jobs.map(lambda _: mei.run(*command), range(13)))
+    assert any(one.returncode == 0 for one in outcomes)
+    for one in outcomes:  # As with Rucio, a job fails if another's file or rule is there first.
+        late = one.returncode in (16, 79) and re.search("already (exists|registered)|is available", one.stderr)
+        assert one.returncode == 0 or late, one.stderr
+    cluster.wait_until(lambda: stored(cluster, "GENEVA_DISK", path) == [path.read_bytes()])
+
+
+def test_it_can_be_registered_at_tape(cluster, mei, new_file):
+    mei.upload([item(path := new_file(), rse="GENEVA_TAPE", no_register=True)])
+    with pytest.raises(RucioError, match=r"^FileConsistencyMismatch"):
+        mei.add_replicas("GENEVA_TAPE", [stated(path) | {"md5": "0" * 32}])
+    mei.add_replicas("GENEVA_TAPE", [stated(path)])
+    cluster.wait_until(lambda: replicas(mei, path)["rses"].keys() == {"GENEVA_TAPE"})

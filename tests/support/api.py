@@ -39,6 +39,14 @@ from kestrel.model.node import NodeConfig
 from kestrel.runner.process import run
 run("api", main, NodeConfig.from_environment(os.environ))
 """
+# A store that no test serves could never show its marker, and so would take no upload.
+_MARK_UNSERVED_STORES = r"""
+CREATE OR REPLACE FUNCTION public.mark_store() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN NEW.marker := new_marker(); RETURN NEW; END $$;
+CREATE OR REPLACE TRIGGER unserved BEFORE INSERT OR UPDATE ON stores FOR EACH ROW
+    WHEN (NEW.marker IS NULL AND NEW.url <> '' AND NEW.url !~ '//(127[.0-9]+|localhost):\d{4}')
+    EXECUTE FUNCTION public.mark_store()
+"""
 _STEWARD = """
 import sys
 from kestrel.daemons.steward import main
@@ -81,6 +89,8 @@ async def _found(database_url):
     await clocks.fall_behind(database_url)
     db = Database(database_url)
     await db.run(lambda tx: bootstrap(tx, ROOT_PASSWORD, *astuple(new_signing_key())))
+    async with connected(database_url) as first:
+        await first.execute(_MARK_UNSERVED_STORES)
     urls = cell_urls(database_url)
     if len(urls) > 1 and not db.grid.cells:
         await db.run(lambda tx: settings.change(tx, {"cells.births": "random"}))

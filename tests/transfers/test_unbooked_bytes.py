@@ -7,8 +7,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from kestrel.catalogue.lifecycle import early_paths, signed_uploads
-from kestrel.catalogue.lifecycle.uploads import Opening, Upload
+from kestrel.catalogue.lifecycle import early_paths
 from kestrel.daemons import reaper, verifier
 from kestrel.decisions.attempts import Promised
 from kestrel.model.errors import InsufficientAccountLimit, UnsupportedOperation
@@ -68,22 +67,6 @@ async def test_writes_that_are_never_registered_do_not_pile_up_beyond_the_quota(
             await early_bytes.measure(rig.context)
             await sweep(rig.context)
     assert bytes_at(rig, "A") <= 100
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="second-try-deletes-early-write-that-fits")
-async def test_an_early_try_that_wrote_nothing_takes_no_room(start):
-    rig = await start()
-    await rig.change("A", capacity=250)  # One write, and the copy that seals it.
-    where = {"store": rig.store("A"), "author": rig.author}
-    for _ in range(2):
-        path = await rig.db.run(partial(early_paths.reserve, did=did("f"), **where))
-        await rig.db.run(partial(early_paths.vouch, path=path, writing=True, **where))
-    rig.sites["A"].plant(path, bytes(100))
-    opened = await rig.db.run(
-        partial(signed_uploads.start_early, upload=Upload(did("f"), 100, 100 << 16 | 1, "A", rig.author))
-    )
-    assert isinstance(opened[0], Opening)
-    assert not any(isinstance(one, UnsupportedOperation) for one in opened)
 
 
 async def test_a_pending_upload_ends_although_its_store_has_no_room_for_its_copy(start, monkeypatch):

@@ -1,10 +1,26 @@
 """What a store needs before a user's new file is accepted there."""
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from kestrel.api.call import Call
+from kestrel.model.errors import ServiceUnavailable, UnsupportedOperation
 from kestrel.model.settings import RESTORED_AT
+from kestrel.net.clock import clock
+from kestrel.storage.errors import OffMarker, StorageError
 from kestrel.verification.markers import Renewal
+
+
+async def require_ready(call: Call, stores: Collection[str]) -> None:
+    """For an upload. Until a store shows its marker, the bytes could land on a bare mount point."""
+    for store in call.grid.stores.values():
+        if store.awaits_marker and store.name in stores and store.writable(clock.now()):
+            call.stand_aside()
+            try:
+                await call.context.new_markers(call.context.driver, store)
+            except StorageError as error:
+                refusal = UnsupportedOperation if isinstance(error, OffMarker) else ServiceUnavailable
+                raise refusal(f"{store.name} takes no upload now. {error}") from None
+    await require_no_rival(call, stores)
 
 
 async def require_no_rival(call: Call, stores: Iterable[str]) -> None:

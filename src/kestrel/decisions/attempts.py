@@ -31,6 +31,7 @@ class Promised(Event, frozen=True):
     """Its client is about to be told `pending`."""
 
     written: bool = False  # The client says that the store took it.
+    stated: bool = False  # It only registers what was written earlier, and hears of no success until that is saved.
 
 
 class SeenRight(Event, frozen=True):
@@ -119,9 +120,12 @@ def _while_unsealed(attempt: Attempt, event: Event, now: datetime) -> Attempt:
             return replace(attempt, server=server, seal=Seal.COPY if seal is Seal.COPY else attempt.seal)
         case Sending() if attempt.held_until:
             return replace(attempt, held_until=now + HOLD)
+        case Promised(stated=True):
+            return replace(attempt, stage=Stage.PENDING, stated=attempt.stated or attempt.stage is Stage.OPEN)
         case Promised(written):
             worded = written and attempt.evidence is Evidence.NONE
-            return replace(attempt, stage=Stage.PENDING, evidence=Evidence.WORD if worded else attempt.evidence)
+            evidence = Evidence.WORD if worded else attempt.evidence
+            return replace(attempt, stage=Stage.PENDING, evidence=evidence, stated=False)
         case SeenRight():
             return replace(attempt, evidence=Evidence.SEEN)
         case Restored():
@@ -147,6 +151,8 @@ def _while_unsealed(attempt: Attempt, event: Event, now: datetime) -> Attempt:
 def _is_a_loss(attempt: Attempt, fault: Faulty) -> bool:
     """Its client may count on it, and its bytes were once whole or may yet turn up. So its file keeps its place."""
     if not fault.sole or not (attempt.stage is Stage.PENDING or attempt.restored):
+        return False
+    if (attempt.stated or attempt.source) and not attempt.restored:  # Its bytes stay, and may be registered again.
         return False
     if attempt.restored or not fault.sure or attempt.evidence is Evidence.SEEN:
         return True

@@ -36,15 +36,6 @@ def of_claimant(paths: Sequence[Signed], marks: Collection[str]) -> Sequence[Sig
     return [one for one in paths if one.writer is None or one.writer in marks]
 
 
-def failed_write_of(paths: Sequence[Signed], marks: Collection[str]) -> Signed | None:
-    """The last path of a job that is refused its claim, if the marks leave no doubt, and that has failed its check.
-
-    The job then knows that it must keep its own copy. `--no-register` makes no claim.
-    """
-    own = [one for one in paths if one.writer in marks]
-    return own[-1] if own and own[-1].outcome in (Outcome.FAILED, Outcome.EDITED) else None
-
-
 def outcome_of(event: Event) -> Outcome:
     """Of the event that has ended an open attempt."""
     if not isinstance(event, Faulty):

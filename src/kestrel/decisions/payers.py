@@ -90,12 +90,14 @@ class Room:
         self._taken: Counter[int] = Counter()  # Space, by store.
         self.counted_on: dict[int, int] = {}  # The free bytes, by store, with which all this would still be allowed.
 
-    def take(self, account: int, store: Store, did: Did, size: int, *, repeat: bool = False) -> None:
+    def take(
+        self, account: int, store: Store, did: Did, size: int, *, repeat: bool = False, seal: Seal | None = None
+    ) -> None:
         """Raises the refusal."""
         budget = self.budgets[account]
         if budget.room(store.id) < size:
             raise budget.refusal(store, size)
-        self.take_space(store, did, size, repeat=repeat)
+        self.take_space(store, did, size, repeat=repeat, seal=seal)
         budget.charge(store.id, size)
         self.charged.add((account, store.id))
 
@@ -103,14 +105,21 @@ class Room:
         return self._free.get(store.id)
 
     def take_space(
-        self, store: Store, did: Did, size: int, overdraft: int | None = None, *, repeat: bool = False
+        self,
+        store: Store,
+        did: Did,
+        size: int,
+        overdraft: int | None = None,
+        *,
+        repeat: bool = False,
+        seal: Seal | None = None,
     ) -> None:
         """With an `overdraft`, it need not fit, as long as the store is not overdrawn by more than that.
 
         A `repeat` needs no room for a copy: the store has the file, or another attempt has taken that.
         """
         if store.id in self._free:
-            copied = seal_of(store) is Seal.COPY and not repeat
+            copied = (seal or seal_of(store)) is Seal.COPY and not repeat
             needed = 2 * size if copied else size
             least = needed if overdraft is None else -overdraft
             if self._free[store.id] < least:

@@ -124,6 +124,11 @@ def seal_of(store: Store, server: str = "") -> Seal:
     return (store.seal or Seal.MOVE) if safe else Seal.COPY
 
 
+def seal_from_source(store: Store) -> Seal:
+    """The source must stay. At S3, the move of a write that was begun at another path is a copy within the store."""
+    return seal_of(store) if is_s3(store) else Seal.COPY
+
+
 def move_problem(store: Store) -> str | None:
     if store.seal is Seal.MOVE and not habits_of(store).move_shuts_out:
         return "At a store of this kind, nothing shows that a moved file is out of its writer's reach."

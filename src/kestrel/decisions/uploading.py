@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from kestrel.decisions import attempts, transitions
 from kestrel.decisions.attempts import Event, Faulty, Verified
-from kestrel.decisions.store_habits import is_s3, seal_of
+from kestrel.decisions.store_habits import is_s3, seal_from_source, seal_of
 from kestrel.model.attempts import GIVEN_UP, HOLD, UNSEALED, Attempt, Evidence, Stage
 from kestrel.model.files import LIVE, DidState, File, Replica, ReplicaState
 from kestrel.model.grid import Grid
@@ -27,17 +27,19 @@ def begin(
     by_name: bool = False,
     held: bool = False,
     call: UUID | None = None,
-    client: int | None = None,
     folder: str | None = None,
+    source: str | None = None,
     server: str = "",
 ) -> Replica:
-    """Records both paths. The client may write its own `until` then."""
-    client = client or transitions.client_incarnation()
+    """Records both paths. The client may write its own `until` then, unless its bytes are at a `source` already."""
+    client = transitions.client_incarnation()
     replica = transitions.begin(
         file, store.id, ReplicaState.UPLOADING, keep_until=until, incarnation=client, folder=folder
     )
-    final, seal = transitions.new_incarnation(file), seal_of(store, server)
-    attempt = Attempt(Stage.OPEN, client, final, seal, server, first=first and not by_name, by_name=by_name)
+    final, seal = transitions.new_incarnation(file), seal_from_source(store) if source else seal_of(store)
+    attempt = Attempt(
+        Stage.OPEN, client, final, seal, server, first=first and not by_name, by_name=by_name, source=source
+    )
     return file.change(
         replica, attempt=replace(attempt, held_until=file.seen_at + HOLD, holder=call) if held else attempt
     )
@@ -67,6 +69,10 @@ def deadline(file: File, upload: Replica) -> datetime:
 def open_at(file: File, store: int) -> list[Replica]:
     """The latest first."""
     return sorted(file.at(store, ReplicaState.UPLOADING), key=lambda one: deadline(file, one))[::-1]
+
+
+def from_source(file: File, store: int) -> Replica | None:
+    return next((one for one in open_at(file, store) if record_of(one).source), None)
 
 
 def is_wanted(file: File, store: int) -> bool:
@@ -153,7 +159,7 @@ def kept_paths(file: File, upload: Replica) -> list[Replica]:
     Rucio's `--no-register` writes as any upload does, and has then reported success.
     """
     attempt = record_of(upload)
-    if not attempt.by_name:
+    if attempt.source or not attempt.by_name:
         return []
     return [upload, file.sealed(upload)] if attempts.was_moved(attempt) else [upload]
 
@@ -178,7 +184,7 @@ def _leave(file: File, path: Replica, attempt: Attempt | None = None, *, takes_r
 
 def _admit(file: File, upload: Replica, attempt: Attempt, store: Store, keep: timedelta) -> None:
     final, until = file.sealed(upload), file.seen_at + keep
-    if attempts.was_moved(attempt):
+    if attempts.was_moved(attempt) or attempt.source:
         file.forget(upload)
     else:
         spare = replace(attempt, stage=Stage.SPARE)
@@ -202,7 +208,7 @@ def _give_up(file: File, upload: Replica, attempt: Attempt, event: Event) -> Non
     if lost:
         file.state = DidState.REGISTERED
         file.change(upload, state=ReplicaState.BAD, read_at=file.seen_at, keep_until=None, attempt=attempt)
-    elif kept or (lies_at == attempt.final and attempts.was_moved(attempt)):
+    elif kept or attempt.source or (lies_at == attempt.final and attempts.was_moved(attempt)):
         file.forget(upload)
     elif lies_at or attempt.stage is Stage.SPARE:
         written = None if scant else file.seen_at

@@ -54,6 +54,8 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
     resting_until: datetime | None = None  # After a try that failed.
     guards: tuple[int, ...] = ()  # The stores that are to get a guard copy.
     copied: bool = False  # A mover made it, at the site of its unsaved source.
+    stated: bool = False  # It is pending only for a registration, whose figures may be what is wrong.
+    source: str | None = None  # A path of `early_paths` that it is copied from. Nobody writes its client's path.
 
 
 def guard_rule(account: int) -> int:

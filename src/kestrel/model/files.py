@@ -61,6 +61,10 @@ class Replica(Struct, frozen=True, array_like=True, gc=False):
         return self.attempt.stage if self.attempt else None
 
     @property
+    def is_open(self) -> bool:
+        return self.state is ReplicaState.UPLOADING
+
+    @property
     def pending(self) -> bool:
         """It is an upload whose client has been told that Kestrel will finish it."""
         return self.stage is Stage.PENDING
@@ -134,6 +138,10 @@ class File(Struct, array_like=True, gc=False):
         return self.written_off and not self.datasets and not self.locks
 
     def path(self, replica: Replica) -> str:
+        """An upload with a source lies there only while it is open. So whatever ends it cannot delete the source."""
+        attempt = replica.attempt
+        if attempt and attempt.source and replica.incarnation == attempt.client and replica.is_open:
+            return attempt.source
         return replica.path or replica_path(self.scope, self.name, self.id, replica.incarnation)
 
     def beside(self, replica: Replica, incarnation: int) -> Replica:

@@ -5,17 +5,18 @@ those of a plain upload, and has then reported success.
 Invariant: such bytes go only once a saved file has the same, on their writer's word, or by the audit.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from datetime import datetime, timedelta
 from typing import NamedTuple
 
-from kestrel.catalogue.copies import loose_paths
+from kestrel.catalogue.copies import files, loose_paths
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import claims, dids
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy import quotas
 from kestrel.decisions import uploading
+from kestrel.decisions.store_habits import is_s3
 from kestrel.decisions.transitions import client_incarnation
 from kestrel.model.errors import InsufficientAccountLimit, ReplicaNotFound
 from kestrel.model.files import File, Replica
@@ -27,8 +28,6 @@ from kestrel.model.units import format_size
 SQL = statements_beside(__file__)
 
 KEPT = timedelta(days=1)  # From the audit.
-MOST_TAKEN = 10  # Earlier tries at one file.
-MOST_COMPARED = 1000  # Likewise, before a registration. That ends at the first one which may be right.
 
 Key = tuple[int, int]  # The id and the incarnation in a path.
 
@@ -54,6 +53,10 @@ class Unregistered(NamedTuple):
     @property
     def key(self) -> Key:
         return self.file, self.incarnation
+
+    @property
+    def did(self) -> Did:
+        return Did(self.scope, self.name)
 
     @property
     def path(self) -> str:
@@ -94,16 +97,19 @@ async def vouch(
     if not found or path != (one := found[0]).path:
         raise ReplicaNotFound(f"Kestrel signs only URLs that it gave out, and this is not one at {store.name}.")
     dids.check_scope(await dids.scope_owners(tx, [one.scope]), one.scope, author)
-    return one.expires_at, one.server
+    token_end = await tx.now() + tx.grid[UPLOAD_WINDOW]
+    return min(token_end, one.expires_at) if writing else token_end, one.server
 
 
 def leave(tx: Tx, file: File, upload: Replica, first_look: datetime | None = None) -> None:
     """For an upload that has failed or been replaced. Each path at which its bytes may lie or land stays on record."""
     kept, token_end = uploading.kept_paths(file, upload), uploading.deadline(file, upload)
     until, server = max(token_end, file.seen_at + KEPT), uploading.record_of(upload).server
-    whose = *file.did, upload.store, file.id, upload.incarnation, file.owner, server, until
-    tx.defer(SQL.keep, [(*whose, one.incarnation, file.path(one)) for one in kept])
-    if not kept:
+    whose = *file.did, upload.store, file.id, upload.incarnation, file.owner, until
+    for one in kept:  # At S3, a server names the write at one path.
+        elsewhere = is_s3(tx.grid.stores[upload.store]) and not server.startswith(file.path(one))
+        tx.defer(SQL.keep, [(*whose, "" if elsewhere else server, one.incarnation, file.path(one))])
+    if not kept and not uploading.record_of(upload).source:
         loose_paths.watch(tx, upload.store, file.path(upload), token_end, first_look)
     for final in uploading.unrecorded(file, upload):
         if final not in kept:
@@ -115,13 +121,26 @@ async def take_back(tx: Tx, file: File, upload: Replica) -> None:
     await tx.execute(SQL.take_back, file.id, [one.incarnation for one in uploading.kept_paths(file, upload)])
 
 
-async def of_new_name(tx: Tx, did: Did, store: int) -> list[Unregistered]:
-    """The latest first. None if the name exists, since a registration may then be about other paths."""
-    return await _found(tx, SQL.of_new_name, *did, store, MOST_COMPARED)
+async def of_name(tx: Tx, did: Did, store: int) -> list[Unregistered]:
+    """Those that may have bytes, the latest first."""
+    return await _found(tx, SQL.of_name, *did, store)
 
 
-async def take(tx: Tx, did: Did, store: int) -> list[tuple[int, int, str]]:
-    return [(one.file, one.incarnation, one.server) for one in await _found(tx, SQL.take, *did, store, MOST_TAKEN)]
+async def shield(tx: Tx, source: Unregistered) -> None:
+    """From the audit, while it is copied."""
+    await tx.execute(SQL.shield, *source.key, KEPT)
+
+
+def note_compared(tx: Tx, path: str, file: int, *, equal: bool) -> None:
+    if key := incarnation_of(path):
+        tx.defer(SQL.note_compared, [(*key, file, equal)])
+
+
+async def namesakes(tx: Tx, written: Collection[Unregistered]) -> dict[Did, File]:
+    """The files that have their names now."""
+    names = {one.did for one in written}
+    ids = [row[0] for row in await tx.for_all(SQL.namesakes, names)]
+    return {file.did: file for file in (await files.look(tx, ids)).values()}
 
 
 async def take_due(tx: Tx, most: int) -> list[Unregistered]:

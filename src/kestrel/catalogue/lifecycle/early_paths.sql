@@ -1,15 +1,12 @@
 -- name: reserve
 INSERT INTO early_paths (scope, name, store, file, incarnation, expires_at, due)
-SELECT $1, $2, $3, coalesce(
-    (SELECT file FROM early_paths e WHERE (scope, name) = ($1, $2) AND path IS NULL AND NOT EXISTS (SELECT FROM dids WHERE id = e.file)
-     LIMIT 1),
-    nextval('dids_id_seq')), $4, catalogue_now() + $5::interval, catalogue_now() + $5::interval
+VALUES ($1, $2, $3, nextval('dids_id_seq'), $4, catalogue_now() + $5::interval, catalogue_now() + $5::interval)
 RETURNING file;
 
 -- name: find
 UPDATE early_paths SET signed = signed OR $4, server = coalesce(nullif(server, ''), $5),
     account = CASE WHEN $4 THEN $6 ELSE account END, due = least(due, CASE WHEN $4 THEN catalogue_now() + '10s' END)
-WHERE (file, incarnation) = ($1, $2) AND store = $3 AND catalogue_now() - expires_at < '0' AND NOT ($4 AND path IS NOT NULL)
+WHERE (file, incarnation) = ($1, $2) AND store = $3 AND (NOT $4 OR (path IS NULL AND catalogue_now() - expires_at < '0'))
 RETURNING *;
 
 -- name: keep
@@ -17,24 +14,27 @@ INSERT INTO early_paths (scope, name, store, file, incarnation, signed, expires_
 SELECT scope, name, store, file, incarnation, true, until, server,
     coalesce((SELECT account FROM signed_uploads s WHERE (s.file, s.incarnation) = (new.file, new.upload)), owner),
     catalogue_now(), path
-FROM unnest($1::text[], $2::text[], $3::int[], $4::bigint[], $5::bigint[], $6::int[], $7::text[], $8::timestamptz[], $9::bigint[], $10::text[])
-    new (scope, name, store, file, upload, owner, server, until, incarnation, path)
+FROM unnest($1::text[], $2::text[], $3::int[], $4::bigint[], $5::bigint[], $6::int[], $7::timestamptz[], $8::text[], $9::bigint[], $10::text[])
+    new (scope, name, store, file, upload, owner, until, server, incarnation, path)
 ON CONFLICT DO NOTHING;
 
 -- name: take_back
 DELETE FROM early_paths WHERE file = $1 AND incarnation = ANY($2::bigint[]);
 
--- name: take
-WITH taken AS (DELETE FROM early_paths WHERE (scope, name, store) = ($1, $2, $3) AND path IS NULL RETURNING *)
-SELECT * FROM taken t
-WHERE signed AND expires_at > catalogue_now() AND NOT EXISTS (SELECT FROM dids WHERE id = t.file) ORDER BY expires_at DESC LIMIT $4;
+-- name: of_name
+SELECT * FROM early_paths WHERE (scope, name, store) = ($1, $2, $3) AND signed ORDER BY expires_at DESC, incarnation;
 
--- name: of_new_name
-SELECT * FROM early_paths e
-WHERE (scope, name, store) = ($1, $2, $3) AND signed AND expires_at > catalogue_now() AND path IS NULL
-    AND NOT EXISTS (SELECT FROM dids WHERE id = e.file)
-    AND NOT EXISTS (SELECT FROM dids WHERE (scope, name) = ($1, $2) AND state <> 'abandoned')
-ORDER BY expires_at DESC, incarnation LIMIT $4;
+-- name: shield
+UPDATE early_paths SET expires_at = greatest(expires_at, catalogue_now() + $3::interval) WHERE (file, incarnation) = ($1, $2);
+
+-- name: note_compared
+UPDATE early_paths e SET compared = new.compared, equal = new.equal, due = least(due, catalogue_now() + '1s')
+FROM unnest($1::bigint[], $2::bigint[], $3::bigint[], $4::bool[]) new (file, incarnation, compared, equal)
+WHERE (e.file, e.incarnation) = (new.file, new.incarnation);
+
+-- name: namesakes
+SELECT id FROM unnest($1::text[], $2::text[]) wanted (scope, name) JOIN dids USING (scope, name)
+WHERE state <> 'abandoned' AND kind = 'file';
 
 -- name: take_due
 -- Each is put off at once, by a quarter of its age.

@@ -12,6 +12,8 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import orders
 from kestrel.catalogue.lifecycle import early_paths, uploads
+from kestrel.catalogue.lifecycle.early_paths import Unregistered
+from kestrel.catalogue.lifecycle.uploads import Opening, Source, Upload
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.policy import windows
 from kestrel.decisions import claiming, uploading
@@ -45,13 +47,14 @@ async def note_write(tx: Tx, file: File, replica: Replica, account: int, writer:
     return await note(tx, file, replica, account, writer)
 
 
-async def start_early(tx: Tx, upload: uploads.Upload) -> list[uploads.Opening | KestrelError]:
-    """Opens an upload at each path that was signed for this file, the latest first."""
-    taken = await early_paths.take(tx, upload.did, tx.grid.store_named(upload.store).id)
-    opened = await uploads.start(tx, [replace(upload, early=uploads.Early(*row)) for row in taken])
-    for attempt in opened:
-        if isinstance(attempt, uploads.Opening) and attempt.is_to_be_written:
-            await note(tx, attempt.file, attempt.replica, upload.author.account)
+async def start_from(tx: Tx, upload: Upload, written: Unregistered) -> Opening:
+    """Opens an upload with that source, unless the store has the file, or one with a source is open there."""
+    [opened] = await uploads.start(tx, [replace(upload, source=Source(written.path, written.server))])
+    if isinstance(opened, KestrelError):
+        raise opened
+    if opened.replica.is_open and await note(tx, *opened, upload.author.account):
+        tx.defer(SQL.note_answered, [(opened.file.id, opened.replica.incarnation)])  # No claim will follow.
+        await early_paths.shield(tx, written)
     return opened
 
 
@@ -86,9 +89,6 @@ async def answer(tx: Tx, did: Did, store: int, account: int, marks: list[str], s
     paths = claiming.of_claimant(await at(tx, did, store, account), marks)
     success = saved is not None and claiming.is_proven(paths, saved)
     file = saved or next((entry.id for entry in (await dids.find_part(tx, [did])).values()), None)
-    if not success and (refused := claiming.failed_write_of(paths, marks)):
-        ids = [(refused.file, one) for one in await tx.value(SQL.both_paths, refused.file, refused.incarnation) or ()]
-        await early_paths.give_up(tx, ids, account)
     _note_answered(tx, claiming.answered_by(paths, file, success=success))
     return success
 

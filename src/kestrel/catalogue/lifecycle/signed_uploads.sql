@@ -14,9 +14,6 @@ WHERE (s.file, s.incarnation) = (new.file, new.incarnation) AND s.file = ANY($1)
 -- name: unchecked
 SELECT final, server FROM signed_uploads WHERE (file, incarnation) = ($1, $2) AND outcome IS NULL AND final IS NOT NULL;
 
--- name: both_paths
-SELECT array_remove(ARRAY[incarnation, final], NULL) FROM signed_uploads WHERE (file, incarnation) = ($1, $2);
-
 -- name: unclaimed
 SELECT store FROM signed_uploads WHERE file = $1 AND account = $2 AND NOT answered AND deadline > catalogue_now()
 UNION SELECT e.store FROM dids d JOIN early_paths e USING (scope, name)

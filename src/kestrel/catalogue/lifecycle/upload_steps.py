@@ -69,10 +69,11 @@ def _note_end(tx: Tx, file: File, upload: Replica, attempt: Attempt, step: Step)
     if upload.state is ReplicaState.UPLOADING:
         if attempt.stage is Stage.FAILED:
             early_paths.leave(tx, file, upload)
-        else:  # However it ends, its client can write its path again.
-            path = file.path(upload)
-            stays = attempt.server.startswith(path)  # At S3, a write begun at that very path is moved by a copy.
-            loose_paths.watch(tx, store, path, uploading.deadline(file, upload), file.seen_at if stays else None)
+        else:
+            if not attempt.source:  # However it ends, its client can write its path again.
+                loose_paths.watch(tx, store, file.path(upload), uploading.deadline(file, upload))
+            elif file.verified(store):
+                early_paths.note_compared(tx, attempt.source, file.id, equal=True)
             for final in uploading.unrecorded(file, upload) if attempt.stage in GIVEN_UP else ():
                 loose_paths.watch_copy(tx, file, final)
         if attempt.by_name:

@@ -3,10 +3,10 @@ SELECT scope, name, id, kind::text, md5, owner
 FROM unnest($1::text[], $2::text[]) wanted (scope, name) JOIN dids USING (scope, name) WHERE state <> 'abandoned';
 
 -- name: register
-INSERT INTO dids (id, scope, name, bytes, adler32, owner, md5, guid, kind, state)
-SELECT coalesce(id, nextval('dids_id_seq')), scope, name, bytes, adler32, owner, md5, guid, 'file', 'provisional'
-FROM unnest($1::bigint[], $2::text[], $3::text[], $4::bigint[], $5::bigint[], $6::int[], $7::bytea[], $8::uuid[])
-    new (id, scope, name, bytes, adler32, owner, md5, guid)
+INSERT INTO dids (scope, name, bytes, adler32, owner, md5, guid, kind, state)
+SELECT scope, name, bytes, adler32, owner, md5, guid, 'file', 'provisional'
+FROM unnest($1::text[], $2::text[], $3::bigint[], $4::bigint[], $5::int[], $6::bytea[], $7::uuid[])
+    new (scope, name, bytes, adler32, owner, md5, guid)
 ON CONFLICT (scope, name) WHERE state <> 'abandoned' DO NOTHING
 RETURNING id, scope, name, bytes, adler32, owner, (SELECT catalogue_clock()) AS seen_at;
 

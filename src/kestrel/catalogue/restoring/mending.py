@@ -242,7 +242,7 @@ async def _claim_again(db: Database) -> list[Lost]:
     Returns the files whose names it had given to another cell meanwhile. They stay, since their paths have that name.
     """
     cell, hidden = db.grid.cell, list[Lost]()
-    # An early path becomes a file, so it is read before that.
+    # An early path's name becomes a file's, so it is read before that.
     for statement, after in (SQL.early_names, 0), (SQL.names, cell << ID_BITS), (SQL.rule_ids, UUID(int=0)):
         while rows := await db.run(partial(_execute, statement, [after, A_STATEMENT]), long=True):
             names: list[Name] = [Did(*name) if name else key for key, *name in rows if name or mark_of(key) != cell]

@@ -84,7 +84,7 @@ CREATE TABLE early_paths (
     scope       text NOT NULL,
     name        text NOT NULL,
     store       integer NOT NULL,
-    file        bigint NOT NULL,  -- The id in its path.
+    file        bigint NOT NULL,  -- The id in its path. No file is ever registered with it afterwards.
     incarnation bigint NOT NULL,
     signed      boolean NOT NULL DEFAULT false,  -- Bytes may be there.
     expires_at  timestamptz NOT NULL,  -- Until then it may be written, and the audit passes it by.

@@ -3,12 +3,11 @@
 import hashlib
 import zlib
 from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Awaitable, Callable, Mapping
-from contextlib import aclosing, asynccontextmanager, nullcontext, suppress
+from contextlib import aclosing, asynccontextmanager, nullcontext
 from math import inf
 
 from kestrel.decisions.store_habits import is_s3, part_sizes
 from kestrel.model.markers import Roll, what_to_make
-from kestrel.model.names import is_clients_path
 from kestrel.model.stores import Abilities, Seal, Store
 from kestrel.net.clock import clock
 from kestrel.storage.driver import Check, Checked, Driver, Entry, Facts, Node, Part, Permit, Purpose, Served, Sums
@@ -106,14 +105,9 @@ class S3:
     async def describe(self, store: Store, path: str, server: str = "") -> Node | None:
         """A write that has not ended shows as a file of the parts that it has, so that it is cleaned up like one.
 
-        An attempt's own shows at its client's path, as if its completion moved it from there.
+        An attempt's own shows at whichever of its paths is asked about, as if its completion moved it.
         """
-        write = Write.named(server)
-        if (
-            server
-            and (path != write.path or is_clients_path(path))
-            and (parts := await self.writes.parts(store, write))
-        ):
+        if server and (parts := await self.writes.parts(store, Write.named(server))):
             return Node(sum(part.bytes for part in parts), None)
         if path and (head := await self._head(store, path)):
             return Node(size_in(store, head.header("content-length")), moment_in(head.header("last-modified")))
@@ -260,8 +254,8 @@ class S3:
         parts = await self.writes.parts(store, write) if server else []
         if parts and sum(part.bytes for part in parts) == sums.size:
             await self._complete(store, write, [part.etag for part in parts], sums.size)
-        if write.path == path:  # It was begun before its file was registered, and so before it had a final path.
-            await self._move(store, path, final, sums)
+        if write.path == path:  # It was not begun for this upload, and is only its source.
+            await self._copy_within(store, path, final, sums)
         return False
 
     async def require_closed(self, store: Store, path: str, server: str = "") -> None:
@@ -276,7 +270,7 @@ class S3:
             if not await self._head(store, write.path):
                 raise
 
-    async def _move(self, store: Store, path: str, final: str, sums: Sums) -> None:
+    async def _copy_within(self, store: Store, path: str, final: str, sums: Sums) -> None:
         if not await self._head(store, path):
             return
         if not await self._head(store, final):
@@ -288,10 +282,6 @@ class S3:
                 )
                 etag = document(store, answer, "CopyPartResult").findtext("ETag", "").strip('"')
                 await self._complete(store, write, [etag], sums.size)
-        old, new = await self._head(store, path), await self._head(store, final)
-        if old and new and old.header("etag") == new.header("etag"):
-            with suppress(StorageError):  # What stays is at a loose path, and goes once the copy is its witness.
-                await self.calls.send(store, "DELETE", path)
 
     async def check(
         self,

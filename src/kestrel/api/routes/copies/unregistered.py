@@ -39,7 +39,7 @@ class Write(Struct):
 
 def _described(grid: Grid, found: list[early_paths.Unregistered]) -> list[Write]:
     known = (one for one in found if one.store in grid.stores)
-    return [Write(f"{one.scope}:{one.name}", grid.stores[one.store].name, one.path, one.bytes) for one in known]
+    return [Write(str(one.did), grid.stores[one.store].name, one.path, one.bytes) for one in known]
 
 
 async def _own_account(call: Call, name: str) -> int:
