@@ -10,6 +10,6 @@
 
 **Fix:** It heeds those of rules that are short of quota or stores too.
 
-**Cost:** The source stays for as long as the rule is stuck, and [nobody pays for it](paused-rule-keeps-all-copies-for-free.md).
+**Cost:** The source stays for as long as the rule is stuck, and [its owner pays for it](paused-rule-keeps-all-copies-for-free.md).
 
 **Test:** `tests/catalogue/test_last_look.py`, `test_the_only_source_of_a_rule_that_is_short_of_quota_stays`. It failed without the fix.

@@ -14,6 +14,9 @@ from kestrel.catalogue.lifecycle import collections, upload_steps, uploads
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy import evaluation, keepers, limits, rules
 from kestrel.decisions.attempts import Faulty, Verified
+from kestrel.decisions.consequences import tallies
+from kestrel.decisions.sparing import spare
+from kestrel.model.counts import PAID_FOR
 from kestrel.model.errors import DuplicateRule, InsufficientAccountLimit
 from kestrel.model.files import DidKind
 from kestrel.model.names import Did
@@ -124,15 +127,23 @@ class World:
         makers = [maker for dataset, maker in self.datasets.items() if dataset in file.datasets]
         return makers[0] if makers and file.owner not in makers else file.owner
 
-    def unlocked_payers(self, file, locked):
+    def unlocked_payers(self, file, locks):
         """One for each copy that no lock pays for, and that is not just waiting to be deleted."""
+        locked = {lock.store for lock in locks if lock.store > 0}
         file.once_locked |= file.arrived & locked
         payers = [file.owner] * len(file.open.keys() - locked)
         waiting = [file.owner] * len(file.arrived - file.once_locked)
+        if any(lock.store not in file.arrived for lock in locks):  # No mover runs, so each such rule is as if paused.
+            waiting += [self.keeper(file)] * len(file.once_locked - locked)
         if file.arrived and not locked:
             waiting[:1] = [self.keeper(file)]
             self.seen["kept by another"] += self.keeper(file) != file.owner
         return payers + waiting
+
+    def check_that_what_must_stay_is_paid(self, file):
+        paid = {store for kind, _, store in tallies(file) if kind in PAID_FOR}
+        kept = {one.store for one in file.available if one not in spare(file)}
+        assert kept <= paid
 
     async def check(self):
         await self.rig.db.run(keepers.review)
@@ -142,8 +153,9 @@ class World:
             locks = [lock for lock in found[file.id].locks if lock.store > 0]
             for lock in locks:
                 locked[lock.account] += file.size
-            for payer in self.unlocked_payers(file, {lock.store for lock in locks}):
+            for payer in self.unlocked_payers(file, found[file.id].locks):
                 unlocked[payer] += file.size
+            self.check_that_what_must_stay_is_paid(found[file.id])
         for account in self.accounts:
             standing = await self.standing(account)
             assert standing.held.total() == unlocked[account]

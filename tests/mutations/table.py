@@ -1776,6 +1776,24 @@ MUTATIONS = {
         "if False:",
         "transfers/test_links.py::test_files_go_round_although_a_source_that_serves_nothing_has_a_link",
     ),
+    "waiting-copies-are-free": Mutation(
+        "decisions/payers.py",
+        "kept_waiting(file) - fresh",
+        "set[int]()",
+        "catalogue/test_waiting_copies.py::test_a_rule_that_never_gets_its_copy_passes_no_limit_at_its_sources",
+    ),
+    "uncounted-copies-are-refunded": Mutation(
+        "decisions/payers.py",
+        "file.locks and file.counted",
+        "file.locks",
+        "catalogue/test_waiting_copies.py::test_what_05_kept_for_free_is_charged_once_by_a_change_or_by_the_walk",
+    ),
+    "waiting-copies-are-erased": Mutation(
+        "catalogue/erasure/held.py",
+        "if id_ in waiting else",
+        "if False else",
+        "catalogue/test_waiting_copies.py::test_such_copies_are_listed_as_held_and_never_erased_as_that",
+    ),
     "import-anothers-lifetime": Mutation(
         "client/importing/descriptions.py",
         "_follow_lifetimes(job, own, ours)",

@@ -2,6 +2,7 @@ from collections import Counter
 from datetime import UTC, datetime
 from unittest.mock import patch
 
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec import structs
@@ -37,18 +38,28 @@ def test_a_narrowed_change_has_the_same_consequences(locks, old, new):
         assert difference(*narrowing.narrowed(before, file)) == difference(before, file)
 
 
+@pytest.mark.parametrize("last", [4, 7], ids=["all locked", "one spare"])
 @settings(max_examples=1000, deadline=None)
 @given(LOCKS, st.booleans(), REPLICAS, REPLICAS, REPLICAS, st.sampled_from(DidState))
-def test_so_has_one_that_leaves_sound_copies_elsewhere_alone(locks, stuck, kept, old, new, state):
+def test_so_has_one_that_leaves_sound_copies_elsewhere_alone(last, locks, stuck, kept, old, new, state):
     locks = {Lock(rule, store, rule % 2, leaving) for (rule, store), leaving in locks.items() if stuck or store > 0}
     locks |= {Lock(7, store, 1, False) for store in (4, 5, 6)}
-    kept = [*kept, *((store, ReplicaState.AVAILABLE, None) for store in (4, 5, 6, 7))]
+    kept = [*kept, *((store, ReplicaState.AVAILABLE, None) for store in {4, 5, 6, last})]
     replicas = replicas_of([*kept, *old, *new])
     stay, end = len(kept), len(kept) + len(old)
     before = File(1, "s", "f", 1, 1, 1, state, NOW, replicas[:end], frozenset(locks), frozenset([9]))
     file = structs.replace(before, replicas=replicas[:stay] + replicas[end:])
     with patch.object(narrowing, "FEW", 0):
         assert difference(*narrowing.narrowed(before, file)) == difference(before, file)
+
+
+def test_the_last_missing_copy_of_a_popular_file_ends_the_charge_for_a_spare_one_elsewhere():
+    locks = frozenset(Lock(rule, 1 + rule % 3, 1) for rule in range(100))
+    replicas = replicas_of([(store, ReplicaState.AVAILABLE, None) for store in (1, 2, 4, 3)])
+    before = File(1, "s", "f", 1, 1, 1, DidState.REGISTERED, NOW, replicas[:-1], locks)
+    file = structs.replace(before, replicas=replicas)
+    assert difference(*narrowing.narrowed(before, file)) == difference(before, file)
+    assert difference(before, file)[0]["held", 1, 4] == -1
 
 
 def test_an_heir_takes_over_the_open_upload_of_a_popular_file():

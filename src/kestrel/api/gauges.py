@@ -77,7 +77,7 @@ def _whole(now: Measures) -> Iterator[Metric]:
     yield _gauge("deletion_paused", "Whether all deletion is paused.", now.deletion_paused)
     yield _gauge("rules_stuck", "Rules that are stuck.", now.stuck_rules)
     yield _gauge("files_lost", "Registered files with no available replica.", sum(one.files for one in now.lost))
-    yield _gauge("held_files", "Last copies that no rule wants.", now.held.files)
+    yield _gauge("held_files", "Last copies that no rule wants, and those that waiting rules keep.", now.held.files)
     yield _gauge("held_bytes", "Their size.", now.held.bytes)
 
 

@@ -19,7 +19,7 @@ from kestrel.catalogue.erasure import erasing
 from kestrel.catalogue.grid import hearing
 from kestrel.catalogue.lifecycle import write_offs
 from kestrel.catalogue.names import reads
-from kestrel.catalogue.policy import former_locks, keepers, revision, rules, subscriptions
+from kestrel.catalogue.policy import former_locks, keepers, recounting, revision, rules, subscriptions
 from kestrel.catalogue.queues import steps
 from kestrel.catalogue.queues.aside import WHOLE, Kind, Share
 from kestrel.catalogue.queues.steps import Step
@@ -116,6 +116,7 @@ async def main(context: Context) -> None:
         poll(partial(fold_reads, context.db), every=2),
         *(poll(partial(counting.count_if_due, context.db, kind), every=5) for kind in get_args(Holder)),
         poll(partial(context.db.run, counting.trim, long=True), every=6 * 3600),
+        poll(partial(context.db.run, recounting.advance), every=60),
         poll(partial(trim_tries, context.db), every=3600),
         poll(partial(trim_findings, context.db), every=3600),
     )

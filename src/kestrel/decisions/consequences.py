@@ -11,7 +11,7 @@ from operator import attrgetter
 
 from msgspec import Struct
 
-from kestrel.decisions.payers import spare_among, unlocked
+from kestrel.decisions.payers import held_at, spare_among, unlocked
 from kestrel.decisions.sparing import spare
 from kestrel.model.attempts import guard_rule
 from kestrel.model.counts import Charge, Counter, CounterKey, LockStatus, Occupancy
@@ -41,7 +41,7 @@ def pattern(before: File, file: File) -> Hashable:
     if file.replicas is not before.replicas:
         place = dict(zip(map(_INCARNATION, before.replicas), count(), strict=False))
         new = (*_traits(file.replicas), *map(place.get, map(_INCARNATION, file.replicas)))
-    payers = file.owner, before.keeper, file.keeper, before.written_off, file.written_off
+    payers = file.owner, before.keeper, file.keeper, before.written_off, file.written_off, before.counted
     return payers, before.state, file.state, before.locks, file.locks, before.datasets, file.datasets, new, *old
 
 
@@ -75,9 +75,9 @@ def tallies(file: File) -> list[CounterKey]:
     if lost and not file.forsaken:
         keys.append((Counter.LOST, file.owner, 0))
     held, fresh = unlocked(file)
-    if held is not None:
-        payer = file.keeper or file.owner
-        keys += (Counter.HELD, payer, held), (Counter.CHARGED, payer, Charge.HELD)
+    payer = file.keeper or file.owner
+    for store in held_at(file, held, fresh):
+        keys += (Counter.HELD, payer, store), (Counter.CHARGED, payer, Charge.HELD)
     for store in fresh:
         keys += (Counter.FRESH, file.owner, store), (Counter.CHARGED, file.owner, Charge.FRESH)
     return keys + [(Counter.SPARE, file.owner, store) for store in spare_among(file, fresh)]

@@ -11,6 +11,7 @@ from msgspec import structs
 
 from kestrel.decisions.budget import Budget
 from kestrel.decisions.consequences import guards
+from kestrel.decisions.narrowing import sorted_out
 from kestrel.decisions.payers import unlocked_for
 from kestrel.decisions.reservations import Joinings
 from kestrel.model.files import File, Lock
@@ -28,9 +29,8 @@ class Holding(NamedTuple):
 
 @lru_cache(64)
 def _in_brief(locks: frozenset[Lock]) -> tuple[frozenset[Lock], frozenset[int]]:
-    """One lock for each store, and the accounts that pay. A popular dataset's files all have the same many."""
-    placed = [lock for lock in locks if lock.store > 0]
-    return frozenset({lock.store: lock for lock in placed}.values()), frozenset([lock.account for lock in placed])
+    """The locks that stand for all, and the accounts that pay. A popular dataset's files all have the same many."""
+    return sorted_out(locks)[1], frozenset([lock.account for lock in locks if lock.store > 0])
 
 
 class Purse:

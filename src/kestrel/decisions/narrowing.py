@@ -15,7 +15,7 @@ def narrowed(before: File, file: File) -> tuple[File, File]:
     """Two files whose `tallies` and `needs` differ from each other just as these do."""
     if len(file.locks) <= FEW or file.locks != before.locks:
         return before, file
-    by_store, locks = _sorted_out(file.locks)
+    by_store, locks = sorted_out(file.locks)
     if any(lock.at_stop for lock in locks if lock.leaving):
         return before, file
     if stores := _stores_that_matter(before, file, by_store):
@@ -31,9 +31,11 @@ def narrowed(before: File, file: File) -> tuple[File, File]:
 def _stores_that_matter(before: File, file: File, locks: dict[int, list[Lock]]) -> set[int] | None:
     """Those whose replicas have changed, and two more at which the file is locked and stays available.
 
-    Given those two, and no stuck rule, what follows at one store does not depend on any other.
+    Given those two, no stuck rule and no copy without a lock, what follows at one store does not depend on any other.
     """
     if min(locks) < 0 or (before.state, before.owner, before.datasets) != (file.state, file.owner, file.datasets):
+        return None
+    if not locks.keys() >= {*before.holders, *file.holders}:
         return None
     old, new = ({id(replica): replica for replica in one.replicas} for one in (before, file))
     changed = {(old.get(key) or new[key]).store for key in old.keys() ^ new.keys()}
@@ -51,7 +53,7 @@ def _supplies(file: File) -> set[tuple[int, ReplicaState]]:
 
 
 @lru_cache(64)
-def _sorted_out(locks: frozenset[Lock]) -> tuple[dict[int, list[Lock]], frozenset[Lock]]:
+def sorted_out(locks: frozenset[Lock]) -> tuple[dict[int, list[Lock]], frozenset[Lock]]:
     """The locks by store, and those that always count: one of each sort, and those of the hungriest stuck rule."""
     by_store, by_rule = defaultdict(list), defaultdict(list)
     for lock in locks:
@@ -59,5 +61,5 @@ def _sorted_out(locks: frozenset[Lock]) -> tuple[dict[int, list[Lock]], frozense
         if not lock.leaving:
             by_rule[lock.rule].append(lock)
     stuck = [by_rule[lock.rule] for lock in locks if lock.store < 0]
-    samples = {(lock.store, lock.leaving, lock.at_stop): lock for lock in locks if lock.store > 0}
+    samples = {(lock.store, lock.leaving, lock.at_stop): lock for lock in locks}
     return by_store, frozenset([*samples.values(), *max(stuck, key=len, default=[])])

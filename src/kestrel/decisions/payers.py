@@ -1,8 +1,9 @@
 """Who pays for a file's bytes at each store.
 
 A lock's account pays where it has a lock. The file's owner pays for whatever else stays: an upload from its start
-until a lock takes it over, and the last copy that no rule wants. That last copy falls to another account if only that
-account's dataset keeps the file. Nobody pays for what the reaper or a cache may drop.
+until a lock takes it over, the last copy that no rule wants, and the copies that stay while its rules wait. Those held
+copies fall to another account if only that account's dataset keeps the file. Nobody pays for what the reaper or a cache
+may drop once the file's rules are met.
 """
 
 from collections import Counter
@@ -13,7 +14,7 @@ from kestrel.decisions.budget import Budget
 from kestrel.decisions.sparing import staying
 from kestrel.decisions.store_habits import seal_of
 from kestrel.model.errors import UnsupportedOperation
-from kestrel.model.files import DISCARDED, File, ReplicaState
+from kestrel.model.files import DISCARDED, EVICTED, File, ReplicaState
 from kestrel.model.names import Did
 from kestrel.model.stores import Seal, Store
 from kestrel.model.units import format_size
@@ -33,6 +34,27 @@ def unlocked(file: File) -> Unlocked:
     return Unlocked(held, fresh - locked - {held})
 
 
+def kept_waiting(file: File) -> set[int]:
+    """The stores of the copies with no lock, while some rule lacks one of its own. That wait need never end.
+
+    The reaper may have to keep any of them, as a source or in place of the missing one. A cache's are free until it
+    wants their room. `policy.recounting` brings in the files that are not yet `counted`.
+    """
+    if not (file.locks and file.counted):
+        return set()
+    available = file.available
+    present, locked = {one.store for one in available}, {lock.store for lock in file.locks}
+    if present <= locked or all(lock.store in present or lock.at_stop for lock in file.locks):
+        return set()
+    return {one.store for one in available if len(available) == 1 or one.cached_at in (None, EVICTED)} - locked
+
+
+def held_at(file: File, held: int | None, fresh: set[int]) -> set[int]:
+    """Given what is `unlocked`: the stores at which the file's keeper or owner pays for a held copy."""
+    waiting = kept_waiting(file) - fresh
+    return waiting if held is None else waiting | {held}
+
+
 def spare_among(file: File, fresh: set[int]) -> set[int]:
     """The finished uploads of a file that a rule keeps elsewhere. They count against further uploads, but no rule."""
     present = {replica.store for replica in file.available} if fresh else set()
@@ -42,8 +64,8 @@ def spare_among(file: File, fresh: set[int]) -> set[int]:
 def unlocked_for(file: File, account: int) -> list[int]:
     """Those of the stores that count against this account's rules."""
     held, fresh = unlocked(file)
+    kept = [*held_at(file, held, fresh)] if account == (file.keeper or file.owner) else []
     fresh -= spare_among(file, fresh)
-    kept = [held] if held is not None and account == (file.keeper or file.owner) else []
     return [*kept, *fresh] if account == file.owner else kept
 
 

@@ -10,7 +10,7 @@ class Counter(StrEnum):
     PRESENT = "present"  # Dataset, store: its files that are available there.
     RULE = "rule"  # Rule, LockStatus: its locks.
     USAGE = "usage"  # Account, store: its locks there.
-    HELD = "held"  # Account, store: last copies that no rule wants, of the files that it owns or is the keeper of.
+    HELD = "held"  # Account, store: copies that stay with no lock, of the files that it owns or is the keeper of.
     FRESH = "fresh"  # Account, store: other uploads of its files, open or finished, that no lock has taken over.
     CHARGED = "charged"  # Account, Charge: one of those three, at all stores.
     SPARE = "spare"  # Account, store: the finished uploads among the fresh ones, of files that a rule keeps elsewhere.

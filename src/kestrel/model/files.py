@@ -104,6 +104,7 @@ class File(Struct, array_like=True, gc=False):
     datasets: frozenset[int] = frozenset()
     keeper: int | None = None  # Pays for a held copy in the owner's place. See `decisions.payers.keeper_of`.
     written_off: bool = False  # Until it has a copy again and is back in its datasets, or is erased.
+    counted: bool = True  # False if it has not changed since 0.5. See `decisions.payers.kept_waiting`.
 
     @property
     def did(self) -> Did:

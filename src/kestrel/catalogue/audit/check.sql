@@ -56,13 +56,17 @@ fresh AS (
     SELECT file, store FROM placed p WHERE keep_until IS NOT NULL AND state NOT IN ('bad', 'leftover', 'deleting')
         AND NOT EXISTS (SELECT FROM locks l WHERE (l.file, l.store) = (p.file, p.store))
     EXCEPT TABLE held),
+waiting AS (
+    SELECT file, store FROM kept_waiting(ARRAY(
+        SELECT file FROM (SELECT file, store FROM present EXCEPT SELECT file, store FROM locks) loose)) WHERE counted),
 spare AS (
     SELECT file, store, owner, bytes FROM fresh JOIN present USING (file, store) JOIN summary USING (file, bytes)
     WHERE file IN (SELECT file FROM locks JOIN present USING (file, store))),
 unlocked AS (
     SELECT u.kind, charge, coalesce(CASE u.kind WHEN 'held' THEN keeper END, owner) AS owner, store,
         count(*) AS files, sum(bytes) AS bytes
-    FROM (SELECT *, 'held' AS kind, 1 AS charge FROM held UNION ALL SELECT *, 'fresh', 2 FROM fresh) u
+    FROM (SELECT *, 'held' AS kind, 1 AS charge FROM held UNION ALL SELECT *, 'held', 1 FROM waiting
+          UNION ALL SELECT *, 'fresh', 2 FROM fresh) u
     JOIN summary USING (file) GROUP BY 1, 2, 3, 4),
 to_be_copied AS (
     SELECT file, store, bytes FROM placed p WHERE state = 'uploading' AND (

@@ -33,7 +33,7 @@ SELECT * FROM unnest($1::bigint[], $2::boolean[], $3::bytea[], $4::bytea[], $5::
 
 -- name: change_rows
 -- A NULL keeps the old value, so that the locks of a popular file are not written again with each copy.
-UPDATE file_states f SET noted = new.noted, replicas = coalesce(new.replicas, f.replicas),
+UPDATE file_states f SET noted = new.noted, counted = true, replicas = coalesce(new.replicas, f.replicas),
     locks = coalesce(new.locks, f.locks), datasets = coalesce(new.datasets, f.datasets)
 FROM unnest($1::bigint[], $2::boolean[], $3::bytea[], $4::bytea[], $5::bytea[]) new (file, noted, replicas, locks, datasets)
 WHERE f.file = new.file;

@@ -1,4 +1,4 @@
-"""Held copies: last copies that no rule wants. They stay until their owner erases them."""
+"""Held copies: last copies that no rule wants, until their owner erases them, and those that stay while rules wait."""
 
 from datetime import datetime
 from fnmatch import fnmatchcase
@@ -59,16 +59,19 @@ async def page(tx: Tx, selection: Selection, after: int) -> HeldPage:
     """Looks at a page of the files that the account owns or keeps. Returns those whose held copy it pays for."""
     kept = await tx.column(SQL.kept, selection.account, after, PAGE)
     ids = sorted({*await files_of(tx, selection.account, after), *kept})[:PAGE]
+    rows = await tx.rows(SQL.held, ids, selection.account, selection.store)
     found = {
         id_: HeldFile(did, tx.grid.stores[store].name, *rest)
-        for id_, did, store, *rest in await tx.rows(SQL.held, ids, selection.account, selection.store)
+        for id_, did, store, *rest, _ in rows
         if fnmatchcase(did, selection.pattern)
     }
+    waiting = {row["id"] for row in rows if row["waits"]}
     for id_ in await orders.doomed(tx, [id_ for id_, file in found.items() if file.datasets and not file.erasing]):
         found[id_].erasing = True
     for id_, subject in (await subjects.load(tx, found)).items():
-        # Under a rule, it has no lock yet or the rule is stuck.
-        rule = next((str(rule) for rule in subject.rules if not rule.draining), None)
+        # Under a rule, it has no lock yet, or the rule is stuck or waits for its copy.
+        otherwise = "a rule that has yet to get its copy" if id_ in waiting else None
+        rule = next((str(rule) for rule in subject.rules if not rule.draining), otherwise)
         found[id_].kept_by = rule if selection.account in subject.owners() else "its owner, who is another account"
     return found, ids[-1] if len(ids) == PAGE else None
 

@@ -10,16 +10,19 @@ ORDER BY owner, id LIMIT $3;
 SELECT id FROM dids WHERE keeper = $1 AND id > $2 ORDER BY keeper, id LIMIT $3;
 
 -- name: held
+-- A file that has locks is listed only if its rules keep copies waiting. The last column says so.
 SELECT f.id, f.scope || ':' || f.name, billed.store, f.bytes, f.created_at,
     ARRAY(SELECT d.scope || ':' || d.name FROM contents c JOIN names d ON d.id = c.dataset WHERE c.file = f.id),
-    EXISTS (SELECT FROM erasures WHERE did = f.id AND (stage <> 'scheduled' OR due <= catalogue_now()))
+    EXISTS (SELECT FROM erasures WHERE did = f.id AND (stage <> 'scheduled' OR due <= catalogue_now())), billed.waits
 FROM dids f,
-    LATERAL (SELECT store FROM replicas WHERE file = f.id AND state = 'available'
-             ORDER BY cached_at <= 'epoch' NULLS FIRST, keep_until IS NULL, store LIMIT 1) billed
+    LATERAL ((SELECT store, false AS waits FROM replicas WHERE file = f.id AND state = 'available'
+                  AND NOT EXISTS (SELECT FROM locks WHERE file = f.id AND store > 0)
+              ORDER BY cached_at <= 'epoch' NULLS FIRST, keep_until IS NULL, store LIMIT 1)
+             UNION ALL SELECT store, true FROM kept_waiting(ARRAY[f.id]) WHERE counted ORDER BY waits, store LIMIT 1) billed
 WHERE f.id = ANY($1::bigint[]) AND coalesce(f.keeper, f.owner) = $2
     AND ($3::int IS NULL OR (billed.store = $3 AND NOT EXISTS (
         SELECT FROM replicas WHERE file = f.id AND store <> $3 AND state IN ('available', 'archiving', 'uploading'))))
-    AND NOT EXISTS (SELECT FROM locks WHERE file = f.id AND store > 0) ORDER BY f.id;
+ORDER BY f.id;
 
 -- name: take_withdrawn
 SELECT did FROM erasures WHERE did = ANY(ARRAY(SELECT did FROM withdrawn_orders WHERE did = ANY($1::bigint[])))

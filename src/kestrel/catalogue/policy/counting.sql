@@ -20,6 +20,7 @@ WITH found AS MATERIALIZED (
         LATERAL (SELECT (SELECT store FROM replicas WHERE file = f.id AND state = 'available' AND l.stores = '{}'
                          ORDER BY cached_at <= 'epoch' NULLS FIRST, keep_until IS NULL, store LIMIT 1) AS held OFFSET 0) h,
         LATERAL (SELECT held AS store WHERE held IS NOT NULL AND coalesce(keeper, owner) = $2
+                 UNION SELECT store FROM kept_waiting(ARRAY[f.id]) WHERE counted AND coalesce(keeper, owner) = $2
                  UNION SELECT store FROM replicas WHERE file = f.id AND owner = $2 AND keep_until IS NOT NULL
                      AND state NOT IN ('bad', 'leftover', 'deleting') AND store <> ALL(l.stores)
                      AND store IS DISTINCT FROM held

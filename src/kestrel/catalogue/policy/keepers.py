@@ -52,6 +52,7 @@ async def _decide(tx: Tx, ids: list[int]) -> None:
         names = {maker: name for _, maker, _, name in rows}
         for id_, owners, waits in await tx.rows(SQL.claims, list(held)):
             file = held[id_]
+            file.counted = True
             own = [homes[dataset] for dataset in file.datasets if dataset in homes]
             if (keeper := keeper_of(file, set(owners), own, erasure_waits=waits)) != file.keeper:
                 file.keeper = keeper

@@ -51,9 +51,13 @@ CREATE TABLE file_states (
     noted    boolean NOT NULL,  -- Some of its replicas have a row in `replica_notes`.
     replicas bytea NOT NULL,  -- 37 bytes each: incarnation 8, store 4, state 1, verified_at 8, read_at 8, keep_until 8.
     locks    bytea COMPRESSION lz4 NOT NULL,  -- 17 bytes each: rule 8, store 4, account 4, leaving 1.
-    datasets bytea NOT NULL  -- 8 bytes each. `contents` has the same pairs, to list a dataset.
+    datasets bytea NOT NULL,  -- 8 bytes each. `contents` has the same pairs, to list a dataset.
+    counted  boolean NOT NULL DEFAULT true  -- The counters have what it has `kept_waiting`. Not so if 0.5 wrote the row.
 ) WITH (fillfactor = 85);
 CREATE INDEX file_states_shared ON file_states (file) WHERE length(datasets) > 8;
+
+-- One row, while `policy.recounting` has files to go through.
+CREATE TABLE recounting (after_file bigint NOT NULL);
 
 -- A total is the sum of its shards. `model.counts` says what subject and part are for each kind.
 CREATE TYPE counter_kind AS ENUM ('content', 'present', 'rule', 'usage', 'held', 'charged', 'lost', 'stored', 'fresh',
@@ -266,6 +270,22 @@ FROM file_states f, unpacked_replicas(f.replicas) r;
 
 CREATE VIEW locks AS SELECT file, l.* FROM file_states f, unpacked_locks(f.locks) l;
 
+-- For these files, the stores of `payers.kept_waiting` that are not `unlocked`, whether or not the file is `counted`.
+CREATE FUNCTION kept_waiting(wanted bigint[]) RETURNS TABLE (file bigint, store integer, counted boolean)
+LANGUAGE sql STABLE AS $$
+    SELECT f.file, loose.store, counted FROM file_states f,
+        LATERAL (SELECT array_agg(store) FILTER (WHERE state = 'available') AS present,
+                     array_agg(store) FILTER (WHERE keep_until IS NOT NULL AND state NOT IN ('bad', 'leftover', 'deleting')) AS fresh
+                 FROM unpacked_replicas(f.replicas)) r,
+        LATERAL (SELECT array_agg(store) AS locked, bool_or(account <> 0 AND store <> ALL(present)) AS waits
+                 FROM unpacked_locks(f.locks)) l,
+        LATERAL (SELECT store, cached_at FROM replicas WHERE waits AND file = f.file AND state = 'available'
+                 ORDER BY cached_at <= 'epoch' NULLS FIRST, keep_until IS NULL, store
+                 OFFSET (0 > ALL(locked))::int) loose  -- With no lock at any store, the first is held anyway.
+    WHERE f.file = ANY(wanted) AND f.locks <> '' AND loose.store <> ALL(locked || fresh)
+        AND (cardinality(present) = 1 OR coalesce(cached_at = 'epoch', true))
+$$;
+
 -- What a look-up needs. `paths` are those that Kestrel did not choose, and `hidden` are kept from readers for now.
 CREATE VIEW listed_replicas AS
 SELECT file, replicas,
@@ -280,15 +300,17 @@ FROM file_states f;
 -- One row of columns, on which both ends spend less than on a row for each file.
 CREATE TYPE file_columns AS (
     ids bigint[], scopes text[], names text[], sizes bigint[], adler32s bigint[], owners integer[], states did_state[],
-    replicas bytea[], locks bytea[], datasets bytea[], keepers integer[], notes replica_notes[], written_off bigint[]);
+    replicas bytea[], locks bytea[], datasets bytea[], keepers integer[], notes replica_notes[], written_off bigint[],
+    uncounted bigint[]);
 
 -- One pass of each table's index is cheaper than a join, which descends one of them for each file.
 CREATE FUNCTION look_at(wanted bigint[]) RETURNS SETOF file_columns LANGUAGE sql STABLE AS $$
     SELECT ids, scopes, names, sizes, adler32s, owners, states, replicas, locks, datasets, keepers,
         CASE WHEN noted IS NOT NULL THEN ARRAY(SELECT n FROM replica_notes n WHERE n.file = ANY(noted)) END,
-        CASE WHEN noted IS NOT NULL THEN ARRAY(SELECT file FROM write_offs WHERE file = ANY(noted)) END
+        CASE WHEN noted IS NOT NULL THEN ARRAY(SELECT file FROM write_offs WHERE file = ANY(noted)) END, uncounted
     FROM (SELECT array_agg(file) AS ids, array_agg(replicas) AS replicas, array_agg(locks) AS locks,
-              array_agg(datasets) AS datasets, array_agg(file) FILTER (WHERE noted) AS noted
+              array_agg(datasets) AS datasets, array_agg(file) FILTER (WHERE noted) AS noted,
+              array_agg(file) FILTER (WHERE NOT counted) AS uncounted
           FROM (SELECT * FROM file_states WHERE file = ANY(wanted) ORDER BY file) sorted) s,
         LATERAL (SELECT array_agg(scope) AS scopes, array_agg(name) AS names, array_agg(bytes) AS sizes,
                      array_agg(adler32) AS adler32s, array_agg(owner) AS owners, array_agg(state) AS states,

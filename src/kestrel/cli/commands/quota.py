@@ -19,7 +19,7 @@ def quota() -> None:
 def list_quotas(account: str | None, everyone: bool) -> None:
     """List an account's limits and their use. The default is your own.
 
-    HELD is the uploads and last copies that no rule pays for. LEFT is the room under that one limit for a rule on
+    HELD is the uploads and held copies that no rule pays for. LEFT is the room under that one limit for a rule on
     other files. A rule must fit every limit that covers its stores.
     """
     client = connect()

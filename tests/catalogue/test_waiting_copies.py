@@ -1,0 +1,111 @@
+"""The copies that stay while a rule waits for its own have a payer."""
+
+import pytest
+
+from kestrel.catalogue.copies import files
+from kestrel.catalogue.erasure import held
+from kestrel.catalogue.policy import keepers, recounting
+from kestrel.daemons import expirer
+from kestrel.model.errors import InsufficientAccountLimit
+from tests.catalogue.test_payers import TEN, bill
+from tests.support.rig import eventually
+from tests.support.rule_steps import add_as, locked_at, new_account, revising, sql
+
+
+async def left_at(rig, name, stores):
+    """Returns the rules that brought it there. They stand until the caller removes them."""
+    await rig.upload(name, stores[0], TEN)
+    rules = [await rig.add_rule(name, store) for store in stores]
+    await rig.evaluate()
+    for store in stores[1:]:
+        await rig.upload(name, store, TEN)
+    return rules
+
+
+async def remove(rig, rules):
+    for rule in rules:
+        await rig.remove_rule(rule)
+    await rig.evaluate()
+
+
+@pytest.mark.parametrize("whose", ["own", "a stranger's"])
+@pytest.mark.parametrize("stated", ["before the others end", "afterwards"])
+async def test_a_rule_that_never_gets_its_copy_passes_no_limit_at_its_sources(rig, whose, stated):
+    await rig.set_quota("B", 10)
+    account = 1 if whose == "own" else await new_account(rig, "bob", {"*": None})
+    old = await left_at(rig, "f", "AB")
+    await remove(rig, old if stated == "afterwards" else [])
+    await add_as(rig, account, "f", "C")
+    await remove(rig, [] if stated == "afterwards" else old)
+    assert await bill(rig) == (10 * (whose == "own"), 20)
+    with pytest.raises(InsufficientAccountLimit):
+        await rig.start_upload("g", "B", TEN)
+    await rig.upload("g", "A", TEN)
+    with pytest.raises(InsufficientAccountLimit):
+        await rig.add_rule("g", "B")
+    await rig.upload("f", "C", TEN)
+    assert await bill(rig) == (10 * (whose == "own"), 10)  # That is `g`.
+    await rig.add_rule("g", "B")
+
+
+async def test_the_only_source_of_a_waiting_rule_is_paid_for_although_another_rule_is_met(rig):
+    _, at_b = await left_at(rig, "f", "AB")
+    waiting = await rig.add_rule("f", "C", source_expression="B")
+    await remove(rig, [at_b])
+    assert await bill(rig) == (20, 10)
+    await remove(rig, [waiting])
+    assert await bill(rig) == (10, 0)
+
+
+async def test_a_rules_own_sources_do_not_count_against_it(rig):
+    await remove(rig, await left_at(rig, "f", "A"))
+    await rig.set_quota("*", 10)
+    rule = await rig.add_rule("f", "B")
+    await rig.evaluate()
+    assert (await locked_at(rig, "f"), await bill(rig)) == ("B", (10, 10))
+    await rig.db.run(revising(rule, "C"))
+    await rig.evaluate()
+    assert await locked_at(rig, "f") == "C"
+
+
+@pytest.mark.parametrize("ended", [False, True], ids=["live", "ended, with its lock"])
+async def test_such_copies_are_listed_as_held_and_never_erased_as_that(rig, ended):
+    old, waiting = await left_at(rig, "f", "AB"), await rig.add_rule("f", "C")
+    await remove(rig, old)
+    if ended:
+        await rig.remove_rule(waiting)
+    assert [one.store for one in await rig.db.read(lambda tx: held.totals(tx, 1))] == ["A", "B"]
+    listed, _ = await rig.db.read(lambda tx: held.page(tx, held.Selection(1), 0))
+    assert [bool(one.kept_by) for one in listed.values()] == [True]
+    assert await rig.db.run(lambda tx: held.erase(tx, held.Selection(1), 0, rig.author)) == ({}, None)
+
+
+async def test_what_05_kept_for_free_is_charged_once_by_a_change_or_by_the_walk(rig, monkeypatch):
+    names, waiting = ["met", "released", "first", "plain", "last"], {}
+    for name in names:
+        old = await left_at(rig, name, "AB")
+        if name != "plain":
+            waiting[name] = await rig.add_rule(name, "C")
+            await remove(rig, old)
+    for as_05_left_it in (
+        "UPDATE file_states SET counted = false",
+        "DELETE FROM counters WHERE kind = 'held' OR (kind = 'charged' AND part = 1)",
+        "INSERT INTO recounting VALUES (0)",
+    ):
+        await sql(rig, as_05_left_it)
+    assert not await rig.breaches()
+    await rig.upload("met", "C", TEN)
+    await remove(rig, [waiting["released"]])
+    assert (await bill(rig), await rig.breaches()) == ((50, 10), [])
+    monkeypatch.setattr(files, "MOST_HELD", 2)
+    for _ in range(2):
+        assert await rig.db.run(recounting.advance)
+    await rig.db.run(keepers.review)
+    assert (await bill(rig), await rig.breaches()) == ((50, 30), [])
+
+    async def walked():
+        return not await sql(rig, "SELECT FROM recounting UNION ALL SELECT FROM keeper_doubts")
+
+    async with rig.running(expirer):
+        await eventually(walked)
+    assert await bill(rig) == (50, 50)
