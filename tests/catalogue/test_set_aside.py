@@ -59,6 +59,8 @@ WITHOUT_ITEMS = {
     "markers.step": "stores, side by side",
     "abilities.step": "stores, side by side",
     "overlaps.step": "stores",
+    "plain_redirects.step": "stores, side by side",
+    "era_signs.leave": "stores, side by side",
     "returns.step": "stores",
     "unseen_cuts.step": "a new sample each time",
     "expirer.end_subscriptions": "one statement",
