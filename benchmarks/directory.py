@@ -15,6 +15,7 @@ from unittest.mock import patch
 from urllib.parse import urlsplit
 from uuid import UUID
 
+from kestrel.catalogue.cells import vouching
 from kestrel.catalogue.db import directory, migrate
 from kestrel.catalogue.db.database import Database
 from kestrel.launcher.postgres import connected
@@ -56,6 +57,7 @@ async def measure(url: str, count: int) -> None:
     chance, parts = Random(1), urlsplit(url)
     async with connected(url) as own:
         await own.execute("INSERT INTO cells VALUES (0, $1, $2)", parts.netloc.rpartition("@")[2], parts.path[1:])
+        await own.execute(vouching.SQL.note, None)
         keys = dict.fromkeys(map(directory.key_of, islice(names(list(STYLES), chance), count)))
         await own.copy_records_to_table("directory", records=((key, 1) for key in keys))
         size = await own.fetchval("SELECT pg_total_relation_size('directory')")

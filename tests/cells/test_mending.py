@@ -3,7 +3,7 @@
 import os
 import random
 import zlib
-from contextlib import AsyncExitStack, closing, nullcontext, suppress
+from contextlib import AsyncExitStack, closing, nullcontext
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 from functools import partial
@@ -29,7 +29,7 @@ from kestrel.daemons import evaluator
 from kestrel.launcher.postgres import connected, with_database
 from kestrel.launcher.recovery import _Recovery
 from kestrel.model.directory import key_of
-from kestrel.model.errors import Conflict, KestrelError, ServiceUnavailable, UnsupportedOperation
+from kestrel.model.errors import Conflict, ServiceUnavailable, UnsupportedOperation
 from kestrel.model.files import DidKind
 from kestrel.model.names import Did, checked_did
 from kestrel.model.rules import Grouping
@@ -44,6 +44,7 @@ from tests.support.rule_steps import sql
 from tests.support.world import World
 
 SEEDS = range(*map(int, os.environ.get("KESTREL_SEEDS", "0 6").split()))
+OF_CELL_0 = setbacks.Share(0, [0], None)
 SHARED = """SELECT jsonb_build_array(name, c.open, e.stage,
     ARRAY(SELECT uuid FROM rules WHERE did = d.id AND NOT ended ORDER BY 1),
     ARRAY(SELECT parent FROM links WHERE child = d.id ORDER BY 1),
@@ -142,7 +143,7 @@ async def test_a_home_gets_back_what_it_had_spread_and_gives_none_of_its_ids_out
 @pytest.mark.parametrize("since", ["nothing", "a name", "a revision"])
 async def test_a_cell_0_that_was_put_back_shows_by_another_cell_until_it_is_mended(cells, backups, since):
     async def is_behind(url, world):
-        traces = await world.rigs[1].db.read(setbacks.traces)
+        traces = await setbacks.traces(world.rigs[1].db, OF_CELL_0)
         with mending.opened(url) as first:
             return await first.read(partial(setbacks.lacks, theirs=traces))
 
@@ -198,7 +199,7 @@ async def test_a_cell_that_is_of_a_time_that_a_restore_undid_does_not_pass_for_a
         await backups.take(world := World(cells), cell)
     await world.create("undone", cell=1)
     restored = await backups.restore(world)
-    traces = await world.rigs[1].db.read(setbacks.traces)
+    traces = await setbacks.traces(world.rigs[1].db, OF_CELL_0)
     assert traces.claims and not await restored.db.read(partial(setbacks.lacks, theirs=traces))
 
 
@@ -238,7 +239,7 @@ async def test_rules_leave_a_removed_store_that_is_kept_under_another_name(cells
 
 
 async def make_again(world, name, cell=2):
-    """By a directory that has gone back."""
+    """As a directory that had gone back did under 0.5."""
     await world.db.run(lambda tx: tx.execute("DELETE FROM directory WHERE key = $1", key_of(did(name))))
     for rig in world.rigs:
         rig.db.directory.forget([did(name)])
@@ -382,22 +383,6 @@ async def test_an_erased_dataset_keeps_no_upload_from_the_one_that_got_its_name(
     world, _ = await with_a_hidden_dataset(cells, backups, "erased")
     await (world := await backups.restore(world)).upload("new", "A", dataset="d", cell=1)
     assert (await world.file("new")).datasets == {world.ids["d"]} and not await world.breaches()
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="upload-joins-hidden-dataset")
-async def test_no_upload_joins_a_hidden_dataset_before_the_restore(cells):
-    first = await (world := World(cells)).create("d", cell=1)
-    await make_again(world, "d")
-    await world.claim("new", 1)
-    with suppress(KestrelError):
-        await world.rig(1).start_upload("new", "A", b"physics", "d")
-    assert not await sql(world.rig(1), f"SELECT FROM contents WHERE dataset = {first}")
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="name-made-twice-hides-the-first")
-async def test_a_directory_that_went_back_gives_no_name_out_twice(cells, backups):
-    hidden, _ = await made_twice(cells, backups)
-    assert not hidden
 
 
 async def test_a_cell_serves_nobody_until_all_that_go_back_with_it_have(cells, backups):

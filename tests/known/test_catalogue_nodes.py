@@ -1,15 +1,11 @@
 """Open bugs of the replicated catalogue and its backup."""
 
-import asyncio
 import shutil
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, suppress
 
 import psycopg
 import pytest
 
-from kestrel.launcher.plan import Plan
-from kestrel.model.node import NodeConfig
-from kestrel.runner.context import Context
 from tests.launcher.test_continuous_backup import backed_up  # noqa: F401
 from tests.launcher.test_take_over import lose_all_but, site  # noqa: F401
 from tests.support.backups import backup_problems, now, wait_until_backed_up, write_wal
@@ -82,20 +78,6 @@ def test_a_moment_in_a_long_failure_of_the_backup_folder_can_be_restored(backed_
     if "does not hold" in done.stderr:
         pytest.fail(done.stderr)
     done.check_returncode()
-
-
-@pytest.mark.xfail(raises=FAILS, strict=True, reason="container-trusts-put-back-cell-0")
-def test_a_process_with_no_folder_does_not_answer_from_a_cell_0_that_has_gone_back(start_cluster):
-    cluster = start_cluster(grid="[stores.ONE]", cells=2)
-
-    async def connects():
-        url = Plan.load(cluster.directory).database_url(cluster.directory)
-        with closing(db := Context("api", NodeConfig(url)).db), suppress(ConnectionError):
-            return bool(await db.pool.connect())
-
-    cluster.sql("ALTER TABLE cells DISABLE TRIGGER USER; DELETE FROM cells", cell=0)  # As before cell 1 joined.
-    if asyncio.run(connects()):
-        pytest.fail("It takes cell 0 for the whole catalogue.")
 
 
 @pytest.mark.xfail(raises=FAILS, reason="k45-second-failure-stops-writes")

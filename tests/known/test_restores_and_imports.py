@@ -1,12 +1,9 @@
 """Open bugs of the operator's commands."""
 
-import shutil
-import subprocess
 from datetime import timedelta
 
 import pytest
 
-from kestrel.model.errors import DataIdentifierNotFound
 from tests.launcher import test_after_restore
 from tests.launcher.test_restoring_cells import (
     GRID,
@@ -65,23 +62,6 @@ def test_a_file_that_is_recovered_without_the_replaced_catalogue_is_back_in_its_
     assert cluster.json("recover")["replicas"]
     if test_after_restore.names_in(cluster, "demo:set") != ["demo:newer"]:
         pytest.fail("The file is back, and in no dataset.")
-
-
-@pytest.mark.xfail(raises=DataIdentifierNotFound, strict=True, reason="put-back-directory-cell-denies-names")
-def test_a_directory_cell_that_is_put_back_denies_no_name(start_cluster, tmp_path):
-    cluster = start_cluster(SETTINGS | {"cells.directories": 1}, grid=GRID, cells=2)
-    [cell] = (row["id"] for row in cluster.sql("SELECT id FROM cells WHERE directory", cell=0))
-    cluster.stop()
-    disk = cluster.directory.at(cell).postgres_data("catalogue")
-    subprocess.run(["cp", "-a", disk, snapshot := tmp_path / "snapshot"], check=True)
-    cluster.start()
-    cluster.client.create_dataset("demo:set")
-    cluster.stop()
-    shutil.rmtree(disk)
-    snapshot.rename(disk)
-    cluster.start()
-    if not cluster.sql("SELECT FROM this_cell WHERE restored_with IS NOT NULL", cell=cell):
-        assert test_after_restore.names_in(cluster, "demo:set") == []
 
 
 @pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="second-restore-after-04-revokes-too-much")

@@ -31,28 +31,35 @@ Wishes = Mapping[N, int | None]
 FIRST_CREDIT, MOST_CREDIT = 1000, 10_000
 
 
-def _asker(patience: Patience, context: Context) -> Batcher[Wishes[Any], dict[Any, int]]:
-    async def ask(calls: list[Wishes[N]]) -> list[dict[N, int]]:
-        found = await homes.ask(context.own.db, {did: wish for one in reversed(calls) for did, wish in one.items()})
+def _asker(patience: Patience, context: Context, partly: bool = True) -> Batcher[Wishes[Any], dict[Any, int] | None]:
+    """A call that must wait until the directory is vouched for gets None, so that it holds up no other."""
+
+    async def ask(calls: list[Wishes[N]]) -> list[dict[N, int] | None]:
+        wishes = {did: wish for one in reversed(calls) for did, wish in one.items()}
+        found = await homes.ask(context.own.db, wishes, partly=partly)
         assert isinstance(found, Answer)
-        return [found.only(one) for one in calls]
+        return [found.only(one) if found.unsure.isdisjoint(one) else None for one in calls]
 
     return Batcher(ask, patience)
 
 
 _READ = pooling.pooled("directory", partial(_asker, Patience(PROMPT.seconds / 2, 0)))  # Its caller has a pause to come.
 _CLAIMER = partial(_asker, Patience(0.05, 0))  # Apart, since a claim may wait for another. A write follows it.
+_WAITER = partial(_asker, Patience(0.05, 0), partly=False)
 
 
 async def _ask(call: Call, wishes: Wishes[N]) -> dict[N, int]:
-    if not (call.grid.cells and 0 < len(wishes) <= MOST_MERGED):
-        return await homes.ask(call.context.db, wishes)
-    if any(wish is not None for wish in wishes.values()):
-        return await call.shared(_CLAIMER)(wishes)
     db = call.context.db
-    db.directory.note(found := await _READ(call, db.directory.keeper_of(next(iter(wishes))), wishes))
-    if not all(cell in db.grid.cells for cell in found.values()):
-        await db.know_of(found.values())
+    if not (call.grid.cells and 0 < len(wishes) <= MOST_MERGED):
+        return await homes.ask(db, wishes)
+    if any(wish is not None for wish in wishes.values()):
+        found = await call.shared(_CLAIMER)(wishes)
+    elif found := await _READ(call, db.directory.keeper_of(next(iter(wishes))), wishes):
+        db.directory.note(found)
+        if not all(cell in db.grid.cells for cell in found.values()):
+            await db.know_of(found.values())
+    while found is None:
+        found = await call.shared(_WAITER)(wishes)
     return found
 
 

@@ -2,13 +2,13 @@
 
 import asyncio
 import time
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Coroutine, Sequence
 from contextlib import closing, suppress
 from functools import partial
 
 import asyncpg
 
-from kestrel.catalogue.cells import grid_changes, joining, opening, setbacks
+from kestrel.catalogue.cells import grid_changes, joining, opening
 from kestrel.catalogue.db.connections import CONNECTION_ERRORS
 from kestrel.catalogue.db.database import DEADLINE, Database, side_by_side
 from kestrel.catalogue.db.migrate import migrate
@@ -21,7 +21,7 @@ from kestrel.launcher.group import Group
 from kestrel.launcher.plan import Plan
 from kestrel.launcher.postgres import OWNER, connected
 from kestrel.model.cells import Cell
-from kestrel.model.errors import KestrelError, ServiceUnavailable
+from kestrel.model.errors import ServiceUnavailable
 
 # A cell is asked about itself, so that one which is away keeps no other from starting.
 _JOINED = "SELECT EXISTS (SELECT FROM cells JOIN this_cell USING (id) WHERE id = $1)"
@@ -36,7 +36,6 @@ _UNMADE = (
     asyncpg.UndefinedTableError,
     asyncpg.UndefinedColumnError,
 )
-_PUT_BACK = "Cell 0 has gone back behind cell {}, and is closed. Restore it with: kestrel restore FOLDER --cell 0"
 _PATIENCE = 3.0  # Seconds.
 _READDRESS = """
 WITH later AS (
@@ -70,8 +69,17 @@ def how_to_refill(cell: int) -> str:
     return f"Cell {cell} is empty. Restore it with: kestrel restore FOLDER --cell {cell}"
 
 
-async def wait_until_empty(group: Group) -> None:
-    await founding.wait_until(group.url, _EMPTY)
+async def unless_closed(group: Group, work: Coroutine[None, None, str | None]) -> str | None:
+    """Ends the work if the cell is found to have gone back, since a restore needs its machines ready. Then says why."""
+    tasks = [working := asyncio.create_task(work), asyncio.create_task(founding.wait_until(group.url, _EMPTY))]
+    try:
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    finally:
+        for task in tasks:
+            task.cancel()
+    for task in done:
+        task.result()
+    return working.result() if working in done else how_to_refill(group.cell)
 
 
 def note_if_new(groups: Sequence[Group]) -> None:
@@ -85,41 +93,22 @@ async def close_if_new(groups: Sequence[Group]) -> str | None:
     if len(groups) < 2 or not groups[0].admin_url:
         return None
     first, doubt = groups[0], groups[0].directory.may_be_new
-    new = doubt.exists() and not await says(first, _LISTS_OTHERS)
-    listed = set() if new else await listed_by(first, groups)
-    asked = [group for group in (groups[1:2] if new else groups[1:]) if group.cell not in listed]
-    answers = await side_by_side(says(one, _JOINED, 1) if new else _is_known_to_have_joined(one) for one in asked)
-    for group, joined in zip(asked, answers, strict=True):
+    if doubt.exists() and not await says(first, _LISTS_OTHERS):
+        why = await close_unless_listed(first, 1) if await says(groups[1], _JOINED, 1) else None
+    else:
+        why = await close_if_any_unlisted(first, groups[1:])
+    if not why:
+        doubt.unlink(missing_ok=True)
+    return why
+
+
+async def close_if_any_unlisted(first: Group, further: Sequence[Group]) -> str | None:
+    listed = await listed_by(first, further)
+    asked = [group for group in further if group.cell not in listed and first.admin_url]
+    for group, joined in zip(asked, await side_by_side(map(_is_known_to_have_joined, asked)), strict=True):
         if joined and (why := await close_unless_listed(first, group.cell)):
             return why
-    doubt.unlink(missing_ok=True)
-    compared = [group for group in groups[1:] if group.cell in listed]
-    return next(filter(None, await side_by_side(_close_if_soon_found_behind(first, one) for one in compared)), None)
-
-
-async def _close_if_soon_found_behind(first: Group, group: Group) -> str | None:
-    """A cell that is away, or has yet to be migrated, is compared when it is attended to."""
-    with suppress(TimeoutError, KestrelError):
-        async with asyncio.timeout(_PATIENCE):
-            return await close_if_behind(first, group)
     return None
-
-
-async def close_if_behind(first: Group, group: Group) -> str | None:
-    """Closes a cell 0 that lacks what it has given to this cell. Only its own machines ask."""
-    if not first.admin_url or not await says(group, _JOINED, group.cell):
-        return None
-    with mending.opened(group.url) as db:
-        if not (traces := await db.read(setbacks.traces)):
-            return None
-
-    async def close(tx: Tx) -> bool:
-        if behind := await setbacks.lacks(tx, traces):
-            await mending.close_for_good(tx)
-        return behind
-
-    with mending.opened(first.url) as db:
-        return _PUT_BACK.format(group.cell) if await db.run(close) else None
 
 
 async def _is_known_to_have_joined(group: Group) -> bool:

@@ -81,30 +81,23 @@ class Machine:
             group.start(supervisor)
         supervisor.start(stores := programs.stores(plan, directory))
         await others.migrate()
-        if plan.cells and (why := await cells.awaits_restore(self._groups[0], self._groups[0])):
-            return self._start_unattended(supervisor, why)
-        cells.note_if_new(self._groups)
-        backed_up = [await self._prepare(first) for first in self._groups[:1]]
-        self._awaited = "the other cells"
-        if why := await cells.close_if_new(self._groups):
-            return self._start_unattended(supervisor, why)
-        tasks = [serving := asyncio.create_task(self._serve(supervisor, others, stores, any(backed_up)))]
-        if plan.cells:  # A cell that answers only now may have cell 0 closed, and a restore needs this machine ready.
-            tasks.append(asyncio.create_task(cells.wait_until_empty(self._groups[0])))
-        try:
-            done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-        finally:
-            for task in tasks:
-                task.cancel()
-        for task in done:
-            task.result()
-        if serving not in done:
-            self._start_unattended(supervisor, cells.how_to_refill(0))
+        if not plan.cells:
+            await self._serve(supervisor, others, stores)
+        elif why := await cells.awaits_restore(first := self._groups[0], first) or await cells.unless_closed(
+            first, self._serve(supervisor, others, stores)
+        ):
+            self._start_unattended(supervisor, why)
         else:
             self._closed = await cells.why_closed(self._groups)
 
-    async def _serve(self, supervisor: Supervisor, others: OtherCells, stores: list[Program], backed_up: bool) -> None:
+    async def _serve(self, supervisor: Supervisor, others: OtherCells, stores: list[Program]) -> str | None:
+        """Returns why cell 0 is closed, if it finds that out."""
         plan, directory = self._plan, self._directory
+        cells.note_if_new(self._groups)
+        backed_up = any([await self._prepare(first) for first in self._groups[:1]])
+        self._awaited = "the other cells"
+        if why := await cells.close_if_new(self._groups) or await others.compare():
+            return why
         await others.begin()
         supervisor.start(backing_up.programs(plan, directory))
         supervisor.start(services := programs.services(plan, directory))
@@ -117,6 +110,7 @@ class Machine:
         await others.wait_until_ready()
         self._awaited = "the backup"
         await backing_up.wait_for_first_cut(plan, directory)
+        return None
 
     def _start_unattended(self, supervisor: Supervisor, why: str) -> None:
         """While cell 0 awaits a restore. The processes wait for that by themselves."""

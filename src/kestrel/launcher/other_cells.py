@@ -11,7 +11,7 @@ from functools import partial
 
 from kestrel.catalogue.db.database import side_by_side
 from kestrel.catalogue.db.migrate import migrate
-from kestrel.launcher import backing_up, cells, programs
+from kestrel.launcher import backing_up, cells, programs, vouching
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.enlarging import enlarge
 from kestrel.launcher.errors import LaunchError
@@ -43,12 +43,35 @@ class OtherCells:
         self._tasks: dict[int, asyncio.Task[None]] = {}  # By cell. That of cell 0 makes room in all.
         self._listed: set[int] = set()  # By cell 0 at the start. One that answers later may show that it should be.
         self._watching: list[asyncio.Task[None]] = []
+        self._vouching = False
         self._needed = [group for group in self._groups[1:] if group.cell in self._started and group.admin_url]
 
     async def migrate(self) -> None:
         """Before a change to cell 0's grid needs them."""
         if not self._plan.deployed:
             await side_by_side(group.prepare(partial(migrate, group.url)) for group in self._needed)
+
+    async def compare(self) -> str | None:
+        """Closes a cell that has gone back before anything is started on it. Says why, if that is cell 0."""
+        outcome = await vouching.try_once(self._groups[0]) if self._directories_here() else None
+        self._keep_vouched()
+        return str(outcome.behind) if outcome and outcome.behind and not outcome.behind.cell else None
+
+    def _directories_here(self) -> list[Group]:
+        groups = (self._groups[cell] for cell in {0, *self._plan.directories}) if self._plan.cells else ()
+        return [group for group in groups if group.admin_url]
+
+    def _keep_vouched(self) -> None:
+        if not self._vouching and (groups := self._directories_here()):
+            self._vouching = True
+            self._watching.append(asyncio.create_task(vouching.keep_vouched(groups, self._vouch)))
+
+    async def _vouch(self) -> None:
+        """A cell 0 from before the others joined knows of nobody to ask."""
+        first, *further = self._groups
+        if why := await cells.close_if_any_unlisted(first, [group for group in further if group.was_seen_to_join]):
+            log.warning("%s", why)
+        await vouching.try_once(first)
 
     async def begin(self) -> None:
         """Returns when the API may start, which is once the directory has its cells."""
@@ -96,6 +119,7 @@ class OtherCells:
         self._attend_to_rest()
 
     def _attend_to_rest(self) -> None:
+        self._keep_vouched()
         for group in self._groups[1:]:
             if group.cell not in {*self._tasks, *self._started}:
                 self._spawn(group.cell, partial(self._attend, group))
@@ -135,11 +159,17 @@ class OtherCells:
             log.warning("%s", why)
             await group.prepare(partial(migrate, group.url))
             return self._start_unattended(group)
-        await self._admit(group)
-        why = None if group.cell in self._listed else await cells.close_unless_listed(self._groups[0], group.cell)
-        if why := why or await cells.close_if_behind(self._groups[0], group):
+        serving = self._serve(group)
+        if why := await (cells.unless_closed(group, serving) if group.cell in plan.directories else serving):
             log.warning("%s", why)
-            return self._start_unattended(group)
+            self._start_unattended(group)
+
+    async def _serve(self, group: Group) -> str | None:
+        """Returns why cell 0 is closed, if it finds that out."""
+        plan, awaiting = self._plan, partial(self._supervisor.note_cell, group.cell)
+        await self._admit(group)
+        if group.cell not in self._listed and (why := await cells.close_unless_listed(self._groups[0], group.cell)):
+            return why
         backed_up = "backup.to" in plan.given_options and await backing_up.declare(plan, group.directory)
         self._supervisor.start(backing_up.programs(plan, group.directory))
         awaiting("its daemons")
@@ -152,6 +182,7 @@ class OtherCells:
         if group.cell in plan.added and not plan.deployed:
             await cells.open_if_new(self._groups[0], group.cell)
         awaiting("")
+        return None
 
     def _start_unattended(self, group: Group) -> None:
         """While a restore is awaited. The processes wait for that by themselves."""

@@ -1,5 +1,9 @@
 """What one machine runs. It is kept in the machine's folder, so that a cluster resumes on the same ports."""
 
+from contextlib import suppress
+from dataclasses import replace
+from functools import partial
+
 import msgspec
 
 from kestrel.client.private_files import write_private
@@ -149,7 +153,20 @@ class Plan(msgspec.Struct, kw_only=True):
     def groups(self, directory: Directory) -> list[Group]:
         """By cell."""
         catalogues = [self.catalogue, *self.cells] if self.catalogue else []
-        return [Group(directory.at(cell), each, self.sizing_of(cell)) for cell, each in enumerate(catalogues)]
+        first = replace(self.sizing, joined=partial(self._joined_by_now, directory))
+        return [
+            Group(directory.at(cell), each, self.sizing_of(cell) if cell else first)
+            for cell, each in enumerate(catalogues)
+        ]
+
+    def joined_cells(self, directory: Directory) -> str:
+        return " ".join(str(group.cell) for group in self.groups(directory)[1:] if group.was_seen_to_join)
+
+    def _joined_by_now(self, directory: Directory) -> str:
+        """The plan may have gained cells while the machine ran."""
+        with suppress(LaunchError):  # It may be half copied.
+            return self.with_cells_of(self.load(directory)).joined_cells(directory)
+        return self.joined_cells(directory)
 
     def database_url(self, directory: Directory) -> str:
         """Of the directory's cell."""
@@ -161,11 +178,10 @@ class Plan(msgspec.Struct, kw_only=True):
 
     def environment(self, directory: Directory) -> dict[str, str]:
         """For the API and the daemons. Unlike arguments, it is hidden from other users."""
-        further = self.groups(directory.at(0))[1:] if self.deployed else []
         return {
             "KESTREL_DATABASE_URL": self.database_url(directory),
             "KESTREL_CATALOGUE_ID": belonging.recorded(directory) or "",
-            "KESTREL_JOINED_CELLS": " ".join(str(group.cell) for group in further if group.was_seen_to_join),
+            "KESTREL_JOINED_CELLS": self.joined_cells(directory) if self.deployed else "",
             "KESTREL_ERAS": str(directory.seen_eras),
             "KESTREL_CA_FILE": str(directory.identity.ca_file),
             "KESTREL_TLS_CERT": str(directory.identity.cert_file),

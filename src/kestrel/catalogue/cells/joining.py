@@ -4,7 +4,7 @@ import asyncio
 import time
 from functools import partial
 
-from kestrel.catalogue.cells import copying, following, grid_changes
+from kestrel.catalogue.cells import copying, following, grid_changes, vouching
 from kestrel.catalogue.cells.copying import Export
 from kestrel.catalogue.cells.sides import COPIED, FIRST
 from kestrel.catalogue.db import timekeeping
@@ -87,6 +87,7 @@ async def _list_first(tx: Tx, first: Cell) -> None:
     async with tx.impatient():
         await tx.execute(f"LOCK {', '.join(COPIED)} IN SHARE ROW EXCLUSIVE MODE")
     await tx.execute(SQL.add, *first)
+    await vouching.begin(tx)
 
 
 async def _outlast_writers(db: Database) -> None:
@@ -105,6 +106,7 @@ async def _fill(tx: Tx, first: Cell, new: Cell, export: Export) -> None:
     await timekeeping.take_over(tx.connection, export.clock)
     await tx.execute("UPDATE scrubber SET moved_at = catalogue_now()")
     await become(tx, new.id)
+    await vouching.begin(tx)
     await tx.execute(following.SQL.enter, export.revision)
     await tx.execute("DELETE FROM settings")
     await tx.execute("DELETE FROM signing_keys")

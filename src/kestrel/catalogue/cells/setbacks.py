@@ -1,43 +1,87 @@
-"""Tells by another cell that cell 0's disk has been put back. Cell 0 has every revision and claim before any other."""
+"""Tells by another cell that the disks of cell 0, or of a directory cell, have been put back.
+
+The directory has every claim before its name is made, and cell 0 has every revision before any other cell.
+"""
 
 from datetime import datetime
+from functools import partial
 from typing import NamedTuple
+from uuid import UUID
+
+import asyncpg
 
 from kestrel.catalogue.cells import following, strays
+from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.grid.ledger import BORN_HERE
-from kestrel.model.directory import key_of
+from kestrel.model.cells import ID_BITS
+from kestrel.model.directory import holder_of, key_of, mark_of
 from kestrel.model.names import Did
 from kestrel.model.settings import RESTORED_AT
+from kestrel.model.timeline import WallTime
 
-IS_OPEN = "SELECT restored_with IS NULL AND id IN (SELECT id FROM cells) FROM this_cell"
-# Names from before a restore may be of a time that it has undone in the directory.
-NEWEST = f"""SELECT scope, name FROM (SELECT * FROM dids WHERE {BORN_HERE} ORDER BY id DESC LIMIT 1000) newest
-    WHERE state <> 'abandoned' AND created_at > (SELECT greatest(max(began), $1::timestamptz, 'epoch') FROM origins)"""
+SQL = statements_beside(__file__)
+
+SAMPLE = 1000  # Of a cell's newest names, for each directory cell. Whatever goes back loses the newest.
+
+
+class Share(NamedTuple):
+    """The claims that one cell must have."""
+
+    cell: int
+    holders: list[int]  # All cells among which the keys are shared out.
+    since: WallTime | None  # Its last restore. Older names may be of a time that this has undone.
 
 
 class Traces(NamedTuple):
-    """What a cell has had from cell 0."""
+    """What a cell has had from that one."""
 
     cell: int
     restored_at: datetime | None
     revision: int
     claims: list[int]
+    rule_ids: list[UUID]
 
 
-async def traces(tx: Tx) -> Traces | None:
-    """None while the cell is joining, or is being restored."""
-    if not await tx.value(IS_OPEN):
-        return None
-    date, elsewhere = tx.grid[RESTORED_AT], any(cell.id and cell.directory for cell in tx.grid.cells.values())
-    names = [] if elsewhere else await tx.rows(NEWEST, date and tx.grid.timeline.from_wall(date))
-    return Traces(tx.grid.cell, date, await following.revision(tx), [key_of(Did(*row)) for row in names])
+async def share_of(first: Database, cell: int) -> Share:
+    holders = await first.read(lambda tx: tx.value(SQL.holders))
+    return Share(cell, holders, await first.cell(cell).read(lambda tx: tx.value(SQL.last_restore)))
+
+
+async def traces(db: Database, share: Share) -> Traces:
+    revision, cell = await db.read(following.revision), db.grid.cell
+    found = Traces(cell, db.grid[RESTORED_AT], revision, [], [])
+    if share.cell not in share.holders:
+        return found
+
+    def is_its(name: Did | UUID) -> bool:
+        return str(name).isprintable() and holder_of(key_of(name), share.holders) == share.cell
+
+    async def newest(tx: Tx, statement: str, below: int, most: int) -> list[asyncpg.Record]:
+        return await tx.rows(
+            statement, cell << ID_BITS, below, most, share.since and tx.grid.timeline.from_wall(share.since)
+        )
+
+    below = end = (cell + 1) << ID_BITS
+    # Names in a series share a directory cell, so the newest may all be another's.
+    while len(found.claims) < SAMPLE and (
+        rows := await db.read(partial(newest, statement=SQL.names, below=below, most=SAMPLE))
+    ):
+        names = (Did(row["scope"], row["name"]) for row in rows if row["claimed"])
+        found.claims.extend(map(key_of, filter(is_its, names)))
+        below = rows[-1]["id"]
+    rows = await db.read(partial(newest, statement=SQL.rule_ids, below=end, most=SAMPLE * len(share.holders)))
+    found.rule_ids.extend(id_ for (id_,) in rows if mark_of(id_) is None and is_its(id_))
+    return found
 
 
 async def lacks(tx: Tx, theirs: Traces) -> bool:
-    """In cell 0, after those were read. A cell that has missed a restore may be the one that went back."""
+    """In the share's cell, after those were read. A cell that has missed a restore may be the one that went back."""
     date = tx.grid[RESTORED_AT]
-    if not await tx.value(IS_OPEN) or (date and (not theirs.restored_at or theirs.restored_at < date)):
+    if await tx.value(SQL.is_closed) or (date and (not theirs.restored_at or theirs.restored_at < date)):
         return False
-    unclaimed = await tx.column(strays.SQL.not_led_to, theirs.claims, theirs.cell)
-    return bool(unclaimed) or await following.revision(tx) < theirs.revision
+    return bool(
+        await tx.column(strays.SQL.not_led_to, theirs.claims, theirs.cell)
+        or await tx.for_all(SQL.unclaimed_rule_ids, [(key_of(id_), str(id_)) for id_ in theirs.rule_ids])
+        or (not tx.grid.cell and await following.revision(tx) < theirs.revision)
+    )

@@ -11,7 +11,10 @@ from hashlib import md5
 from typing import NamedTuple
 from uuid import UUID
 
+import asyncpg
+
 from kestrel.catalogue.db.database import Database, side_by_side
+from kestrel.catalogue.db.directory import require_vouched
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Retry, Tx
 
@@ -67,7 +70,7 @@ async def _hold(tx: Tx, wishes: Mapping[Key, int]) -> dict[Tx, dict[Key, int | N
     assert tx.crossing
     held = {}
     for cell, keys in _shares(wishes, await tx.crossing.directory.cells(claiming=True)).items():
-        register = await _at(tx, cell)
+        await require_vouched(register := await _at(tx, cell))
         rows = await register.for_all(SQL.hold, [(*key, wishes[key]) for key in keys])
         held[register] = {Key(path, store): before for path, store, before in rows}
     return held
@@ -95,13 +98,19 @@ async def drop_claims(tx: Tx, keys: Iterable[Key]) -> None:
     await tx.for_all(SQL.drop_claims, keys)
 
 
+async def _leads(tx: Tx, keys: list[Key]) -> list[asyncpg.Record]:
+    if len(rows := await tx.for_all(SQL.cells, keys)) < len(keys):
+        await require_vouched(tx)
+    return rows
+
+
 async def locate(db: Database, keys: Collection[Key]) -> dict[Key, int]:
     """The only cell that can have each claim."""
     found = dict.fromkeys(keys, 0)
     if db.grid.cells and keys:
 
         async def ask(cell: int, share: list[Key]) -> None:
-            rows = await db.cell(cell).read(lambda tx: tx.for_all(SQL.cells, share))
+            rows = await db.cell(cell).read(partial(_leads, keys=share))
             found.update((Key(path, store), home) for path, store, home in rows)
 
         shares = _shares(keys, await db.insist(partial(db.directory.cells, claiming=False)))

@@ -62,7 +62,7 @@ class Crossing:
                 await self.leader.connection.execute(self._limits)
             self.others[cell] = tx = await self._begin(cell, self._limits)
             tx.crossing = self
-            tx.claimed = self.leader.claimed
+            tx.claimed, tx.claimed_of = self.leader.claimed, self.leader.claimed_of
             if tx.grid.revision != self.leader.grid.revision:
                 raise Retry(f"cell {cell} has other stores, settings or accounts than cell {self.leader.grid.cell}")
         return self.others[cell]

@@ -7,7 +7,7 @@ from typing import Any, TypeVar
 
 from kestrel.catalogue.db.connections import for_everyone
 from kestrel.catalogue.db.fences import FENCE
-from kestrel.catalogue.db.transaction import Away, side_by_side
+from kestrel.catalogue.db.transaction import Away, Tx, side_by_side
 from kestrel.catalogue.db.verdicts import Reach
 from kestrel.model.directory import Name, holder_of, key_of
 from kestrel.model.errors import ServiceUnavailable
@@ -22,15 +22,33 @@ MOST_HINTS = 100_000
 DEADLINE = 2.0  # Seconds. Less than a transaction that waits for the answer may be idle.
 
 
+class Unvouched(Away):
+    """The directory has started, and may have gone back. It waits for that cell's word."""
+
+    def __init__(self, directory: int, awaited: int, grid: Grid) -> None:
+        super().__init__(awaited if awaited in grid.cells else directory)
+        self.args = (f"cell {directory} has started, and the other cells have yet to vouch for its names",)
+
+
+async def require_vouched(tx: Tx) -> None:
+    """In a directory cell, before work relies on a row's absence."""
+    if (awaited := await tx.value("SELECT awaited FROM this_start")) is not None:
+        raise Unvouched(tx.grid.cell, awaited, tx.grid)
+
+
 class Answer(dict[N, int]):
     """The cells of names, as the directory has just given them. Only this counts as a claim."""
 
     def __init__(self, era: object, cells: Iterable[tuple[N, int]] = ()) -> None:
         super().__init__(cells)
         self.era = era  # As the asker knew it beforehand.
+        self.given_by: set[tuple[int, str]] = set()  # Cells, each with its start's origin.
+        self.unsure: set[N] = set()  # Left out, although they may have a cell.
 
     def only(self, names: Iterable[N]) -> "Answer[N]":
-        return Answer(self.era, ((name, self[name]) for name in names if name in self))
+        some = Answer(self.era, ((name, self[name]) for name in names if name in self))
+        some.given_by = self.given_by
+        return some
 
 
 def era_of(grid: Grid) -> object:
@@ -74,8 +92,11 @@ class Directory:
         cells = self._cells or [id_ for id_, cell in self._grid().cells.items() if cell.directory]
         return cells[(key_of(name) >> 32) % len(cells)] if cells and str(name).isprintable() else 0
 
-    async def ask(self, wishes: Mapping[N, int | None]) -> dict[N, int]:
-        """The cell of each name that has one, after claiming it for the cell that is wished, if any. Raises Away."""
+    async def ask(self, wishes: Mapping[N, int | None], *, partly: bool = False) -> Answer[N]:
+        """The cell of each name that has one, after claiming it for the cell that is wished, if any. Raises Away.
+
+        With `partly`, the names that an unvouched directory lacks are `unsure`, and do not hold up the others.
+        """
         found: Answer[N] = Answer(era_of(self._grid()))
         storable = (name for name in wishes if str(name).isprintable())
         for some in in_statements(storable):
@@ -84,33 +105,42 @@ class Directory:
             for name in some:
                 key = key_of(name)
                 shares[holder_of(key, cells)].append((name, key, wishes[name]))
-            for answer in await side_by_side(map(self._ask_one, shares, shares.values())):
-                found.update(answer)
+            await side_by_side(self._ask_one(cell, share, found, partly) for cell, share in shares.items())
         self.forget(wishes)
         self.note(found)
         return found
 
-    async def _ask_one(self, cell: int, share: list[tuple[N, int, int | None]]) -> dict[N, int]:
+    async def _ask_one(self, cell: int, share: list[tuple[N, int, int | None]], found: Answer[N], partly: bool) -> None:
         names, keys, wishes = zip(*share, strict=True)
         scopes, own = zip(*(name if isinstance(name, Did) else (None, str(name)) for name in names), strict=True)
-        homes = await self._fenced(cell, "ask_directory($1, $2, $3, $4)", keys, scopes, own, wishes)
-        return {name: home for name, home in zip(names, homes, strict=True) if home is not None}
+        homes, origin, awaited = await self._fenced(cell, "ask_directory($1, $2, $3, $4)", keys, scopes, own, wishes)
+        if awaited is not None and None in homes:
+            if not partly:
+                raise Unvouched(cell, awaited, self._grid())
+            found.unsure.update(name for name, home in zip(names, homes, strict=True) if home is None)
+        found.update((name, home) for name, home in zip(names, homes, strict=True) if home is not None)
+        found.given_by.add((cell, origin))
 
     async def cells(self, *, claiming: bool) -> list[int]:
         """Not from the grid, which may be older than the first claim. Until that, only cell 0 has names."""
         if self._cells:
             return self._cells
-        if fixed := await self._fenced(0, "fix_directory_cells($1)", claiming):
+        fixed, _, awaited = await self._fenced(0, "fix_directory_cells($1)", claiming)
+        if fixed:
             with for_everyone(queue=False):  # The one who asks may hold the last connection.
                 await self._know_of(fixed)
             self._cells = fixed
+        elif claiming and awaited is not None:
+            raise Unvouched(0, awaited, self._grid())
         elif claiming:
             raise ServiceUnavailable("This cell has not finished joining the catalogue. It is safe to try again.")
         return fixed or [0]
 
-    async def _fenced(self, cell: int, call: str, *arguments: object) -> Any:
+    async def _fenced(self, cell: int, call: str, *arguments: object) -> tuple[Any, str, int | None]:
+        """Also gives `this_start`, as it was before the call."""
         try:
             async with asyncio.timeout(DEADLINE), self._reach(cell) as connection:
-                return await connection.fetchval(f"SELECT {call}, ({FENCE})", *arguments)
+                [row] = await connection.fetch(f"SELECT {call}, origin, awaited, ({FENCE}) FROM this_start", *arguments)
+                return row[0], row[1], row[2]
         except (ConnectionError, TimeoutError) as error:
             raise Away(cell) from error

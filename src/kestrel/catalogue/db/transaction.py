@@ -65,6 +65,7 @@ class Gate(IntEnum):
     FOLLOWING = 26  # Taken alone while a collection is sent, at its home and in each part.
     SPREADING = 27  # Of a collection, to one cell and then to any. It only saves work.
     RIGHT_OF_WAY = 28
+    CLAIMS = 29  # Shared by all that make names, in `claims_stand`.
     REGROUPING = 290  # This and the next: see `regrouping`.
     TOTALLING = 291
     SCRATCH_LOANS = 53
@@ -125,6 +126,7 @@ class Tx:
         self.added: dict[int, int] = defaultdict(int)  # By account, bytes charged or reserved. Refunds do not count.
         self.crossing: Across | None = None  # Set for the transactions of a catalogue that has several cells.
         self.claimed: dict[Name, int] = {}  # What the directory has answered for this work: see `claims`.
+        self.claimed_of: set[tuple[int, str]] = set()  # The cells that answered, each with its start's origin.
         self.knows_subscriptions = False  # See `hearing.require_subscriptions`.
         self._deferred: dict[str, list[tuple[object, ...]]] = {}
 

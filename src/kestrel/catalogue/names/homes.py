@@ -86,10 +86,10 @@ async def _with_a_part(db: Database, names: set[Did], cells: Iterable[int]) -> d
     return found
 
 
-async def ask(db: Database, wishes: Mapping[N, int | None]) -> dict[N, int]:
+async def ask(db: Database, wishes: Mapping[N, int | None], *, partly: bool = False) -> dict[N, int]:
     if not db.grid.cells:
         return dict.fromkeys(wishes, 0)
-    homes = await db.insist(partial(db.directory.ask, wishes))
+    homes = await db.insist(partial(db.directory.ask, wishes, partly=partly))
     await db.know_of(homes.values())
     return homes
 

@@ -15,11 +15,11 @@ from uuid import UUID
 
 import asyncpg
 
-from kestrel.catalogue.cells import copying, following, grid_changes, lending
+from kestrel.catalogue.cells import copying, following, grid_changes, lending, vouching
 from kestrel.catalogue.copies import path_cells
 from kestrel.catalogue.db import verdicts
 from kestrel.catalogue.db.connections import CONNECTION_ERRORS
-from kestrel.catalogue.db.database import Database, side_by_side
+from kestrel.catalogue.db.database import Database, not_answering, side_by_side
 from kestrel.catalogue.db.directory import A_STATEMENT
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
@@ -144,6 +144,7 @@ async def _mend(db: Database) -> list[Lost]:
         closed = await _closed(db)
         await grid_changes.make(db, restore.outwait_old_tokens, long=True)
         await stack.enter_async_context(_following(db.url))
+        await _vouch(db, closed)
         await _pass_used_ids(db)
         if forgetful := any(not cell or db.grid.cells[cell].directory for cell in closed):
             await db.everywhere(_outwait_lost_claims)
@@ -215,6 +216,17 @@ async def _settle_crossings(db: Database, closed: Collection[int]) -> None:
             await verdicts.settle(db.reach, branch)
         if torn:
             await db.cell(branch.cell).run(partial(_execute, SQL.close_now, []))
+
+
+async def _vouch(db: Database, closed: Collection[int]) -> None:
+    """No launcher can while a cell is closed, and the mending needs the directory."""
+    for cell in closed:
+        await db.cell(cell).run(vouching.forget)
+    outcome = await vouching.vouch(db, close_for_good)
+    if outcome.behind:
+        raise Conflict(str(outcome.behind))
+    if outcome.awaited is not None:
+        raise not_answering(outcome.awaited)
 
 
 async def _pass_used_ids(db: Database) -> None:

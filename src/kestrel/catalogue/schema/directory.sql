@@ -14,6 +14,30 @@ CREATE TABLE vacant_names (name text PRIMARY KEY);
 CREATE TABLE path_cells (key uuid NOT NULL, store integer NOT NULL, cell integer NOT NULL, PRIMARY KEY (key, store));
 CREATE INDEX path_cells_at ON path_cells (store) WHERE store > 0;
 
+-- The starts of this cell's servers. One that is not here may have had a disk that was put back. See `cells/vouching.py`.
+CREATE TABLE starts (
+    id      text PRIMARY KEY,
+    origin  text NOT NULL,  -- Itself, or for a standby its primary's.
+    awaited integer  -- A cell that has yet to vouch for it. NULL once all have.
+);
+
+-- The moment only serves as an id.
+CREATE VIEW this_start AS
+SELECT own.id, coalesce(origin, own.id) AS origin,
+    CASE WHEN origin IS NULL THEN (SELECT id FROM this_cell) ELSE awaited END AS awaited
+FROM (SELECT extract(epoch FROM pg_postmaster_start_time())::text AS id) own LEFT JOIN starts USING (id);
+
+-- For each directory cell, the start that this cell was last asked to vouch for.
+CREATE TABLE vouchers (cell integer PRIMARY KEY, start text NOT NULL);
+
+-- Whether the claims that these starts of those cells gave still count here. Until the commit, no other is vouched for.
+CREATE FUNCTION claims_stand(cells integer[], origins text[]) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM pg_advisory_xact_lock_shared(29, 0);
+    RETURN NOT EXISTS (
+        SELECT FROM unnest(cells, origins) given (cell, origin) JOIN vouchers USING (cell) WHERE start <> origin);
+END $$;
+
 -- A rule's id comes as a name with no scope.
 CREATE FUNCTION is_of_cell_0(of_scope text, own_name text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
@@ -30,13 +54,15 @@ BEGIN
 END $$;
 
 -- Each name's cell, or NULL. One that has none is first claimed for the cell that is wished, if any.
+-- While this start awaits a cell, nothing is claimed, and NULL says nothing.
 CREATE FUNCTION ask_directory(keys bigint[], scopes text[], names text[], wishes integer[]) RETURNS integer[]
 LANGUAGE plpgsql AS $$
 DECLARE
     olds boolean[] := ARRAY(
         SELECT is_of_cell_0(scope, name) FROM unnest(scopes, names) WITH ORDINALITY asked (scope, name, n) ORDER BY n);
 BEGIN
-    IF array_remove(wishes, NULL) <> '{}' THEN  -- In one order, so that two batches cannot deadlock.
+    IF array_remove(wishes, NULL) <> '{}' AND (SELECT awaited IS NULL FROM this_start) THEN
+        -- In one order, so that two batches cannot deadlock.
         INSERT INTO directory SELECT key, wish FROM unnest(keys, wishes, olds) asked (key, wish, is_old)
         WHERE wish IS NOT NULL AND NOT is_old ORDER BY key ON CONFLICT DO NOTHING;
     END IF;
@@ -52,7 +78,7 @@ $$;
 -- NULL if nothing has been claimed and nothing is to be, or while cell 0 knows of no other cell.
 CREATE FUNCTION fix_directory_cells(claiming boolean) RETURNS integer[] LANGUAGE plpgsql AS $$
 BEGIN
-    IF claiming AND NOT EXISTS (SELECT FROM directory_cells) THEN
+    IF claiming AND NOT EXISTS (SELECT FROM directory_cells) AND (SELECT awaited IS NULL FROM this_start) THEN
         LOCK TABLE cells IN SHARE MODE;
         INSERT INTO directory_cells SELECT named_directory_cells() WHERE EXISTS (SELECT FROM cells) ON CONFLICT DO NOTHING;
     END IF;

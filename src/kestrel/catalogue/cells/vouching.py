@@ -1,0 +1,93 @@
+"""After a start, a directory denies and grants no name until every cell has vouched for it.
+
+A disk can only be put back while its server is down. See journal/vouching.md. Any step may be repeated, by anyone.
+"""
+
+from collections.abc import Collection
+from functools import partial
+from typing import NamedTuple
+
+from kestrel.catalogue.cells import setbacks
+from kestrel.catalogue.db.database import Database, Work, side_by_side
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Gate, Tx
+
+SQL = statements_beside(__file__)
+
+
+class Behind(NamedTuple):
+    cell: int
+    witness: int
+
+    def __str__(self) -> str:
+        return (
+            f"Cell {self.cell} has gone back behind cell {self.witness}, and is closed. "
+            f"Restore it with: kestrel restore FOLDER --cell {self.cell}"
+        )
+
+
+class Outcome(NamedTuple):
+    """With neither, all is vouched for."""
+
+    awaited: int | None = None
+    behind: Behind | None = None
+
+
+async def begin(tx: Tx) -> None:
+    """In a cell that has yet to give a claim, and so has forgotten none."""
+    await tx.execute(SQL.note, None)
+
+
+async def forget(tx: Tx) -> None:
+    """In a cell that has been restored, whose rows are of another time."""
+    await tx.execute(SQL.forget)
+
+
+async def vouch(first: Database, close: Work[None]) -> Outcome:
+    """One try for each directory cell that needs it. One that has gone back is closed.
+
+    Cell 0 comes first, even if it has no names, since it says which cells there are and which have the directory.
+    """
+    if not await first.commits_promptly():
+        return Outcome(awaited=0)
+    if (outcome := await _vouch_for(first, 0, close)) != Outcome():
+        return outcome
+    others = [cell.id for cell in first.grid.cells.values() if cell.id and cell.directory]
+    outcomes = await side_by_side(_vouch_for(first, cell, close) for cell in others)
+    return max(outcomes, key=lambda one: (one.behind is not None, one.awaited is not None), default=outcome)
+
+
+async def _vouch_for(first: Database, cell: int, close: Work[None]) -> Outcome:
+    if not await (directory := first.cell(cell)).commits_promptly():
+        return Outcome(awaited=cell)
+    [(start, awaited)] = await directory.read(lambda tx: tx.rows(SQL.this_start))
+    if awaited is None:
+        return Outcome()
+    share = await setbacks.share_of(first, cell)
+    others = [first.cell(one) for one in first.grid.cells if one != cell]
+    prompt = await side_by_side(one.commits_promptly() for one in others)
+    absent = [one.grid.cell for one, answers in zip(others, prompt, strict=True) if not answers]
+    if not absent:
+        enter = partial(_enter, cell=cell, start=start)
+        await side_by_side(one.run(enter) for one in (directory, *others))
+    found = await side_by_side(setbacks.traces(one, share) for one in others if one.grid.cell not in absent)
+    return await directory.run(partial(_judge, start=start, found=found, absent=absent, close=close))
+
+
+async def _enter(tx: Tx, cell: int, start: str) -> None:
+    """Waits for the names that are being made here. Later ones are made on no claim of an earlier start."""
+    await tx.lock_alone(Gate.CLAIMS, [0])
+    await tx.execute(SQL.enter, cell, start)
+
+
+async def _judge(
+    tx: Tx, start: str, found: Collection[setbacks.Traces], absent: Collection[int], close: Work[None]
+) -> Outcome:
+    for theirs in found:
+        if await setbacks.lacks(tx, theirs):
+            await close(tx)
+            return Outcome(behind=Behind(tx.grid.cell, theirs.cell))
+    if await tx.value(SQL.this_start) != start:  # It has started again since the cells were read.
+        return Outcome(awaited=tx.grid.cell)
+    await tx.execute(SQL.note, awaited := min(absent, default=None))
+    return Outcome(awaited)

@@ -1,0 +1,111 @@
+"""Starts of the directory's servers, on real processes."""
+
+import asyncio
+import shutil
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing, suppress
+from threading import Event
+
+import psycopg
+import pytest
+
+from kestrel.launcher.ha.node import NODE_NAMES
+from kestrel.model.errors import DataIdentifierNotFound, KestrelError
+from kestrel.model.node import NodeConfig
+from kestrel.runner.context import Context
+from tests.launcher.test_after_restore import GRID, SETTINGS, names_in
+from tests.launcher.test_restoring_cells import dataset_in
+from tests.support.nodes import STEADY_ROLES, Nodes
+
+pytestmark = [pytest.mark.slow, pytest.mark.timeout(600)]
+CLOSED = "SELECT FROM this_cell WHERE restored_with = '{}'"
+
+
+def copy_disk(cluster, cell, snapshot):
+    cluster.stop()
+    subprocess.run(["cp", "-a", cluster.directory.at(cell).postgres_data("catalogue"), snapshot], check=True)
+    cluster.start()
+
+
+def put_back(cluster, cell, snapshot):
+    shutil.rmtree(disk := cluster.directory.at(cell).postgres_data("catalogue"))
+    snapshot.rename(disk)
+
+
+@pytest.mark.parametrize("cell", [0, 2], ids=["cell 0, while its machine runs", "a directory cell, and all start"])
+def test_a_directory_that_is_put_back_denies_no_name_and_gives_none_out_again(start_cluster, tmp_path, cell):
+    cluster = start_cluster(SETTINGS | ({"cells.directories": 1} if cell else {}), grid=GRID, cells=2)
+    copy_disk(cluster, cell, snapshot := tmp_path / "snapshot")
+    dataset, over = dataset_in(cluster, 1, "set"), Event()
+    cluster.cli("restart", "api")  # It would remember where the name is.
+
+    def meddle():
+        while not over.wait(0.05):
+            with suppress(KestrelError):
+                cluster.client.post(f"/dids/{dataset.replace(':', '/')}", {"type": "DATASET"})
+
+    def look():
+        while not over.wait(0.05):
+            try:
+                names_in(cluster, dataset)
+            except DataIdentifierNotFound:
+                raise
+            except KestrelError:
+                continue
+
+    with ThreadPoolExecutor(2) as threads, ExitStack() as stack:
+        stack.callback(over.set)
+        if cell:
+            cluster.stop()
+            put_back(cluster, cell, snapshot)
+            callers = [threads.submit(one) for one in (meddle, look)]
+            cluster.start()
+        else:
+            with cluster.held("cell1-catalogue"):
+                with cluster.held("catalogue"):
+                    put_back(cluster, cell, snapshot)
+                    callers = [threads.submit(one) for one in (meddle, look)]
+                cluster.wait_until(lambda: says(cluster, "SELECT FROM this_start WHERE awaited = 1"))
+        cluster.wait_until(lambda: says(cluster, CLOSED, cell))
+        cluster.cli("backup", tmp_path / "backup")
+        cluster.cli("restore", tmp_path / "backup", "--cell", cell, "--yes", timeout=280)
+    for caller in callers:
+        caller.result()
+    assert names_in(cluster, dataset) == []
+    assert len(cluster.sql("SELECT FROM dids WHERE name = %s", [dataset.partition(":")[2]])) == 1
+    with cluster.held(cluster.directory.at(cell).program("catalogue")):
+        pass
+    dataset_in(cluster, 1, "later")
+    cluster.check()
+
+
+def says(cluster, question, cell=0):
+    with suppress(psycopg.OperationalError):
+        return bool(cluster.sql(question, cell=cell))
+    return False
+
+
+def test_a_process_with_no_folder_does_not_answer_from_a_cell_0_from_before_the_others(start_cluster, tmp_path):
+    async def connect():
+        with closing(db := Context("api", NodeConfig(cluster.database_url)).db):
+            await db.pool.connect()
+
+    copy_disk(cluster := start_cluster(grid="[stores.ONE]", cells=1), 0, snapshot := tmp_path / "snapshot")
+    cluster.cli("cell", "add", "--wait", timeout=280)
+    asyncio.run(connect())
+    with cluster.held("cell1-catalogue"):  # Or its machine would soon have closed it.
+        with cluster.held("catalogue"):
+            put_back(cluster, 0, snapshot)
+        cluster.wait_until(lambda: says(cluster, "SELECT FROM this_cell"))
+        with pytest.raises(ConnectionError, match="gone back"):
+            asyncio.run(connect())
+    cluster.wait_until(lambda: says(cluster, CLOSED))
+
+
+def test_a_failover_waits_for_no_cell(start_cluster):
+    cluster = start_cluster(STEADY_ROLES, grid=GRID, cells=2, ha=True)
+    primary, *_ = (nodes := Nodes(cluster)).settle()
+    cluster.wait_until(lambda: len(cluster.sql("SELECT FROM starts WHERE awaited IS NULL", cell=0)) >= 3)
+    with Nodes(cluster, 1).frozen(*NODE_NAMES), nodes.down(primary), pytest.raises(DataIdentifierNotFound):
+        names_in(cluster, "demo:none")
