@@ -39,6 +39,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [The schema's text, and a catalogue's servers as a unit](groundwork.md)
 - [The cells follow the grid](following-the-grid.md)
 - [Which cell has a name](directory.md)
+- [The cells vouch for each start of a directory](vouching.md)
 - [Quota, room and slots over several cells](allowances.md)
 - [Starting and adding cells](adding-cells.md)
 - [Taking names, uploads and listings to their cells](names-in-cells.md)

@@ -1,16 +1,14 @@
-# A name that is made twice while the directory is put back hides the first
-
-**Known issue (wrong answer).** A name that a put-back directory has forgotten can be made again in another cell. It then leads to only one of the two. Both are kept, and `kestrel check` reports them. A [restore](../../docs/backup.md) renames a hidden collection, but not a file.
-
-**Open.**
+# A name that was made twice while the directory was put back hid the first
 
 **Found by** an independent test of put-back disks, by a model.
 
-**How it shows.** A directory's disks are put back, and it is not yet closed. A name that it has forgotten is made again in another cell. From then on the name leads to only one of the two.
-The other keeps its rules and copies. The restore lists such names, and [renames a hidden collection](upload-joins-hidden-dataset.md). A hidden file stays so, and `kestrel check` fails on it.
+**How it showed.** A directory's disks were put back, and it was not yet closed. A name that it had forgotten was made again in another cell, and from then on led to only one of the two.
 
-**Cause.** The directory is the only judge of who has a name, and is [compared](put-back-cell-0-denies-newer-names.md) only when a machine of cell 0 starts.
+**Cause.** The directory is the only judge of who has a name, and gave names out before it had been compared with the cells.
 
-**Weighed.** Both were confirmed and may differ, so neither can be dropped. A file's paths are made from its name, so renaming one must move its copies. Not built.
+**Fix.** After a start it grants none until [every cell has vouched for it](../vouching.md), and a claim from before the start is made again.
 
-**Test.** `test_a_directory_that_went_back_gives_no_name_out_twice` in `tests/cells/test_mending.py` is expected to fail.
+**Cost.** New names wait for all cells after such a start. Twins that 0.5 or earlier made stay as they are: `kestrel check` reports them, and a restore [renames a hidden collection](upload-joins-hidden-dataset.md).
+Both were confirmed and may differ, so neither can be dropped, and a file's paths are made from its name.
+
+**Test.** `test_whatever_directory_goes_back_no_name_is_denied_or_made_twice` and those after it in `tests/cells/test_vouching.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** No cell ever leaves. So a process that has seen a further cell, or whose machine has recorded one, refuses each connection to a cell 0 that does not list it.
 
-**Cost.** One more term in the first question of each connection. A process with no folder, as in a container, learns it at its start only from `KESTREL_JOINED_CELLS`, which is [still open](container-trusts-put-back-cell-0.md).
+**Cost.** One more term in the first question of each connection. A process with no folder, as in a container, learnt it at its start only from `KESTREL_JOINED_CELLS`, which was [fixed later](container-trusts-put-back-cell-0.md).
 
 **Test.** `test_no_process_that_knows_of_another_cell_answers_from_a_cell_0_that_lists_none` in `tests/launcher/test_deployed_cells.py`.

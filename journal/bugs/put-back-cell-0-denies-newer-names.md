@@ -9,7 +9,7 @@
 **Fix.** When one of its machines starts, cell 0 is compared with each other cell. It is closed if it lacks that cell's revision of the grid, or the claim of any of its newest 1,000 names.
 Both are committed in cell 0 before another cell has them. A cell that has missed a restore counts for nothing, since it may be the one that went back. A dump of the closed cell will do for the restore.
 
-**Cost.** A machine of cell 0 starts up to 3 s later while another cell is away. That cell is compared once it answers, and until then its newer names are denied.
+**Cost,** until [vouching](../vouching.md) replaced this comparison. A machine of cell 0 starts up to 3 s later while another cell is away. That cell is compared once it answers, and until then its newer names are denied.
 So they are by another machine's API in the seconds before the comparison. A disk that is swapped without a restart of Kestrel, or that of a directory cell, is not compared.
 If only cell 0 had changed, nothing shows it, as with one cell on one disk.
 

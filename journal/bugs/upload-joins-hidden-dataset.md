@@ -1,8 +1,4 @@
-# An upload can join the hidden one of two datasets with one name
-
-**Known issue (loss).** If a dataset's name was made twice, an upload can join the hidden one until the directory is restored. It is then not listed and has too few copies. It can be erased with that dataset until the restore, which calls off the erasures of both and leaves it where it is.
-
-**Partly fixed.** It no longer happens after the restore, where it was found. It can until then.
+# An upload could join the hidden one of two datasets with one name
 
 **Found by** an independent test of the last fixes to restores, by a model.
 
@@ -23,8 +19,8 @@ The renaming comes before the parts are mended, and the id decides the name. Oth
 
 **Cost.** A restore asks the directory about each collection of the restored cells. Each later one that covers a renamed collection lists it again, and calls off its orders again.
 
-**What is left.** Between the making of the second name and the restore, an upload can still join the hidden one. That time ends when cell 0 is [compared and closed](put-back-cell-0-denies-newer-names.md), which a directory cell never is.
-The restore then keeps the file in the dataset that it joined.
+**Before the restore,** an upload could still join the hidden one. That ended with its cause: [no name is made twice](name-made-twice-hides-the-first.md) any more.
+The renaming stays for twins that 0.5 or earlier made. Their directory must still be restored once, and until then they behave as they did.
 
-**Tests.** In `tests/cells/test_mending.py`: `test_a_hidden_dataset_gets_another_name_so_no_upload_joins_it_and_it_erases_nothing` and the three after it.
-`test_no_upload_joins_a_hidden_dataset_before_the_restore` is expected to fail. The find's script, on real processes, no longer shows the bug.
+**Tests.** `test_a_directory_that_went_back_gives_no_name_out_twice_so_no_upload_joins_a_hidden_dataset` in `tests/cells/test_vouching.py`.
+For older twins, `test_a_hidden_dataset_gets_another_name_so_no_upload_joins_it_and_it_erases_nothing` and the three after it in `tests/cells/test_mending.py`.

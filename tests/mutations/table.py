@@ -27,6 +27,9 @@ DOOMING = "decisions/dooming.py"
 OF_COMPLETION = "cells/test_completion.py::test_"
 OF_DOOMING = "unit/test_dooming.py::test_"
 NAMES_GUARD, OF_DIRECTORY = "catalogue/migrations/0620_directory.sql", "cells/test_directory.py::test_"
+STARTS, OF_VOUCHING = "catalogue/migrations/2500_vouched_starts.sql", "cells/test_vouching.py::test_"
+PUT_BACK = f"{OF_VOUCHING}a_directory_that_went_back_gives_no_name_out_twice_so_no_upload_joins_a_hidden_dataset"
+NO_PATH = f"{OF_VOUCHING}no_path_is_given_out_and_the_directorys_cells_are_not_fixed_meanwhile"
 ACROSS, OF_ACROSS = "catalogue/db/across.py", "cells/test_across.py::test_"
 OF_PARTS, OF_RACES = "cells/test_parts.py::test_", "cells/test_parts_races.py::test_"
 OF_PATHS, OF_AUDITS = "cells/test_paths.py::test_", "cells/test_audits.py::test_"
@@ -613,6 +616,46 @@ MUTATIONS = {
         ", ({FENCE})",
         "",
         f"{OF_DIRECTORY}a_deposed_directory_or_cell_cannot_say_that_there_is_no_such_name",
+    ),
+    "unvouched-denies": skipping("catalogue/db/directory.py", "awaited is not None and None in homes", PUT_BACK),
+    "unvouched-grants": Mutation(STARTS, "'{}' AND (SELECT awaited IS NULL FROM this_start)", "'{}'", PUT_BACK),
+    "unvouched-fixes-cells": Mutation(STARTS, "cells) AND (SELECT awaited IS NULL FROM this_start)", "cells)", NO_PATH),
+    "unvouched-gives-paths": Mutation(
+        "catalogue/copies/path_cells.py",
+        "await require_vouched(register := await _at(tx, cell))",
+        "register = await _at(tx, cell)",
+        NO_PATH,
+    ),
+    "vouched-though-behind": skipping(
+        "catalogue/cells/vouching.py",
+        "await setbacks.lacks(tx, theirs)",
+        f"{OF_VOUCHING}whatever_directory_goes_back_no_name_is_denied_or_made_twice",
+    ),
+    "vouched-without-a-cell": Mutation(
+        "catalogue/cells/vouching.py",
+        "min(absent, default=None)",
+        "None",
+        f"{OF_VOUCHING}new_names_wait_for_a_cell_that_is_away_and_others_do_not",
+    ),
+    "vouched-by-an-older-reading": skipping(
+        "catalogue/cells/vouching.py",
+        "await tx.value(SQL.this_start) != start",
+        f"{OF_VOUCHING}a_start_is_not_vouched_for_by_what_was_read_before_it",
+    ),
+    "claim-of-an-earlier-start": Mutation(
+        STARTS, "start <> origin", "false", f"{OF_VOUCHING}a_claim_from_before_the_start_makes_no_second_name"
+    ),
+    "vouching-passes-a-maker": Mutation(
+        STARTS,
+        "PERFORM pg_advisory_xact_lock_shared(29, 0);",
+        "",
+        f"{OF_VOUCHING}a_name_that_is_being_made_is_waited_for",
+    ),
+    "cells-that-the-server-names": Mutation(
+        "catalogue/db/connections.py",
+        ", *seen.split()",
+        "",
+        "launcher/test_vouched_starts.py::test_a_process_with_no_folder_does_not_answer_from_a_cell_0_from_before_the_others",
     ),
     "missing-on-a-hint": Mutation(
         "catalogue/names/homes.py",
