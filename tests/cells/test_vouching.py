@@ -6,6 +6,7 @@ import random
 from contextlib import nullcontext, suppress
 from dataclasses import replace
 from functools import partial
+from unittest.mock import patch
 from uuid import uuid4
 
 import pytest
@@ -14,6 +15,7 @@ from kestrel.catalogue.cells import setbacks, vouching
 from kestrel.catalogue.cells.vouching import Behind, Outcome
 from kestrel.catalogue.copies import path_cells
 from kestrel.catalogue.db import database
+from kestrel.catalogue.db.across import Crossing
 from kestrel.catalogue.db.directory import Unvouched
 from kestrel.catalogue.db.transaction import Away, Gate, Tx
 from kestrel.catalogue.lifecycle import collections
@@ -109,9 +111,9 @@ async def test_whatever_directory_goes_back_no_name_is_denied_or_made_twice(worl
     async def thaw(answer):
         world.held.remove(answer)
         [(name, cell)] = answer.items()
-        with suppress(ServiceUnavailable), monkeypatch.context() as patch:
-            patch.setattr(database, "PATIENCE", 0.05)
-            patch.setattr(database, "CELL_PATIENCE", 0.05)
+        with suppress(ServiceUnavailable), monkeypatch.context() as hurried:
+            hurried.setattr(database, "PATIENCE", 0.05)
+            hurried.setattr(database, "CELL_PATIENCE", 0.05)
             if made.get(name.name) != cell:
                 await make(world, name.name, answer)
                 assert made.setdefault(name.name, cell) == cell
@@ -178,9 +180,12 @@ async def test_new_names_wait_for_a_cell_that_is_away_and_others_do_not(world, a
         refusal, *answers = await asyncio.gather(*asked)
         assert refusal.status_code == 503 and "Cell 2 " in refusal.text
         assert {one["name"] for one in answers} == {"old"}
-    waiting = asyncio.create_task(api.refusal("GET", "/dids/t/new"))
     assert await vouch(world) == Outcome()
-    assert (await waiting).status_code == 404
+    assert (await api.refusal("GET", "/dids/t/new")).status_code == 404
+    await Disk(world, 0).restart()  # While all cells answer, a call only waits.
+    waiting = asyncio.create_task(api.refusal("GET", "/dids/t/new"))
+    assert not (await asyncio.wait([waiting], timeout=0.3))[0]
+    assert await vouch(world) == Outcome() and (await waiting).status_code == 404
 
 
 async def test_a_claim_from_before_the_start_makes_no_second_name(world):
@@ -207,6 +212,18 @@ async def test_a_name_that_is_being_made_is_waited_for(world):
 
     await make(world, "d", await hold(world, "d", 1), meanwhile)
     assert await tries[0] == Outcome(behind=Behind(0, 1))
+
+
+async def test_a_name_in_a_crossing_that_was_left_prepared_is_seen_with_no_steward(world):
+    await (disk := Disk(world, 0)).snapshot()
+
+    async def work(tx):
+        await collections.create(await tx.at(1), did("d"), DidKind.DATASET, world.author)
+
+    with patch.object(Crossing, "commit", side_effect=RuntimeError("It has died.")), pytest.raises(RuntimeError):
+        await world.db.run(work)
+    await disk.put_back()
+    assert await vouch(world) == Outcome(behind=Behind(0, 1))
 
 
 async def test_a_start_is_not_vouched_for_by_what_was_read_before_it(world, monkeypatch):

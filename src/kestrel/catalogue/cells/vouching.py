@@ -4,10 +4,14 @@ A disk can only be put back while its server is down. See journal/vouching.md. A
 """
 
 from collections.abc import Collection
+from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
 
+import asyncpg
+
 from kestrel.catalogue.cells import setbacks
+from kestrel.catalogue.db import verdicts
 from kestrel.catalogue.db.database import Database, Work, side_by_side
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
@@ -68,16 +72,22 @@ async def _vouch_for(first: Database, cell: int, close: Work[None]) -> Outcome:
     prompt = await side_by_side(one.commits_promptly() for one in others)
     absent = [one.grid.cell for one, answers in zip(others, prompt, strict=True) if not answers]
     if not absent:
-        enter = partial(_enter, cell=cell, start=start)
-        await side_by_side(one.run(enter) for one in (directory, *others))
+        await side_by_side(_enter(one, cell, start) for one in (directory, *others))
     found = await side_by_side(setbacks.traces(one, share) for one in others if one.grid.cell not in absent)
     return await directory.run(partial(_judge, start=start, found=found, absent=absent, close=close))
 
 
-async def _enter(tx: Tx, cell: int, start: str) -> None:
-    """Waits for the names that are being made here. Later ones are made on no claim of an earlier start."""
-    await tx.lock_alone(Gate.CLAIMS, [0])
-    await tx.execute(SQL.enter, cell, start)
+async def _enter(db: Database, cell: int, start: str) -> None:
+    """Waits for the names that are being made in that one. Later ones are made on no claim of an earlier start."""
+
+    async def work(tx: Tx) -> None:
+        await tx.lock_alone(Gate.CLAIMS, [0])
+        await tx.execute(SQL.enter, cell, start)
+
+    for branch in await db.read(lambda tx: verdicts.prepared(tx.connection)):  # No steward may be running yet.
+        with suppress(asyncpg.LockNotAvailableError):
+            await verdicts.settle(db.reach, branch)
+    await db.run(work)
 
 
 async def _judge(
