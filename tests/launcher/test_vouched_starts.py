@@ -17,6 +17,7 @@ from kestrel.runner.context import Context
 from tests.launcher.test_after_restore import GRID, SETTINGS, names_in
 from tests.launcher.test_restoring_cells import dataset_in
 from tests.support.nodes import STEADY_ROLES, Nodes
+from tests.support.released import RELEASE_0_5, ReleasedCluster
 
 pytestmark = [pytest.mark.slow, pytest.mark.timeout(600)]
 CLOSED = "SELECT FROM this_cell WHERE restored_with = '{}'"
@@ -109,3 +110,12 @@ def test_a_failover_waits_for_no_cell(start_cluster):
     cluster.wait_until(lambda: len(cluster.sql("SELECT FROM starts WHERE awaited IS NULL", cell=0)) >= 3)
     with Nodes(cluster, 1).frozen(*NODE_NAMES), nodes.down(primary), pytest.raises(DataIdentifierNotFound):
         names_in(cluster, "demo:none")
+
+
+def test_the_directory_cell_of_0_5_is_vouched_for_after_the_upgrade(tmp_path):
+    settings = SETTINGS | {"cells.directories": 1}
+    with ReleasedCluster(tmp_path / "cluster", settings, grid=GRID, commit=RELEASE_0_5, cells=2) as cluster:
+        old = dataset_in(cluster, 1, "old")
+        cluster.upgrade()
+        assert names_in(cluster, old) == names_in(cluster, dataset_in(cluster, 1, "new")) == []
+        cluster.check()
