@@ -1,5 +1,6 @@
 """A node whose pages lack writes, although its position is right, is found and never leads a catalogue that serves."""
 
+import asyncio
 import os
 import subprocess
 import sys
@@ -10,6 +11,7 @@ import pytest
 
 from kestrel.launcher.ha import holes
 from kestrel.launcher.ha.node import NODE_NAMES
+from kestrel.launcher.plan import Plan
 from kestrel.launcher.postgres import OWNER
 from kestrel.launcher.roster import Roster
 from tests.support.backups import as_admin
@@ -82,10 +84,14 @@ def test_an_upgrade_stays_closed_if_the_node_that_leads_has_a_hole_and_goes_on_f
         wait_until(lambda: "its nodes differ" in said.read_text(), 180)
         assert f"{holed} has 1 rows" in said.read_text() and not cluster.processes("api")
         assert "upgrade is comparing" in cluster.cli("check", "--nodes", check=False).stderr
+        [group] = Plan.load(cluster.directory).groups(cluster.directory)
+        with pytest.raises(TimeoutError):  # As an API's machine does, whose processes would end on the old schema.
+            asyncio.run(asyncio.wait_for(group.join(), 2))
 
         with Nodes(cluster).down(holed, third):
             cluster.cli("take-over", "--yes", "--trust-survivor", "--node", sound)
         wait_until(lambda: Roster.load(cluster.directory).ready, 180)
+        asyncio.run(asyncio.wait_for(group.join(), 60))
         Nodes(cluster).settle(240)
         assert [ask(cluster, name, BY_INDEX) for name in NODE_NAMES] == [[(2,)]] * 3
         assert list(cluster.dir.glob(f"{holed}/postgres.until-*"))

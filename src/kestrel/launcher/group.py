@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from kestrel.catalogue.db.connections import CONNECTION_ERRORS
+from kestrel.catalogue.db.migrate import MIGRATIONS
 from kestrel.launcher import belonging, founding
 from kestrel.launcher.catalogues import Catalogue, Replicated
 from kestrel.launcher.directory import Directory
@@ -23,6 +24,8 @@ from kestrel.model.errors import ServiceUnavailable
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
+
+_MIGRATED = "SELECT array_agg(name) @> $1 FROM migrations"
 
 
 @dataclass(frozen=True, slots=True)
@@ -73,6 +76,8 @@ class Group:
         """For a machine that leaves founding to others."""
         await founding.wait_until_founded(self.url)
         await self._require_own()
+        if isinstance(self.catalogue, Replicated):  # An upgrade may first compare its nodes, for hours.
+            await founding.wait_until(self.url, _MIGRATED, [migration.stem for migration in MIGRATIONS])
 
     async def prepare(self, fill: Callable[[], Awaitable[T]]) -> T:
         """Makes the database unless there has been one, and has it filled. Either may be repeated."""
