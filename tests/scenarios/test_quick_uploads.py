@@ -102,7 +102,14 @@ CLIENTS = ["kestrel", "rucio", "rucio, registering afterwards"]
 @pytest.mark.parametrize("client", CLIENTS)
 def test_an_upload_to_a_store_that_settles_takes_seconds(cluster, rucio, tmp_path, client, second_rule):
     timed_upload(cluster, rucio, client, path := new_file(tmp_path), "HOME", second_rule)
-    assert [event.op for event in cluster.store_log("HOME") if path.name in event.path] == ["put", "move"]
+
+    def done():
+        return [event.op for event in cluster.store_log("HOME") if path.name in event.path]
+
+    if "afterwards" in client:  # Its write is only a source, and goes once its copy is saved.
+        assert cluster.wait_until(lambda: "delete" in done() and done()) == ["put", "copy", "delete"]
+    else:
+        assert done() == ["put", "move"]
 
 
 @pytest.mark.slow
@@ -110,7 +117,13 @@ def test_an_upload_to_a_store_that_settles_takes_seconds(cluster, rucio, tmp_pat
 @pytest.mark.parametrize("store", ["XROOTD", "CLUSTER"])
 def test_an_upload_to_xrootd_takes_seconds(cluster, rucio, xrootd, tmp_path, store, client):
     timed_upload(cluster, rucio, client, path := new_file(tmp_path), store, second_rule=False)
-    [lying] = (one for root in xrootd[store] for one in root.glob(f"mei/*/{path.name}.*"))
+
+    def found():
+        return [one for root in xrootd[store] for one in root.glob(f"mei/*/{path.name}.*")]
+
+    if "afterwards" in client:
+        cluster.wait_until(lambda: len(found()) < 2)
+    [lying] = found()
     assert lying.read_bytes() == path.read_bytes() and not lying.name.endswith("fffff")
 
 

@@ -6,13 +6,16 @@ from datetime import timedelta
 
 import pytest
 
+from kestrel.catalogue.copies import files, loose_paths
 from kestrel.catalogue.lifecycle import early_paths, uploads
 from kestrel.daemons import reaper, verifier
 from kestrel.decisions.attempts import Promised
 from kestrel.model.errors import FileConsistencyMismatch, ReplicaNotFound, UnsupportedOperation
+from kestrel.model.files import DidState
 from kestrel.verification import early_bytes
 from kestrel.verification.sweeper import sweep
 from tests.support.early_writes import register_early, write_early
+from tests.support.old_data import migrate_again
 from tests.support.rig import did, eventually, only
 
 DATA, EDIT = b"\1\3\1" + bytes(97), b"\2\1\2" + bytes(97)  # They have one adler32.
@@ -126,3 +129,35 @@ async def test_what_is_written_beneath_a_path_goes_at_the_first_look(start):
     rig.sites["A"].plant(await write_early(rig, "f", "A") + "/more", DATA)
     await clean_up(rig, after=timedelta(seconds=11))
     assert lying(rig) == []
+
+
+async def test_a_source_goes_with_its_erased_file(start):
+    rig = await start()
+    source = rig.sites["A"].root / await write_early(rig, "f", "A", DATA)
+    file = await register(rig)
+
+    async def erase(tx):
+        async with files.hold(tx, [file.id]) as held:
+            held[file.id].state, held[file.id].replicas = DidState.ERASED, ()
+
+    await rig.db.run(erase)
+    await clean_up(rig)
+    assert not source.exists()
+
+
+async def test_an_upgrade_spares_a_write_whose_registration_the_last_release_had_refused(start):
+    rig = await start()
+    refused, unwanted = await write_early(rig, "f", "A", DATA), "t/0/g.5-0123456789afffff"
+    rig.sites["A"].plant(unwanted, EDIT)
+
+    async def as_released(tx):
+        for path in refused, unwanted:
+            loose_paths.watch(tx, rig.store("A").id, path, await tx.now() + early_paths.KEPT)
+        await tx.execute("ALTER TABLE early_paths DROP path, DROP compared, DROP equal")
+        await tx.execute("CREATE INDEX ON early_paths (expires_at)")
+
+    await rig.db.run(as_released)
+    await migrate_again(rig, "lasting_early_paths")
+    await clean_up(rig)
+    assert lying(rig) == [DATA]
+    assert (await register(rig)).available
