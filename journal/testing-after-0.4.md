@@ -85,10 +85,10 @@ Each comes from reading, unless it says otherwise. None has a test.
 - A restore of a backup of 0.4 whose part is ahead of its home can lose the repair of an owner's words. It also drops, and lists, a spread dataset's lifetime that 0.4 had put aside.
 
 ### Wrong or stuck
-- The search for a renamed collection's twin has no upper bound on the name, so it may read the rest of the scope.
+- The search for a renamed collection's twin has no upper bound on the name, so it may read the rest of the scope. [Since fixed](recovering-datasets.md).
 - Seen: of 13 stock clients that send one file with `--register-after-upload`, several fail. Two of their exit codes, 21 and 1, came only with [the look before a registration](bugs/wrong-figure-deletes-early-write.md), and were not explained. Once, on three cells and with a store that takes 2 s a request, a wrong registration had no answer in 130 s.
-- With a backup that is older than both collections of one name, an erased one may win the name.
-- `kestrel recover` attaches a dataset's files in one request, so one that is refused for quota keeps out the others.
+- With a backup that is older than both collections of one name, an erased one may win the name. [Since fixed](recovering-datasets.md).
+- `kestrel recover` attaches a dataset's files in one request, so one that is refused for quota keeps out the others. [Since fixed](recovering-datasets.md).
 - Seen once: the feed gave a rule's `rule.erased` before its `rule.added`, whose id was lower.
 - Seen: stores passed their capacity by 8 to 13%, from copies that landed after a cut, or that a take-over had forgotten.
 - Seen, on a busy machine: beside readers of a spread dataset's totals, the slowest write took 9 s, against 1.3 s before they became crossings.

@@ -24,12 +24,12 @@ from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.people import access, accounts
 from kestrel.catalogue.policy import rules
 from kestrel.catalogue.policy.shortfalls import Outlooks
-from kestrel.catalogue.restoring import differences, mending, newer, refilling, replaced, reprieves
+from kestrel.catalogue.restoring import differences, mending, newer, refilling, replaced, reprieves, successors
 from kestrel.daemons import evaluator
 from kestrel.launcher.postgres import connected, with_database
 from kestrel.launcher.recovery import _Recovery
 from kestrel.model.directory import key_of
-from kestrel.model.errors import Conflict, ServiceUnavailable, UnsupportedOperation
+from kestrel.model.errors import Conflict, InsufficientAccountLimit, ServiceUnavailable, UnsupportedOperation
 from kestrel.model.files import DidKind
 from kestrel.model.names import Did, checked_did
 from kestrel.model.rules import Grouping
@@ -367,7 +367,6 @@ async def test_a_lost_file_goes_back_into_the_renamed_dataset_that_had_it(cells,
     assert (await world.file("f")).datasets == {world.ids["d"]} != {await world.id_of("d")}
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="recover-fills-the-other-twin")
 async def test_the_files_of_a_lost_dataset_do_not_go_into_its_twin(cells, backups):
     first = await (world := World(cells)).create("d", cell=1)
     await world.upload("f", "A", cell=0)
@@ -377,6 +376,88 @@ async def test_the_files_of_a_lost_dataset_do_not_go_into_its_twin(cells, backup
     world = await backups.restore(world)
     await recover_members(world, cells[0].config.database_url)
     assert first not in (await world.file("f")).datasets
+    beside = await world.id_of(f"d.recovered-{world.ids['d']:x}")
+    assert (await world.file("f")).datasets == {beside}
+    assert not (await recover_members(world, cells[0].config.database_url)).attached
+    assert (await world.file("f")).datasets == {beside} and not await world.breaches()
+
+
+@pytest.mark.parametrize("meanwhile", ["nothing", "made again", "made again with a file", "erased"])
+async def test_a_lost_dataset_is_recovered_once_and_into_no_other(cells, backups, meanwhile):
+    world = World(cells)
+    for name in "fg":
+        await world.upload(name, "A", cell=0)
+    await backups.take(world, 0)
+    lost = await world.create("d", cell=0)
+    await world.attach("d", "f", "g")
+    world = await backups.restore(world)
+    await world.create("takes-its-id", cell=0)
+    other = meanwhile != "nothing" and await world.create("d", cell=0)
+    if meanwhile == "made again with a file":
+        await world.attach("d", "g")
+    elif meanwhile == "erased":
+        await world.erase("d")
+        await world.advance(world.db.grid[ERASURE_WINDOW] + HOUR)
+        await world.expire()
+    for _ in range(2):
+        assert not (await recover_members(world, cells[0].config.database_url)).failed
+        own = await world.id_of(f"d.recovered-{lost:x}" if other else "d")
+        assert (await world.file("f")).datasets == {own}
+        assert (await world.file("g")).datasets == {other if "file" in meanwhile else own}
+    assert not await world.breaches()
+
+
+async def test_a_dataset_that_was_recovered_is_still_the_same_after_a_second_restore(postgres_server, cells, backups):
+    world = World(cells)
+    for name in "fg":
+        await world.upload(name, "A", cell=0)
+    await backups.take(world, 0)
+    await world.create("d", cell=0)
+    await world.attach("d", "f", "g")
+    await (world := await backups.restore(world)).create("takes-its-id", cell=0)
+    async with Backups(postgres_server) as again:
+        await again.take(world, 0)
+        await recover_members(world, cells[0].config.database_url)
+        await sql(world.rig(0), f"DELETE FROM contents WHERE file = {world.ids['g']}")  # As if it had been cut short.
+        urls = world.rig(0).config.database_url, cells[0].config.database_url
+        await (world := await again.restore(world)).create("takes-another", cell=0)
+        for url in urls:
+            await recover_members(world, url)
+        assert (await world.file("g")).datasets == {await world.id_of("d")}
+
+
+async def test_a_file_that_is_refused_keeps_no_other_out_of_its_dataset(cells, backups, monkeypatch):
+    await (world := World(cells)).create("d", cell=0)
+    for name in "borrowed", "own":
+        await world.upload(name, "A", cell=0)
+    await backups.take(world, 0)
+    await world.attach("d", "borrowed", "own")
+    world, attach = await backups.restore(world), collections.attach
+
+    async def owing(tx, requests):
+        refusal = InsufficientAccountLimit("It may take no more of others' files.")
+        return [refusal] if did("borrowed") in requests[0].children else await attach(tx, requests)
+
+    monkeypatch.setattr(collections, "attach", owing)
+    assert (await recover_members(world, cells[0].config.database_url)).failed.keys() == {str(did("d"))}
+    assert [(await world.file(name)).datasets for name in ("borrowed", "own")] == [set(), {world.ids["d"]}]
+
+
+@pytest.mark.parametrize(("erased", "live"), [(1, 2), (2, 1)])
+async def test_a_live_dataset_wins_its_name_over_an_erased_one(cells, backups, monkeypatch, erased, live):
+    await backups.take(world := World(cells), 0)
+    await world.create("d", cell=erased)
+    await world.erase("d")
+    await world.advance(world.db.grid[ERASURE_WINDOW] + HOUR)
+    await world.expire()
+    await make_again(world, "d", cell=live)
+
+    async def in_turn(works):
+        return [await work for work in works]
+
+    monkeypatch.setattr("kestrel.catalogue.restoring.made_twice.side_by_side", in_turn)
+    world = await backups.restore(world)
+    assert await world.id_of("d") == world.ids["d"]
 
 
 async def test_an_erased_dataset_keeps_no_upload_from_the_one_that_got_its_name(cells, backups):
@@ -475,7 +556,9 @@ async def test_a_lost_file_goes_back_into_a_dataset_only_if_that_was_closed_with
     await world.close("d")
     async with replaced.opened(cells[2].config.database_url) as old:
         with nullcontext() if closed_first else pytest.raises(UnsupportedOperation, match="closed"):
-            await refilling.refill(world.db, old, Mock(), did("d"), 1, [did("f")])
+            await refilling.refill(
+                world.db, old, Mock(), await successors.of(world.db, old, world.ids["d"], did("d")), 1, [did("f")]
+            )
     assert len((await world.sql("SELECT file FROM contents"))[2]) == closed_first
     assert (await world.sql("SELECT open FROM collections"))[1] == [False]
     await world.evaluate()
@@ -658,7 +741,8 @@ async def test_a_file_whose_erasure_was_asked_for_after_the_restore_is_not_put_b
     world = await backups.restore(world)
     await world.erase("f")
     async with replaced.opened(cells[0].config.database_url) as old:
-        await refilling.refill(world.db, old, Mock(first_serial=1), did("d"), 1, [did("f")])
+        same = await successors.of(world.db, old, world.ids["d"], did("d"))
+        await refilling.refill(world.db, old, Mock(first_serial=1), same, 1, [did("f")])
     assert not await sql(world.rig(0), "SELECT FROM withdrawn_orders UNION ALL SELECT FROM contents")
 
 

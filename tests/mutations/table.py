@@ -1308,6 +1308,18 @@ MUTATIONS = {
         "await source.has_seen(series, [])",
         "launcher/test_restoring_further.py::test_an_older_copy_that_was_restored_first_hides_nothing",
     ),
+    "recover-goes-by-name": Mutation(
+        "catalogue/restoring/successors.py",
+        "beside if was in found else was",
+        "was",
+        "cells/test_mending.py::test_the_files_of_a_lost_dataset_do_not_go_into_its_twin",
+    ),
+    "erased-twin-claims-first": Mutation(
+        "catalogue/restoring/made_twice.sql",
+        "WHEN state = 'erased' THEN",
+        "WHEN false THEN",
+        "cells/test_mending.py::test_a_live_dataset_wins_its_name_over_an_erased_one",
+    ),
     "claims-end-with-a-restore": Mutation(
         "catalogue/names/claims.py",
         " and claimed.era == era_of(tx.grid)",

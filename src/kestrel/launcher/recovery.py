@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter, defaultdict
-from collections.abc import Awaitable, Callable, Container, Iterable
+from collections.abc import Awaitable, Callable, Collection, Container, Iterable
 from contextlib import AsyncExitStack, suppress
 from dataclasses import dataclass, field, replace
 from functools import cache, partial
@@ -20,8 +20,9 @@ from kestrel.catalogue.lifecycle.adoption import Existing
 from kestrel.catalogue.lifecycle.uploads import Upload
 from kestrel.catalogue.names import dids, homes
 from kestrel.catalogue.names.dids import Author
-from kestrel.catalogue.restoring import differences, made_twice, newer, refilling, reprieves, witnesses
+from kestrel.catalogue.restoring import differences, newer, refilling, reprieves, successors, witnesses
 from kestrel.catalogue.restoring.replaced import Replaced
+from kestrel.catalogue.restoring.successors import Succession
 from kestrel.catalogue.restoring.witnesses import Witnesses
 from kestrel.decisions.store_kinds import trust_in
 from kestrel.launcher.errors import LaunchError
@@ -29,7 +30,7 @@ from kestrel.launcher.one_primary import one_primary
 from kestrel.launcher.postgres import with_database
 from kestrel.model.audit import DarkState, did_in_path
 from kestrel.model.cells import home_of
-from kestrel.model.errors import Duplicate, FileConsistencyMismatch, KestrelError, ReplicaNotFound
+from kestrel.model.errors import Duplicate, FileConsistencyMismatch, KestrelError, ReplicaNotFound, ServiceUnavailable
 from kestrel.model.files import File, ReplicaState
 from kestrel.model.names import Did, incarnation_of, replica_path
 from kestrel.model.node import NodeConfig
@@ -116,6 +117,7 @@ class _Recovery:
         self._storeless: list[Existing] = []  # At stores that this catalogue lacks.
         self._unshown: Pairs = []  # Yet to be probed.
         self._left_out, self._spared = Counter[Did](), Counter[Did]()
+        self._beside = Counter[tuple[Did, Did]]()  # Files, by their dataset's former name and its new one.
 
     async def from_catalogues(self, cells: list[Witnesses]) -> None:
         """All replicas come before any membership, or a dataset's rule would make the copies that are there.
@@ -132,6 +134,11 @@ class _Recovery:
         self.result.notes += reprieves.in_words(self._spared) + [
             f"The erasure of {dataset} was asked for since, so these files were not put back in it: {count:,}."
             for dataset, count in self._left_out.items()
+        ]
+        self.result.notes += [
+            f"{was} is now another dataset, so these of its former files are in {name}: {count:,}. "
+            "If it is meant to be the same, attach them to it."
+            for (was, name), count in self._beside.items()
         ]
         if self._unfinished:
             self.result.notes.append(f"Uploads that were cut short, and must be made again: {self._unfinished:,}.")
@@ -173,25 +180,40 @@ class _Recovery:
         """Of the datasets that are to be erased, or of the others. Returns whether it has passed any over."""
         passed_over = False
         async for id_, was, owner_name, files in newer.memberships(catalogue, restore):
-            dataset = await made_twice.name_now(self._db, id_, was)
+            succession = await successors.of(self._db, catalogue, id_, was)
+            dataset, later = succession.name, old.after(restore)
             home = self._db.cell((await homes.locate(self._db, [dataset])).get(dataset, 0))
             if await home.read(partial(reprieves.is_threatened, did=dataset)) != threatened:
                 passed_over = True
-            elif not await self._erased([later := old.after(restore)], [dataset]) and (
-                owner := self._account(owner_name, dataset)
-            ):
+            elif not await self._erased([later], [dataset]) and (owner := self._account(owner_name, dataset)):
                 wanted = set(files).difference(
                     *await later.ask(partial(refilling.detached, dataset=dataset, files=files))
                 )
-                try:
-                    done = await refilling.refill(self._db, catalogue, old.restore, dataset, owner, wanted, was)
-                except KestrelError as refusal:
-                    self.result.failed[str(dataset)] = refusal.message
-                else:
-                    self.result.attached += done.attached
-                    self._left_out += done.left_out
-                    self._spared += done.spared
+                refill = partial(refilling.refill, self._db, catalogue, old.restore, succession, owner)
+                await self._put_back(succession, refill, wanted)
         return passed_over
+
+    async def _put_back(
+        self,
+        succession: Succession,
+        refill: Callable[[Collection[Did]], Awaitable[refilling.Refilled]],
+        files: Collection[Did],
+    ) -> None:
+        """One that is refused keeps no other out."""
+        try:
+            done = await refill(files)
+        except KestrelError as refusal:
+            if len(files) > 1 and not isinstance(refusal, ServiceUnavailable):
+                for file in sorted(files):
+                    await self._put_back(succession, refill, [file])
+            else:
+                self.result.failed[str(succession.name)] = refusal.message
+            return
+        self.result.attached += done.attached
+        self._left_out += done.left_out
+        self._spared += done.spared
+        if succession.beside and done.attached:
+            self._beside[succession.was, succession.name] += done.attached
 
     async def _erased(self, cells: list[Witnesses], names: list[Did]) -> set[Did]:
         erased = partial(newer.erased, names=names)

@@ -5,6 +5,7 @@ parts rely on that without asking. Any step may be repeated. See journal/bugs/up
 """
 
 from collections.abc import Collection, Mapping
+from enum import Enum
 from functools import partial
 from itertools import chain
 
@@ -23,6 +24,14 @@ from kestrel.model.names import LONGEST_NAME, Did
 SQL = statements_beside(__file__)
 
 
+class _Turn(Enum):
+    """Of two whose name the directory lacks, the one with the earlier turn gets it."""
+
+    LIVE = "live"
+    ERASED = "erased"
+    PART = "part"  # It may have outlived its home, and claims nothing.
+
+
 async def rename(db: Database, cells: Collection[int]) -> dict[int, Did]:
     """Those that these cells have, in all cells. Returns their new names, with any that were given before.
 
@@ -30,8 +39,8 @@ async def rename(db: Database, cells: Collection[int]) -> dict[int, Did]:
     before the renaming comes to the same one.
     """
     names: dict[int, Did] = {}
-    for at_home in True, False:  # A part may have outlived its home.
-        for found in await side_by_side(_hidden(db.cell(cell), at_home) for cell in cells):
+    for turn in _Turn:
+        for found in await side_by_side(_hidden(db.cell(cell), turn) for cell in cells):
             names |= found
     if names:
         await db.insist(partial(db.directory.ask, {name: home_of(id_) for id_, name in names.items()}))
@@ -55,36 +64,32 @@ async def spare(db: Database, names: Mapping[int, Did]) -> list[Lost]:
     return found
 
 
-async def name_now(db: Database, id_: int, did: Did) -> Did:
-    """Of a collection that a replaced catalogue has under that id and name."""
-    if (home := home_of(id_)) not in db.grid.cells:
-        return did
-    renamed = _renamed(id_, did)
-    return renamed if await db.cell(home).read(lambda tx: tx.value(SQL.is_named, id_, *renamed)) else did
-
-
 def _suffix(id_: int) -> str:
     return f".hidden-{id_:x}"
 
 
-def _renamed(id_: int, did: Did) -> Did:
-    return did._replace(name=did.name[: LONGEST_NAME - len(_suffix(id_))] + _suffix(id_))
+def renamed(id_: int, did: Did) -> Did:
+    return with_suffix(did, _suffix(id_))
 
 
-async def _hidden(db: Database, at_home: bool) -> dict[int, Did]:
+def with_suffix(did: Did, suffix: str) -> Did:
+    return did._replace(name=did.name[: LONGEST_NAME - len(suffix)] + suffix)
+
+
+async def _hidden(db: Database, turn: _Turn) -> dict[int, Did]:
     async def page(tx: Tx) -> list[asyncpg.Record]:
-        return await tx.rows(SQL.collections, *after, db.grid.cell, at_home, A_STATEMENT)
+        return await tx.rows(SQL.collections, *after, db.grid.cell, turn.value, A_STATEMENT)
 
     hidden, after = {}, Did("", "")
     while rows := await db.run(page, long=True):
         names = {id_: Did(*name) for id_, *name in rows}
-        wishes = dict.fromkeys(names.values(), db.grid.cell if at_home else None)
+        wishes = dict.fromkeys(names.values(), None if turn is _Turn.PART else db.grid.cell)
         found = await db.insist(partial(db.directory.ask, wishes))
         for id_, did in names.items():
             if did.name.endswith(_suffix(id_)):
                 hidden[id_] = did
             elif found.get(did, home_of(id_)) != home_of(id_):
-                hidden[id_] = _renamed(id_, did)
+                hidden[id_] = renamed(id_, did)
         after = Did(*rows[-1][1:])
     return hidden
 

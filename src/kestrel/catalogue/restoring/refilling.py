@@ -10,9 +10,10 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid.ledger import Restore
 from kestrel.catalogue.names import dids, homes
 from kestrel.catalogue.parts import spreading
-from kestrel.catalogue.restoring import newer, reprieves
+from kestrel.catalogue.restoring import newer, reprieves, successors
 from kestrel.catalogue.restoring.replaced import Replaced
 from kestrel.catalogue.restoring.reprieves import Namesakes
+from kestrel.catalogue.restoring.successors import Succession
 from kestrel.decisions.births import Birth
 from kestrel.model.cells import home_of
 from kestrel.model.names import Did
@@ -32,31 +33,38 @@ class Refilled:
 
 
 async def refill(
-    db: Database,
-    replaced: Replaced,
-    restore: Restore,
-    dataset: Did,
-    owner: int,
-    files: Collection[Did],
-    was: Did | None = None,
+    db: Database, replaced: Replaced, restore: Restore, succession: Succession, owner: int, files: Collection[Did]
 ) -> Refilled:
-    """`files` are in the dataset in the replaced catalogue. `was` is its name there, if that may be another."""
-    known = await replaced.read(partial(reprieves.namesakes, names=[str(did) for did in (dataset, *files)]))
+    """`files` are in the dataset in the replaced catalogue."""
+    was, dataset = succession.was, succession.name
+    known = await replaced.read(partial(reprieves.namesakes, names=[str(did) for did in (was, *files)]))
     # The operator or another cell may have closed it again before its members are back.
-    closed = bool(await replaced.read(lambda tx: tx.value(CLOSED, *(was or dataset))))
+    closed = bool(await replaced.read(lambda tx: tx.value(CLOSED, *was)))
+    if succession.beside:  # Whoever has put one in the dataset with its former name has decided where it belongs.
+        placed = await db.everywhere(lambda each: each.read(partial(_ever_in, dataset=was, files=files)))
+        files = set(files).difference(*placed.values())
     done = Refilled()
     cells = {did: home_of(entry.id) for did, entry in (await homes.read(db, files, dids.find_part)).items()}
     for cell, some in homes.by_cell(cells).items():
-        if (home := (await homes.claim(db, [Birth(dataset, some[0])]))[dataset]) != cell:
-            await db.cell(home).run(partial(_spread, dataset=dataset, owner=owner, cell=cell))
-        work = partial(_refill, restore=restore, dataset=dataset, owner=owner, files=some, known=known, closed=closed)
-        more = await db.cell(cell).run(work)
+        home = (await homes.claim(db, [Birth(dataset, some[0])]))[dataset]
+        await db.cell(home).run(partial(_make, succession=succession, owner=owner, cell=cell))
+        work = partial(_refill, restore=restore, succession=succession, owner=owner, files=some, known=known)
+        more = await db.cell(cell).run(partial(work, closed=closed))
         done = Refilled(done.attached + more.attached, done.left_out + more.left_out, done.spared + more.spared)
     return done
 
 
-async def _spread(tx: Tx, dataset: Did, owner: int, cell: int) -> None:
-    await spreading.spread(tx, [await newer.made_again(tx, dataset, owner)], cell)
+async def _make(tx: Tx, succession: Succession, owner: int, cell: int) -> None:
+    id_ = await successors.make(tx, succession, owner)
+    if cell != tx.grid.cell:
+        await spreading.spread(tx, [id_], cell)
+
+
+async def _ever_in(tx: Tx, dataset: Did, files: Collection[Did]) -> set[Did]:
+    if dataset not in (found := await dids.find_part(tx, [dataset, *files])):
+        return set()
+    inside = set(await tx.column(newer.SQL.members_among, found[dataset].id, [one.id for one in found.values()]))
+    return {did for did, one in found.items() if one.id in inside} | await detached(tx, dataset, files)
 
 
 async def detached(tx: Tx, dataset: Did, files: Collection[Did]) -> set[Did]:
@@ -71,15 +79,16 @@ async def detached(tx: Tx, dataset: Did, files: Collection[Did]) -> set[Did]:
 
 
 async def _refill(
-    tx: Tx, restore: Restore, dataset: Did, owner: int, files: Collection[Did], known: Namesakes, closed: bool
+    tx: Tx, restore: Restore, succession: Succession, owner: int, files: Collection[Did], known: Namesakes, closed: bool
 ) -> Refilled:
+    dataset = succession.name
     found = await dids.find_steady(tx, [dataset], exclusive=True)  # A detachment comes wholly before or after.
     present = await dids.find_part(tx, set(files) - await detached(tx, dataset, files))
     ids = {entry.id for entry in present.values()}
     inside = set(await tx.column(newer.SQL.members_among, found[dataset].id, list(ids))) if found else set()
     ordered = await reprieves.ordered_since(tx, ids - inside, restore)  # Attaching them would call that off.
     files, ids = [did for did, one in present.items() if one.id not in ordered], ids - ordered
-    then = known.get(str(dataset))
+    then = known.get(str(succession.was))
     if ids - inside and await reprieves.is_threatened(tx, dataset) and not (then and then.threats):
         return Refilled(left_out=Counter({dataset: len(ids - inside)}))
     if not (attached := await newer.fill(tx, dataset, owner, files, closed_with_them=closed)) and not found:

@@ -77,6 +77,9 @@ CREATE INDEX former_parents_until ON former_parents (until);
 -- Each is put back once. From then on it is its owner's to take out.
 CREATE TABLE recovered_members (file bigint NOT NULL, dataset bigint NOT NULL, PRIMARY KEY (file, dataset));
 
+-- The ids that earlier catalogues had for a dataset that a recovery has made again. They are kept at its home.
+CREATE TABLE recovered_datasets (id bigint PRIMARY KEY, was bigint[] NOT NULL);
+
 CREATE TABLE imported_dids (
     did        bigint PRIMARY KEY,
     created_at timestamptz,  -- The time of day in Rucio, which users see. A restore goes by `dids.created_at`.
