@@ -136,6 +136,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Restoring under a running cluster](backup.md)
 - [What a restore must carry over, and when](restore.md)
 - [Restoring some cells, or all](restoring-cells.md)
+- [What only the lost disks knew](what-only-lost-disks-knew.md)
 - [Which dataset gets a lost one's files](recovering-datasets.md)
 - [How a route reaches its cells](routes-in-cells.md)
 - [A commit that warns and succeeds, and a migration that freezes](cancelled-commit.md)

@@ -1,8 +1,6 @@
 # A restored cell got a dataset's newer rule back, and silently showed its old metadata
 
-**Known issue (loss).** A restored cell gets a dataset's newer rule back, but shows its old metadata.
-
-**Partly fixed:** the loss is reported, and cannot be prevented.
+**Assumed.** It needs the loss of every disk of a cell, and [no restore can do better](../what-only-lost-disks-knew.md). The loss is reported.
 
 **Found by** a reading of the manual's limits, and then shown on real processes, by a model. The list of losses was empty.
 
@@ -18,4 +16,4 @@
 But each change then needed all of the collection's cells, and got 503 while one was away. A collection or file in one cell still lost it, like every write since a lost cell's backup.
 A copy that may lag was weighed: a restore could then put older metadata over newer.
 
-**Test.** `test_a_lost_home_calls_off_an_erasure_that_it_got_from_a_part_and_gives_its_rules_back` in `tests/launcher/test_restoring_cells.py`. The find's script demands the metadata itself, and still fails. A copy that also accepts the dataset's row in the list passes.
+**Test.** `test_a_lost_home_calls_off_an_erasure_that_it_got_from_a_part_and_gives_its_rules_back` in `tests/launcher/test_restoring_cells.py`. `test_a_lost_home_gets_its_newer_metadata_back` in `tests/known/test_several_cells.py` demands the metadata itself, and is expected to fail.

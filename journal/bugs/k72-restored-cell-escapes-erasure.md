@@ -1,14 +1,14 @@
 # A lost cell's files outlive their dataset's erasure
 
-**Known issue (wrong answer).** A lost cell that is restored keeps its files of a dataset whose erasure goes on elsewhere. A lost cell 0 makes the other cells' open erasures lapse.
+**Assumed.** It needs the loss of every disk of a cell, and [no restore can do better](../what-only-lost-disks-knew.md).
 
-**Open.** A fix was built, and left out.
+**Narrowed.** Each such file is listed with its owner as an `unerased file`, and the restore says that the owner must erase it again. It used to say that these files had been saved.
 
 **Found by** a model that read the manual's limits and the journal against the promises.
 
-**How it shows.** A lost cell that is restored keeps its files of a dataset whose erasure goes on elsewhere. A lost cell 0 makes the other cells' open erasures lapse.
+**How it shows.** A lost cell that is restored keeps its files of a dataset whose erasure goes on elsewhere.
 
-**Cause.** Nothing can say which of a lost cell's files were saved since its backup, so all are spared. A lost cell 0 suspends all accounts.
+**Cause.** Nothing can say which of a lost cell's files were saved since its backup, so all are spared.
 
 A rule on one file, or its attachment to another dataset, is written only in the file's cell. The surviving cells look the same whether or not that was done.
 So an erasure that simply stood would take saved files, and any fix must tell another cell of a saving before it is acknowledged.
@@ -25,6 +25,6 @@ The restore let an erasure take a lost cell's files if its home had no such note
 So an outage of a cell that the call has no use for stops people from protecting their files, and the bug stays for any dataset of which a file was ever used elsewhere.
 A note for each file would mend that, and make every such attachment a crossing. And a way of saving that no trigger saw would erase saved data, where the bug only keeps too much.
 
-**Not tried.** For a lost cell 0, the accounts could stay active, since the other cells know their status. But the suspension is what keeps a removed member out once the issuer is trusted again, and only cell 0 knew of removals. Both cases keep data that was to go, and the owner can erase it again.
+This page also had the erasures that lapse when cell 0 is lost. The proof does not cover [those](lost-cell-0-lapses-others-erasures.md).
 
-**Test.** `tests/known/test_restores_and_imports.py`: `test_an_erasure_takes_its_files_in_a_cell_that_was_lost_meanwhile` is expected to fail. It covers only the first case.
+**Test.** `tests/known/test_restores_and_imports.py`: `test_an_erasure_takes_its_files_in_a_cell_that_was_lost_meanwhile` is expected to fail. `tests/launcher/test_what_only_lost_disks_knew.py` has the narrowing.

@@ -1,8 +1,8 @@
 # Quota that a lost cell gave back is used twice after its restore
 
-**Known issue (broken promise).** A lost cell's [restore](../../docs/backup.md) can bring back a rule whose quota has since been spent in another cell. Both rules keep their copies, so the account is over its limit until one is removed.
+**Assumed.** It needs the loss of every disk of a cell, and [no restore can do better](../what-only-lost-disks-knew.md).
 
-**Status: open.**
+**Narrowed.** A restore of some cells lists each limit that rules then pass, as an `overdrawn quota`. No new charge is taken there.
 
 **Found by** an independent check of a record of calls, by a model. Version 0.4 has it too.
 
@@ -16,11 +16,11 @@ Both rules were then OK, at 200% of the limit. `kestrel quota` shows that use, a
 
 The mending lends the allowances anew, finds the limit overdrawn, and lends none.
 
-**Not fixed.** No change was tried. These were considered:
+These were considered:
 
 - **Ending one rule, or taking its locks.** Both were acknowledged. The restored cell cannot tell which of its rules had ended, and a wrong guess deletes wanted copies.
 - **Lending no freed quota until the backup has the change that freed it.** That would close the first way only, and a backup that is down would keep everyone's quota from coming back.
 
 Remove the rule or erase the dataset again, and the use is right.
 
-**Test.** `test_quota_that_a_lost_cell_gave_back_is_not_used_twice_after_its_restore` in `tests/known/test_several_cells.py` shows the first way.
+**Test.** `test_quota_that_a_lost_cell_gave_back_is_not_used_twice_after_its_restore` in `tests/known/test_several_cells.py` shows the first way, and is expected to fail. `test_a_limit_that_a_restored_cell_overdraws_is_listed` in `tests/cells/test_mending.py` has the narrowing.

@@ -13,7 +13,7 @@ Each call draws a new seed and prints it. `--seed N` fixes choices, not timing.
 `0 of 0` means that a check had no case. `E10` lists logged errors as leads, and fails nothing.
 It needs `cc`, and SeaweedFS, which the checkout's tests install from conda-forge. Cuts need root and `nft`; without them it says so and goes on.
 
-[One open bug](../bugs/restored-cell-passes-quota.md) has a check of its own, which fails if chance meets it. To pass it, add
+[One limit](../bugs/restored-cell-passes-quota.md) has a check of its own, which fails if chance meets it. To pass it, add
 `--allow Q6_restored_cell_passes_quota`.
 
 | Run | Faults |

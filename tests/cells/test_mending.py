@@ -595,6 +595,33 @@ async def test_a_cell_that_missed_an_erasure_takes_only_what_that_could(cells, b
     assert not any(await world.sql("SELECT id FROM collections")) and not await world.breaches()
 
 
+async def with_quota_spent_twice(cells, backups):
+    world = World(cells)
+    for cell in 1, 2:
+        await world.create(f"d{cell}", cell=cell)
+        await world.upload(f"f{cell}", "A", b"x" * 100, dataset=f"d{cell}", cell=cell)
+    await cells[0].set_quota("B", 100)
+    first = await world.add_rule("d2", "B")
+    await world.evaluate()
+    await backups.take(world, 2)
+    await world.remove_rule(first)
+    await world.evaluate()
+    await world.add_rule("d1", "B")
+    await world.evaluate()
+    world = await backups.restore(world)
+    await world.evaluate()
+    return world
+
+
+async def test_a_limit_that_a_restored_cell_overdraws_is_listed(cells, backups):
+    world = await with_quota_spent_twice(cells, backups)
+    with mending.opened(world.rig(0).config.database_url) as db:
+        listed = [one async for one in differences.overdrawn(db)]
+        assert listed == [("overdrawn quota", "B", "ada", "its rules use 200 bytes of 100")]
+        await world.rig(0).set_quota("B", 200)
+        assert not [one async for one in differences.overdrawn(db)]
+
+
 async def retire(world, leaver, heir):
     who = await world.db.read(lambda tx: handover.parties(tx, leaver, heir))
     await (change := partial(grid_changes.make, world.db))(partial(handover.shut_out, who=who))

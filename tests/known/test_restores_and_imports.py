@@ -4,7 +4,7 @@ from datetime import timedelta
 
 import pytest
 
-from tests.launcher import test_after_restore
+from tests.launcher import test_after_restore, test_what_only_lost_disks_knew
 from tests.launcher.test_restoring_cells import (
     GRID,
     SETTINGS,
@@ -49,19 +49,28 @@ def test_an_erasure_takes_its_files_in_a_cell_that_was_lost_meanwhile(start_clus
     assert registered(cluster) == set()
 
 
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="lost-cell-0-lapses-others-erasures")
+def test_an_erasure_in_another_cell_outlasts_the_loss_of_cell_0(start_cluster, tmp_path):
+    cluster = start_cluster(SETTINGS, grid=GRID + '[accounts.ops]\nadmin = true\npassword = "hers"\n', cells=2)
+    upload(cluster, tmp_path, dataset := dataset_in(cluster, 1, "set"), "file", [1])
+    with cluster.client_as("ops", "hers") as ops:
+        ops.post(f"/v1/erasures/{dataset.replace(':', '/')}")
+    cluster.cli("backup", tmp_path / "backup")
+    lose(cluster, 0)
+    assert "erasure.lapsed" in cluster.cli("restore", tmp_path / "backup", "--cell", 0, "--yes").stderr
+    cluster.cli("account", "suspend", "ops", "--undo")
+    finish_erasures(cluster)
+    if registered(cluster):
+        assert dataset in cluster.cli("events", "--kind", "erasure.lapsed").stdout
+        pytest.fail("The erasure has lapsed.")
+
+
 @pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="k12-recovered-file-loses-its-dataset")
 def test_a_file_that_is_recovered_without_the_replaced_catalogue_is_back_in_its_dataset(start_cluster, tmp_path):
     cluster = start_cluster(SETTINGS, grid=GRID)
-    cluster.client.create_dataset("demo:set")
-    cluster.cli("backup", tmp_path / "backup")
-    test_after_restore.upload(cluster.client, tmp_path, "demo:set", "newer")
-    replaced = cluster.json("restore", tmp_path / "backup", "--yes")["replaced"]
-    cluster.sql(f"DROP DATABASE {replaced} WITH (FORCE)")
-    cluster.cli("audit", "collect", "A")
-    cluster.wait_until(lambda: cluster.sql("SELECT FROM dark_files WHERE state = 'suspected'"))
-    assert cluster.json("recover")["replicas"]
+    assert test_what_only_lost_disks_knew.recover_from_its_path(cluster, tmp_path)["replicas"]
     if test_after_restore.names_in(cluster, "demo:set") != ["demo:newer"]:
-        pytest.fail("The file is back, and in no dataset.")
+        pytest.fail("The file is back, and not in its dataset.")
 
 
 @pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="second-restore-after-04-revokes-too-much")

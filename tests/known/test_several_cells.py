@@ -6,9 +6,11 @@ import pytest
 
 from kestrel.catalogue.cells import lending
 from kestrel.catalogue.db import database
+from kestrel.catalogue.names import dids, metadata
 from tests.cells import conftest, test_mending
 from tests.cells.test_quota import standing, take
 from tests.cells.test_stranded_branches import stranded
+from tests.support.rig import did
 from tests.support.world import World
 
 cells, world, spread = conftest.cells, conftest.world, conftest.spread
@@ -39,20 +41,19 @@ async def test_long_work_that_borrows_and_goes_down_holds_up_no_charge_in_anothe
     assert done
 
 
+@pytest.mark.known
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="k13-restored-cell-loses-metadata")
+async def test_a_lost_home_gets_its_newer_metadata_back(cells, backups):
+    id_ = await (world := World(cells)).create("d", cell=1)
+    await world.upload("f", "A", dataset="d", cell=2)
+    await backups.take(world, 1)
+    entry = (await world.rig(1).db.read(lambda tx: dids.find_part(tx, [did("d")])))[did("d")]
+    await world.change("d", lambda tx: metadata.put(tx, entry, {"quality": "bad"}, world.rig(1).author))
+    world = await backups.restore(world)
+    assert (await world.sql(f"SELECT text FROM metadata WHERE did = {id_}"))[1] == ["bad"]
+
+
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="restored-cell-passes-quota")
 async def test_quota_that_a_lost_cell_gave_back_is_not_used_twice_after_its_restore(cells, backups):
-    world = World(cells)
-    for cell in 1, 2:
-        await world.create(f"d{cell}", cell=cell)
-        await world.upload(f"f{cell}", "A", b"x" * 100, dataset=f"d{cell}", cell=cell)
-    await cells[0].set_quota("B", 100)
-    first = await world.add_rule("d2", "B")
-    await world.evaluate()
-    await backups.take(world, 2)
-    await world.remove_rule(first)
-    await world.evaluate()
-    await world.add_rule("d1", "B")
-    await world.evaluate()
-    world = await backups.restore(world)
-    await world.evaluate()
+    world = await test_mending.with_quota_spent_twice(cells, backups)
     assert (await standing(world))[0][cells[0].store("B").id] <= 100

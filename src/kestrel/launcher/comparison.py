@@ -24,6 +24,11 @@ from kestrel.launcher.one_primary import one_primary
 from kestrel.launcher.postgres import with_database
 from kestrel.model.errors import ServiceUnavailable
 
+_LAPSED = (
+    "With their accounts suspended, the erasures in the other cells lapse too, unless they are final. "
+    "Their owners must ask again. To list them: kestrel events --kind erasure.lapsed"
+)
+
 
 class Comparison(NamedTuple):
     notes: list[str]  # On what differs from the backup.
@@ -58,6 +63,8 @@ async def compare(url: str, directory: Directory) -> Comparison:
                 note(name)
             urls = {db: first.grid.cells[db.grid.cell].url(url) if db.grid.cell else url for db in restored}
             notes = way_in + await _compare(restored, urls, note)
+            if len(restored) < len(first.grid.cells):
+                notes += await _list_overdrawn(first, note)
             notes += [
                 f"Names that were made twice while the directory lacked them: {len(hidden):,}, such as {one.name}. "
                 "Each leads to one of the two. The other is kept: a collection under the new name that the list gives, "
@@ -89,6 +96,7 @@ async def _compare(
             if (further := db.grid.cells.keys() - {one.grid.cell for one in restored}) and sparing[db].has_gaps:
                 notes += await _doubt_metadata(db, further, note)
                 notes += [] if db.grid.cell else await _list_memberless(db, note)
+                notes += [_LAPSED] * (not db.grid.cell and sparing[db].blind)
             of = f" of cell {db.grid.cell}" * bool(db.grid.cells)
             notes += [
                 f"The replaced catalogue {old.replaced}{of} cannot be read ({why}), "
@@ -118,6 +126,18 @@ async def _list_memberless(db: Database, note: Callable[[Lost], None]) -> list[s
         f"Accounts with no member: {len(names):,}. Whoever was entered in one by hand since the backup is refused "
         "until you enter them again: kestrel account member ACCOUNT IDENTITY"
     ] * bool(names)
+
+
+async def _list_overdrawn(first: Database, note: Callable[[Lost], None]) -> list[str]:
+    accounts = set()
+    async for thing in differences.overdrawn(first):
+        note(thing)
+        accounts.add(thing.account)
+    return [
+        f"Accounts whose rules are over a limit: {len(accounts):,}, such as {name}. A rule that had ended may be back. "
+        "They get no more there until they remove one, or you raise the limit."
+        for name in sorted(accounts)[:1]
+    ]
 
 
 async def _protect(db: Database, restore: Restore, old: Replaced) -> list[str]:

@@ -117,6 +117,7 @@ class _Recovery:
         self._storeless: list[Existing] = []  # At stores that this catalogue lacks.
         self._unshown: Pairs = []  # Yet to be probed.
         self._left_out, self._spared = Counter[Did](), Counter[Did]()
+        self._gathered = Counter[Did]()  # Files that only their paths have named, by the dataset that they were given.
         self._beside = Counter[tuple[Did, Did]]()  # Files, by their dataset's former name and its new one.
 
     async def from_catalogues(self, cells: list[Witnesses]) -> None:
@@ -226,6 +227,11 @@ class _Recovery:
             for state in (DarkState.SUSPECTED, DarkState.CONFIRMED, DarkState.HELD, DarkState.CONDEMNED):
                 async for page in findings.pages(self._db, findings.dark_page, UUID(int=0), store.id, state):
                     await self._register_dark(store, [file.path for file in page], old)
+        self.result.notes += [
+            f"Nothing says which datasets these files were in, so they are in {dataset}: {count:,}. "
+            "Their owner should attach them where they belong, and detach them from that."
+            for dataset, count in self._gathered.items()
+        ]
 
     async def _register_dark(self, store: Store, paths: list[str], old: list[Witnesses]) -> None:
         named = [one for one in await asyncio.gather(*(self._name(store, path) for path in paths)) if one]
@@ -240,7 +246,11 @@ class _Recovery:
 
         wanted = await asyncio.gather(*(existing(*one) for one in named if one[0] not in unwanted))
         await dead_tries.clear(self._context, wanted)
+        known = await homes.read(self._db, names, dids.find_part)
         await self._register(wanted)
+        if new := {one.upload.did for one in wanted} - known.keys():
+            latest = max(cell.restore.at for cell in old)
+            self._gathered += await refilling.gather(self._db, new, latest)
 
     async def _may_be_unsettled(self, store: Store, path: str) -> bool:
         with suppress(StorageError):

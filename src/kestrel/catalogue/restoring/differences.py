@@ -13,6 +13,7 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import settings, stores
 from kestrel.catalogue.names import dids, homes
+from kestrel.catalogue.policy import limits
 from kestrel.catalogue.restoring import fates, newer
 from kestrel.catalogue.restoring.newer import Lost
 from kestrel.catalogue.restoring.replaced import Replaced
@@ -149,6 +150,17 @@ async def doubtful_metadata(db: Database, further: Collection[int]) -> AsyncIter
         for _, _, name, owner in rows:
             yield Lost("possible metadata change", str(name), str(owner), "its metadata is as in the backup")
         after = rows[-1][:2]
+
+
+async def overdrawn(db: Database) -> AsyncIterator[Lost]:
+    """A cell that went back may have rules again whose quota was spent in another since."""
+    names = {id_: name for name, id_ in (await db.read(newer.account_ids)).items()}
+    ids = sorted(names)
+    for start in range(0, len(ids), PAGE):
+        for id_, standing in (await db.read(partial(limits.standings, ids=ids[start : start + PAGE]))).items():
+            for where, size in standing.limits.items():
+                if size is not None and (used := limits.total(standing.bytes, db.grid.index.matching(where))) > size:
+                    yield Lost("overdrawn quota", where, names[id_], f"its rules use {used} bytes of {size}")
 
 
 async def grid_of(tx: Tx) -> list[tuple[str, str, str, object]]:

@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Collection
 from dataclasses import dataclass, field
+from datetime import datetime
 from functools import partial
 
 from kestrel.catalogue.db.database import Database
@@ -52,6 +53,20 @@ async def refill(
         more = await db.cell(cell).run(partial(work, closed=closed))
         done = Refilled(done.attached + more.attached, done.left_out + more.left_out, done.spared + more.spared)
     return done
+
+
+async def gather(db: Database, names: Collection[Did], restored_at: datetime) -> Counter[Did]:
+    """For files whose datasets nobody knows. Those that exist are put in one that is made for them."""
+    cells = {did: home_of(entry.id) for did, entry in (await homes.read(db, names, dids.find_part)).items()}
+    gathered = Counter[Did]()
+    for cell, some in homes.by_cell(cells).items():
+        gathered += await db.cell(cell).run(partial(_gather, files=some, restored_at=restored_at))
+    return gathered
+
+
+async def _gather(tx: Tx, files: list[Did], restored_at: datetime) -> Counter[Did]:
+    ids = [entry.id for entry in (await dids.find_part(tx, files)).values()]
+    return await reprieves.shelter(tx, ids, "recovered", restored_at)
 
 
 async def _make(tx: Tx, succession: Succession, owner: int, cell: int) -> None:

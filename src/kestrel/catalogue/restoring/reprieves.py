@@ -6,7 +6,10 @@ A repeat does no harm.
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Mapping
+from datetime import datetime
 from functools import partial
+
+import asyncpg
 
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
@@ -36,7 +39,7 @@ async def repeat(cells: Mapping[Database, Witnesses], note: Callable[[Lost], Non
     Files come last, since an order that is called off at its home threatens none in any cell.
     """
     notes = [one for db, witnesses in cells.items() for one in await _call_off_orders(db, witnesses, note)]
-    return notes + [one for db, witnesses in cells.items() for one in in_words(await _keep_saved(db, witnesses))]
+    return notes + [one for db, witnesses in cells.items() for one in await _keep_saved(db, witnesses, note)]
 
 
 async def _call_off_orders(db: Database, witnesses: Witnesses, note: Callable[[Lost], None]) -> list[str]:
@@ -93,21 +96,35 @@ async def ordered_since(tx: Tx, ids: Iterable[int], restore: Restore) -> set[int
     return {id_ for id_, own in threats.items() if not all(one.rule or _is_older(one, restore) for one in own)}
 
 
-async def _keep_saved(db: Database, witnesses: Witnesses) -> Counter[Did]:
-    kept: Counter[Did] = Counter()
+async def _keep_saved(db: Database, witnesses: Witnesses, note: Callable[[Lost], None]) -> list[str]:
+    kept, unconfirmed, restore = Counter[Did](), Counter[Did](), witnesses.restore
     async for ids in members.pages(db, await _all_threatened(db), PAGE):
         exposed = await db.read(partial(_exposed, ids=set(ids)))
         answers = await witnesses.ask(partial(namesakes, names=[file.name for file, _ in exposed]))
-        saved = [
-            file.id
-            for file, threats in exposed
-            if any(_is_older(threat, witnesses.restore) for _, threat in threats)
-            if _was_saved(file, answers, threats)
-            or (_in_doubt(witnesses, file.name, answers) and is_exposed(file, threats))
-        ]
+        saved, doubted = [], []
+        for file, threats in exposed:
+            if not any(_is_older(threat, restore) for _, threat in threats):
+                continue
+            if _was_saved(file, answers, threats):
+                saved.append(file.id)
+            elif _in_doubt(witnesses, file.name, answers) and is_exposed(file, threats):
+                doubted.append(file.id)
         if saved:
-            kept += await db.run(partial(_keep, ids=saved, restore=witnesses.restore))
-    return kept
+            kept += await db.run(partial(_keep, ids=saved, restore=restore))
+        if doubted:  # They are listed first, since a repeat would find them safe.
+            for scope, name, _, owner in await db.read(partial(_owners, ids=doubted)):
+                dataset = _shelter_of(scope, owner, "spared", restore.at, db.grid.cell)
+                note(Lost("unerased file", f"{scope}:{name}", owner, f"it is now in {dataset}"))
+            unconfirmed += await db.run(partial(_keep, ids=doubted, restore=restore))
+    return in_words(kept) + [
+        f"{dataset} now keeps the files that were to be erased, and may have been saved since the backup: {count:,}. "
+        "Tell their owner, who must erase them again if they are to go."
+        for dataset, count in unconfirmed.items()
+    ]
+
+
+async def _owners(tx: Tx, ids: list[int]) -> list[asyncpg.Record]:
+    return await tx.rows(SQL.owners, ids)
 
 
 async def keep_saved_among(tx: Tx, ids: set[int], answers: list[Namesakes], restore: Restore) -> Counter[Did]:
@@ -194,10 +211,19 @@ async def _exposed(tx: Tx, ids: set[int]) -> list[tuple[Subject, list[tuple[int,
 
 
 async def _keep(tx: Tx, ids: list[int], restore: Restore) -> Counter[Did]:
-    """Puts each file in a dataset of its owner, since a file that is in another dataset outlives an erasure."""
-    wanted, cell = defaultdict(list), f".{tx.grid.cell}" * bool(tx.grid.cell)
+    """A file that is in another dataset outlives an erasure."""
+    return await shelter(tx, ids, "spared", restore.at)
+
+
+async def shelter(tx: Tx, ids: list[int], why: str, restored_at: datetime) -> Counter[Did]:
+    """Puts each file in a dataset of its owner."""
+    wanted = defaultdict(list)
     for scope, name, owner, owner_name in await tx.rows(SQL.owners, ids):
-        wanted[Did(scope, f"spared.{owner_name}.{restore.at:%Y%m%d_%H%M%S}{cell}"), owner].append(Did(scope, name))
+        wanted[_shelter_of(scope, owner_name, why, restored_at, tx.grid.cell), owner].append(Did(scope, name))
     for (dataset, owner), files in wanted.items():
         await fill(tx, dataset, owner, files)
     return Counter({dataset: len(files) for (dataset, _), files in wanted.items()})
+
+
+def _shelter_of(scope: str, owner: str, why: str, restored_at: datetime, cell: int) -> Did:
+    return Did(scope, f"{why}.{owner}.{restored_at:%Y%m%d_%H%M%S}" + f".{cell}" * bool(cell))
