@@ -11,7 +11,7 @@ Every choice, and what is salvaged from a refused one, is held to that number. T
 - A file that is placed alone tells the placer which of its locks are only leaving.
 - A tape that is an heir no more counts as one that has stopped matching, so files that had reached it stay on tape too.
 
-**Left.** The count misses the tape after [a drain and an undo](undo-sends-tape-copy-to-disk.md), and [in a part that is ahead of its home](part-leaves-tape-before-home-hears.md). See the [known issues](../../docs/known-issues.md).
+**Left.** The count misses the tape after [a drain and an undo](undo-sends-tape-copy-to-disk.md), and [in a part that is ahead of its home](part-leaves-tape-before-home-hears.md). [A stored number](../number-of-tapes.md) has since replaced it.
 
 **Cost.** A record with too few stores does not say what the missing ones were. They then count as tapes, which [can leave a rule stuck](short-rule-waits-for-needless-tape.md).
 While a rule waits for a tape, its draining disks' copies are made elsewhere, and the old ones are kept too.

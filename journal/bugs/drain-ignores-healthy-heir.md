@@ -10,7 +10,7 @@
 
 **Not changed.** A rule with just enough stores of its own waits for one of those that fails. Heirs stand in only where it has too few.
 
-**Left.** A disk copy can go to a tape that its rule names instead of the healthy heir. That is [a known issue](failing-heir-sends-disk-copy-to-tape.md).
+**Left.** A disk copy can go to a tape that its rule names instead of the healthy heir. That was [another bug](failing-heir-sends-disk-copy-to-tape.md).
 
 **Cost.** A second search for such a choice.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The evaluator reads the tapes' pending changes too. If a file leaves a tape, it commits only if the rule is still as it read it.
 
-**Left.** Another cell's part of a spread dataset can end its own sweep before it hears of the home's note. That is [a known issue](part-leaves-tape-before-home-hears.md).
+**Left.** Another cell's part of a spread dataset can end its own sweep before it hears of the home's note. That was [another bug](part-leaves-tape-before-home-hears.md).
 
 **Cost.** One statement in an evaluation that places files alone, on a grid with tapes.
 

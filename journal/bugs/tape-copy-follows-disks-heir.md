@@ -14,4 +14,4 @@
 
 **Not chosen.** Keeping the draining store on the record. The evaluator takes a full record for a rule that has its stores.
 
-**Test.** `tests/catalogue/test_unasked_moves.py`: `test_no_copy_follows_the_heir_of_a_store_of_the_other_medium`, `test_nor_does_it_for_lack_of_quota` and `test_each_dataset_of_a_stuck_rule_keeps_its_own_medium`.
+**Test.** `tests/catalogue/test_unasked_moves.py`: `test_no_copy_follows_the_heir_of_a_store_of_the_other_medium`, `test_nor_does_it_for_lack_of_quota` and `test_each_dataset_of_an_older_rule_keeps_its_own_medium`.

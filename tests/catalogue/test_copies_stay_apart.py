@@ -253,6 +253,7 @@ async def test_a_large_rule_keeps_apart_from_one_that_moves_by_itself_after_it_h
     if cause == "full store":
         await rig.db.run(partial(revision.replace, id_=2, avoid=[rig.store("B").id]))
     else:
+        await change_store(rig, "A", can_write=False)  # Or the rule would go to that heir, and not to a tape.
         await undo(rig, "set.2")
     await world.copy()
     await world.reap()

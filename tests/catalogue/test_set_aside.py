@@ -74,6 +74,7 @@ THROUGH_STEPS = {
     "evaluator.retry_shortfalls",
     "evaluator.leave",
     "evaluator.follow_stores",
+    "evaluator.return_to_disks",
     "evaluator.apply_subscriptions",
     "draining.advance",
     "chores._start",

@@ -260,14 +260,22 @@ async def test_a_tapes_heirs_take_no_disks_copy_of_old_or_later_data(world, grou
     assert await rest(world) <= {"CE", "CU"}
 
 
-@pytest.mark.parametrize("snag", [None, "cached on disk", "no quota"])
-async def test_each_dataset_of_a_stuck_rule_keeps_its_own_medium(world, snag):
+async def one_dataset_on_each_medium(world, where):
+    """As an earlier release could leave a rule."""
     rig = world.rig
-    await keep(world, "box.set", "B|T", at="T")
+    rule = await keep(world, "box.set", where, at="T")
+    await sql(rig, "UPDATE rules SET tapes = NULL")
     await change_store(rig, "T", can_write=False)
     [name, *_] = await join(rig, "later")
     world.ids.append((await rig.upload("later.f", "A", DATA, name)).id)
     assert await rest(world) == {"B", "T"}
+    return rule
+
+
+@pytest.mark.parametrize("snag", [None, "cached on disk", "no quota"])
+async def test_each_dataset_of_an_older_rule_keeps_its_own_medium(world, snag):
+    rig = world.rig
+    await one_dataset_on_each_medium(world, "B|T")
     if snag == "cached on disk":
         await rig.remove_rule(await keep(world, "other", "B", at="B"))
     await rig.set_quota("U", 0 if snag == "no quota" else None)
@@ -579,19 +587,34 @@ async def test_a_dead_disks_copy_is_replaced_while_a_draining_tapes_copy_waits(w
 
 
 @GROUPINGS
-@pytest.mark.parametrize(("where", "old", "late"), [("B|T", "T", "B"), ("B|T|U", "U", "U")])
-async def test_what_is_on_a_full_tape_stays_on_tape_and_the_rest_gets_its_copy(world, grouping, where, old, late):
-    rule = await keep(world, "box.set", where, at="T", grouping=grouping)
+async def test_a_dataset_that_fills_its_tape_goes_on_at_another_and_not_on_disk(world, grouping):
+    rule = await keep(world, "box.set", "B|T|U", at="T", grouping=grouping)
     world.ids.append((await world.rig.upload("late", "A", DATA, "set")).id)
     await settle(world.rig)
     await give_up_on(world, rule, "T")
     await rest(world)
     *others, last = await world.copies()
     assert (await world.rig.progress(rule)).state == "OK"
-    if grouping is Grouping.NONE:
-        assert others == [{"T"}] * 6 and len(last) == 1
-    else:
-        assert others == [{old}] * 6 and last == {late}
+    assert others == [{"T"} if grouping is Grouping.NONE else {"U"}] * 6
+    assert last == {"U"}
+
+
+@GROUPINGS
+async def test_what_is_on_a_full_tape_stays_on_tape_and_the_rest_gets_its_copy(world, grouping):
+    await change_store(rig := world.rig, "T", capacity=6 * len(DATA))
+    rule = await keep(world, "box.set", "B|T", at="T", grouping=grouping)
+    world.ids.append((await rig.upload("late", "A", DATA, "set")).id)
+    await settle(rig)
+    await give_up_on(world, rule, "T")
+    await settle(rig)
+    assert "a disk has one for now" in (await rig.progress(rule)).error
+    await world.copy(lambda _, store: store.name != "T")
+    for _ in range(2):
+        await world.retry_stuck()
+        await world.reap()
+        assert await world.copies() == [{"T"}] * 6 + [{"B"}] and (await rig.progress(rule)).state != "OK"
+    await change_store(rig, "T", capacity=None)
+    assert await rest(world) == {"T"} and (await rig.progress(rule)).state == "OK"
 
 
 @GROUPINGS
@@ -602,11 +625,13 @@ async def test_a_new_file_gets_its_copy_while_the_older_ones_wait_on_tape(world,
     await (drain(world, "T", to=None, move_rules=False) if drained else set_tier(world, "T", "2"))
     await rest(world)
     world.ids.append((await world.rig.upload("late", "A", DATA, "set")).id)
+    await rest(world)
+    assert "B" in (await world.copies())[-1]
     for _ in range(2):
         await rest(world)
         assert await world.copies() == [{"T"}] * 6 + [{"B"}] and (await world.rig.progress(rule)).state == "STUCK"
     await set_tier(world, "U", "1")
-    assert await rest(world) == ({"B", "U"} if grouping is Grouping.NONE else {"U"})
+    assert await rest(world) == {"U"}
     assert (await world.rig.progress(rule)).state == "OK"
 
 
@@ -688,19 +713,20 @@ async def test_a_copy_that_is_lost_on_a_waiting_tape_is_made_on_disk(world, grou
     await set_tier(world, "T", "2")
     await rest(world)
     await world.rig.db.run(lose)
-    await rest(world)
+    await world.retry_stuck()
+    await world.copy(lambda _, store: store.name != "T")  # No mover copies to a store that the rule is leaving.
+    await world.reap()
     assert await world.copies() == [{"B", "T"}] * 5 + [{"B", "C"}]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="medium-changes-outside-drains")
 async def test_a_dead_tapes_copy_returns_to_tape_once_there_is_one(world):
     await set_tier(world, "BT", "1")
     await keep(world, "set", "tier=1", at="T")
     await keep(world, "other", "C", at="C")
     await declare_dead(world, "T")
-    await rest(world)
+    assert all("B" in stores for stores in await rest(world))
     await set_tier(world, "U", "1")
-    assert all("U" in stores for stores in await rest(world))
+    assert {stores.replace("T", "") for stores in await rest(world)} == {"CU"}
 
 
 async def test_a_file_that_is_evaluated_before_the_sweep_keeps_its_tape_copy(world):
@@ -748,11 +774,7 @@ async def test_a_drain_takes_no_copy_that_a_stuck_rule_has_left(world, grouping)
 async def test_a_dataset_with_no_quota_on_tape_does_not_join_its_sibling_on_disk(world):
     rig = world.rig
     await rig.set_quota("U", 0)
-    await keep(world, "box.set", "B|T|U", at="T")
-    await change_store(rig, "T", can_write=False)
-    [name, *_] = await join(rig, "later")
-    world.ids.append((await rig.upload("later.f", "A", DATA, name)).id)
-    assert await rest(world) == {"B", "T"}
+    await one_dataset_on_each_medium(world, "B|T|U")
     await drain(world, "T", to=None, move_rules=False)
     for _ in range(2):
         assert await rest(world) == {"B", "T"}
@@ -760,7 +782,6 @@ async def test_a_dataset_with_no_quota_on_tape_does_not_join_its_sibling_on_disk
     assert await rest(world) == {"B", "U"}
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="short-rule-waits-for-needless-tape")
 async def test_a_disk_that_comes_late_replaces_one_that_died_during_a_move_between_tapes(world):
     rig = world.rig
     rule = await keep(world, "set", "B|T|U", at="B|T", copies=2)

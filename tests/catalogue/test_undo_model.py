@@ -25,7 +25,17 @@ from kestrel.model.errors import DuplicateRule
 from kestrel.model.files import DISCARDED, DidKind, ReplicaState
 from kestrel.model.rules import Grouping
 from tests.support.orders import DAY
-from tests.support.rule_steps import add_as, change_store, expire, new_account, pass_time, revising, settle, sql
+from tests.support.rule_steps import (
+    add_as,
+    change_store,
+    expire,
+    new_account,
+    pass_time,
+    return_to_disks,
+    revising,
+    settle,
+    sql,
+)
 from tests.support.tapes import DATA, erase, rig_with_tapes, undo
 
 TAPES = ("T", "U", "SLOW")
@@ -116,6 +126,7 @@ class World:
         await settle(self.rig)
         for (id_,) in await sql(self.rig, "SELECT id FROM rules WHERE shortfall IS NOT NULL AND NOT ended"):
             await self.rig.db.run(partial(revision.replace, id_=id_))
+        await return_to_disks(self.rig)
         await settle(self.rig)
 
 

@@ -55,8 +55,9 @@ async def test_files_that_wait_on_tape_are_not_grouped_on_disk(world, grouping, 
     await (drain(world, "T", to=None, move_rules=False) if tape == "drains" else set_tier(world, "T", "2"))
     if tape != "has just changed":
         await rest(world)
-    with pytest.raises(InsufficientTargetRSEs, match="has yet to leave the tape T"):
+    with pytest.raises(InsufficientTargetRSEs, match="keeps 1 on tape, and no other tape") as refusal:
         await rig.db.run(revising(rule, grouping=grouping))
+    assert tape == "has just changed" or "has yet to leave the tape T" in refusal.value.message
     assert await rest(world) == {"T"}
     await rig.db.run(revising(rule, "B", grouping=grouping))
     assert await rest(world) == {"B"}

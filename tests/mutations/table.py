@@ -135,6 +135,30 @@ MUTATIONS = {
         "if False:",
         "transfers/test_leaving_copies.py::test_a_drain_does_not_move_a_locked_rule",
     ),
+    "disk-takes-tapes-seat": Mutation(
+        "decisions/placement.py",
+        "self._seated(unit, self.terms.copies - (self.tapes_for(unit) or 0))",
+        "self._seated(unit, self.terms.copies)",
+        "catalogue/test_number_of_tapes.py::test_a_stopgap_never_meets_its_rule",
+    ),
+    "rule-without-number-keeps-tapes": Mutation(
+        "decisions/placement.py",
+        "if self.terms.tapes is not None or not (unit.current or unit.placed):",
+        "if True:",
+        "catalogue/test_number_of_tapes.py::test_older_files_that_are_too_many_to_count_keep_their_tapes",
+    ),
+    "short-choice-notes-its-tape": Mutation(
+        "catalogue/policy/tape_counts.py",
+        "rule = replace(rule, moves=moving.begun(rule.moves, Reason.DRIFT, tape, await tx.now()))",
+        "pass",
+        "catalogue/test_number_of_tapes.py::test_an_older_rule_on_both_media_keeps_each_datasets_medium_without_a_sweep",
+    ),
+    "return-merges-no-copies": Mutation(
+        "decisions/placement.py",
+        "*set(unit.present).difference(unit.current, self._sources)}",
+        "}",
+        "catalogue/test_number_of_tapes.py::test_it_stays_on_tape_while_the_disk_is_of_no_use",
+    ),
     "earlier-record-kept": skipping(
         "catalogue/policy/former_locks.py",
         "rule in self._had_come_back",

@@ -64,6 +64,12 @@ async def settle(rig):
     raise AssertionError("Some rule is placed again without end.")
 
 
+async def return_to_disks(rig):
+    """The rules that have an extra tape get their next try now."""
+    await sql(rig, "UPDATE extra_tapes SET due = catalogue_now()")
+    await evaluator.return_to_disks(rig.db)
+
+
 async def expire(rig):
     """Everything that the expirer would do now."""
     for step in expirer.STEPS:

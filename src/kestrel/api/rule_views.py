@@ -50,11 +50,12 @@ class RuleInfo(msgspec.Struct, kw_only=True):
     created_at: str | None
     updated_at: str | None
     stuck_at: str | None
-    wish: str  # Ours, as are the next four: every clause, in words.
+    wish: str  # Ours, as are the next five: every clause, in words.
     erases: bool
     heirs: list[str]  # The stores that it has been given in the place of drained ones.
     paused: bool
     rebalancing: list[str]  # The stores that a rebalance is moving it off.
+    tapes: int | None  # How many of its copies are on tape. None if each dataset or file keeps its own.
     ignore_account_limit: bool = False
     ignore_availability: bool = False
     notification: str = "NO"
@@ -156,5 +157,6 @@ def _info(rule: Rule, now: Progress, grid: Grid, account: str, did: Did, did_typ
         heirs=sorted(grid.stores[id_].name for id_ in heirs.intersection(rule.stores or heirs) - grid.closed),
         paused=rule.paused,
         rebalancing=sorted(grid.stores[id_].name for id_ in left if id_ in grid.stores),
+        tapes=terms.tapes,
         stuck_at=rucio_date(rule.stuck_since),
     )

@@ -75,6 +75,7 @@ class Rule(Struct):
     meta: Any = None
     paused: bool = False
     rebalancing: list[str] = []  # The stores that a rebalance is moving it off.
+    tapes: int | None = None  # How many of its copies are on tape, if that is known.
 
     @classmethod
     def from_rucio(cls, rule: Mapping[str, Any]) -> Self:
@@ -99,6 +100,7 @@ class Rule(Struct):
             heirs=rule.get("heirs", []),
             paused=rule.get("paused", False),
             rebalancing=rule.get("rebalancing", []),
+            tapes=rule.get("tapes"),
             ok=rule["locks_ok_cnt"],
             replicating=rule["locks_replicating_cnt"],
             stuck=rule["locks_stuck_cnt"],

@@ -20,6 +20,7 @@ from kestrel.catalogue.policy import (
     progress,
     revision,
     shortfalls,
+    tape_counts,
 )
 from kestrel.catalogue.queues import steps
 from kestrel.catalogue.queues.aside import Share
@@ -95,6 +96,14 @@ async def retry_hopeful(db: Database, earlier: shortfalls.Outlooks) -> shortfall
     return latest
 
 
+async def return_to_disks(db: Database) -> bool:
+    """Gives the rules that have more tapes than their number another try."""
+    if not await db.peek(tape_counts.any_due):
+        return False
+    await replace_all(db, due := await db.run(tape_counts.take_due))
+    return bool(due)
+
+
 async def follow_stores(db: Database) -> bool:
     pages = await db.read(drift.next_pages)
     for page in pages:
@@ -168,6 +177,7 @@ async def main(context: Context) -> None:
         poll(bulk, every=1, woken_by=listen(pending.QUEUE)),
         poll(partial(steps.attempt, db, ANNOUNCE), every=1, woken_by=listen(progress.QUEUE), patience=ANNOUNCING),
         poll(retry_shortfalls, every=2),
+        poll(partial(return_to_disks, db), every=5),
         poll(count_buffered, every=2),
         poll(FullStores(db).leave, every=2),
         poll(partial(follow_stores, db), every=0.5),

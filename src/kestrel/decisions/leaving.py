@@ -3,13 +3,10 @@
 import math
 from collections import Counter
 from collections.abc import Collection, Mapping
-from dataclasses import replace
 from datetime import datetime, timedelta
 from itertools import combinations
 
-from kestrel.decisions.budget import Budget
 from kestrel.decisions.placement import Placer, Stores, Unit
-from kestrel.model.errors import InsufficientAccountLimit, InsufficientTargetRSEs
 from kestrel.model.files import File
 from kestrel.model.grid import Grid
 from kestrel.model.rules import Move, MoveState, Rule
@@ -67,26 +64,14 @@ def learned_capacity(store: Store, holds: int) -> int | None:
     return store.full_with if store.limit is None else min(store.full_with, store.limit)
 
 
-def is_tied_to_tape(placer: Placer, unit: Unit, budget: Budget) -> bool:
-    """Whether it stays at a tape that cannot take the rest, since no other can take what is there."""
-    if not (tapes := placer.tapes_left(unit).intersection(placer.avoid, unit.current)):
-        return False
-    try:
-        chosen = placer.place(replace(unit, paid=dict.fromkeys(unit.current, unit.bytes)), budget)
-    except (InsufficientAccountLimit, InsufficientTargetRSEs):
-        return False
-    return not all(map(unit.complete_at, tapes.intersection(chosen)))
-
-
-def fits_only_divided(
-    placer: Placer, unit: Unit, usable: Collection[int], dead: Collection[int], *, tied: bool = False
-) -> bool:
-    """Whether the `usable` stores cannot keep the rule's copies whole, or it is `tied`, but can file by file."""
+def fits_only_divided(placer: Placer, unit: Unit, usable: Collection[int], dead: Collection[int]) -> bool:
+    """Whether the `usable` stores cannot keep the rule's copies whole, but can file by file."""
     rooms = {id_: 0 if id_ in dead else placer.room_for(unit, id_) for id_ in usable}
     shares = {id_: min(unit.bytes, max(room, unit.present.get(id_, 0))) for id_, room in rooms.items()}
-    if not tied and placer.could_hold({id_ for id_, share in shares.items() if share == unit.bytes}):
+    if placer.could_hold({id_ for id_, share in shares.items() if share == unit.bytes}):
         return False
-    return _add_up(placer, shares, unit.bytes)
+    on_tape = sum(share for id_, share in shares.items() if placer.stores[id_].tape)
+    return on_tape >= unit.bytes * (placer.tapes_for(unit) or 0) and _add_up(placer, shares, unit.bytes)
 
 
 def _add_up(placer: Placer, shares: Mapping[int, float], size: int) -> bool:

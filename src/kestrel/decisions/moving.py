@@ -66,20 +66,6 @@ def resumed(moves: Moves, terms: Terms, grid: Grid) -> Moves:
     return tuple(map(anew, moves))
 
 
-def tapes_disowned(before: Moves, after: Moves, terms: Terms, grid: Grid) -> list[int]:
-    """The heirs among the tapes that the rule had used, and may keep no longer."""
-    lost = (granted(before, clause) - granted(after, clause) for clause in terms.clauses)
-    return sorted(grid.tapes & frozenset[int]().union(*lost))
-
-
-def may_wait_on_tape(rule: Rule, grid: Grid) -> bool:
-    """Whether it is stuck, and has yet to leave a tape that is draining or outside its terms."""
-    return bool(rule.shortfall) and any(
-        move.reason in (Reason.DRAIN, Reason.DRIFT) and move.state is not MoveState.DONE and move.source in grid.tapes
-        for move in rule.moves
-    )
-
-
 def narrowed(old: Terms, new: Terms) -> dict[Clause, Clause]:
     """The new clauses that only take some stores out of an old one, each with that."""
     return {

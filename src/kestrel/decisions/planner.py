@@ -13,7 +13,7 @@ from datetime import datetime
 from enum import Enum, auto
 from typing import NamedTuple
 
-from kestrel.decisions import company, moving, plans
+from kestrel.decisions import company, media, moving, plans
 from kestrel.decisions.budget import Budget
 from kestrel.decisions.company import Company, Party, Seat
 from kestrel.decisions.placement import Placer, Stores, Unit
@@ -75,6 +75,8 @@ class Snapshot:
     had: Stores | None = None  # Its stores, if they were the same for every file.
     heirless: Collection[str] = ()  # The expressions that get no new heirs.
     worded_at: datetime | None = None  # It gets none that were named before.
+    sets_tapes: bool = False  # Its clauses are new, so the plan's choices give it its number of tapes.
+    any_medium: bool = False  # Then the number in its terms is only a wish.
     stays: bool = False  # Only its account changes, so no copy may move.
     party: Party | None = None  # Set where a drain may have to keep it apart from others.
     others: Mapping[int, Sequence[Seat]] = field(default_factory=dict)  # The choices of other rules, by unit.
@@ -104,11 +106,56 @@ class Snapshot:
 
 def plan(snapshot: Snapshot) -> Plan:
     """Raises Lacking, or the refusal where the task allows one."""
+    return _setting_tapes(snapshot) if snapshot.sets_tapes else _plan(snapshot)
+
+
+def _setting_tapes(snapshot: Snapshot) -> Plan:
+    """All its units get one number: the wish, or more if none of them has the disks for that."""
+    grid, wish = snapshot.grid, snapshot.terms.tapes
+    if not grid.ever_tapes:
+        (made := _plan(snapshot)).tapes = 0
+        return made
+    if wish is None and snapshot.grouping is Grouping.ALL:
+        return _with_tapes(snapshot, None)
+    fewest = media.fewest(grid, snapshot.terms.clauses)
+    if wish is None and fewest < media.most(grid, snapshot.terms) and (holding := _tapes_at_hand(snapshot)):
+        return _where_it_lies(snapshot, holding)
+    if wish is not None and wish > fewest and snapshot.any_medium:
+        with suppress(*REFUSALS):
+            return _with_tapes(snapshot, wish)
+        wish = fewest
+    return _with_tapes(snapshot, max(fewest, wish or 0))  # No draw may send all of them to tape.
+
+
+def _tapes_at_hand(snapshot: Snapshot) -> frozenset[int]:
+    holders = (id_ for unit in snapshot.units for id_ in unit.present)
+    return snapshot.grid.tapes.intersection(holders, snapshot.grid.index.matching(snapshot.terms.expression))
+
+
+def _where_it_lies(snapshot: Snapshot, holding: Collection[int]) -> Plan:
+    """If only some of its data is on tape, any number would move the rest or that. It then gets none."""
+    made = _with_tapes(snapshot, None)
+    alike = len({len(snapshot.grid.tapes.intersection(stores)) for stores in made.choices}) == 1
+    if snapshot.grouping is Grouping.NONE:
+        alike &= all(map(plans.merged(list(snapshot.units)).complete_at, holding))
+    return made if alike else replace(made, tapes=None)
+
+
+def _with_tapes(snapshot: Snapshot, tapes: int | None) -> Plan:
+    if tapes != snapshot.terms.tapes:
+        snapshot = replace(snapshot, terms=replace(snapshot.terms, tapes=tapes))
+    made = _plan(snapshot)
+    choices = made.choices if snapshot.units or made.choices else [snapshot.placer().place(Unit(0, 0, 0), made.budget)]
+    made.tapes = min((len(snapshot.grid.tapes.intersection(stores)) for stores in choices), default=tapes)
+    return made
+
+
+def _plan(snapshot: Snapshot) -> Plan:
     placer = snapshot.placer()
     if snapshot.party or snapshot.task is Task.RETURN or came_back(snapshot.moves):
         snapshot = replace(snapshot, units=[_prepared(snapshot, unit, placer) for unit in snapshot.units])
     made = _TASKS[snapshot.task](snapshot, placer)
-    made.moves, made.may_share = snapshot.moves, len(snapshot.units) > 1
+    made.moves, made.may_share, made.tapes = snapshot.moves, len(snapshot.units) > 1, snapshot.terms.tapes
     if snapshot.grid.closed:
         left = set(snapshot.had or ()).union(*(unit.current for unit in snapshot.units))
         used = set(made.stores or ()).union(*made.placements.values())
@@ -202,7 +249,7 @@ def _joining(snapshot: Snapshot, placer: Placer) -> Plan:
         try:
             made.placements[unit.id] = placer.place(unit, snapshot.whole_budget or snapshot.budget)
         except REFUSALS as refusal:
-            made.placements[unit.id], made.shortfall = placer.salvage(unit, made.budget), refusal.message
+            made.placements[unit.id], made.shortfall = placer.salvage(unit), refusal.message
     return made
 
 
@@ -311,12 +358,9 @@ def _for_the_whole(refusal: InsufficientAccountLimit, snapshot: Snapshot, placer
 
 def _as_much_as_fits(snapshot: Snapshot, placer: Placer) -> Plan:
     made, groups = None, list(snapshot.groups or ())
-    doubtful = any(map(placer.doubts_medium, snapshot.units))
-    if doubtful and groups:
-        snapshot = replace(snapshot, units=plans.still_at(snapshot.grid.closed, snapshot.units, groups, placer))
     if not (groups and snapshot.in_doubt):
         made = _by_totals(snapshot, placer, anyhow=True)
-        if not ((made.shortfall or doubtful) and _worth_counting(snapshot, placer)):
+        if not (made.shortfall and _worth_counting(snapshot, placer)):
             return made
         if snapshot.groups is None and not snapshot.uncountable:
             raise Lacking(Need.FILES)

@@ -36,10 +36,15 @@ class Plan:
     carries_over: bool = False  # Some of the cost is what an earlier plan had reserved.
     shortfall: str | None = None  # Why some parts have too few stores.
     moves: Moves = ()
+    tapes: int | None = None  # The rule's number, as in `Terms`.
     may_share: bool = False  # It is of several datasets, so its figures may count a file twice.
     pieces: Mapping[int, Piece] = field(default_factory=dict)  # By cell, if its files lie in several.
     present: Counter[int] = field(default_factory=Counter)  # Bytes that are available, by store.
     room: dict[int, float] = field(default_factory=dict)  # What the chosen stores could take without this plan.
+
+    @property
+    def choices(self) -> Collection[Stores]:
+        return self.placements.values() if self.stores is None else [self.stores]
 
     def add(self, unit: Unit, stores: Stores) -> Stores:
         self.files += unit.files
@@ -84,9 +89,8 @@ def from_totals(grouping: Grouping, units: list[Unit], budget: Budget, placer: P
         except (InsufficientAccountLimit, InsufficientTargetRSEs) as refusal:
             if not anyhow:
                 raise
-            made.shortfall, kept = made.shortfall or refusal.message, placer.salvage(unit, made.budget)
-            paid = dict.fromkeys(set(kept).intersection(unit.current), unit.bytes)
-            return made.add(replace(unit, paid={**unit.paid, **paid}), kept)
+            made.shortfall, kept = made.shortfall or refusal.message, placer.salvage(unit)
+            return made.add(replace(unit, paid={**unit.paid, **dict.fromkeys(kept, unit.bytes)}), kept)
 
     if grouping is Grouping.ALL:
         made.stores = place(merged(units))
@@ -263,15 +267,6 @@ def as_counted(units: list[Unit], groups: list[Group], copies: int) -> list[Unit
 
 def _also_at(unit: Unit, left: Collection[int]) -> Unit:
     return replace(unit, current={*unit.current, *left}, leaving={*unit.leaving, *set(left).difference(unit.current)})
-
-
-def still_at(closed: Set[int], units: Sequence[Unit], groups: list[Group], placer: Placer) -> list[Unit]:
-    """Those whose medium is in doubt get back the closed stores at which their locks are."""
-    members = _members(groups)
-    return [
-        _also_at(unit, closed & _by_store(members[unit.id]).keys()) if placer.doubts_medium(unit) else unit
-        for unit in units
-    ]
 
 
 def _recounted(unit: Unit, members: Sequence[tuple[Group, Iterable[int]]]) -> Unit:

@@ -38,7 +38,6 @@ class EndedRule(msgspec.Struct):
     gained: int = 0  # When it passed to its account, in the sequence of orders and rights.
     order: DeleteAfter | None = None  # Its own, which only an undo cancels.
     ended_by: tuple[int, ...] = ()  # The serials of the orders that ended it, or would have.
-    tapes: tuple[int, ...] = ()  # Those that matched it, if it placed each file alone.
 
     @classmethod
     def of(cls, rule: Rule, now: datetime, *, by_upload: bool, **more: Any) -> "EndedRule":

@@ -57,7 +57,7 @@ class Grid:
         self.former = {store.id: store for store in former}  # Removed. Rules may still name them.
         self.index = StoreIndex(self.stores.values(), self.former.values())
         ever = self.former | self.stores
-        self._ever_tapes = frozenset(id_ for id_, store in ever.items() if store.tape)
+        self.ever_tapes = frozenset(id_ for id_, store in ever.items() if store.tape)
         self.named_by = (StoreIndex(ever.values()) if self.former else self.index).matching
         self.closed = frozenset(id_ for id_, store in ever.items() if store.draining or id_ in self.former)
         self.drained_since = drained_since  # By store. Naming other heirs begins no new drain.
@@ -150,12 +150,12 @@ class Grid:
         while gone := (found & self.former.keys() & self.heirs.keys()) - seen:
             seen |= gone
             found.update(*(self._heirs_of(self.heirs[id_]) for id_ in gone))
-        return not self._ever_tapes.isdisjoint(found)
+        return not self.ever_tapes.isdisjoint(found)
 
     def of_media(self, stores: Iterable[int], like: Iterable[int]) -> frozenset[int]:
         """The tapes among the stores if one of the others is a tape, and likewise the disks. Removed ones count."""
-        media = {id_ in self._ever_tapes for id_ in like}
-        return frozenset(id_ for id_ in stores if (id_ in self._ever_tapes) in media)
+        media = {id_ in self.ever_tapes for id_ in like}
+        return frozenset(id_ for id_ in stores if (id_ in self.ever_tapes) in media)
 
     def store_named(self, name: str, *, hint: bool = True) -> Store:
         """A hint takes milliseconds, so ask for none in a long list of names."""

@@ -109,6 +109,9 @@ class Terms:
     comment: str | None = None
     notify: Notify = "N"  # Only kept and shown: the feed tells of every rule.
     meta: str | None = None  # From `meta_text`.
+    # How many of its copies are on tape. Its first placement sets it, and only new clauses change it.
+    # None before that, for rules of earlier releases, and if its data lay on both media: see `Placer.tapes_for`.
+    tapes: int | None = None
 
     @property
     def copies(self) -> int:
@@ -137,7 +140,7 @@ class Terms:
 
 
 SAME_END = timedelta(hours=1)  # Rules of one lifetime, made one after the other, end within this.
-OPTIONS = tuple(one.name for one in fields(Terms) if one.name != "clauses")  # They are columns of `rules` too.
+OPTIONS = tuple(one.name for one in fields(Terms) if one.name not in ("clauses", "tapes"))  # Columns of `rules` too.
 
 
 class CameBack(Struct, frozen=True):

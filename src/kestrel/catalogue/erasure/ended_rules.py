@@ -11,15 +11,14 @@ import msgspec
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import parts
-from kestrel.catalogue.policy import drift, former_locks, rules, twins
-from kestrel.decisions import moving, planner
-from kestrel.decisions.placement import Placer
+from kestrel.catalogue.policy import former_locks, rules, twins
+from kestrel.decisions import media, moving
 from kestrel.model.erasure import DeleteAfter, EndedRule
 from kestrel.model.errors import KestrelError
 from kestrel.model.events import Event
 from kestrel.model.grid import Grid
 from kestrel.model.names import Did
-from kestrel.model.rules import LONG_AGO, CameBack, Move, Moves, Reason, RuleRequest
+from kestrel.model.rules import LONG_AGO, CameBack, Move, Reason, RuleRequest
 
 SQL = statements_beside(__file__)
 
@@ -52,8 +51,6 @@ async def remember(tx: Tx, taken: Collection[asyncpg.Record]) -> dict[int, list[
             one = EndedRule.of(rule, then, by_upload=by_upload, wall_ahead=row["wall_ahead"], gained=row["gained"] or 0)
             if row["erases"] and row["order_giver"]:
                 one.order = DeleteAfter(row["order_giver"], row["order_person"], row["order_serial"] or 0)
-            if rule.each_file_alone:
-                one.tapes = tuple(sorted(tx.grid.tapes & tx.grid.index.matching(rule.terms.expression)))
             ended[rule.did].append(one)
     return ended
 
@@ -83,9 +80,8 @@ async def restate(tx: Tx, cancelled: Mapping[int, list[EndedRule]], person: str 
             rivals = tuple(clause for other in unknown for clause in other.terms.clauses)
             came_back = CameBack(one.unrecorded, tuple(sorted(taken)), rivals)
             request = _request(Did(*name), one, then := one.ended_at or now, person, came_back, placed[one.uuid])
-            request = replace(
-                request, moves=_with_changed_tapes(request, {*chosen[one.uuid], *one.tapes}, tx.grid, now)
-            )
+            if one.terms.tapes is None:
+                request = replace(request, terms=replace(one.terms, tapes=_tapes_had(one, placed[one.uuid], tx.grid)))
             if one.wall_ahead is not None:  # Its ends have moved, and their dates stay.
                 request = replace(request, wall_ahead=one.wall_ahead - (now - then))
             wanted.append((id_, request))
@@ -104,14 +100,13 @@ async def restate(tx: Tx, cancelled: Mapping[int, list[EndedRule]], person: str 
     return restored, refused
 
 
-def _with_changed_tapes(request: RuleRequest, had: set[int], grid: Grid, now: datetime) -> Moves:
-    """No sweep meets an ended rule, so it learns here which of its tapes have stopped matching."""
-    moves = tuple(move for move in request.moves if move.reason is not Reason.DRIFT or move.source in grid.tapes)
-    if tapes := had & grid.tapes:
-        placer = Placer(request.terms, grid, planner.CHANCE, now, moves=moves, worded_at=request.worded_at)
-        for tape in drift.outside(placer, grid, tapes):
-            moves = moving.begun(moves, Reason.DRIFT, tape, now)
-    return moves
+def _tapes_had(ended: EndedRule, placements: Placements, grid: Grid) -> int | None:
+    """For a rule with no number. Choices that differ keep their own, if each can go back to its tapes."""
+    choices = placements.values() if ended.stores is None else [ended.stores]
+    counts = {media.of_choice(grid, ended.terms.copies, one, media.being_left(ended.moves)) for one in choices}
+    usable = grid.index.matching(ended.terms.expression) - grid.closed
+    whole = all(len(one) == ended.terms.copies and grid.ever_tapes.intersection(one) <= usable for one in choices)
+    return None if whole and len(counts) > 1 else max(counts, default=None)
 
 
 async def rearm(tx: Tx, restated: Mapping[int, list[EndedRule]]) -> list[int]:
@@ -143,7 +138,7 @@ def _request(
         person,
         by_upload=ended.by_upload,
         clause_lifetimes=tuple(left(end) for end in ended.clause_ends or ()) or None,
-        moves=(*ended.moves, Move(Reason.UNDO, back=came_back)),
+        moves=(*moving.without(ended.moves, Reason.DRIFT), Move(Reason.UNDO, back=came_back)),
         worded_at=ended.worded_at or LONG_AGO,
         stores=ended.stores,
         placements=placements,

@@ -59,7 +59,7 @@ RULES = Table(
     of="did = ANY($1) AND NOT ended",
     copied="""uuid did account clauses grouping stores weight source_expression activity priority locked purge comment
         subscription ended erases by_upload order_giver order_person order_serial gained wall_ahead notify meta
-        paused awaits_upload""",
+        paused awaits_upload tapes""",
     moments="expires_at updated_at clause_ends timed_at",
     past="created_at worded_at moves",
     local="shortfall announced stuck_since was completed",

@@ -129,9 +129,8 @@ class Arrivals:
         current = self._above[dataset][rule.id] or ()
         if self._apart and not self._apart.clashes[rule.id][dataset].keys().isdisjoint(current):
             return True
-        return not current or set(self._placer(grid, rule).keeps(Unit(dataset, 0, 0, current=current)) or ()) != {
-            *current
-        }
+        kept = (placer := self._placer(grid, rule)).keeps(Unit(dataset, 0, 0, current=current))
+        return not kept or {*kept} != {*current} or placer.has_extra_tape(kept)
 
     def _freedom(self, grid: Grid, rule: Rule) -> tuple[int, int]:
         """Where rules must keep apart, those with the least choice go first."""

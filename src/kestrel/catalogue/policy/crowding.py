@@ -81,7 +81,6 @@ async def to_divide(tx: Tx, rule: Rule) -> set[int]:
     """The stores that it is leaving, and chose for something that fits too few whole, though it would file by file.
 
     That cannot be undone. So unless it is larger than the rule's stores themselves, room gets some time to appear.
-    What only its tape copies keep from moving whole does not wait.
     """
     if rule.terms.grouping is Grouping.NONE or not (units := await _waiting_units(tx, rule)):
         return set()
@@ -91,10 +90,10 @@ async def to_divide(tx: Tx, rule: Rule) -> set[int]:
     hopeless = leaving.hopeless(tx.grid, clock.of(tx.grid.cell).now())
     waited = [await t.value(SQL.has_waited, rule.id, list(rule.avoid), PATIENCE) for t in await parts.of(tx, rule.did)]
     for unit in (unit for unit in units if unit.files > 1 and divided(rule.moves).isdisjoint(unit.current)):
-        dead, tied = hopeless.intersection(unit.current), leaving.is_tied_to_tape(placer, unit, budget)
+        dead = hopeless.intersection(unit.current)
         usable = others | (placer.stores.keys() & unit.current)
-        if leaving.fits_only_divided(placer, unit, usable, dead, tied=tied) and (
-            tied or any(waited) or leaving.outgrows_capacities(placer, unit) or not all(map(unit.complete_at, dead))
+        if leaving.fits_only_divided(placer, unit, usable, dead) and (
+            any(waited) or leaving.outgrows_capacities(placer, unit) or not all(map(unit.complete_at, dead))
         ):
             found.update(set(unit.current).intersection(rule.avoid))
     return found

@@ -5,7 +5,7 @@ A trigger records each such change. The evaluator sweeps the store's rules in pa
 concerns. Until the sweep has passed one of them, and while that is set aside, it is not reported OK.
 """
 
-from collections.abc import Collection, Iterable, Mapping, Sequence, Set
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import replace
 from typing import Any, NamedTuple
 
@@ -15,10 +15,10 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.catalogue.names import parts
 from kestrel.catalogue.policy.rule_rows import moves_of
-from kestrel.decisions.placement import Placer, weight_of
+from kestrel.decisions.placement import weight_of
 from kestrel.model.expressions import StoreIndex
 from kestrel.model.grid import Grid
-from kestrel.model.rules import Clause, Moves, Reason, Rule, divided, granted
+from kestrel.model.rules import Clause, Moves, Reason, divided, granted
 
 SQL = statements_beside(__file__)
 
@@ -65,26 +65,6 @@ class Drift:
 
 def clauses_of(column: Iterable[Mapping[str, Any]]) -> Iterable[Clause]:
     return (Clause(**one) for one in column)
-
-
-async def tapes_of(tx: Tx, rules: Collection[Rule]) -> dict[int, set[int]]:
-    """By rule: the tapes whose changes concern it, and whose sweeps have yet to end."""
-    rows = await tx.rows(SQL.of_tapes) if tx.grid.tapes else ()
-    drifts = [(store, Drift(tx.grid, store, *before)) for store, *before in rows if store in tx.grid.tapes]
-    return {
-        rule.id: {
-            id_ for id_, one in drifts if one.concerns(rule.terms.clauses, rule.terms.weight, rule.stores, rule.moves)
-        }
-        for rule in rules
-    }
-
-
-def outside(placer: Placer, grid: Grid, stores: Set[int]) -> list[int]:
-    """Those that are outside its rule's terms. A draining one counts only if it is a tape, and has changed too."""
-    if not (out := {*stores} - placer.stores.keys()):
-        return []
-    excluded = (grid.index.excluded(clause.expression) for clause in placer.terms.clauses)
-    return sorted(out - grid.closed | (out & grid.tapes).difference(placer.allowed, *excluded))
 
 
 class Page(NamedTuple):

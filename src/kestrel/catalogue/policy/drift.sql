@@ -1,9 +1,6 @@
 -- name: oldest
 SELECT id, next_rule, store, tape, attributes FROM drifts ORDER BY id LIMIT 20;
 
--- name: of_tapes
-SELECT store, tape, attributes FROM drifts WHERE tape;
-
 -- name: rules_at
 -- Those that have chosen the store, those that choose for each dataset or file, and those that have moved.
 -- The page may have ended ones.

@@ -10,12 +10,12 @@ from kestrel.catalogue.copies import files
 from kestrel.catalogue.copies.skipping import Skipper
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.policy import apartness, drift, pending, piecemeal, placements, planning, quotas, rules
+from kestrel.catalogue.policy import apartness, pending, piecemeal, placements, planning, quotas, rules, tape_counts
 from kestrel.catalogue.policy.apartness import Apartness
 from kestrel.catalogue.policy.arrivals import Arrivals, Choices, covering
 from kestrel.catalogue.policy.former_locks import FormerLocks
 from kestrel.catalogue.queues.aside import WHOLE, Share
-from kestrel.decisions import company, leaving, making_way, moving
+from kestrel.decisions import company, leaving, making_way, stopgaps
 from kestrel.decisions.company import Company, Hindrance
 from kestrel.decisions.locking import Purse, Relocking
 from kestrel.decisions.placement import Placer, Stores, Unit, one_fewer
@@ -23,7 +23,7 @@ from kestrel.decisions.planner import likeliest
 from kestrel.decisions.portions import Portion
 from kestrel.model.errors import KestrelError
 from kestrel.model.files import LIVE, File
-from kestrel.model.rules import Grouping, Move, MoveState, Reason, Rule, divided
+from kestrel.model.rules import Grouping, MoveState, Reason, Rule, divided
 from kestrel.model.tasks import Urgency
 
 SQL = statements_beside(__file__)
@@ -80,13 +80,10 @@ class _Coverage:
         self._grid, self._rules, self._above = tx.grid, found, above
         self._purse, self._former, self._apart = purse, former, apart
         self._arrivals = Arrivals(found, above, former, apart)
-        self._on_tape = {id_ for id_, rule in found.items() if moving.may_wait_on_tape(rule, tx.grid)}
         self.by_file = {id_ for id_, rule in found.items() if rule.each_file_alone or divided(rule.moves)}
-        self.by_file |= self._on_tape
         self._placers: dict[int, Placer] = {}
         self._free: dict[int, int] = {}
-        self._unswept: dict[int, set[int]] = {}  # By rule: the changed tapes whose sweeps may not have reached it.
-        self._off_tape: set[int] = set()  # The rules that have left a tape, by a record that a sweep may outdate.
+        self._extra_tapes: set[int] = set()  # The rules for which a tape stands in for a disk.
         self._runs: dict[int, list[tuple[int, Stores]]] = {}
         self._shortfalls = self._arrivals.shortfalls
         self._moved_on: set[int] = set()  # The rules that have made way for others.
@@ -109,9 +106,8 @@ class _Coverage:
             for did, route in theirs.items():
                 above[did] |= route
         coverage = cls(tx, found, above, purse := await quotas.purse(tx, found.values(), held), former, apart)
-        if coverage.by_file:
+        if coverage.by_file or any(map(stopgaps.may_lack_tape, found.values())):
             coverage._free = await planning.free_space(tx)
-            coverage._unswept = await drift.tapes_of(tx, [found[id_] for id_ in coverage.by_file])
             coverage._runs = await planning.runs_of(tx, [id_ for id_ in purse.reserved if found[id_].each_file_alone])
         if any(rule.stores is None for rule in found.values()):
             await coverage._arrivals.place(tx, held.values(), purse.budgets)
@@ -119,29 +115,40 @@ class _Coverage:
 
     def _placer(self, rule: Rule) -> Placer:
         if rule.id not in self._placers:
-            placer = planning.placer_for(rule, self._grid, self._free)
-            if outside := drift.outside(placer, self._grid, self._unswept.get(rule.id, set())):
-                moves = (*rule.moves, *(Move(Reason.DRIFT, tape) for tape in outside))
-                placer = planning.placer_for(replace(rule, moves=moves), self._grid, self._free)
-            self._placers[rule.id] = placer
+            self._placers[rule.id] = planning.placer_for(rule, self._grid, self._free)
         return self._placers[rule.id]
 
-    def _as_it_applies(self, id_: int, chosen: Collection[Stores | None], file: File) -> Rule:
-        """To files whose datasets have all been divided, a rule is as one that places each file alone.
-
-        So it is, for the time being, to those that join a dataset whose older files wait for a tape.
-        """
+    def _as_it_applies(self, id_: int, chosen: Collection[Stores | None]) -> Rule:
+        """To files whose datasets have all been divided, a rule is as one that places each file alone."""
         rule = self._rules[id_]
-        outgrown = id_ in self.by_file and all(divided(rule.moves).intersection(stores or ()) for stores in chosen)
-        if outgrown or (id_ in self._on_tape and self._has_nothing_to_wait_for(rule, chosen, file)):
+        if id_ in self.by_file and all(divided(rule.moves).intersection(stores or ()) for stores in chosen):
             return replace(rule, stores=None, terms=replace(rule.terms, grouping=Grouping.NONE))
         return rule
 
-    def _has_nothing_to_wait_for(self, rule: Rule, chosen: Collection[Stores | None], file: File) -> bool:
-        """Whether its datasets lack stores, though it has no live copy of its own at a store that the rule leaves."""
-        locked_at = {lock.store for lock in file.locks if lock.rule == rule.id}.intersection(file.holders)
-        short = all(len(stores or ()) < rule.terms.copies for stores in chosen)
-        return short and locked_at - self._grid.dead <= self._placer(rule).stores.keys()
+    def _lock(
+        self,
+        relocking: Relocking,
+        files: list[File],
+        rule: Rule,
+        stores: Collection[int],
+        promised: Collection[int] = (),
+        *,
+        placed: bool = True,
+    ) -> None:
+        """A file that has a stopgap is never met. So its rule is stuck, and is tried again."""
+        doubtful = self._grid.tapes and stopgaps.may_lack_tape(rule, short=len(stores) < rule.terms.copies)
+        if doubtful and (placer := self._placer(rule).with_heirs()).taking - self._grid.tapes:
+            former, budget = self._former.to_regain(files[0], rule), self._purse.budgets[rule.account]
+            others = []
+            for file in files:
+                if disks := stopgaps.disks(self._grid, placer, relocking, rule, file, stores, former, budget):
+                    relocking.apply([file], rule, (*stores, *disks), promised, placed=False)
+                    self._shortfalls.setdefault(rule.id, rule.shortfall or stopgaps.WHY)
+                else:
+                    others.append(file)
+            files = others
+        if files:
+            relocking.apply(files, rule, stores, promised, placed=placed)
 
     def _apply_file_by_file(
         self, relocking: Relocking, rule: Rule, homes: Iterable[Stores | None], kept_off: Unit | None, *, counted: bool
@@ -162,7 +169,9 @@ class _Coverage:
                 reserved_at = runs[run - 1][1] if run else home if counted else ()
                 staying = leaving.not_shed(rule, lot[0], present) if rule.moves else present
                 stores = self._choose_for_lot(relocking, rule, lot, staying, home, reserved_at, kept_off)
-                relocking.apply(lot, rule, stores)
+                self._lock(relocking, lot, rule, stores)
+                if self._placer(rule).has_extra_tape(stores):
+                    self._extra_tapes.add(rule.id)
                 chosen.update(stores)
         return chosen
 
@@ -180,14 +189,14 @@ class _Coverage:
         regained = self._former.to_regain(lot[0], rule)  # These are not paid for.
         current = (relocking.locked_at(rule) | regained).difference(kept_off.barred if kept_off else ())
         unit = Unit(lot[0].id, len(lot), size, dict.fromkeys(present, size), current, dict.fromkeys(held, size))
-        if rule.moves or self._grid.closed:
+        if rule.moves or self._grid.closed or self._grid.tapes:
             unit = replace(unit, leaving=relocking.leaving(rule) - regained)
         if home:
             unit = replace(unit, shared=home)
         if back := rule.came_back:
             used = relocking.used_by_others(rule, lot[0])
             unit = replace(unit, awaited=likeliest(present, used, back, placer, self._grid))
-        if not regained and (kept := placer.keeps(unit)):
+        if not regained and (kept := placer.keeps(unit)) and not placer.has_extra_tape(kept):
             # It holds nothing if the rule has changed hands.
             self._purse.free_up(rule, set(reserved_at if home and held else kept) - held, size)
             return kept
@@ -198,16 +207,12 @@ class _Coverage:
             taken, awaited = {*unit.taken, *kept_off.taken}, {*unit.awaited, *kept_off.awaited}
             unit = replace(unit, barred=kept_off.barred, taken=taken, awaited=awaited, contested=kept_off.contested)
         left = [store for store in held if store in rule.avoid or store not in placer.stores]
-        if not self._grid.tapes.isdisjoint(left):
-            self._off_tape.add(rule.id)
         self._purse.refund_unmet(rule.account, lot, left)
         budget = self._purse.budgets[rule.account]
         try:
             chosen = placer.place(unit, budget)
         except KestrelError as refusal:
-            if rule.id in self._on_tape:  # It still gets the stores that its dataset has.
-                unit = replace(unit, current=current | set(home).difference(unit.barred))
-            self._shortfalls[rule.id], chosen = refusal.message, placer.salvage(unit, budget)
+            self._shortfalls[rule.id], chosen = refusal.message, placer.salvage(unit)
         self._purse.refund_unmet(rule.account, lot, left, undo=True)
         if rule.avoid:  # Or all that has no room where it is would go on to the same store.
             placer.filling = Counter(placer.filling) + Counter(dict.fromkeys(set(chosen) - {*present, *current}, size))
@@ -220,7 +225,7 @@ class _Coverage:
         """Files that agree in this get the same locks."""
         alone = file.id if file.id in self._above or not file.datasets else None
         history = self._purse.joinings.likeness(file.id), self._former.likeness(file)
-        return alone, file.locks, file.datasets, file.state in LIVE, history, file.holders if self._on_tape else ()
+        return alone, file.locks, file.datasets, file.state in LIVE, history
 
     def _routes(self, file: File) -> dict[int, dict[int, Stores | None]]:
         return {did: self._above[did] for did in (file.id, *file.datasets) if did in self._above and file.state in LIVE}
@@ -265,7 +270,7 @@ class _Coverage:
             self._apply_apart(self._apart, others, relocking, routes, choices, promised)
         else:
             for id_, chosen in choices.items():
-                self._apply(relocking, self._as_it_applies(id_, chosen, alike[0]), chosen, promised)
+                self._apply(relocking, self._as_it_applies(id_, chosen), chosen, promised)
         relocking.finish()
         if self._apart and others:
             self._apart.conclude(others, before, alike[0].locks)
@@ -278,7 +283,7 @@ class _Coverage:
         if not (self._grid.closed and any(making_way.yields(self._rules[id_]) for id_ in locking)):
             return set()
         others, above = apart.company(alike), {id_: self._rules[id_] for route in routes.values() for id_ in route}
-        for rule in (self._as_it_applies(*choice, alike[0]) for choice in choices.items()):
+        for rule in (self._as_it_applies(*choice) for choice in choices.items()):
             if not (needed := self._needed(apart, others, rule, alike[0], routes)):
                 continue
             if moved := making_way.Way(self._grid, rule, alike, others, above, self._placer, self._purse).clear(needed):
@@ -321,7 +326,9 @@ class _Coverage:
         placed = rule.stores is not None or all(len(stores or ()) == rule.terms.copies for stores in chosen)
         if refused:
             stores, placed = set(stores).difference(refused), False
-        relocking.apply(relocking.files, rule, stores, promised.get(rule.id, ()), placed=placed)
+        if tape_counts.has_extra(self._grid, rule, chosen):
+            self._extra_tapes.add(rule.id)
+        self._lock(relocking, relocking.files, rule, stores, promised.get(rule.id, ()), placed=placed)
         return stores
 
     def _apply_apart(
@@ -341,7 +348,7 @@ class _Coverage:
 
         file = relocking.files[0]
         short = {lock.rule for lock in file.locks if lock.store < 0}
-        asked = sorted((self._as_it_applies(*choice, file) for choice in choices.items()), key=freedom)
+        asked = sorted((self._as_it_applies(*choice) for choice in choices.items()), key=freedom)
         undecided = {apart.party(rule).words: rule for rule in asked if rule.each_file_alone}
         for rule in asked:
             chosen = _chosen(rule, routes)
@@ -386,7 +393,7 @@ class _Coverage:
             budget.unburden()
         # A revised rule has other placements and reservations, perhaps of another account.
         relied_on = {*(row[0] for row in placed), *(rule for rule, _ in purse.drawn), *self._shortfalls}
-        relied_on.update(self._apart.relied_on if self._apart else (), self._moved_on, self._off_tape)
+        relied_on.update(self._apart.relied_on if self._apart else (), self._moved_on)
         tx.stirred.update(self._moved_on)
         await rules.confirm_unchanged(tx, [self._rules[id_] for id_ in relied_on])
         await tx.for_all(SQL.note_shortfalls, sorted(self._shortfalls.items()))
@@ -394,6 +401,7 @@ class _Coverage:
         await placements.put(tx, placed)
         if self._apart:
             await self._apart.record(tx)
+        await tape_counts.note_extra(tx, self._extra_tapes)
         await quotas.draw(tx, purse.drawn)
         if self._placers or placed:
             await planning.keep_grid(tx)

@@ -18,7 +18,6 @@ from kestrel.catalogue.db.transaction import Retry, Tx
 from kestrel.catalogue.names import parts
 from kestrel.catalogue.policy import (
     crowding,
-    drift,
     moves,
     pending,
     piecemeal,
@@ -28,16 +27,16 @@ from kestrel.catalogue.policy import (
     quotas,
     room,
     rules,
+    tape_counts,
 )
 from kestrel.catalogue.policy.counting import Holdings
 from kestrel.catalogue.queues.aside import WHOLE, Share
-from kestrel.decisions import moving, planner, plans
+from kestrel.decisions import media, moving, planner, plans
 from kestrel.decisions.placement import Stores, Unit
 from kestrel.decisions.planner import Snapshot, Task
 from kestrel.decisions.plans import Group, Plan
 from kestrel.model.errors import (
     DuplicateRule,
-    InsufficientTargetRSEs,
     InvalidRSEExpression,
     Lengthy,
     UnsupportedOperation,
@@ -57,7 +56,6 @@ from kestrel.model.rules import (
     avoided,
     divided,
     granted,
-    sources,
 )
 from kestrel.model.tasks import Job
 from kestrel.net.clock import clock
@@ -88,7 +86,7 @@ async def revise(
     What an account holds counts against the rule, unless that is `inherited`.
     If its stores are `restated`, even in the same words, it leaves the heirs that it can do without.
     """
-    new = changed(rule, terms=terms or rule.terms, account=account or rule.account)
+    new = changed(rule, terms=changed(terms or rule.terms, tapes=rule.terms.tapes), account=account or rule.account)
     if restated and (astray := moving.astray(rule, tx.grid)):
         new = changed(new, moves=moving.homeward(rule.moves, astray))
     if new == rule:
@@ -180,27 +178,16 @@ async def replace(
             rule = changed(rule, shortfall=await part.value(SQL.shortfall, id_))
     keeps_avoiding = not avoid and rule.due
     record = rule.moves if keeps_avoiding else moving.avoiding(rule.moves, avoid, clock.of(tx.grid.cell).now())
-    for store in await _drifted(tx, rule, after_change_to):
-        record = moving.begun(record, Reason.DRIFT, store, await tx.now())
+    in_use = after_change_to in tx.grid.stores and after_change_to not in tx.grid.closed
+    if in_use and after_change_to not in planning.placer_for(rule, tx.grid).stores:
+        record = moving.begun(record, Reason.DRIFT, after_change_to, await tx.now())
     record = moving.resumed(record, rule.terms, tx.grid)
-    for tape in moving.tapes_disowned(rule.moves, record, rule.terms, tx.grid):
-        record = moving.begun(record, Reason.DRIFT, tape, await tx.now())
     new = changed(rule, moves=record)
     if set(avoid).intersection(rule.avoid) and (shares := await crowding.to_shed(tx, new)) is not None:
         new = changed(new, moves=moving.shedding(new.moves, shares))
     if avoid and (outgrown := await crowding.to_divide(tx, new)):
         new = await _divide(tx, new, outgrown)
     return await _place_again(tx, rule, new, Task.FOLLOW, counter=counter) is not None
-
-
-async def _drifted(tx: Tx, rule: Rule, changed_store: int) -> list[int]:
-    """Those outside its terms now: of that store, the tapes that are yet to be swept, and those that it waits at."""
-    grid = tx.grid
-    waiting = {move.source for move in rule.moves if move.reason is Reason.DRAIN and move.state is not MoveState.DONE}
-    unswept = (await drift.tapes_of(tx, [rule]))[rule.id]
-    if not (asked := grid.stores.keys() & {changed_store} | grid.tapes & waiting | unswept):
-        return []
-    return drift.outside(planning.placer_for(rule, grid), grid, asked)
 
 
 async def _divide(tx: Tx, rule: Rule, outgrown: set[int]) -> Rule:
@@ -251,6 +238,8 @@ async def _place_again(
     kind = DidKind(await tx.value(SQL.kind, old.did))
     was, grouping = (plans.unit_of(kind, rule.terms.grouping) for rule in (old, new))
     following = task is Task.FOLLOW
+    new = await tape_counts.carry_over(tx, old, new)
+    await tape_counts.doubt_extra(tx, old)
     if following and grouping is Grouping.NONE:  # The evaluator chooses, file by file, and notes what does not fit.
         await _walk(tx, new, None, old.shortfall)
         return Plan((await quotas.budgets(tx, [new.account]))[new.account])
@@ -287,6 +276,8 @@ async def _place_again(
         had=old.stores,
         stays=stays,
         heirless=old.heirless if following else _heirless(old, new),
+        sets_tapes=not following and new.terms.clauses != old.terms.clauses and new.terms.tapes is not None,
+        any_medium=media.replaces_words(old.terms, new.terms),
     )
     if tx.grid.closed:  # A move must not seem newer than the placements that it makes.
         snapshot = changed(snapshot, now=await tx.now())
@@ -306,8 +297,7 @@ async def _place_again(
     )
     forced = inherited or (following and drained)
     plan = await planning.plan(tx, snapshot, old.did, new, None if forced else Holdings(new.account))
-    if was is Grouping.NONE and grouping is not was:
-        await _check_stays_on_tape(tx, old, new, units, plan)
+    new = await tape_counts.put(tx, new, plan.tapes)
     walks = await _write(tx, old, new, plan, placed, following=following)
     await quotas.reserve(tx, old.id, new.account, plan, alone=grouping is Grouping.NONE, earlier=reserved)
     if any(plan.cost.values()):  # With no walk, nothing else would bring its refund.
@@ -317,21 +307,6 @@ async def _place_again(
     if not forced:
         quotas.confirm_choice(tx, new.account, plan, old.stores or () if new.account == old.account else ())
     return plan if walks else None
-
-
-async def _check_stays_on_tape(tx: Tx, old: Rule, new: Rule, units: Collection[Unit], plan: Plan) -> None:
-    """Files that were placed alone have no stores on record, so the plan does not know that they leave a tape."""
-    grid, chosen = tx.grid, set(plan.stores or ()).union(*plan.placements.values())
-    holding = grid.tapes.intersection(store for unit in units for store in unit.present) - grid.dead
-    if not holding or chosen <= grid.tapes or not {*old.terms.expressions} <= {*new.terms.expressions}:
-        return
-    drained = grid.closed & planning.placer_for(old, grid).allowed
-    left = holding & drained.union(sources(old.moves, Reason.DRIFT), await _drifted(tx, old, 0))
-    if left and (await progress.of(tx, [old.id]))[old.id].state is not RuleState.OK:
-        raise InsufficientTargetRSEs(
-            f"The rule has yet to leave the tape {grid.stores[min(left)].name}, and another grouping could send that "
-            "copy to disk. Change it once the rule is met, or move the rule if a disk will do."
-        )
 
 
 def _heirless(old: Rule, new: Rule) -> set[str]:
@@ -358,7 +333,7 @@ async def _write(tx: Tx, old: Rule, new: Rule, plan: Plan, placed: dict[int, Sto
     record = moving.without(plan.moves, Reason.REVIEW)
     stores = {store for stores in (plan.stores or (), *plan.placements.values()) for store in stores}
     record = moving.dividing(record, divided(record) & stores)
-    if not (moved or old.shortfall or not following or old.due or divided(new.moves)):
+    if not (moved or old.shortfall or not following or await _must_walk(tx, old, new, plan)):
         if (record := moving.avoiding(record, old.avoid, clock.of(tx.grid.cell).now())) != old.moves:
             await moves.put(tx, {old.id: record})
         return False
@@ -368,6 +343,15 @@ async def _write(tx: Tx, old: Rule, new: Rule, plan: Plan, placed: dict[int, Sto
         detail = plan.shortfall or "to " + ", ".join(sorted(tx.grid.stores[store].name for store in stores))
         tx.events.append(Event("rule.replaced", old.did, old.uuid, detail=detail))
     return True
+
+
+async def _must_walk(tx: Tx, old: Rule, new: Rule, plan: Plan) -> bool:
+    """For a rule whose stores stay. A disk may have to stand in at one of them, or a tape may go on doing so."""
+    if tape_counts.has_extra(tx.grid, new, plan.choices):
+        await tape_counts.note_extra(tx, [new.id])
+    awaited = tx.grid.tapes.intersection(new.avoid).intersection(id_ for stores in plan.choices for id_ in stores)
+    lacks_tape = awaited and any(map(planning.placer_for(new, tx.grid).with_heirs().allows_disk_for, awaited))
+    return bool(old.due or divided(new.moves) or lacks_tape)
 
 
 async def _place_in_parts(
@@ -386,7 +370,7 @@ async def _place_in_parts(
     known = {"free": free, "evictable": evictable, "others": others or {}, "clashes": clashes}
     plan = planner.plan(planning.snapshot_of(Task.FOLLOW, new, tx.grid, grouping, [unit], budget, **known))
     shortfall = plan.shortfall or old.shortfall
-    if set(plan.stores or ()) == set(old.stores or ()) and not (shortfall or old.due or divided(new.moves)):
+    if set(plan.stores or ()) == set(old.stores or ()) and not (shortfall or await _must_walk(tx, old, new, plan)):
         return None
     await _walk(tx, changed(new, moves=plan.moves), plan.stores, shortfall)
     return Plan(budget)

@@ -1,6 +1,7 @@
 """Rule ids: finding a rule by the start of its id, and telling a repeated request from a reused id."""
 
 import re
+from dataclasses import replace
 from hashlib import blake2b
 from typing import NamedTuple
 from uuid import UUID
@@ -26,6 +27,7 @@ class Stated(NamedTuple):
 
 def digest(request: RuleRequest) -> int:
     terms = msgspec.to_builtins(request.terms)
+    del terms["tapes"]  # Nobody asks for it.
     if (terms["notify"], terms["meta"]) == ("N", None):  # Stored digests are older than these two.
         del terms["notify"], terms["meta"]
     asked = msgspec.json.encode((request.account, terms, request.sentence or request.lifetime, request.erases))
@@ -34,7 +36,8 @@ def digest(request: RuleRequest) -> int:
 
 def check_repeat(request: RuleRequest, did: int, stated: Stated, live: Rule | None) -> None:
     """Only the very request that made a rule is acknowledged again, whatever has become of the rule since."""
-    if stated.digest is None and live and (live.account, live.terms) == (request.account, request.terms):
+    same = live and (live.account, replace(live.terms, tapes=None)) == (request.account, request.terms)
+    if stated.digest is None and live and same:
         stated = Stated(live.did, digest(request))
     if (live.did if live else stated.did) not in (did, None):
         raise InvalidObject(f"The id {request.uuid.hex} is that of a rule on other data. Choose a new one.")

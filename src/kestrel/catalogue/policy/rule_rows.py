@@ -12,7 +12,7 @@ _SAME = (
 
 
 def from_row(row: asyncpg.Record) -> Rule:
-    grouping, *others = map(row.__getitem__, OPTIONS)
+    grouping, *others = map(row.__getitem__, (*OPTIONS, "tapes"))
     terms = Terms(tuple(Clause(**clause) for clause in row["clauses"]), Grouping(grouping), *others)
     stores = None if row["stores"] is None else tuple(row["stores"])
     columns = {name: row[name] for name in _SAME}

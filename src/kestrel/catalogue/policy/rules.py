@@ -45,7 +45,7 @@ from kestrel.model.events import Event
 from kestrel.model.files import LIVE, DidKind, File, ReplicaState
 from kestrel.model.grid import Grid
 from kestrel.model.names import Did
-from kestrel.model.rules import Clause, ClauseLifetimes, Grouping, Moves, Reason, Rule, RuleRequest, Terms, sources
+from kestrel.model.rules import Clause, ClauseLifetimes, Grouping, Moves, Rule, RuleRequest, Terms
 from kestrel.model.sentences import Sentence
 from kestrel.model.units import lifetime_of
 from kestrel.net.clock import clock
@@ -265,6 +265,8 @@ async def add(
                 weighs_held=not anyhow,
                 heirless=() if inherits else request.terms.expressions,
                 worded_at=request.worded_at,
+                sets_tapes=not anyhow,
+                any_medium=True,
             )
             if anyhow or (inherits and tx.grid.heirs):
                 snapshot = await _with_its_past(tx, snapshot, request, planned[target.id])
@@ -327,14 +329,7 @@ async def _with_its_past(
         worded_at = None if one.subscription else one.worded_at
         return company.party(tx.grid, one.terms, record, worded_at, as_one=stores is not None)
 
-    def was_placed(unit: Unit) -> bool:
-        """It matters only to a rule that leaves a changed tape, which a stuck one no longer has among its stores."""
-        return drifted and (request.stores is not None or unit.id in (request.placements or {}))
-
-    drifted = bool(sources(request.moves, Reason.DRIFT))
-    units = [
-        replace(unit, current=had(request, unit), placed=was_placed(unit)) async for unit in tx.paced(snapshot.units)
-    ]
+    units = [replace(unit, current=had(request, unit)) async for unit in tx.paced(snapshot.units)]
     snapshot = replace(snapshot, units=units, had=request.stores)
     own, staying = party(request, request.moves, request.stores), tx.grid.stores.keys() - tx.grid.closed
     moving = [unit for unit in units if not staying >= set(unit.current) or (own.words.inherited and not unit.current)]
@@ -376,6 +371,7 @@ async def _store(tx: Tx, accepted: Sequence[tuple[RuleRequest, Entry, Plan]]) ->
             rule_ids.digest(request),
             *((request.giver or request.account, request.actor) if request.erases else (None, None)),
             request.awaits_upload,
+            plan.tapes,
         )
         for request, target, plan in accepted
     ]

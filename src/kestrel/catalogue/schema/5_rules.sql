@@ -43,7 +43,8 @@ CREATE TABLE rules (
     completed         boolean NOT NULL DEFAULT false,  -- The feed has had its `rule.complete`. Only its home knows.
     paused            boolean NOT NULL DEFAULT false,  -- None of its copies begin, but for repairs.
     awaits_upload     boolean NOT NULL DEFAULT false,  -- `by_upload` is only presumed, and an erasure does not go by it.
-    timed_at          timestamptz NOT NULL DEFAULT catalogue_now()  -- Its ends allow for other cells' outages until then.
+    timed_at          timestamptz NOT NULL DEFAULT catalogue_now(),  -- Its ends allow for other cells' outages until then.
+    tapes             smallint  -- How many of its copies are on tape. NULL if each dataset or file keeps its own.
 ) WITH (fillfactor = 80);
 CREATE UNIQUE INDEX rules_did ON rules (did, account, md5(clauses::text)) WHERE NOT ended;
 CREATE INDEX rules_account ON rules (account, id);
@@ -272,6 +273,15 @@ CREATE TABLE clashes (
     tried   boolean NOT NULL DEFAULT false,  -- The rule has been placed again since.
     PRIMARY KEY (rule, dataset, store)
 );
+
+-- The rules for which a tape stands in for a disk. They are placed again at doubling intervals.
+CREATE TABLE extra_tapes (
+    rule  bigint PRIMARY KEY,
+    since timestamptz NOT NULL DEFAULT catalogue_now(),
+    due   timestamptz NOT NULL,
+    seen  boolean NOT NULL DEFAULT true  -- Since the rule was last placed.
+);
+CREATE INDEX extra_tapes_due ON extra_tapes (due);
 
 -- An account's walks have their turns a millisecond apart for each file, so that other accounts' fit between them.
 -- A large walk counts as one transaction's worth, since it is cut up and its parts then take turns.

@@ -73,6 +73,7 @@ def _describe(one: Rule) -> None:
             "Rule": one.id,
             "Wants": f"{output.plural(one.copies, 'copy', 'copies')} of {one.did} at {one.where}",
             "Clauses": None if one.wish == f"{one.copies} of {one.where}" else one.wish,
+            "Media": f"{one.tapes} on tape, {one.copies - one.tapes} on disk" if one.tapes else None,
             "Heirs": f"{', '.join(one.heirs)}, for drained stores" if one.heirs else None,
             "State": one.state,
             "Paused": one.paused or None,

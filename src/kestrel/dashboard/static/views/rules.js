@@ -100,6 +100,7 @@ export async function rule({ id = "" }) {
       card("What it wants", null, facts({
         Dataset: didLink(one.did),
         Copies: link(terms.wish, "stores", { where: one.where }),
+        Media: terms.tapes > 0 && `${terms.tapes} on tape, ${terms.copies - terms.tapes} on disk`,
         Heirs: terms.heirs.length > 0 && `${terms.heirs.join(", ")}, for drained stores`,
         Erases: terms.erases && "the data, when the rule ends",
         Account: link(one.account, "quotas", { account: one.account }),

@@ -1,0 +1,243 @@
+"""What sets a rule's number of tapes, what changes it, and how a rule returns to it."""
+
+import pytest
+
+from kestrel.catalogue.policy import planning
+from kestrel.decisions import media, planner
+from kestrel.model.grid import Grid
+from kestrel.model.rules import Clause, Grouping, Terms
+from kestrel.model.stores import Store
+from tests.catalogue.test_later_data_stays_apart import drain, join
+from tests.catalogue.test_unasked_moves import (
+    GROUPINGS,
+    declare_dead,
+    giving,
+    keep,
+    one_dataset_on_each_medium,
+    rest,
+    set_tier,
+    world,
+)
+from tests.support.rule_steps import change_store, new_account, settle, sql
+from tests.support.tapes import DATA, erase, undo
+
+__all__ = ["world"]
+
+
+async def number(world, rule):
+    [(tapes,)] = await sql(world.rig, "SELECT tapes FROM rules WHERE uuid = $1", rule)
+    return tapes
+
+
+async def forget(world):
+    """As an earlier release stored its rules."""
+    await sql(world.rig, "UPDATE rules SET tapes = NULL")
+
+
+def terms(text):
+    return Terms(tuple(Clause(int(one[0]), one[2:]) for one in text.split(", ")))
+
+
+@pytest.mark.parametrize(
+    ("old", "tapes", "new", "after"),
+    [
+        ("1 T", 1, "1 B", 0),
+        ("1 T", 1, "1 B|U", 1),
+        ("1 B", 0, "1 B|U", 0),
+        ("2 B|T", 1, "1 B|T", 1),
+        ("2 T|U", 2, "1 T|U", 1),
+        ("1 B|T", 1, "2 B|T", 1),
+        ("1 T, 1 B|U", 1, "1 B|U", 0),
+        ("1 B, 1 C|U", 1, "1 C|U", 1),
+        ("1 B|T, 1 C", 1, "1 C", 0),
+        ("2 T|U, 1 B|C", 2, "1 T|U, 2 B|C", 1),
+        ("1 B|C", 1, "2 B|C", 1),  # Its tape has stopped matching.
+        ("1 B|C", 1, "1 C", 0),
+    ],
+)
+def test_the_number_falls_only_by_what_the_owner_gives_up(old, tapes, new, after):
+    grid = Grid(Store(n, name, f"https://{name}/", tape=name in "TU") for n, name in enumerate("BCTU", 1))
+    assert media.carried_over(grid, tapes, terms(old), terms(new)) == after
+
+
+@pytest.mark.parametrize("grouping", [Grouping.DATASET, Grouping.NONE])
+async def test_no_draw_sends_all_of_a_rule_to_tape(world, grouping):
+    for name in await join(world.rig, "more"):
+        world.ids.append((await world.rig.upload(f"{name}.f", "A", DATA, name)).id)
+    rule = await world.rig.add_rule("box.set", "B|T|U", grouping=grouping)
+    assert await rest(world) == {"B"} and await number(world, rule) == 0
+
+
+@GROUPINGS
+async def test_a_new_rule_keeps_the_tape_that_has_its_data(world, grouping):
+    await world.rig.remove_rule(await keep(world, "set", "T", at="T"))
+    rule = await world.rig.add_rule("box.set", "B|T|U", grouping=grouping)
+    assert await rest(world) == {"T"} and await number(world, rule) == 1
+
+
+@pytest.mark.parametrize("grouping", [Grouping.DATASET, Grouping.NONE])
+async def test_a_new_rule_on_data_that_lies_on_both_media_moves_none(world, grouping):
+    await world.rig.remove_rule(await one_dataset_on_each_medium(world, "B|T"))
+    await change_store(world.rig, "T", can_write=True)
+    before, rule = await world.copies(), await world.rig.add_rule("box.set", "B|T", grouping=grouping)
+    await rest(world)
+    assert await world.copies() == before and await number(world, rule) is None
+    assert (await world.rig.progress(rule)).state == "OK"
+
+
+@GROUPINGS
+async def test_a_new_rule_with_no_quota_on_disk_is_one_for_tape(world, grouping):
+    await world.rig.set_quota("B", 0)
+    rule = await world.rig.add_rule("box.set", "B|T", grouping=grouping)
+    await world.rig.set_quota("B", None)
+    assert await rest(world) == {"T"} and await number(world, rule) == 1
+
+
+async def test_an_owner_may_name_a_tape_at_which_only_the_disk_is_paid_for(world):
+    await world.rig.set_quota("U", 0)
+    rule = await keep(world, "set", "B|U", at="T")
+    assert await rest(world) == {"B"} and await number(world, rule) == 0
+
+
+@GROUPINGS
+@pytest.mark.parametrize("wide", [False, True])
+async def test_a_disk_copy_returns_from_the_tape_that_took_it(world, monkeypatch, grouping, wide):
+    rig = world.rig
+    await set_tier(world, "BT", "1")
+    rule = await keep(world, "box.set", "tier=1", at="B", grouping=grouping)
+    if wide:
+        monkeypatch.setattr(planning, "MOST_REPLACED", 0)
+    await drain(world, "B", to=None, move_rules=False)
+    for _ in range(3):
+        assert await rest(world) == {"T"} and (await rig.progress(rule)).state == "OK"
+    await rig.db.run(giving(rule, await new_account(rig, "heir", {"*": None})))
+    assert await rest(world) == {"T"} and await number(world, rule) == 0
+    await set_tier(world, "C", "1")
+    assert await rest(world) == {"C"} and (await rig.progress(rule)).state == "OK"
+    await rest(world)
+    assert await sql(rig, "SELECT rule FROM extra_tapes") == []
+
+
+@GROUPINGS
+async def test_until_then_it_follows_that_tapes_heirs_and_so_does_later_data(world, grouping):
+    rule = await keep(world, "box.set", "B|T", at="B", grouping=grouping)
+    await drain(world, "B", to=None, move_rules=False)
+    assert await rest(world) == {"T"}
+    await drain(world, "T", to="U")
+    assert await rest(world) == {"U"}
+    for name in await join(world.rig, "later"):
+        world.ids.append((await world.rig.upload(f"{name}.f", "A", DATA, name)).id)
+    assert await rest(world) == {"U"} and (await world.rig.progress(rule)).state == "OK"
+    await drain(world, "B", to="C")
+    assert await rest(world) == {"C"}
+
+
+@GROUPINGS
+async def test_no_disk_copy_goes_to_the_heir_of_a_tape_that_it_never_had(world, grouping):
+    await keep(world, "box.set", "B|T", at="B", grouping=grouping)
+    await drain(world, "T", to="U")
+    await drain(world, "B", to=None, move_rules=False)
+    assert await rest(world) == {"B"}
+
+
+@GROUPINGS
+@pytest.mark.parametrize("snag", ["has another rule's copy", "is full"])
+async def test_it_stays_on_tape_while_the_disk_is_of_no_use(world, grouping, snag):
+    await set_tier(world, "BT", "1")
+    rule = await keep(world, "box.set", "tier=1", at="B", grouping=grouping)
+    await drain(world, "B", to=None, move_rules=False)
+    await rest(world)
+    await (change_store(world.rig, "C", capacity=1) if snag == "is full" else keep(world, "other", "C", at="C"))
+    before = await rest(world)
+    await set_tier(world, "C", "1")
+    assert await rest(world) == before and (await world.rig.progress(rule)).state == "OK"
+    await set_tier(world, "D", "1")
+    assert await rest(world) == {stores.replace("T", "D") for stores in before}
+
+
+@GROUPINGS
+async def test_a_dead_tapes_copy_gets_a_stopgap_and_a_live_ones_gets_none(world, grouping):
+    await set_tier(world, "BCDTU", "1")
+    rule = await keep(world, "box.set", "tier=1", at="T|U", copies=2, grouping=grouping)
+    await declare_dead(world, "T")
+    await drain(world, "U", to="B", move_rules=False)
+    for _ in range(2):
+        assert {stores.replace("T", "") for stores in await rest(world)} in [{f"{disk}U"} for disk in "BCD"]
+        assert (await world.rig.progress(rule)).state == "STUCK"
+
+
+@GROUPINGS
+async def test_a_stopgap_never_meets_its_rule(world, grouping):
+    await set_tier(world, "BT", "1")
+    rule = await keep(world, "box.set", "tier=1", at="T", grouping=grouping)
+    await keep(world, "other", "C", at="C")
+    await declare_dead(world, "T")
+    for _ in range(3):
+        assert all("B" in stores for stores in await rest(world))
+        assert (await world.rig.progress(rule)).state == "STUCK"
+
+
+@GROUPINGS
+@pytest.mark.parametrize(("at", "tapes"), [("B|C", 0), ("B|T", 1), ("T|U", 2)])
+async def test_an_older_rule_gets_its_number_when_it_is_placed_again(world, grouping, at, tapes):
+    await change_store(world.rig, "E", tape=True)
+    rule = await keep(world, "box.set", "B|C|D|E|T|U", at=at, copies=2, grouping=grouping)
+    await forget(world)
+    await drain(world, at[-1], to=None, move_rules=False)
+    assert {sum(name in "ETU" for name in stores) for stores in await rest(world)} == {tapes}
+    assert await number(world, rule) == tapes and (await world.rig.progress(rule)).state == "OK"
+
+
+@pytest.mark.parametrize("change", ["drains", "changes", "changes within an erasure"])
+async def test_older_files_that_are_too_many_to_count_keep_their_tapes(world, monkeypatch, change):
+    await set_tier(world, "BT", "1")
+    rule = await keep(world, "box.set", "tier=1", at="T", grouping=Grouping.NONE)
+    await forget(world)
+    monkeypatch.setattr(planner, "MOST_COUNTED_UNASKED", 0)
+    if erased := "erasure" in change:
+        await erase(world.rig, "box.set")
+        await settle(world.rig)
+    await (drain(world, "T", to=None, move_rules=False) if change == "drains" else set_tier(world, "T", "2"))
+    if erased:
+        await undo(world.rig, "box.set")
+    for _ in range(2):
+        assert await rest(world) == {"T"} and await number(world, rule) is None
+    await set_tier(world, "U", "1")
+    assert await rest(world) == {"U"}
+
+
+async def test_an_older_rule_on_both_media_keeps_each_datasets_medium_without_a_sweep(world):
+    await set_tier(world, "BT", "1")
+    rule = await one_dataset_on_each_medium(world, "tier=1")
+    await set_tier(world, "T", "2")
+    await sql(world.rig, "DELETE FROM drifts")  # It is placed again before the sweep comes.
+    await sql(world.rig, "UPDATE rules SET shortfall = 'some reason'")
+    for _ in range(3):
+        assert await rest(world) == {"B", "T"}
+    await set_tier(world, "U", "1")
+    assert await rest(world) == {"B", "U"} and await number(world, rule) is None
+
+
+@pytest.mark.parametrize(("tape", "after"), [("stays", {"B", "T"}), ("changes", {"U"})])
+async def test_an_undo_costs_such_a_rule_no_tape_copy(world, tape, after):
+    await set_tier(world, "BT", "1")
+    await one_dataset_on_each_medium(world, "tier=1")
+    await erase(world.rig, "box.set")
+    await settle(world.rig)
+    await set_tier(world, "T", "1" if tape == "stays" else "2")
+    await undo(world.rig, "box.set")
+    await rest(world)
+    await rest(world)
+    await set_tier(world, "U", "1")
+    assert await rest(world) == after
+
+
+@GROUPINGS
+async def test_an_older_rule_that_is_stuck_for_a_disk_asks_for_no_tape(world, grouping):
+    await keep(world, "other", "T", at="T")
+    rule = await keep(world, "box.set", "B", at="B", grouping=grouping)
+    await drain(world, "B", to=None, move_rules=False)
+    await forget(world)
+    await rest(world)
+    await drain(world, "B", to="C")
+    assert await rest(world) == {"CT"} and (await world.rig.progress(rule)).state == "OK"
