@@ -170,3 +170,19 @@ def test_a_logout_says_that_the_issuer_refused_to_revoke(cluster, provider, tmp_
     monkeypatch.setattr(logout, "saved_login", lambda: profile)
     monkeypatch.setattr(provider, "revokes", False)
     assert "was not revoked" in CliRunner().invoke(cli, ["logout"]).stderr
+
+
+def test_a_lift_asks_first_and_takes_an_account_or_an_issuer(cluster, provider):
+    def lifts():
+        return len(cluster.sql("SELECT FROM revocations WHERE lifted", cell=0))
+
+    cluster.client.post("/v1/apply", {"grid": "[accounts.kept-out]"})
+    cluster.cli("account", "revoke", "kept-out")
+    cluster.sql("SELECT revoke_sign_ins(%s, '')", [f"ISS={provider.url}"], cell=0)  # As when it is dropped.
+    for name in "kept-out", provider.url:
+        before = lifts()
+        refused = cluster.cli("account", "revoke", name, "--lift", check=False, stdin=subprocess.DEVNULL)
+        assert "ended at the issuer?" in refused.stderr and lifts() == before
+        cluster.cli("account", "revoke", name, "--lift", "--yes")
+        assert lifts() == before + 1
+    cluster.sql("DELETE FROM revocations WHERE identity ^@ 'ISS='", cell=0)
