@@ -60,6 +60,7 @@ def contents(chance):
 
 def until_quiet(cluster):
     """Open uploads run out of time, and whatever is to be deleted goes."""
+    cluster.sql("UPDATE early_paths SET expires_at = catalogue_now()")  # As after their first day.
     cluster.advance(timedelta(hours=3))
     busy = "SELECT FROM replicas WHERE state IN ('uploading', 'leftover', 'deleting')"
     due = "SELECT FROM loose_paths WHERE due < catalogue_now() UNION ALL SELECT FROM early_paths WHERE equal"
