@@ -20,10 +20,11 @@ from tests.support.released import (
     RELEASE_0_4,
     RELEASES,
     SETTINGS,
+    SINCE_0_4,
     ReleasedCluster,
 )
 
-LAST_MIGRATION = dict(zip(RELEASES, ("0007", "0067", "0410", "1240"), strict=True))
+LAST_MIGRATION = dict(zip(RELEASES, ("0007", "0067", "0410", "1240", "2020"), strict=True))
 MOMENTS = """SELECT attrelid::regclass::text, attname FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
     WHERE atttypid = 'timestamptz'::regtype AND relkind = 'r' AND relnamespace = 'public'::regnamespace
         AND relname !~ '^(clock|clock_gaps|last_changes|migrations|restores|revocations|signing_keys|tokens)$'"""
@@ -46,7 +47,7 @@ def test_its_folder_is_upgraded(released, tmp_path):
     released.upgrade()
     assert_whole(released, released.contents)
     assert_knows_its_catalogue(released)
-    has_counted = released.commit == RELEASE_0_4  # Since its catalogue was empty.
+    has_counted = released.commit in SINCE_0_4  # Since its catalogue was empty.
     assert bool(released.sql("SELECT FROM usage_counts WHERE from_empty")) == has_counted
     released.wait_until(lambda: not released.sql("SELECT FROM usage_counts WHERE last_at IS NULL"))
     assert all(released.json("usage", kind)["total"]["bytes"][-1] for kind in ("stores", "accounts", "scopes"))

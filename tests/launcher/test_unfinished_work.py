@@ -8,7 +8,7 @@ import pytest
 
 from tests.scenarios.test_payers import finish, put, start
 from tests.support.backups import wait_until_backed_up
-from tests.support.released import FORMATS, RELEASE_0_4, RELEASES, SINCE_0_3, ReleasedCluster
+from tests.support.released import FORMATS, RELEASES, SINCE_0_3, SINCE_0_4, ReleasedCluster
 
 GRID = """
 [stores.HOME]
@@ -39,7 +39,7 @@ class Unfinished:
     def begin(self, backup=None):
         """Leaves the cluster stopped, with the store OLD down."""
         cluster = self.cluster
-        if cluster.commit == RELEASE_0_4:  # Or no upload would be left settling.
+        if cluster.commit in SINCE_0_4:  # Or no upload would be left settling.
             cluster.cli("settings", "set", "upload.guard_stores=")
         self._begin_drain()
         for name in UPLOADS:
@@ -76,7 +76,7 @@ class Unfinished:
         cluster.cli("rule", "add", "demo:doubled", "one copy at OTHER", "--wait")
         cluster.fault("OLD", "down")
         cluster.cli("store", "drain", "OLD", "--to", "NEW|OTHER", "--move-rules")
-        if cluster.commit == RELEASE_0_4:
+        if cluster.commit in SINCE_0_4:
             cluster.wait_until(lambda: cluster.json("rule", "list", "demo:reworded")[0]["heirs"])
         else:
             cluster.wait_until(lambda: "NEW" in cluster.cli("rule", "list", "demo:reworded").stdout)

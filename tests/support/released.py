@@ -11,11 +11,11 @@ import pytest
 
 from tests.support.cluster import Cluster
 
-RELEASES = RELEASE_0_1, RELEASE_0_2, RELEASE_0_3, RELEASE_0_4 = "0c053eb", "44018e1", "314d8600", "198365fd"
-RELEASE_0_5 = "f1f6b50d"
-SINCE_0_3 = RELEASES[2:]
+RELEASES = "0c053eb", "44018e1", "314d8600", "198365fd", "f1f6b50d"
+RELEASE_0_1, RELEASE_0_2, RELEASE_0_3, RELEASE_0_4, RELEASE_0_5 = RELEASES
+SINCE_0_3, SINCE_0_4 = RELEASES[2:], RELEASES[3:]
 # Each release with the numbers of cells that it could have.
-FORMATS = [*((commit, 1) for commit in RELEASES), (RELEASE_0_4, 3)]
+FORMATS = [*((commit, 1) for commit in RELEASES), (RELEASE_0_4, 3), (RELEASE_0_5, 3)]
 GRID = """
 [stores.A]
 [stores.B]
