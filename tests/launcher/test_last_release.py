@@ -84,6 +84,7 @@ def test_its_folder_is_not_founded_anew_if_the_catalogues_disk_is_missing(commit
 
 
 def test_its_backup_is_restored_into_a_new_cluster(released, start_cluster, tmp_path):
+    released.stop()  # Or the restore would be a trial.
     cluster = start_cluster(SETTINGS, grid=GRID, cells=released.cells)
     for store in cluster.stores:
         shutil.copytree(released.dir.parent / "stores" / store, cluster.store_root(store), dirs_exist_ok=True)
@@ -122,7 +123,7 @@ def test_a_restore_compares_with_its_catalogue_even_if_that_was_never_migrated(c
         (tmp_path / name).write_text(name)
     with ReleasedCluster(tmp_path / "cluster", SETTINGS | {"deletion.token_life": "3s"}, commit=commit) as cluster:
         cluster.cli("upload", tmp_path / "older", "--to", "A", "--dataset", "demo:set")
-        cluster.cli("erase", "demo:set")
+        cluster.erase("demo:set")
         cluster.cli("backup", tmp_path / "backup")
         cluster.cli("erase", "demo:set", "--undo")
         cluster.cli("upload", tmp_path / "newer", "--to", "A", "--dataset", "demo:set")

@@ -83,8 +83,8 @@ class ReleasedCluster(Cluster):
         self.cli("rule", "add", "demo:dated", "one copy at B, delete after 30 days", "--wait")
         self.client.wait(self.client.add_rule("demo:waiting", where="B", locked=True).id, timeout=60)
         self.cli("dataset", "lifetime", "demo:scheduled", "30d")
-        self.cli("erase", "demo:erased")
-        self.cli("erase", "demo:waiting")
+        self.erase("demo:erased")
+        self.erase("demo:waiting")
         self.wait_until(lambda: len(self.json("held", "files")) == 4)  # Those of `held` and of `erased`.
         self.fault("SICK", "down")
         self.client.add_rule("demo:stuck", where="SICK")
@@ -97,6 +97,10 @@ class ReleasedCluster(Cluster):
             if backup:
                 self.cli("backup", backup)
             self.stop()
+
+    def erase(self, did):
+        """Only since 0.5 does the command ask first."""
+        self.cli("erase", did, *["--yes"] * (self.commit not in RELEASES[:4]))
 
     def _upload(self, name, *options):
         (folder := self.dir / "sent" / name).mkdir(parents=True)

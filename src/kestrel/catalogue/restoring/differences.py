@@ -94,7 +94,8 @@ async def _in_grid(db: Database, replaced: Replaced) -> AsyncIterator[Lost]:
     stated, restored = await replaced.read(_terms), await db.read(_terms)
     for thing in sorted(stated.keys() & restored.keys()):
         changed = {key: value for key, value in stated[thing].items() if restored[thing][key] != value}
-        if changed and changed != {"kind": None}:  # A restore states the kinds of stand-ins.
+        # A restore states the kinds of stand-ins, and marks them.
+        if any(value is not None or key not in ("kind", "exclusive") for key, value in changed.items()):
             yield Lost(*thing, json.dumps(changed, ensure_ascii=False))
     for thing in sorted(stated.keys() - restored.keys()):
         if thing[0] != "scope change":  # It is listed as lost, and must not be added again on other terms.
