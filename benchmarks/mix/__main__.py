@@ -8,7 +8,7 @@ from pathlib import Path
 import click
 from msgspec.structs import replace
 
-from benchmarks.mix import clusters, machine, programs, records, report, staging, trace
+from benchmarks.mix import clusters, machine, programs, real, real_report, records, report, staging, trace
 from benchmarks.mix.ledger import Ledger
 from benchmarks.mix.scenario import PARTS, Shape
 from kestrel.cli.arguments import PAIR
@@ -41,6 +41,8 @@ def _size(name, least, meaning, most=None):
 @_size("accounts", 1, "Accounts.", 10_000)
 @_size("lifetime", 6, "Seconds that a rule lives. The warm-up is half as long again.")
 @_size("seed", 0, "Of the traffic. Names are new in every run.")
+@click.option("--real", is_flag=True, help="The model of a real grid: real sizes, rates, systems and default limits.")
+@click.option("--tenfold", is_flag=True, help="With --real, a grid of ten times today's.")
 @click.option("--large", is_flag=True, help="K for large files: every file is over verify.read_directly.")
 @click.option("--fresh-sums", is_flag=True, help="Declare that the stores do not cache their checksums.")
 @click.option("--settling", is_flag=True, help="Stores settle for ten minutes, so a second site must save each upload.")
@@ -63,11 +65,16 @@ def main(
     context, search, quick, settings, ha, catalogue_cores, loads, folder, stores_folder, existing, timeline, **given
 ):
     cells, sudden, cores, victims = map(given.pop, ("cells", "sudden", "cores", "kill"))
-    shape = Shape(**(QUICK if quick else {}) | {name: value for name, value in given.items() if value is not None})
+    usual = (QUICK if quick else {}) | (real.usual_shape(quick) if given["real"] else {})
+    shape = Shape(**usual | {name: value for name, value in given.items() if value is not None})
     context.obj = shape, existing, timeline
     if context.invoked_subcommand:
         return
     habits = shape.large or shape.fresh_sums or shape.settling
+    if (shape.real and (habits or existing)) or (shape.tenfold and not shape.real):
+        raise click.UsageError(
+            "--tenfold needs --real, which takes none of --large, --fresh-sums, --settling and --dir."
+        )
     if existing and (settings or habits or cores or ha or cells > 1 or folder or stores_folder or search):
         raise click.UsageError(
             "--set, --large, --fresh-sums, --settling, --cores, --ha, --cells, --folder, --stores-folder and --search "
@@ -130,7 +137,7 @@ def judge_run(cluster, scenario, machines, timeline):
     ledger = Ledger(scenario, machines, trace.collect(cluster, machines[0].start))
     if timeline:
         print(*report.timeline(ledger), "", sep="\n")
-    verdicts = list(report.conditions(ledger))
+    verdicts = list((real_report if scenario.shape.real else report).conditions(ledger))
     print(*verdicts, *report.reports(ledger, cluster.client, machines[0].start), sep="\n", flush=True)
     if "check" not in scenario.shape.without:
         verdicts.append(_check(cluster))
@@ -138,6 +145,8 @@ def judge_run(cluster, scenario, machines, timeline):
     if not (held := all(condition.met for condition in verdicts)):
         print(*report.suspects(ledger, cluster.client), sep="\n")
         print(f"This machine's logs are in {clusters.copy_logs(cluster)}.")
+    if scenario.shape.real:
+        print(real_report.bytes_written(ledger))
     print(*report.summary(ledger, machines, verdicts), sep="\n", flush=True)
     return held
 

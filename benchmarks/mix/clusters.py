@@ -13,7 +13,7 @@ from unittest.mock import patch
 
 import psutil
 
-from benchmarks.mix import programs
+from benchmarks.mix import programs, real
 from kestrel.launcher import fitting
 from tests.support.cluster import Cluster
 
@@ -25,7 +25,7 @@ IN_FLIGHT = 1000  # Copies at a store. The default of 200 caps the busiest store
 
 
 def _cores(shape):
-    return min(math.ceil(shape.k / K_A_CORE), len(os.sched_getaffinity(0)))
+    return min(math.ceil(shape.k / (real.K_A_CORE if shape.real else K_A_CORE)), len(os.sched_getaffinity(0)))
 
 
 def load_parts(shape):
@@ -56,6 +56,9 @@ def layout(shape):
         "standin.synthetic": "true",
         "standin.stores_per_process": math.ceil(counts.count(1) / (standins + 1)) or 1,
     }
+    if shape.real:
+        grid = "".join(real.store_table(shape, rank, CONTINENTS[rank % 4]) for rank in range(1, shape.stores + 1))
+        settings |= real.settings(shape)
     if shape.settling:
         settings["upload.trust_two_sites"] = "true"
     if shape.large:
@@ -74,7 +77,7 @@ def own_cluster(shape, given, folder, stores_folder, ha, python_stores=False, ce
         if cores:
             settings = {key: settings[key] for key in settings if not key.startswith(("processes.", "catalogue."))}
             stack.enter_context(patch.dict(os.environ, {fitting.CEILING: str(cores)}))
-        if not python_stores:
+        if not (python_stores or shape.real):
             stack.enter_context(patch.dict(os.environ, {programs.HOOK: str(programs.program("store"))}))
         folder = folder or _scratch(stack, None)
         folder.mkdir(parents=True, exist_ok=True)

@@ -23,6 +23,8 @@ class Work(NamedTuple):
     due: float
     done: float
     stores: tuple[str | None, ...] = ()  # Where it is done, and then its source if that is known.
+    name: str = ""  # Of its file.
+    rule: Rule | None = None
 
 
 class Stay(NamedTuple):
@@ -137,13 +139,14 @@ class Ledger:
         if self.scenario.needs_hung(rule):
             self.left_out += int(due) in self.scenario.shape.window
             return
-        self.copies.append(Work(due, came if verified else NEVER, (rule.store, rule.source)))
+        self.copies.append(Work(due, came if verified else NEVER, (rule.store, rule.source), name, rule))
         if came < NEVER:
-            self.deletions.append(Work(rule.expires, left, (rule.store,)))
+            self.deletions.append(Work(rule.expires, left, (rule.store,), name, rule))
 
     def _verified(self, rule):
         """A copy in a store's log counts only if its rule turned OK, or still has time to."""
-        return rule.id in self.seen.ok_at or rule.complete + OLDEST > self.scenario.shape.window.stop
+        shape = self.scenario.shape
+        return rule.id in self.seen.ok_at or rule.complete + shape.oldest > shape.window.stop
 
     def _follow_rules(self):
         for rule in self.scenario.rules:
@@ -171,7 +174,7 @@ class Ledger:
             listed = self.seen.repaired_at.get(loss.path, NEVER)
             self._stay(loss.dataset.stores[0], loss.dataset.file(0), 0, listed)
             if not self.scenario.needs_hung(loss):
-                self.repairs.append(Work(loss.at, listed))
+                self.repairs.append(Work(loss.at, listed, name=loss.dataset.file(0)))
 
     def _check_sightings(self):
         for sighting in self.seen.sightings:

@@ -9,9 +9,9 @@ from urllib.parse import urlsplit
 import msgspec
 from msgspec.structs import asdict
 
-from benchmarks.mix import programs
+from benchmarks.mix import programs, real
 from benchmarks.mix.records import Seen
-from benchmarks.mix.scenario import LEAD, LOOKUPS, OLDEST, PAUPER, RULE_LIMIT, SCOPE, UPLOADS
+from benchmarks.mix.scenario import LEAD, LOOKUPS, PAUPER, RULE_LIMIT, SCOPE, UPLOADS
 from kestrel.standin.spec import PREFIX
 
 K_A_PROCESS = 30  # It uses at most one core, and its own queueing counts as delay: at 50 it was 70% busy.
@@ -72,7 +72,8 @@ def orders(run, all_parts):
         "end": shape.end,
         "uploads": 0 if "uploads" in shape.without else UPLOADS * shape.k,
         "lookups": 0 if "lookups" in shape.without else LOOKUPS * shape.k,
-        "oldest": OLDEST,
+        "oldest": shape.oldest,
+        "stream": real.STREAM if shape.real else 0,
         "rule_limit": RULE_LIMIT,
         "scope": SCOPE,
         "pauper": PAUPER,

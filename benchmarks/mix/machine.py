@@ -54,7 +54,7 @@ def play(run_file, start, directory, parts, all_parts, await_other_loads=lambda:
                 each.wait()
             await_other_loads()  # One that lags may yet be promised a copy, which the evidence must then show.
             with records.uncollected():
-                evidence = _evidence(specs, start, cores)
+                evidence = _evidence(specs, start, cores, window if scenario.shape.real else None)
                 seen = [part for each in loads for part in each.seen()]
         finally:
             if hung:
@@ -109,9 +109,9 @@ def _tally(specs):
     return sum((Counter(msgspec.json.decode(file.read_bytes())) for file in files), Counter())
 
 
-def _evidence(specs, start, cores):
+def _evidence(specs, start, cores, window=None):
     with ProcessPoolExecutor(max(cores // 2, 1), multiprocessing.get_context("spawn"), gc.disable) as pool:
-        gathering = {name: pool.submit(_gather, spec, start) for name, spec in specs.items()}
+        gathering = {name: pool.submit(_gather, spec, start, window) for name, spec in specs.items()}
         return {name: msgspec.msgpack.decode(each.result(), type=Evidence) for name, each in gathering.items()}
 
 
@@ -131,12 +131,19 @@ def _changes(spec, start):
     ]
 
 
-def _gather(spec, start):
-    """Reads every file that the store's log says was rightly written and not deleted."""
+def _gather(spec, start, window=None):
+    """Reads every file that the store's log says was rightly written and not deleted. A real grid has a `window`."""
     changes = _changes(spec, start)
     last = {change.path: change.op for change in changes}
     kept = [path for path, op in last.items() if op != "delete"]
-    return msgspec.msgpack.encode(Evidence(changes, len(kept), sorted(_damaged(spec, kept))))
+    evidence = Evidence(changes, len(kept), sorted(_damaged(spec, kept)))
+    if window:
+        from kestrel.standin.pacing import read_readings  # The checkouts that other.py times may lack it.
+
+        evidence.readings = [(r.began - start, r.ended - start, name_in(r.path)) for r in read_readings(spec.state)]
+        writes = (event for event in read_log(spec.state) if event.op in ("put", "copy"))
+        evidence.written = sum(event.bytes or 0 for event in writes if int(event.time - start) in window)
+    return msgspec.msgpack.encode(evidence)
 
 
 def _damaged(spec, paths, moves=3):

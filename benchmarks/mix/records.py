@@ -29,6 +29,7 @@ class Upload(Struct, array_like=True, gc=False):
     rule: str
     due: float
     available: float = NEVER
+    sent: float = NEVER  # When the store had its last byte.
 
 
 class Sighting(Struct, array_like=True, gc=False):
@@ -77,6 +78,8 @@ class Evidence(Struct):
     changes: list[Change]
     read: int  # Files read from its disk.
     damaged: list[str]
+    readings: list[tuple[float, float, str]] = []  # When a whole file's began and ended, and its name.
+    written: int = 0  # Bytes, within the measured time.
 
 
 class Machine(Struct):

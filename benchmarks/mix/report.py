@@ -38,9 +38,9 @@ class Condition(NamedTuple):
 def conditions(ledger):
     scenario, seen = ledger.scenario, ledger.seen
     shape, window, big = scenario.shape, scenario.shape.window, scenario.big_rule
-    yield _prompt("load sent within 50 ms of its time", seen.lags, LAG_LIMIT)
+    yield of_load(seen)
     if "rules" not in shape.without:
-        small = _small_rules(ledger, window)
+        small = small_rules(ledger, window)
         yield _prompt("small rules OK within 5 s", small.values(), RULE_LIMIT)
         sharing = [delay for rule, delay in small.items() if (rule.account, rule.store) == (big.account, big.store)]
         if sharing or not shape.departures():
@@ -48,20 +48,34 @@ def conditions(ledger):
     if "uploads" not in shape.without:
         limit = SAVING_LIMIT if shape.settling else UPLOAD_LIMIT
         yield _prompt(f"uploads available within {limit} s", _uploads(ledger, window), limit)
+    yield from of_calls(ledger)
+    if not {"uploads", "rules"} <= set(shape.without):
+        for noun, works in (("copies", ledger.copies), ("deletions", ledger.deletions)):
+            if noun == "copies" or not shape.settling:
+                yield keeping_up(noun, works, window)
+                yield _none_old(noun, works, window)
+    if "losses" not in shape.without:
+        yield _none_old("repairs", ledger.repairs, window)
+    yield from of_promises(ledger)
+
+
+def of_load(seen):
+    return _prompt("load sent within 50 ms of its time", seen.lags, LAG_LIMIT)
+
+
+def of_calls(ledger):
+    seen, shape, window = ledger.seen, ledger.scenario.shape, ledger.scenario.shape.window
     if "lookups" not in shape.without:
         yield _prompt("look-ups within 50 ms", _lookups(ledger, window), LOOKUP_LIMIT)
     yield _rare("under 0.1% of calls fail", seen.measured.failures.total(), seen.measured.calls)
     yield _rare("  in the warm-up too", seen.warm_up.failures.total(), seen.warm_up.calls)
-    if early := [*_small_rules(ledger, range(window.start)).values(), *_uploads(ledger, range(window.start))]:
+    if early := [*small_rules(ledger, range(window.start)).values(), *_uploads(ledger, range(window.start))]:
         yield _rare("under 0.1% of warm-up work never ends", early.count(NEVER), len(early))
-    if not {"uploads", "rules"} <= set(shape.without):
-        for noun, works in (("copies", ledger.copies), ("deletions", ledger.deletions)):
-            if noun == "copies" or not shape.settling:
-                yield _keeping_up(noun, works, window)
-                yield _none_old(noun, works, window)
-    if "losses" not in shape.without:
-        yield _none_old("repairs", ledger.repairs, window)
-    if "big" not in shape.without:
+
+
+def of_promises(ledger):
+    seen = ledger.seen
+    if "big" not in ledger.scenario.shape.without:
         yield _big_rule(ledger)
     read = sum(evidence.read for evidence in ledger.stores.values())
     figure = f"{len(ledger.breaches):,} breaches; {read:,} files read, {len(seen.sightings):,} listings traced"
@@ -72,7 +86,7 @@ def _rare(name, failed, tried):
     return Condition(name, failed < MOST_FAILED * tried, f"{failed:,} of {tried:,}")
 
 
-def _small_rules(ledger, seconds):
+def small_rules(ledger, seconds):
     return {
         rule: ledger.seen.ok_at.get(rule.id, NEVER) - rule.at
         for rule in ledger.scenario.rules
@@ -103,7 +117,7 @@ def _time(seconds):
 _PERCENTILES = (("median", 0.5), ("p99", 0.99), ("worst", 1))
 
 
-def _spread(ordered, percentiles=_PERCENTILES):
+def spread(ordered, percentiles=_PERCENTILES):
     return ", ".join(f"{label} {_time(_percentile(ordered, share))}" for label, share in percentiles)
 
 
@@ -111,15 +125,15 @@ def _prompt(what, delays, limit):
     ordered = sorted(delays)
     timely = bisect_left(ordered, limit) / max(1, len(ordered))
     name = what if what.startswith(" ") else f"99% of {what}"
-    figure = f"{timely:.2%} of {len(ordered):,}; {_spread(ordered)}"
-    return Condition(name, _percentile(ordered, 0.99) < limit, figure, _spread(ordered, _PERCENTILES[:2]))
+    figure = f"{timely:.2%} of {len(ordered):,}; {spread(ordered)}"
+    return Condition(name, _percentile(ordered, 0.99) < limit, figure, spread(ordered, _PERCENTILES[:2]))
 
 
 def _within(times, seconds):
     return sum(seconds.start <= time < seconds.stop for time in times)
 
 
-def _keeping_up(noun, works, window):
+def keeping_up(noun, works, window):
     due, done = _within((work.due for work in works), window), _within((work.done for work in works), window)
     figure = f"{done / len(window):,.1f} a second in the stores' logs, of {due / len(window):,.1f} due"
     return Condition(f"{noun} keep up", done >= LEAST_DONE * due > 0, figure, f"{done / max(1, due):.0%}")
@@ -129,7 +143,7 @@ def _none_old(noun, works, window):
     ages = [window.stop - work.due for work in works if work.due < window.stop <= work.done]
     took = sorted(work.done - work.due for work in works if window.start <= work.done < window.stop)
     figure = f"{len(ages):,} unfinished" + (f", the oldest {_time(max(ages))}" if ages else "")
-    figure += f"; {len(took):,} done" + (f": {_spread(took)}" if took else "")
+    figure += f"; {len(took):,} done" + (f": {spread(took)}" if took else "")
     gist = f"oldest {max(ages, default=0):.1f} s"
     return Condition(f"no {noun} over 30 s old at the end", max(ages, default=0) <= OLDEST, figure, gist)
 
@@ -152,7 +166,7 @@ def timeline(ledger, step=10):
     copies, big, deleted = (Counter(time // step for time in times) for times in done)
     for number in range((ledger.scenario.shape.end - RULE_LIMIT) // step):
         seconds = range(number * step, number * step + step)
-        delays = _small_rules(ledger, seconds).values(), _uploads(ledger, seconds), _lookups(ledger, seconds)
+        delays = small_rules(ledger, seconds).values(), _uploads(ledger, seconds), _lookups(ledger, seconds)
         worst = "".join(f"{_time(_percentile(sorted(some), 0.99)) if some else '':>11}" for some in delays)
         rates = f"{copies[number] / step:>10,.0f}{big[number] / step:>8,.0f}{deleted[number] / step:>11,.0f}"
         yield f"{seconds.start:>7}{rates}       {worst}"
@@ -161,11 +175,11 @@ def timeline(ledger, step=10):
 def _encore(ledger):
     shape = ledger.scenario.shape
     seconds = range(first := shape.window.stop + RULE_LIMIT, first + shape.encore)
-    kinds = ("small rules", _small_rules(ledger, seconds).values()), ("uploads", _uploads(ledger, seconds))
+    kinds = ("small rules", small_rules(ledger, seconds).values()), ("uploads", _uploads(ledger, seconds))
     for what, delays in (*kinds, ("look-ups", _lookups(ledger, seconds))) if seconds else ():
         done = sorted(delay for delay in delays if delay < NEVER)
         yield (
-            f"From {seconds.start} to {seconds.stop} s, {what}: {_spread(sorted(delays), _PERCENTILES[:2])}; "
+            f"From {seconds.start} to {seconds.stop} s, {what}: {spread(sorted(delays), _PERCENTILES[:2])}; "
             f"{len(delays) - len(done):,} of {len(delays):,} never, the rest within {_time(_percentile(done, 1))}."
         )
 
@@ -242,7 +256,9 @@ def _in_short(ledger, machines, verdicts):
     yield "Cores: " + ", ".join(f"{BESIDES_KESTREL.get(role, role)} {cpu[role] / shape.duration:.2f}" for role in roles)
     yield from _cost_of_a_deletion(ledger, sum((Counter(machine.tally) for machine in machines), Counter()))
     files, cores = ledger.scenario.files, sum(m.cores for m in machines)
-    outcome = ("for large files " if shape.large else "") + ("holds" if all(v.met for v in verdicts) else "is missed")
+    outcome = ("for large files " * shape.large + "on the real grid " * shape.real) + (
+        "holds" if all(v.met for v in verdicts) else "is missed"
+    )
     yield f"K = {shape.k:g} {outcome} on {cores} cores with {files:,} files in the catalogue."
     if departures := shape.departures():
         yield f"This run is below the specification, so its K does not count: {'; '.join(departures)}."

@@ -10,6 +10,7 @@ from collections import defaultdict
 from msgspec import Struct
 
 from benchmarks.background import Dataset
+from kestrel.standin import synthetic
 
 # Each second, for K = 1.
 UPLOADS, RULES, LOOKUPS, COPIES = 23, 1, 100, 35
@@ -18,6 +19,7 @@ COPIES_A_LOSS = 1000
 
 OLDEST = 30  # Seconds that a copy or deletion may take.
 RULE_LIMIT = 5
+REAL_LIFETIME = 240
 SMALL = 100  # Files.
 SIZES = (1, 2, 3, 6, 12, 25, 50, 100, 200, 400, 800)
 SHARING = 50  # At least one rule in so many has the big rule's account and destination.
@@ -46,24 +48,36 @@ class Shape(Struct, frozen=True):
     settling: bool = False  # Stores settle for ten minutes, as real ones do. So no spare copy can go during a run.
     borrowing: bool = False  # A third of the datasets that get rules have their files from other cells.
     fresh_sums: bool = False  # The stores are declared to read a file for each checksum that they give.
+    real: bool = False  # The model of a real grid. See real.py.
+    tenfold: bool = False  # With wider links, and more copies in flight.
     encore: int = 0  # Seconds more of the same load, for a fault. They are reported apart.
     without: tuple[str, ...] = ()
 
     @property
     def open_for(self):
         """How long a dataset takes uploads."""
-        return self.lifetime / 2
+        return min(self.lifetime, OLDEST) / 2 if self.real else self.lifetime / 2
 
     @property
     def window(self):
         """The measured seconds. They begin once rules expire as fast as they are made."""
         first = math.ceil(LEAD + self.open_for + self.lifetime + 2)
+        first = max(first, math.ceil(1.25 * self.lifetime)) if self.real else first
         return range(first, first + self.duration)
+
+    @property
+    def oldest(self):
+        """Seconds after which work that is not done is taken never to be."""
+        return max(OLDEST, self.lifetime / 2) if self.real else OLDEST
 
     @property
     def end(self):
         """The load stays on while the last measured rules have their time."""
-        return self.window.stop + RULE_LIMIT + (self.encore and self.encore + 2 * RULE_LIMIT)
+        return (
+            self.window.stop
+            + (2 * OLDEST if self.real else RULE_LIMIT)
+            + (self.encore and self.encore + 2 * RULE_LIMIT)
+        )
 
     def departures(self):
         """The ways in which a run of this shape falls short of the specification."""
@@ -74,6 +88,9 @@ class Shape(Struct, frozen=True):
             for field, noun in least.items()
             if getattr(self, field) < getattr(full, field)
         ]
+        found += [f"rules that live {self.lifetime} s, not {REAL_LIFETIME}"] * (
+            self.real and self.lifetime < REAL_LIFETIME
+        )
         found += ["stores that settle, so no deletions"] * self.settling
         return found + [f"without {part}" for part in self.without]
 
@@ -236,7 +253,13 @@ class _Drawing:
         return Scenario(shape, stores, self.account_names, archive, popular, big, big_rule, rules, streams, losses)
 
     def _name(self, kind, number):
-        return f"{kind}.{self.run}.{number:08d}.physics_Main.deriv.DAOD_PHYS"
+        return self._dressed(f"{kind}.{self.run}.{number:08d}.physics_Main.deriv.DAOD_PHYS")
+
+    def _dressed(self, name):
+        """A real grid's names are longer, and their files' sizes follow from their beginning."""
+        return (
+            f"{synthetic.LIFELIKE}{name}.PhPy8EG_A14_ttbar_hdamp258p75.e8514_s4162_r14622" if self.shape.real else name
+        )
 
     def _dataset(self, name, files, chance):
         return Dataset(name, files, self.stores.pair(chance), self.accounts.draw(chance))
@@ -248,7 +271,7 @@ class _Drawing:
     def _archive(self, files):
         """No run changes these, so later runs on the same cluster need not load them again."""
         shape, chance = self.shape, random.Random(0)
-        naming = f"data.{shape.stores}.{shape.accounts}.{shape.dataset_size}.%08d.physics_Main.merge.AOD"
+        naming = self._dressed(f"data.{shape.stores}.{shape.accounts}.{shape.dataset_size}.%08d.physics_Main.merge.AOD")
         count = max(0, math.ceil(files / shape.dataset_size))
         patterns = [self._dataset("", shape.dataset_size, chance) for _ in range(min(count, PATTERNS))]
         return Archive(naming, count, patterns)
@@ -280,7 +303,7 @@ class _Drawing:
                 if store not in dataset.stores and gone_at[dataset.name, store] < at:
                     break
             expires = at + self.shape.lifetime
-            gone_at[dataset.name, store] = expires + OLDEST + RULE_LIMIT
+            gone_at[dataset.name, store] = expires + (10 * OLDEST if self.shape.real else OLDEST) + RULE_LIMIT
             yield Rule(secrets.token_hex(16), at, account, SCOPE, dataset.name, store, at, expires, size)
 
     def _stream(self, number):

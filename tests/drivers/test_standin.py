@@ -16,10 +16,11 @@ from kestrel.model.names import replica_path
 from kestrel.standin import synthetic
 from kestrel.standin.faults import set_fault
 from kestrel.standin.log import read_log
+from kestrel.standin.pacing import read_readings
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.tokens import Signer
 from tests.support.rig import eventually
-from tests.support.standins import GO, Standins
+from tests.support.standins import GO, Standins, speaking
 
 NAME = "run7/a.root"
 BACKGROUND = replica_path("demo", NAME, 5, 1)
@@ -215,3 +216,16 @@ async def test_abandoned_uploads_give_way_after_a_while_and_still_land(driver, i
         await eventually(all_landed)
     assert [event.path for event in read_log(site.state)].index("wanted") in ahead
     assert all((site.root / path).read_bytes() == data for path in paths)
+
+
+async def test_a_paced_store_takes_a_streams_time_and_logs_each_whole_reading(driver, tmp_path, issuer):
+    paced = {"stream_rate": 100_000, "disk_rate": 1e9, "summing_rate": 200_000, "region": "here", "log_readings": True}
+    with Standins(tmp_path, issuer, {"paced": paced | speaking("xrootd-5.9")}) as sites:
+        site = sites["paced"]
+        site.plant("a", bytes(100_000))
+        await driver.copy(site.store, "a", site.store, "b")
+        await driver.stat(site.store, "b")
+        await driver.stat(site.store, "b")
+        readings = {one.path: one.ended - one.began for one in read_readings(site.state)}
+        assert len(read_readings(site.state)) == 2
+        assert readings["a"] > 0.9 and readings["b"] > 0.4

@@ -33,7 +33,7 @@ store_ids = itertools.count(1)
 
 def speaking(dialect, **changes):
     """The options of a store that imitates this system, and is stated to be of its kind."""
-    kind = {"kind": dialect} if dialect in ("dcache", "eos", "storm") else {}
+    kind = {"kind": system} if (system := dialect.partition("-")[0]) in ("dcache", "eos", "storm") else {}
     return {"dialect": msgspec.structs.replace(DIALECTS[dialect], **changes)} | kind
 
 

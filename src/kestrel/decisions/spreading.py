@@ -5,11 +5,12 @@ Every wait is bounded, since that store may be slow or have a long queue.
 
 from itertools import islice
 
+from kestrel.model.byte_scale import scaled
 from kestrel.model.files import File, ReplicaState
 from kestrel.model.grid import Grid
 from kestrel.model.links import Stall
 
-PATIENCE, LEAST_RATE = 30.0, 1e6  # Another's copy is given so many seconds, and the time for its bytes at this rate.
+PATIENCE, LEAST_RATE = 30.0, scaled(1e6)  # Another's copy gets so many seconds, and its bytes' time at this rate.
 HEAD_START = 5.0  # Seconds for a store that is nearer the source to begin.
 GATHERING = 1.0  # Seconds in which rules that are stated together get their locks.
 MOST_LOCKS = 32  # That are looked at.

@@ -113,6 +113,7 @@ KEYS: dict[str, tuple[Callable[[str], Any], str]] = {
     "backup.to": (_folder, ""),
     "backup.every": (read_duration, "1d"),
     "backup.keep": (read_duration, "7d"),
+    "model.byte_scale": (_count(1, 100_000), "1"),
     "standin.sync": (parse_flag, "true"),
     "standin.synthetic": (parse_flag, "false"),
     "standin.stores_per_process": (_count(1, 10_000), "1"),

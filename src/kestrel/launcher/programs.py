@@ -7,6 +7,7 @@ from kestrel.launcher import standins
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.plan import Plan
 from kestrel.launcher.supervisor import Program, kestrel_run
+from kestrel.model import byte_scale
 from kestrel.model.node import API_ROLES
 from kestrel.standin.spec import StandinSpec
 
@@ -20,7 +21,7 @@ def services(plan: Plan, directory: Directory) -> list[Program]:
             role,
             directory.program(role, str(number)),
             kestrel_run(role),
-            plan.environment(directory),
+            plan.environment(directory) | {byte_scale.VARIABLE: str(plan.options["model.byte_scale"])},
             background=role not in URGENT_ROLES,
             outlasts_failures=plan.deployed and directory.cell > 0,
             cell=directory.cell,

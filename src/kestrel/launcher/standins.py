@@ -22,6 +22,13 @@ class Table(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fiel
 
     rate: str | None = None  # A size, each second and each way.
     delay: str = "0s"
+    stream_rate: str | None = None
+    disk_rate: str | None = None
+    summing_rate: str | None = None
+    region: Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9._-]*$")] = ""
+    near_delay: str = "0s"
+    far_delay: str = "0s"
+    log_readings: bool = False
     processes: Annotated[int, msgspec.Meta(ge=1, le=256)] = 1
     dialect: str = "plain"
     capacity: str | None = None  # What the disk really takes, whatever the catalogue was told.
@@ -80,7 +87,14 @@ class Standin(msgspec.Struct, frozen=True):
             root=str(directory.store_root(self.name)),
             state=str(directory.store_state(self.name)),
             tape=tape if self.tape else None,
-            rate=_bytes(table.rate and table.rate.removesuffix("/s")),
+            rate=_rate(table.rate),
+            stream_rate=_rate(table.stream_rate),
+            disk_rate=_rate(table.disk_rate),
+            summing_rate=_rate(table.summing_rate),
+            region=table.region,
+            near_delay=_seconds(table.near_delay),
+            far_delay=_seconds(table.far_delay),
+            log_readings=table.log_readings,
             delay=_seconds(table.delay),
             capacity=_bytes(table.capacity),
             dialect=DIALECTS[table.dialect],
@@ -106,6 +120,10 @@ def by_process(standins: Mapping[str, Standin], options: Options) -> dict[str, l
 
 def _seconds(text: str) -> float:
     return read_duration(text).total_seconds()
+
+
+def _rate(text: str | None) -> int | None:
+    return _bytes(text and text.removesuffix("/s"))
 
 
 def _bytes(text: str | None) -> int | None:

@@ -60,6 +60,7 @@ class Dialect(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fi
     heeds_overwrite: bool = True  # Else a MOVE replaces a file whenever its token may.
     read_only_subject: str | None = None
     checksum_program: bool = False  # Reads the file for each checksum, syncs it, and gives it as UNIXcksum too.
+    sums_when_asked: bool = False  # With a `summing_rate`, the first checksum of a file takes a reading.
     least_bytes: int = 0  # Of a file that is written.
 
 
@@ -78,6 +79,7 @@ DIALECTS = {
         open_files="held",  # This and the next come with `ofs.persist auto hold 0`, as docs/storage.md asks.
         refused_put_deletes=True,
         locks_names=True,
+        sums_when_asked=True,
         heeds_overwrite=False,
     ),
     "xrootd-5.5": Dialect(
@@ -94,6 +96,7 @@ DIALECTS = {
         creates_beneath=True,
         digest_with_range=False,
         open_files="served",
+        sums_when_asked=True,
         heeds_overwrite=False,
     ),
     "dcache": Dialect(
@@ -159,6 +162,7 @@ DIALECTS = {
         read_only_subject="kestrel-read-only",
     ),
 }
+DIALECTS["eos-tls"] = replace(DIALECTS["eos"], plain_data_server=False)
 DIALECTS["xrootd-synced"] = replace(
     DIALECTS["xrootd-5.9"], checksum_program=True, stale_digest=False, relays_source_status=True
 )

@@ -15,6 +15,7 @@ from typing import BinaryIO, NamedTuple
 
 from kestrel.standin import synthetic
 from kestrel.standin.log import Log
+from kestrel.standin.pacing import Pacing
 from kestrel.standin.spec import StoreSpec
 from kestrel.standin.syncs import Syncs
 
@@ -37,6 +38,7 @@ class Disk:
         os.makedirs(spec.state, exist_ok=True)
         self.spec = spec
         self.log = Log(spec.state)
+        self.pacing = Pacing(spec)
         self._syncs = Syncs()
         self._durable_folders: set[str] = set()
         self.stranded: set[str] = set()  # Paths whose archival has failed. A restart has it tried again.
@@ -93,9 +95,10 @@ class Disk:
             await self.durable(self.locate(path), self.spec.root)
         if self.spec.dialect.checksum_program and found.background is None:
             os.setxattr(self.locate(path), SYNCED, b"")
-            return await asyncio.to_thread(self._sum, path, found)
-        cached = self.cached_adler32(path, found)
-        return await asyncio.to_thread(self._sum, path, found) if cached is None else cached
+        elif (cached := self.cached_adler32(path, found)) is not None:
+            return cached
+        await self.pacing.sum_up(path, found.size)
+        return await asyncio.to_thread(self._sum, path, found)
 
     def _sum(self, path: str, found: Found) -> int:
         size, adler32 = 0, 1

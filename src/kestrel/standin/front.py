@@ -108,7 +108,7 @@ class Front:
             raise ConnectionAbortedError
         if mode == "unmounted":
             raise FileNotFoundError
-        if delay := self._spec.delay + (SLOW_DELAY if mode == "slow" else 0):
+        if delay := self._disk.pacing.delay_for(request) + (SLOW_DELAY if mode == "slow" else 0):
             await asyncio.sleep(delay)
         return mode
 
@@ -133,7 +133,8 @@ class Front:
         url_path = request.path
         if mode == "busy":
             return too_many(1)
-        if self._limit and not request.query.endswith("server=1") and (refusal := self._limit.refusal(request.remote)):
+        address = self._disk.pacing.peer_of(request) or request.remote
+        if self._limit and not request.query.endswith("server=1") and (refusal := self._limit.refusal(address)):
             return refusal
         if url_path == DISCOVERY:
             return self._tape.discovery() if self._tape else text(404, "this store has no tape")

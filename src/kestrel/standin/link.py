@@ -5,18 +5,18 @@ import time
 from collections.abc import Callable
 
 from kestrel.standin.faults import get_fault
+from kestrel.standin.pacing import Pacing, Throttle
 from kestrel.standin.spec import StoreSpec
 
 SLOW_RATE = 50e3
-_BURST = 0.05  # Seconds of unused rate that may be made up, since sleeps overshoot.
 
 
 class Link:
-    def __init__(self, spec: StoreSpec) -> None:
+    def __init__(self, spec: StoreSpec, *, throttled: bool = True) -> None:
         self._state = spec.state
-        self._rate = spec.rate / spec.processes if spec.rate else None
+        self._rate = spec.rate / spec.processes if spec.rate and throttled else None
         self.shared_turn = asyncio.Lock()  # Those who queue here get one transfer's share between them.
-        self._free_at = 0.0
+        self._throttle = Throttle()
         self._mode = "ok"
 
     @property
@@ -29,14 +29,11 @@ class Link:
         while (mode := get_fault(self._state)) == "hang":
             await asyncio.sleep(0.2)
         if mode != self._mode:
-            self._mode, self._free_at = mode, 0.0
+            self._mode, self._throttle = mode, Throttle()
         if mode == "down":
             raise ConnectionAbortedError("the store went down")
-        if rate := (min(SLOW_RATE, self._rate or SLOW_RATE) if mode == "slow" else self._rate):
-            now = time.monotonic()
-            self._free_at = max(self._free_at, now - _BURST) + len(data) / rate
-            if self._free_at > now:
-                await asyncio.sleep(self._free_at - now)
+        rate = min(SLOW_RATE, self._rate or SLOW_RATE) if mode == "slow" else self._rate
+        await self._throttle.take(len(data), rate)
         if mode == "corrupt" and first:
             return bytes([(data[0] + 1) % 256]) + data[1:]  # Not a flip, which a second corrupt store would undo.
         return data
@@ -64,4 +61,20 @@ class Uplink:
         elif time.monotonic() - self._seen_at >= self._linger:
             async with self._link.shared_turn:
                 return await self._link.carry(data, first)
+        return await self._link.carry(data, first)
+
+
+class Stream:
+    """One transfer, between a link and the store's disks."""
+
+    def __init__(self, link: Link | Uplink, pacing: Pacing, rate: float | None) -> None:
+        self._link, self._pacing, self._rate, self._own = link, pacing, rate, Throttle()
+
+    @property
+    def piece(self) -> int:
+        return min(self._link.piece, max(int(self._rate / 5), 1 << 10)) if self._rate else self._link.piece
+
+    async def carry(self, data: bytes, first: bool) -> bytes:
+        await self._own.take(len(data), self._rate)
+        await self._pacing.use_disk(len(data))
         return await self._link.carry(data, first)

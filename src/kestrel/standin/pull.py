@@ -13,7 +13,7 @@ from kestrel.standin import peers
 from kestrel.standin.dialects import Dialect
 from kestrel.standin.disk import Disk
 from kestrel.standin.limits import CopyQueue
-from kestrel.standin.link import Link
+from kestrel.standin.link import Stream
 from kestrel.standin.writing import Write
 
 _SOURCE_TIMEOUT = 60
@@ -32,7 +32,7 @@ def too_small(dialect: Dialect) -> str:
 
 class Pull:
     def __init__(
-        self, disk: Disk, link: Link, http: Http, request: Request, path: str, queue: CopyQueue | None
+        self, disk: Disk, link: Stream, http: Http, request: Request, path: str, queue: CopyQueue | None
     ) -> None:
         self._queue, self._queued = queue, False
         self._disk, self._link, self._http, self._request, self._path = disk, link, http, request, path
@@ -119,7 +119,7 @@ class Pull:
 
     async def _ask_source(self, method: str) -> Reply:
         token = self._header("TransferHeaderAuthorization")
-        headers: Mapping[str, str] = {"Authorization": token} if token else {}
+        headers: Mapping[str, str] = self._disk.pacing.own_place | ({"Authorization": token} if token else {})
         if self._dialect.needs_source_digest:
             headers = {**headers, "Want-Digest": "adler32"}
         try:

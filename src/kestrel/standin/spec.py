@@ -26,6 +26,13 @@ class StoreSpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     rate: float | None = None  # Bytes a second, each way.
     linger: float = 30.0  # Seconds for which a client that has hung up may still be sending. See `link.Uplink`.
     delay: float = 0.0  # Seconds added to each request.
+    stream_rate: float | None = None  # Of each single transfer.
+    disk_rate: float | None = None  # Of all reads and writes together. With it, a copy within the store uses no link.
+    summing_rate: float | None = None  # Of each reading for a checksum.
+    region: str = ""  # With one, another store's requests take one of the next two in place of `delay`.
+    near_delay: float = 0.0
+    far_delay: float = 0.0
+    log_readings: bool = False
     sync: bool = True
     capacity: int | None = None  # Bytes.
     dialect: Dialect = Dialect()

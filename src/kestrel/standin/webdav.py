@@ -3,8 +3,10 @@
 import asyncio
 import os
 import re
-from collections.abc import AsyncGenerator, Awaitable, Iterator
+import time
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterator
 from contextlib import contextmanager
+from functools import partial
 from itertools import islice
 from typing import BinaryIO
 from urllib.parse import unquote, urlsplit
@@ -17,7 +19,7 @@ from kestrel.standin.access import Denied, Grant
 from kestrel.standin.disk import Disk, Found
 from kestrel.standin.library import Library
 from kestrel.standin.limits import CopyQueue
-from kestrel.standin.link import Link, Uplink
+from kestrel.standin.link import Link, Stream, Uplink
 from kestrel.standin.paths import inside_root
 from kestrel.standin.pull import Pull, too_small
 from kestrel.standin.push import push
@@ -35,6 +37,7 @@ class WebDav:
         self._http = http
         self._dialect = disk.spec.dialect
         self._inbound, self._outbound = Link(disk.spec), Link(disk.spec)
+        self._within = Link(disk.spec, throttled=False) if disk.spec.disk_rate else None
         self._queue = CopyQueue(disk.spec) if self._dialect.copies_at_once else None
         self._digests_asked = 0
         self._open_names: list[str] = []
@@ -90,15 +93,19 @@ class WebDav:
         headers = await self._headers(request, path, found)
         if self._dialect.stray_digest:
             headers.setdefault("Digest", "adler32=0badc0de")
+        within = self._within if self._disk.pacing.peer_of(request) == self._disk.spec.name else None
+        stream, began = self._stream(within or self._outbound), time.time()
         if wanted := _RANGE.fullmatch(request.header("range")):
-            return await self._part(path, found, headers, int(wanted[1]), min(int(wanted[2]), found.size - 1))
+            return await self._part(stream, path, found, headers, int(wanted[1]), min(int(wanted[2]), found.size - 1))
         if not found.size:
             return Response(headers=headers)
-        if found.size <= self._outbound.piece:
+        noted = partial(self._disk.pacing.note_reading, began, path)
+        if found.size <= stream.piece:
             with self._disk.open(path, found) as file:
-                whole = await self._next_piece(file, found.size, first=True)
+                whole = await _next_piece(stream, file, found.size, first=True)
+            noted()
             return Response(200, whole, headers, then_close=len(whole) < found.size)
-        return Response(200, self._content(self._disk.open(path, found), found.size), headers)
+        return Response(200, _content(stream, self._disk.open(path, found), found.size, noted), headers)
 
     async def put(self, request: Request, path: str, grant: Grant) -> Response:
         self._require_writing(path, grant)
@@ -111,7 +118,8 @@ class WebDav:
         except FileExistsError:
             return text(403, "file exists, and the token may not overwrite")
         with write, self._locking(path):
-            await write.receive(request.chunk, Uplink(self._inbound, lambda: request.hung_up, self._disk.spec.linger))
+            uplink = Uplink(self._inbound, lambda: request.hung_up, self._disk.spec.linger)
+            await write.receive(request.chunk, self._stream(uplink))
             await write.finish()
         return Response(201)
 
@@ -125,7 +133,9 @@ class WebDav:
             self._refused_once.add(path)
             raise Denied("no data server has been chosen for this name yet")
         self._require_replacing(path, grant)
-        pull = Pull(self._disk, self._inbound, self._http, request, path, self._queue)
+        is_own = urlsplit(request.header("source")).netloc.endswith(f":{self._disk.spec.port}")
+        stream = Stream((self._within if is_own else None) or self._inbound, self._disk.pacing, None)
+        pull = Pull(self._disk, stream, self._http, request, path, self._queue)
         return await pull.run(self._may_replace(path, grant))
 
     async def move(self, request: Request, path: str, grant: Grant) -> Response:
@@ -179,6 +189,9 @@ class WebDav:
             listing = listings.multistatus(self._disk, path, self._find(path), request.header("depth") or "1")
         return Response(207, listing.encode(), {"Content-Type": "text/xml; charset=utf-8"})
 
+    def _stream(self, link: Link | Uplink) -> Stream:
+        return Stream(link, self._disk.pacing, self._disk.spec.stream_rate)
+
     @contextmanager
     def _locking(self, path: str) -> Iterator[None]:
         self._open_names.append(path)
@@ -204,7 +217,9 @@ class WebDav:
         if not (named or self._dialect.creates_beneath or grant.allows(path, "modify")):
             raise Denied("the token names a file, and opens nothing beneath it")
 
-    async def _part(self, path: str, found: Found, headers: dict[str, str], first: int, last: int) -> Response:
+    async def _part(
+        self, stream: Stream, path: str, found: Found, headers: dict[str, str], first: int, last: int
+    ) -> Response:
         if first > last:
             return Response(416, headers={"Content-Range": f"bytes */{found.size}"})
         headers |= {"Content-Length": str(last + 1 - first), "Content-Range": f"bytes {first}-{last}/{found.size}"}
@@ -212,10 +227,10 @@ class WebDav:
             headers.pop("Digest", None)
         file = self._disk.open(path, found)
         file.seek(first)
-        if last - first >= self._outbound.piece:
-            return Response(206, self._content(file, last + 1 - first), headers)
+        if last - first >= stream.piece:
+            return Response(206, _content(stream, file, last + 1 - first), headers)
         with file:
-            return Response(206, await self._next_piece(file, last + 1 - first, first=True), headers)
+            return Response(206, await _next_piece(stream, file, last + 1 - first, first=True), headers)
 
     def _find(self, path: str) -> Found:
         if found := self._disk.find(path):
@@ -237,20 +252,27 @@ class WebDav:
             headers["Digest"] = f"{'UNIXcksum' if by_program else 'adler32'}={value}"
         return headers
 
-    async def _content(self, file: BinaryIO, size: int) -> AsyncGenerator[bytes]:
-        left = size
-        with file:
-            while left:
-                yield (piece := await self._next_piece(file, min(left, self._outbound.piece), first=left == size))
-                left -= len(piece)
-
-    def _next_piece(self, file: BinaryIO, size: int, *, first: bool) -> Awaitable[bytes]:
-        if not (piece := file.read(size)):
-            raise ConnectionAbortedError("the file was cut short while it was being sent")
-        return self._outbound.carry(piece, first)
-
     async def _dump(self) -> AsyncGenerator[bytes]:
         lines = listings.dump_lines(self._disk)
         while block := b"".join(islice(lines, 500)):
             yield await self._outbound.carry(block, first=False)
             await asyncio.sleep(0)
+
+
+async def _content(
+    stream: Stream, file: BinaryIO, size: int, read: Callable[[], object] = bool
+) -> AsyncGenerator[bytes]:
+    """It calls `read` once it has read all."""
+    left = size
+    with file:
+        while left:
+            piece = await _next_piece(stream, file, min(left, stream.piece), first=left == size)
+            if not (left := left - len(piece)):
+                read()
+            yield piece
+
+
+def _next_piece(stream: Stream, file: BinaryIO, size: int, *, first: bool) -> Awaitable[bytes]:
+    if not (piece := file.read(size)):
+        raise ConnectionAbortedError("the file was cut short while it was being sent")
+    return stream.carry(piece, first)

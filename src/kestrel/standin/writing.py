@@ -8,7 +8,7 @@ from contextlib import suppress
 
 from kestrel.standin.disk import FINISHED, UNFINISHED, Disk, cache_adler32
 from kestrel.standin.faults import get_fault
-from kestrel.standin.link import Link, Uplink
+from kestrel.standin.link import Stream
 
 
 class Write:
@@ -56,7 +56,7 @@ class Write:
         moved = not self._disk.find(self._path) and os.fstat(self._file.fileno()).st_nlink
         return self._disk.locate(self._disk.path_of(self._file.fileno()) if moved else self._path)
 
-    async def receive(self, next_chunk: Callable[[], Awaitable[bytes]], link: Link | Uplink) -> None:
+    async def receive(self, next_chunk: Callable[[], Awaitable[bytes]], link: Stream) -> None:
         while chunk := await next_chunk():
             step = link.piece  # It changes with the fault switch.
             for start in range(0, len(chunk), step):
@@ -75,6 +75,8 @@ class Write:
         self._finished = True
         await self._disk.durable(self._place(), self._disk.spec.root)
         # Only now, or a power loss could keep the checksum and drop the bytes.
-        cache_adler32(descriptor, status.st_mtime_ns, self.size, self.adler32 if self._stale is None else self._stale)
+        if not (self._disk.spec.summing_rate and self._disk.spec.dialect.sums_when_asked and self._stale is None):
+            adler32 = self.adler32 if self._stale is None else self._stale
+            cache_adler32(descriptor, status.st_mtime_ns, self.size, adler32)
         if self._disk.spec.dialect.sums_when_written:
             os.fchmod(descriptor, FINISHED)

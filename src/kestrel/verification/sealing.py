@@ -15,6 +15,7 @@ from kestrel.decisions.attempts import Faulty, Unneeded, Verified
 from kestrel.decisions.store_habits import habits_of, is_s3
 from kestrel.decisions.uploading import record_of
 from kestrel.model.attempts import Evidence
+from kestrel.model.byte_scale import scaled
 from kestrel.model.files import LIVE, File, Replica
 from kestrel.model.settings import READ_DIRECTLY
 from kestrel.model.stores import Seal, Store
@@ -34,7 +35,7 @@ from kestrel.verification.tape import Localities, SingleRecalls
 
 LOOKS, PAUSE = 15, 0.2  # At an upload that another process is copying.
 COPIES_AT_ONCE = 100  # Of one process at one store.
-LARGEST_CARRIED = 100_000_000  # Bytes that may pass through an API process. More is left to the verifier.
+LARGEST_CARRIED = scaled(100_000_000)  # Bytes that may pass through an API process. More is left to the verifier.
 NO_ROOM = "the store has no room for Kestrel's copy of it, and an upload needs its size twice for a while"
 
 Outcome = Verified | Unneeded | Faulty

@@ -10,6 +10,7 @@ from functools import partial
 
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.queues.stage_requests import Staging
+from kestrel.model.byte_scale import scaled
 from kestrel.model.files import File, Replica, ReplicaState
 from kestrel.model.settings import RELOCATE_AFTER
 from kestrel.model.tasks import Later, Recalling
@@ -25,7 +26,7 @@ GATHERING = 0.02  # Seconds in which the files of one task ask, which tend to sh
 LONGEST_TURN = 2.0  # Seconds for which a request waits to be made. Its task's other files are not read meanwhile.
 SHORTEST_WAIT, LONGEST_WAIT = 0.5, 30.0  # Seconds between looks at a file. The longest is well within its pin.
 LOOKS_A_SECOND = 100  # At the files that have waited for some time.
-SLOW_READING = 10_000_000  # Bytes a second.
+SLOW_READING = scaled(10_000_000)  # Bytes a second.
 UNASKED_FOR = 900.0  # Seconds, after which a recall's task has ended, or gone to another verifier.
 
 

@@ -17,6 +17,7 @@ type orders struct {
 	Lead, First, Stop, End int     // Seconds: the first uploads, the measured time's two ends, and the load's end.
 	Uploads, Lookups       float64 // A second, from all parts together.
 	Oldest, RuleLimit      float64
+	Stream                 float64 // Bytes a second of one transfer, on the model of a real grid. Otherwise 0.
 	Scope, Pauper          string
 	Hung, Prefix           string
 	Accounts               []string

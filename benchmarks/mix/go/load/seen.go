@@ -21,7 +21,7 @@ func (s seconds) MarshalJSON() ([]byte, error) {
 }
 
 type seen struct {
-	Uploads     [][4]any           `json:"uploads"` // The name, the rule, when it was due, and when it was available.
+	Uploads     [][5]any           `json:"uploads"` // The name, the rule, and when it was due, available and sent.
 	Lookups     map[int][]seconds  `json:"lookups"`
 	Accepted    map[string]float64 `json:"accepted"`
 	OkAsked     map[string]float64 `json:"ok_asked"`

@@ -8,13 +8,14 @@ from kestrel.decisions.fairness import cost_of
 from kestrel.decisions.scheduling.flows import Flow
 from kestrel.decisions.scheduling.lanes import Copy, Lane
 from kestrel.decisions.scheduling.links import Links
+from kestrel.model.byte_scale import scaled
 
 TAIL = 0.5  # Seconds. A link that would be done sooner keeps its file.
 FIRST_JUDGED = 4.0  # Seconds after which a copy may leave a slow source. Stores report progress every five.
 MOST_FORFEITED = 0.25  # Of its bytes, by doing so. The destination may be what is slow, and then nothing is gained.
 GUESS = 2  # Times as slow as its destination's quickest link: one that has not been measured.
 BLIND_AFTER = 600.0  # Seconds left, beyond which a copy tries a dearer source that has not been measured.
-MODEST_RATE = 1e6  # Bytes a second. A link is taken to carry that much until its rate is known.
+MODEST_RATE = scaled(1e6)  # Bytes a second. A link is taken to carry that much until its rate is known.
 UNMEASURED = 1e9  # Ranks after every measured pace, but before a lane that is failing.
 
 

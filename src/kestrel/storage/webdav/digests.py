@@ -3,7 +3,9 @@
 import re
 from collections.abc import Callable
 
-SUMMING_RATE = 20e6  # Bytes a second. XRootD reads the whole file when first asked for its checksum.
+from kestrel.model.byte_scale import scaled
+
+SUMMING_RATE = scaled(20e6)  # Bytes a second. XRootD reads the whole file when first asked for its checksum.
 
 _ADLER32 = re.compile(r"\badler32=([0-9a-f]{1,8})\b", re.IGNORECASE)
 _BY_PROGRAM = re.compile(r"\bUNIXcksum=([0-9a-f]{8})\b", re.IGNORECASE)
