@@ -29,10 +29,12 @@ With no witness the doubt stays, because unknown does not mean safe.
 
 The doubt is a setting of its own, and the grid counts it as a pause. So no deleting code changed, and lifting a doubt cannot lift an operator's pause.
 
+Heartbeats alone [missed what a failover loses](bugs/failover-loses-unseen-write.md), so each commit is remembered too. Ids are given out when a transaction first writes, so a lost one hides behind a higher one that was kept, unless a still higher one is lost with it.
+
 A wrong guess: the check was first put in `Pool.recognise`, which also runs inside transactions. It belongs to a new connection.
 
 ## What it costs
 
 - Containers that all restart together with their server need one `kestrel deletion resume`.
-- One more statement for each heartbeat and connection, and a small synced file at most twice a second. Servers that Kestrel runs pay nothing.
+- One more statement for each heartbeat, connection and write transaction, and a small synced file at most twice a second. Servers that Kestrel runs pay nothing.
 - A catalogue that is behind goes on answering, with the access of its backup, until `kestrel restore --in-place`. Closing it would turn each failover that loses one commit into an outage.

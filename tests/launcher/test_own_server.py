@@ -4,14 +4,16 @@ import json
 import os
 import shutil
 import subprocess
-from contextlib import ExitStack
+from contextlib import ExitStack, closing, suppress
 
 import psycopg
 import pytest
 
-from kestrel.launcher import binaries, unprivileged
+from kestrel.catalogue.db.database import Database
+from kestrel.launcher import binaries, own_server, unprivileged
 from kestrel.launcher.ports import free_ports
-from kestrel.model.errors import CannotAuthenticate
+from kestrel.model.errors import CannotAuthenticate, KestrelError
+from kestrel.model.events import Event
 from tests.support.cluster import Cluster, wait_until
 from tests.support.receiver import receiving
 
@@ -146,7 +148,63 @@ def test_running_processes_notice_the_backup_and_the_right_server_can_still_come
         assert len(cluster.json("dataset", "files", "demo:later")) == 1
 
 
-def test_webhooks_and_the_feed_go_on_after_pg_dump_into_a_younger_server(site, tmp_path):
+def test_a_restore_of_a_dump_takes_no_word_from_a_catalogue_that_has_gone_back(site, tmp_path):
+    grid = GRID + '[accounts.olga]\npassword = "hers"\n'
+    with Cluster(tmp_path / "cluster", {"erasure.window": "10min"}, grid=grid, database_url=site.url) as cluster:
+        upload(cluster, "demo:precious")
+        cluster.cli("erase", "demo:precious", "--yes")
+        cluster.cli("backup", tmp_path / "dump")
+        site.back_up("base")
+        cluster.cli("erase", "demo:precious", "--undo")
+        cluster.cli("account", "suspend", "olga")
+        site.serve("base")
+        wait_until(lambda: doubt(cluster) == "behind")
+        cluster.cli("restore", tmp_path / "dump", "--yes")
+        assert not doubt(cluster)
+        assert cluster.json("erase", "--list") == []
+        with pytest.raises(CannotAuthenticate):
+            cluster.client_as("olga", "hers").whoami()
+
+
+async def save(db):
+    async def work(tx):
+        tx.events.append(Event("erasure.undone"))
+
+    await db.run(work)
+
+
+async def reconnect(db, site):
+    """Returns the doubt that this leaves, and whether the process was told to start afresh."""
+    reasons = []
+    db.pool.on_estranged = reasons.append
+    with suppress(KestrelError, ConnectionError):
+        (await db.pool.connect()).terminate()
+    with psycopg.connect(site.url) as connection:
+        stored = connection.execute("SELECT value FROM settings WHERE key = 'deletion.doubt'").fetchall()
+    return "".join(value for (value,) in stored), bool(reasons)
+
+
+@pytest.mark.parametrize("how", ["failover", "snapshot with memory", "before a resumption"])
+async def test_a_process_notices_the_loss_of_a_write_that_no_heartbeat_followed(site, monkeypatch, how):
+    monkeypatch.setattr("kestrel.catalogue.db.own_server._record", None)
+    await own_server.prepare(site.url)
+    with closing(Database(site.url)) as db, psycopg.connect(site.url, autocommit=True) as behind_its_back:
+        await save(db)
+        await db.peek(lambda tx: db.pool.memory.look(tx.connection))
+        site.back_up("standby")
+        if how == "before a resumption":
+            behind_its_back.execute("UPDATE own_server SET line = DEFAULT")
+        await save(db)
+        assert await reconnect(db, site) == ("", False)
+        if how == "snapshot with memory":  # The server has not started anew.
+            behind_its_back.execute("DELETE FROM event_batches WHERE tx = last_tx_with_events()")
+        else:
+            site.serve("standby")
+        assert await reconnect(db, site) == ("unknown" if "resumption" in how else "behind", True)
+
+
+@pytest.mark.parametrize("watched", [True, False], ids=["watched", "made by 0.5"])
+def test_webhooks_and_the_feed_go_on_after_pg_dump_into_a_younger_server(site, tmp_path, watched):
     with receiving() as receiver, Cluster(tmp_path, grid=GRID, database_url=site.url) as cluster:
         with psycopg.connect(site.url, autocommit=True) as connection:
             connection.execute(BURN_IDS)
@@ -155,6 +213,9 @@ def test_webhooks_and_the_feed_go_on_after_pg_dump_into_a_younger_server(site, t
         upload(cluster, "demo:before")
         wait_until(lambda: "demo:before" in [event["did"] for event in receiver.taken])
         cluster.stop()
+        if not watched:
+            cluster.sql("DELETE FROM own_server", cell=0)
+            (cluster.dir / "reached.json").unlink()
         site.run("pg_dump", site.url, "-f", "all.sql")
         site.stop()
         site.create("second")

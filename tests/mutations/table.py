@@ -2116,6 +2116,18 @@ MUTATIONS = {
         "self.settings[DELETION_DOUBT.key]",
         "launcher/test_own_server.py::test_the_servers_own_backup_pauses_deletion_and_an_undone_erasure_stays_undone",
     ),
+    "commits-are-not-remembered": Mutation(
+        "catalogue/db/database.py",
+        "self.pool.memory.note(reached)",
+        "pass",
+        "launcher/test_own_server.py::test_a_process_notices_the_loss_of_a_write_that_no_heartbeat_followed",
+    ),
+    "restore-trusts-a-doubted-catalogue": Mutation(
+        "launcher/past.py",
+        "bool(await attempt(live, in_place.may_have_gone_back))",
+        "False",
+        "launcher/test_own_server.py::test_a_restore_of_a_dump_takes_no_word_from_a_catalogue_that_has_gone_back",
+    ),
     "ids-in-the-future-are-kept": Mutation(
         "launcher/own_server.py",
         "await feed.renumber(tx)",

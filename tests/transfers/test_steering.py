@@ -9,7 +9,7 @@ from tests.support.api import Http
 from tests.support.cluster import wait_until
 from tests.transfers.test_links import Site
 
-TRIOS = "FILL", "BOX", "SHARED", "STAY", "PAUSE", "ACT", "AGAIN", "LOST", "SAVE"
+TRIOS = "FILL", "BOX", "SHARED", "STAY", "PAUSE", "ACT", "AGAIN", "LOST", "SAVE", "LESS"
 GRID = (
     "".join(f'[stores.{name}{n}]\ncapacity = "100kB"\n' for name in TRIOS for n in (1, 2, 3))
     + '[stores.HOME]\n[stores.TAPE]\ntype = "tape"\n[stores.TINY]\ncapacity = "1kB"\n'
@@ -117,6 +117,21 @@ def test_a_later_try_of_a_rebalance_that_has_ended_moves_nothing_more(site):
     assert len(site.datasets_at("LOST1")) == 1
     site.cli("store", "rebalance", "LOST1", "--bytes", "10kB", "--again", "--wait")
     assert site.datasets_at("LOST1") == []
+
+
+def test_an_amount_that_an_unfinished_rebalance_covered_moves_nothing_when_it_is_repeated(site):
+    for name in "less0", "less1", "less2":
+        site.put(name, "HOME", 1)
+        site.keep(name, "LESS1", "LESS2")
+    words = "store", "rebalance", "LESS1", "--bytes", "10kB", "--wait"
+    with site.held("mover"):
+        assert site.rebalance("LESS1", bytes=20_000)["bytes"] == 20_000
+        assert site.cli(*words, "--timeout", "0.1s", check=False).returncode == 75
+    site.rebalanced("LESS1")
+    assert site.rebalance("LESS1", bytes=20_000, dry_run=True)["moves"] == []
+    site.cli(*words)
+    assert site.rebalance("LESS1", bytes=20_000)["moves"] == []
+    assert len(site.datasets_at("LESS1")) == 1
 
 
 def test_rules_that_share_files_move_together_to_a_store_that_has_no_copy_yet(site):

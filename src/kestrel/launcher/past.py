@@ -17,7 +17,7 @@ from kestrel.catalogue.grid import last_changes, ledger
 from kestrel.catalogue.grid.ledger import BORN_HERE, MISSING, Earlier
 from kestrel.catalogue.migrations.frozen import keys as old_keys
 from kestrel.catalogue.people import revocations
-from kestrel.catalogue.restoring import doubts, downtimes, markers, replaced, stamps
+from kestrel.catalogue.restoring import doubts, downtimes, in_place, markers, replaced, stamps
 from kestrel.catalogue.restoring.replaced import Replaced, Unreadable, attempt
 from kestrel.catalogue.restoring.witnesses import line_of
 from kestrel.launcher.postgres import with_database
@@ -87,6 +87,7 @@ class Past:
             async with replaced.opened(live_url) as live:
                 found |= {one.name: one for one in await attempt(live, ledger.handed_on) or ()}
                 self._unseen |= bool(await attempt(live, lambda tx: tx.value(_WENT_BACK)))
+                self._unseen |= bool(await attempt(live, in_place.may_have_gone_back))
                 unknown, live_answers = await live.read(partial(_lacked, rows=unknown)), True
         for one in sorted((one for one in found.values() if one.name not in done), key=lambda one: one.at):
             self._earlier[one.name] = one

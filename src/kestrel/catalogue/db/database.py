@@ -17,7 +17,7 @@ from weakref import WeakSet
 
 import asyncpg
 
-from kestrel.catalogue.db import allowances, timekeeping, verdicts
+from kestrel.catalogue.db import allowances, own_server, timekeeping, verdicts
 from kestrel.catalogue.db.across import Crossing
 from kestrel.catalogue.db.connections import BORROWER, SESSION, Pool, Silenced, for_everyone
 from kestrel.catalogue.db.directory import Directory
@@ -376,6 +376,7 @@ class Database:
                         await tx.flush()
                         if crossing and crossing.others:
                             await crossing.prepare()
+                        reached = await own_server.reached(connection) if self.pool.memory.is_needed else None
                         committing = True
                         await connection.execute(f"{tx.last_checks()}; EXECUTE fence; COMMIT{reset}")
                     except (KestrelError, UNSENT, SHORT, Uncounted, *CONFLICTS) as refusal:
@@ -385,6 +386,7 @@ class Database:
                             await crossing.roll_back()
                     else:
                         require_replicated(connection)
+                        self.pool.memory.note(reached)  # A failover may lose it before the next heartbeat.
                         committed, self._fences = True, self._fences + 1
                         whole = not (crossing and crossing.others) or await crossing.commit()
         except ConnectionError as error:

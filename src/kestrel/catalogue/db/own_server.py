@@ -59,6 +59,15 @@ def recorded() -> Reached | None:
         return None
 
 
+async def reached(connection: asyncpg.Connection) -> Reached | None:
+    """A catalogue that is in doubt teaches nothing, since the right one may yet be put back."""
+    for line, run, tx, moment, present in await connection.fetch(_REACHED, DELETION_DOUBT.key):
+        if run != present:
+            raise ConnectionError("its tables have been loaded anew")  # So that a new connection enters it.
+        return Reached(moment, tx, line, run)
+    return None
+
+
 class Memory:
     """How far one process has seen the catalogue come."""
 
@@ -77,11 +86,13 @@ class Memory:
         return Entry(Doubt(doubt), ahead)
 
     async def look(self, connection: asyncpg.Connection) -> None:
-        """A catalogue that is in doubt teaches nothing, since the right one may yet be put back."""
-        for line, run, tx, moment, present in await connection.fetch(_REACHED, DELETION_DOUBT.key):
-            if run != present:
-                raise ConnectionError("its tables have been loaded anew")  # So that a new connection enters it.
-            self.seen = Reached(moment, tx, line, run)
+        self.note(await reached(connection))
+
+    def note(self, new: Reached | None) -> None:
+        """Only what is committed. Answers may arrive out of order."""
+        old = self.seen
+        if new and not (old and (old.line, old.run) == (new.line, new.run) and old.tx > new.tx):
+            self.seen = new
 
     async def keep(self) -> None:
         if self.seen and _record:

@@ -15,6 +15,11 @@ CREATE FUNCTION server_run() RETURNS text LANGUAGE sql STABLE AS $$
 CREATE FUNCTION last_tx_with_events() RETURNS xid8 LANGUAGE sql STABLE AS $$
     SELECT greatest((SELECT max(tx) FROM event_batches), trimmed_tx) FROM feed $$;
 
+CREATE FUNCTION has_future_ids() RETURNS boolean LANGUAGE sql AS $$
+    SELECT (pg_current_xact_id() < greatest(last_tx_with_events(),
+        (SELECT max(greatest(after_tx, pg_snapshot_xmax(added_in))) FROM webhooks),
+        (SELECT max(made_by) FROM reservations))) IS TRUE $$;
+
 -- Comes before any other work of a connection. The arguments are the furthest that its process or machine has seen.
 CREATE FUNCTION enter_own_server(seen_line uuid, seen_run text, seen_tx xid8, seen_moment timestamptz,
     OUT doubt text, OUT ahead boolean) LANGUAGE plpgsql AS $$
@@ -28,15 +33,13 @@ BEGIN
     IF own.run <> server_run() THEN
         UPDATE own_server o SET run = server_run(), former_run = CASE WHEN was = '' THEN o.run END,
             last_tx = CASE WHEN was = '' THEN last_tx_with_events() ELSE o.last_tx END,
-            last_moment = (SELECT moment FROM clock),
-            ahead = o.ahead OR pg_current_xact_id() < greatest(last_tx_with_events(),
-                (SELECT max(greatest(after_tx, pg_snapshot_xmax(added_in))) FROM webhooks),
-                (SELECT max(made_by) FROM reservations))
+            last_moment = (SELECT moment FROM clock), ahead = o.ahead OR has_future_ids()
         RETURNING * INTO own;
         doubt := coalesce(nullif(was, ''), 'unknown');
     END IF;
-    IF seen_line = own.line AND seen_run <> own.run THEN
-        IF seen_tx > own.last_tx THEN
+    IF seen_line = own.line THEN
+        -- A server can go back without a start, as when a snapshot has its memory too.
+        IF seen_tx > (CASE seen_run WHEN own.run THEN last_tx_with_events() ELSE own.last_tx END) THEN
             doubt := 'behind';
         -- One that left long before the former run's end cannot tell whether this is its end, or a backup's.
         ELSIF doubt = 'unknown' AND seen_run = own.former_run AND seen_moment >= own.last_moment - interval '15 seconds' THEN

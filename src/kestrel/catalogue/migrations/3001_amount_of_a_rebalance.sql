@@ -1,1 +1,1 @@
-ALTER TABLE rebalanced ADD asked bigint;
+ALTER TABLE rebalanced ADD asked bigint[] NOT NULL DEFAULT '{}';

@@ -9,12 +9,19 @@ from kestrel.model.settings import DELETION_DOUBT
 
 # For a backup that Kestrel itself has loaded, before any pool enters it. It may come from the other kind of server.
 UNWATCH = f"DELETE FROM own_server; DELETE FROM settings WHERE key = '{DELETION_DOUBT.key}'"
-_WATCH = "INSERT INTO own_server (run) SELECT server_run() WHERE NOT EXISTS (SELECT FROM own_server) RETURNING true"
+_WATCH = """INSERT INTO own_server (run, last_tx, ahead) SELECT server_run(), last_tx_with_events(), has_future_ids()
+    WHERE NOT EXISTS (SELECT FROM own_server) RETURNING true"""
+_IN_DOUBT = "SELECT run <> server_run() OR EXISTS (SELECT FROM settings WHERE key = $1 AND value <> '') FROM own_server"
 
 
 async def watch(tx: Tx) -> bool:
     """From now on it is noticed if the catalogue goes back. Returns whether that is new."""
     return bool(await tx.value(_WATCH))
+
+
+async def may_have_gone_back(tx: Tx) -> bool:
+    """Also if no process has entered it since its server started."""
+    return bool(await tx.value(_IN_DOUBT, DELETION_DOUBT.key))
 
 
 async def is_ahead(tx: Tx) -> bool:
@@ -24,7 +31,7 @@ async def is_ahead(tx: Tx) -> bool:
 
 async def note_renumbered(tx: Tx) -> None:
     """What was seen under the old ids can be compared with nothing."""
-    await tx.execute("UPDATE own_server SET ahead = false, line = DEFAULT, former_run = NULL")
+    await tx.execute("UPDATE own_server SET ahead = false, line = DEFAULT, former_run = NULL, last_tx = '1'")
 
 
 async def protect(tx: Tx, fresh_keys: doubts.Keys, *, trusted: bool) -> list[str]:

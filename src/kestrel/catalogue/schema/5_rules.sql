@@ -91,7 +91,7 @@ CREATE TABLE rebalanced (
     -- What was at the store then. Of rows that move together, the first has it all. NULL if version 0.4 began it.
     files bigint,
     bytes bigint,
-    asked bigint,  -- The amount that the store's last command named, if any.
+    asked bigint[] NOT NULL DEFAULT '{}',  -- The amounts of all commands that it has counted for.
     PRIMARY KEY (store, did, rule)
 );
 

@@ -57,7 +57,7 @@ async def rebalance(call: Call, name: str, body: Rebalancing) -> RebalancePlan:
     earlier, chosen = await reports.of(db, store), list[choosing.Moving]()
     # A repeat must add nothing. What has gone already shows in the store's fill, but not in an amount.
     own, goes_on = sum(one.bytes for one in begun), bool(begun) or not earlier.done
-    goes_on |= bool(body.bytes) and body.bytes == earlier.bytes_asked and not body.again
+    goes_on |= body.bytes in earlier.amounts_asked and not body.again
     counted = max(own, earlier.bytes - earlier.bytes_kept) if body.bytes and goes_on else earlier.bytes_left
     if (wanted := wanted - counted) > 0:
         try:
@@ -90,6 +90,8 @@ async def rebalance(call: Call, name: str, body: Rebalancing) -> RebalancePlan:
             await call.write(partial(reports.forget, store=store.id, finished=earlier))
         if not (chosen := await starting.start(write, store.id, chosen)) and not begun:
             raise UnsupportedOperation(starting.CHANGED)
+    elif goes_on and not body.dry_run:
+        await call.write(partial(reports.note_asked, store=store.id, size=body.bytes))
     moves = begun + described(chosen)
     files, size = sum(one.files for one in moves), sum(one.bytes for one in moves)
     return RebalancePlan(name, body.dry_run, files, size, max(0, counted - own), max(0, wanted + own - size), moves)

@@ -13,7 +13,7 @@ from kestrel.model.stores import Store
 from kestrel.net.clock import clock
 
 NOTED = "SELECT did, rule, since, files, bytes, asked FROM rebalanced WHERE store = $1"
-ASKED = "UPDATE rebalanced SET asked = $2 WHERE store = $1 AND asked IS DISTINCT FROM $2"
+ASKED = "UPDATE rebalanced SET asked = asked || $2::bigint WHERE store = $1 AND $2 <> ALL(asked)"
 FORGET = "DELETE FROM rebalanced WHERE store = $1 AND since <= $2"
 
 
@@ -28,13 +28,13 @@ class RebalanceReport(Struct):
     bytes_kept: int = 0  # They stay after all, since rules have changed.
     done: bool = True
     why: str | None = None  # What holds it up.
-    bytes_asked: int | None = None  # If it was given an amount.
+    amounts_asked: tuple[int, ...] = ()  # To ask for one of these again is a repeat.
 
 
 async def of(db: Database, store: Store) -> RebalanceReport:
     noted = await db.read(lambda tx: tx.rows(NOTED, store.id))
     report = RebalanceReport(store.name, max((row["since"] for row in noted), default=None))
-    report.bytes_asked = next((row["asked"] for row in noted), None)
+    report.amounts_asked = tuple(sorted({size for row in noted for size in row["asked"]}))
     survey = Survey(db, store, report.started_at)
     await survey.read_rules({row["rule"] for row in noted})  # Before the files, whose locks may move meanwhile.
     unwalked = {
@@ -74,7 +74,8 @@ def _obstacle(db: Database, store: Store, survey: Survey) -> str | None:
 
 
 async def note_asked(tx: Tx, store: int, size: int | None) -> None:
-    await tx.execute(ASKED, store, size)
+    if size:
+        await tx.execute(ASKED, store, size)
 
 
 async def forget(tx: Tx, store: int, finished: RebalanceReport) -> None:
