@@ -118,6 +118,13 @@ def test_an_upload_to_a_failing_store_fails_and_can_be_repeated(cluster, run):
     assert read(run.out) == run.contents
 
 
+def test_a_download_warns_of_an_unknown_site_and_not_of_another_spelling(cluster, run):
+    upload(cluster, run)
+    for site, unknown in ("aWay", False), ("afar", True):
+        done = cluster.cli("download", run.did, "--to", run.out, "--site", site)
+        assert ("No store is at the site" in done.stderr) == unknown
+
+
 def test_a_missing_and_a_damaged_replica_are_passed_over_reported_and_repaired(cluster, run):
     upload(cluster, run)
     cluster.cli("rule", "add", run.did, "--where", "AWAY", "--wait")

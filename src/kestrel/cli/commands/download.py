@@ -10,6 +10,7 @@ from kestrel.cli.arguments import DID, dids_given, from_file_option, parallel_op
 from kestrel.cli.progress import Progress
 from kestrel.model.names import Did
 from kestrel.model.spelling import suggestion
+from kestrel.model.stores import as_place
 
 
 @cli.command()
@@ -35,7 +36,8 @@ def download(
     next one is tried. Repeat the command to resume.
     """
     wanted = dids_given(dids, from_file)
-    if site and site not in (sites := {store["site"] for store in connect().get("/v1/stores")}):
+    sites = {store["site"] for store in connect().get("/v1/stores")} if site else set()
+    if site and as_place(site) not in map(as_place, sites):
         output.warn(f"No store is at the site {site!r}, so none counts as near.{suggestion(site, sites)}")
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that no partial file stays.
     started = time.monotonic()
