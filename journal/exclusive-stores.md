@@ -16,9 +16,9 @@ One mark, off by default: only Kestrel writes here, and nothing here is a link o
 | How is such a path known, if it is dark? | By its whole form: a scope, a folder of Kestrel's, and the suffix | A restore forgets its record. The suffix alone would also take a site's copy of the tree, or another cluster's store in a folder |
 | What becomes of a spare adopted copy? | It is unlisted, and is then dark | Kept listed, it would hold up every drain and erasure |
 | And of a dark file? | It is held, and not claimed | So it can still be registered. Left as condemned, it would be looked at in every pass, and would go unseen the moment that the mark is given |
-| Which stores are searched for links? | All with adoptions, but exclusive ones of another site | Within a site the search costs what it did, and catches a mark given in haste |
+| Which stores are searched for links? | All with adoptions, but exclusive ones where the two name different sites | Within a site the search costs what it did, and catches a mark given in haste. Taking a store's name for its site [lost a file](bugs/link-between-stand-ins-loses-its-target.md) |
 | Does the mark follow a store to a new URL? | No, unless it is given again | It is a word about one folder |
-| Which stores have it after an upgrade? | The stand-ins, by the launcher | A migration cannot tell a stand-in that imitates XRootD from the real one. The column is NULL until somebody has said, so a `--no-exclusive` lasts |
+| Which stores have it after an upgrade? | The stand-ins that the catalogue's launcher runs | A migration cannot tell a stand-in that imitates XRootD from the real one, and [nor can the kind](bugs/former-stand-in-is-marked-exclusive.md). The column is NULL until somebody has said, so a `--no-exclusive` lasts |
 
 ## New stores
 A store [deep within another](bugs/k30-deeply-nested-store-counts-twice.md) counted as a second place until the search got there, which can take days.

@@ -1,6 +1,6 @@
 # A store that was down held up a deletion at another, with no reason given
 
-**Known issue (stuck or slow).** A store that is down and has an adopted copy holds up the deletion of that file at a healthy store, unless it is marked exclusive and is at another site.
+**Known issue (stuck or slow).** A store that is down and has an adopted copy holds up the deletion of that file at a healthy store, unless it is marked exclusive and the two name different sites.
 
 **Partly fixed.**
 

@@ -1,6 +1,6 @@
 # A store deep within another counted as a second place
 
-**Fixed.**
+**Fixed, up to a limit.**
 
 **Found by** a model that read the manual's limits and the journal against the promises.
 
@@ -15,5 +15,7 @@ It has no limit of depth: from 16 levels on, only a folder that lists the same a
 
 **The time before the search's end.** A new store now records the earlier stores that it may lie within or hold, and counts as one place with each until both walks have ended.
 [The design](../exclusive-stores.md#new-stores) has the options and the cost. Stores that name different sites, and one that only changes its URL, count as separate until the search finds otherwise.
+
+**The limit.** A site can make a URL lead into another store at any time, with no word to Kestrel. Both stores then answer as before, but for the listing of one folder. The expected failure shows that.
 
 **Test.** `tests/audit/test_overlap.py`: `test_two_stores_are_not_two_places_before_the_search_has_ended`, `test_a_search_that_was_hindered_tells_nothing_apart` and `test_the_search_passes_over_nothing`.

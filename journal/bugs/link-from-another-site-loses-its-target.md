@@ -8,7 +8,7 @@
 
 **Cause.** Links were not sought between stores that named different sites.
 
-**Fix.** They are sought at every store, unless it is also [marked exclusive](../exclusive-stores.md).
+**Fix.** They are sought at every store, unless the two name different sites and it is also [marked exclusive](../exclusive-stores.md).
 
 **Cost.** A mirror that kept its dates looks like a link, so its original stays until the mirror's store is marked.
 

@@ -95,6 +95,20 @@ async def test_a_hostile_site_loses_no_bytes_and_every_listed_replica_can_be_rea
     assert not await rig.breaches()
 
 
+@pytest.mark.parametrize("sites", [{}, {"A": "lyon"}, {"B": "lyon"}, {"A": "lyon", "B": "Lyon"}])
+async def test_a_link_is_sought_at_an_exclusive_store_that_may_be_at_the_same_site(rig, audit, sites):
+    """Stand-ins have the mark without anybody's word, and mostly name no site."""
+    for name, site in sites.items():
+        await Doubts(rig).change(name, attributes={"site": site})
+    (link := rig.sites["B"].root / "link").symlink_to(rig.sites["A"].plant("calib/f", DATA))
+    await audit.register("f", "A", "calib/f", DATA)
+    await audit.register("f", "B", "link", DATA)
+    await rig.add_rule("f", "B")
+    await rig.evaluate()
+    await reap(rig, "f", "A")
+    assert len((await rig.file("f")).replicas) == 1 and link.read_bytes() == DATA
+
+
 async def test_what_was_left_goes_once_the_store_is_marked(rig, audit):
     await Doubts(rig).change("A", exclusive=False)
     spare, stray = rig.sites["A"].plant("calib/f", DATA), rig.sites["A"].plant("out/job17", b"other")
@@ -150,3 +164,11 @@ async def test_an_upgrade_marks_the_stand_ins_and_names_the_other_stores(rig, au
     await rig.db.run(lambda tx: stores.note_stand_ins(tx, by_url))
     assert await audit.sql("SELECT name FROM stores WHERE exclusive") == [("A",)]
     assert "`kestrel store set B --exclusive`" in unmarked_stores.notice(rig.config.database_url)
+
+
+async def test_a_stand_in_that_was_pointed_at_real_storage_is_not_marked_at_the_next_start(rig, audit):
+    """It keeps its kind until somebody changes that."""
+    by_url = {rig.store(name).url: StoreKind.STANDIN for name in "ABC"}
+    await Doubts(rig).change("A", url="https://127.0.0.1:1/a/")
+    await rig.db.run(lambda tx: stores.note_stand_ins(tx, by_url))
+    assert await audit.sql("SELECT name FROM stores WHERE exclusive IS NOT TRUE") == [("A",)]

@@ -16,12 +16,6 @@ from tests.support.trust import Doubts
 DATA, NEWER = b"calibration 2025", b"calibration 2026"
 
 
-@pytest.fixture(autouse=True)
-async def others_may_hold_links(rig):
-    for store in "BC":
-        await Doubts(rig).change(store, exclusive=False)
-
-
 def rewrite(path, data=NEWER, date=None):
     path.write_bytes(data)
     os.utime(path, (date or time.time() + 5,) * 2)
@@ -138,8 +132,9 @@ async def test_a_copy_stays_listed_while_a_store_that_may_have_a_link_to_it_is_d
     assert not path.exists()
 
 
-async def test_a_mirror_with_the_same_date_at_an_exclusive_store_is_no_link(rig, audit):
-    await Doubts(rig).change("B", exclusive=True)
+async def test_a_mirror_with_the_same_date_at_an_exclusive_store_of_another_site_is_no_link(rig, audit):
+    for store in "AB":
+        await Doubts(rig).change(store, exclusive=True, attributes={"site": store})
     for store in "BA":
         os.utime(path := rig.sites[store].plant(f"{store}/f", DATA), (1e9, 1e9))
         await audit.register("f", store, f"{store}/f", DATA)
@@ -148,7 +143,7 @@ async def test_a_mirror_with_the_same_date_at_an_exclusive_store_is_no_link(rig,
 
 
 async def test_the_reaper_leaves_the_target_of_a_link_at_a_store_of_another_site(rig, audit):
-    await audit.sql("UPDATE stores SET attributes = jsonb_build_object('site', name)")
+    await audit.sql("UPDATE stores SET attributes = jsonb_build_object('site', name), exclusive = name = 'A'")
     await rig.db.refresh_grid()
     (link := rig.sites["B"].root / "link").symlink_to(await adopted_at_a(rig, audit))
     await audit.register("f", "B", "link", DATA)

@@ -399,6 +399,14 @@ async def test_the_search_passes_over_nothing(rig, monkeypatch, hindrance):
     assert await one_place(rig)
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="k30-deeply-nested-store-counts-twice")
+async def test_a_store_that_comes_to_lie_deep_within_another_is_one_place_at_once(rig, monkeypatch):
+    monkeypatch.setattr(nesting, "BUDGET", 1)
+    alias(rig, "B", rig.sites["A"].root / "groups/2024/disk")
+    await nesting.Search(rig.context).step()
+    assert await one_place(rig)
+
+
 async def add_b_afresh(rig):
     """A and B name no site, and are not exclusive."""
     await sql(rig, "DELETE FROM stores WHERE name = 'B'")
@@ -427,7 +435,7 @@ async def test_two_stores_are_not_two_places_before_the_search_has_ended(rig, mo
         alias(rig, within[0], rig.sites[within[1]].root / "groups/2024/disk")
     else:
         (rig.sites["A"].root / "groups/2024/disk").mkdir(parents=True)
-    with pytest.raises(InsufficientTargetRSEs, match="B is new"):
+    with pytest.raises(InsufficientTargetRSEs, match="B is new, and counts as one place with A"):
         await rig.add_rule("f", "A|B", copies=2)
     await rig.add_rule("f", "B")
     search, taken = nesting.Search(rig.context), []

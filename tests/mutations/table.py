@@ -1620,9 +1620,21 @@ MUTATIONS = {
     ),
     "link-needs-the-mark": Mutation(
         "decisions/store_kinds.py",
-        "other.exclusive and target.site",
-        "target.site",
+        "other.exclusive and not may_share_a_site",
+        "not may_share_a_site",
         "audit/test_exclusive_stores.py::test_a_hostile_site_loses_no_bytes_and_every_listed_replica_can_be_read",
+    ),
+    "link-needs-two-sites": Mutation(
+        "decisions/store_kinds.py",
+        "not may_share_a_site(target, other)",
+        "target.site != other.site",
+        "audit/test_exclusive_stores.py::test_a_link_is_sought_at_an_exclusive_store_that_may_be_at_the_same_site",
+    ),
+    "only-running-stand-ins-are-marked": Mutation(
+        "catalogue/grid/stores.py",
+        "one.exclusive is None and one.url in by_url",
+        "one.exclusive is None",
+        "audit/test_exclusive_stores.py::test_a_stand_in_that_was_pointed_at_real_storage_is_not_marked_at_the_next_start",
     ),
     "new-store-in-doubt": Mutation(
         "model/stores.py",

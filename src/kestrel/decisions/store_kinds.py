@@ -62,11 +62,11 @@ def may_be_off_tape(store: Store, replica: Replica) -> bool:
 def may_link_into(target: Store, other: Store) -> bool:
     """Whether a replica at the other may be a link to a path at `target`. Two sites may see one file system.
 
-    The other's mark as exclusive rules that out. Within a site it is not relied on, since links are likeliest there.
+    The other's mark as exclusive rules that out only if they name different sites. Within one, links are likeliest.
     """
     if target.id == other.id or target.overlaps(other):
         return True
-    vouched = other.exclusive and target.site != other.site
+    vouched = other.exclusive and not may_share_a_site(target, other)
     return not vouched and other.tape <= target.tape and StoreKind.S3 not in (target.kind, other.kind)
 
 

@@ -121,7 +121,7 @@ class LastLook:
             if id_ != doomed.store and not await self._answers(store := self._context.db.grid.stores[id_], path):
                 raise Later(
                     f"An adopted replica at {store.name}, which does not answer, may be a link to it. "
-                    "That is ruled out if that store is marked exclusive, and is at another site.",
+                    "That is ruled out if that store is marked exclusive, and the two name different sites.",
                     blamed=id_,
                 )
 
@@ -162,7 +162,7 @@ class LastLook:
             here = store == doomed.store
             pair = (stores[doomed.store], doomed.path), (stores[store], path)
             if (here and doomed.unapproved) or not await known_apart(self._context.driver, *pair):
-                there = "" if here else f" at {stores[store].name}, which is not an exclusive store of another site"
+                there = "" if here else f" at {stores[store].name}, not known as an exclusive store of another site"
                 return f"it may be another name of the replica {path}{there}"
         return None
 

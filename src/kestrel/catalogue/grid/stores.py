@@ -89,8 +89,7 @@ async def note_stand_ins(tx: Tx, by_url: Mapping[str, StoreKind]) -> None:
     await tx.execute(SQL.note_stand_ins, list(by_url))
     known = (await hold(tx)).values()
     await save(tx, {one.name: {"kind": by_url[one.url]} for one in known if one.kind is None and one.url in by_url})
-    stand_ins = (one for one in known if one.url in by_url or one.kind is StoreKind.STANDIN)
-    await save(tx, {one.name: {"exclusive": True} for one in stand_ins if one.exclusive is None})
+    await save(tx, {one.name: {"exclusive": True} for one in known if one.exclusive is None and one.url in by_url})
 
 
 async def note_test(tx: Tx, tested: Store, failure: str | None) -> None:
