@@ -32,6 +32,10 @@ Four patches followed: a look before the registration, a limit on the paths take
 
 Of 13 stock clients that send one file at once, some still fail: with the exit code 79 if they find it there before their own write, and with 16 if another has stated its rule. The codes 21 and 1, which came with the look, were not seen again.
 
+A source was first handed to the sweeper once its witness had passed. But the sweeper deletes [with no witness, however late](bugs/source-goes-on-a-stale-witness.md). Now each try checks one, and the row stays until the bytes have gone.
+
+A lost file can still list a client's path as its bad replica, so that it is read again. [The reaper gives that path back](bugs/restore-makes-no-register-write-a-bad-replica.md) as a row.
+
 ## What it costs
 
 - One copy within the store for each `--register-after-upload`, and room for both until the copy is saved. S3 copied before too.

@@ -18,7 +18,7 @@ and a cap on the number of paths would bound nothing. The only bound is to carry
 
 **Cost:** A row and a look-up for each early path.
 
-**Test:** `tests/transfers/test_loose_paths.py`, `test_what_is_written_early_goes_when_its_registration_is_refused` and
+**Test:** `tests/transfers/test_loose_paths.py`, `test_what_is_written_early_goes_when_its_writer_gives_it_up` and
 `test_a_clients_path_is_watched_until_its_token_has_ended`. The table that it looks at is new, so it cannot run without the fix.
 `test_upload_safety.py`, `test_an_upload_that_has_outgrown_its_file_is_not_waited_for`, failed without its fix.
 `test_unbooked_bytes.py` shows that the size is not bounded, as an expected failure.

@@ -13,6 +13,8 @@ It was the same for a name that was registered at another store.
 
 **Fix:** The paths of a failed upload by Rucio's client [stay on record as unregistered writes](../writes-are-sources.md).
 
+One that was open at a restore [took another way](restore-makes-no-register-write-a-bad-replica.md).
+
 **Cost:** What a killed or garbled job wrote stays until an audit, or until its account deletes it. Bytes under a name that stands for others cannot be registered.
 
 **Test:** `test_it_stays_though_a_dead_try_had_stated_other_bytes`.

@@ -20,6 +20,7 @@ from tests.cells.spread import FILES, half_committed, locks, uncommitted
 from tests.support import history
 from tests.support.cells import away, cell_at, change_grid, running_cells
 from tests.support.database import fresh_database, migrate_quickly
+from tests.support.early_writes import write_early
 from tests.support.rig import did, only
 from tests.support.rule_steps import sql
 from tests.support.world import World
@@ -129,6 +130,17 @@ async def test_usual_charges_ask_no_other_cell(world):
         await (rig := world.rigs[1]).evaluate()
         await rig.db.run(lambda tx: early_paths.reserve(tx, did("early"), rig.store("A"), rig.author))
     assert await world.locked_at("g") == {"B"}
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="unregistered-bytes-stay-unpaid")
+async def test_unregistered_writes_in_one_cell_stop_further_ones_in_another(world):
+    await world.rigs[0].set_quota("*", 100)
+    for cell in 1, 2:
+        await world.claim(f"f{cell}", cell)
+    await write_early(world.rigs[1], "f1", "A")
+    await sql(world.rigs[1], "UPDATE early_paths SET bytes = 100")  # As its first look would.
+    with pytest.raises(InsufficientAccountLimit):
+        await write_early(world.rigs[2], "f2", "A")
 
 
 async def test_a_silent_cell_keeps_only_its_own_allowance_and_causes_no_refusal(world, postgres_server, monkeypatch):

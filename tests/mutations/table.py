@@ -544,9 +544,43 @@ MUTATIONS = {
     ),
     "source-goes-without-a-witness": Mutation(
         "verification/early_bytes.py",
-        "one.equal and await _is_spare(context, store, file)",
-        "one.equal",
+        "not await fault_of(context, file, witness, read=read)",
+        "True",
         OF_SOURCES + "a_source_stays_while_its_copy_is_in_doubt",
+    ),
+    "source-goes-on-a-cached-checksum": Mutation(
+        "verification/early_bytes.py",
+        "witness, read=read)",
+        "witness)",
+        OF_SOURCES + "a_source_stays_if_its_copy_has_rotted_behind_a_cached_checksum",
+    ),
+    "source-goes-on-an-unlisted-witness": Mutation(
+        "catalogue/lifecycle/spent_writes.py",
+        "(file, witness) in listed",
+        "True",
+        OF_SOURCES + "a_source_stays_if_a_doubt_arises_while_its_witness_is_checked",
+    ),
+    "source-goes-in-a-cell-that-is-cut-off": skipping(
+        "catalogue/lifecycle/spent_writes.py",
+        "not await hearing.is_current(tx)",
+        OF_SOURCES + "no_write_goes_in_a_cell_that_may_have_missed_a_pause",
+    ),
+    "late-bytes-go-in-a-cell-that-is-cut-off": Mutation(
+        "catalogue/lifecycle/late_bytes.py",
+        " and await hearing.is_current(tx)",
+        "",
+        OF_SOURCES + "no_write_goes_in_a_cell_that_may_have_missed_a_pause",
+    ),
+    "kept-write-stays-loose": Mutation(
+        "catalogue/lifecycle/early_paths.py",
+        "loose_paths.spare(tx, at.store, path)",
+        "pass",
+        OF_SOURCES + "other_bytes_under_a_known_name_outlast_a_restore_and_the_mending_of_that_file",
+    ),
+    "write-goes-as-a-bad-replica": skipping(
+        "verification/last_look.py",
+        "replica.is_unregistered_write",
+        OF_SOURCES + "other_bytes_under_a_known_name_outlast_a_restore_and_the_mending_of_that_file",
     ),
     "edit-passes-for-an-equal-write": Mutation(
         "verification/early_bytes.py",

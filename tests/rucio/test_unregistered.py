@@ -117,6 +117,7 @@ def test_its_writer_can_have_it_deleted_and_nobody_else(cluster, mei, raj, new_f
     cluster.client.post("/v1/unregistered/delete", {"account": "raj", "paths": [kept["path"]]})
     delete = partial(cluster.cli, "unregistered", "delete", f"mei:{path.name}", "--account", "mei")
     assert "Would delete 1 " in delete().stdout and not is_doomed(cluster, path)
+    assert "GENEVA_DSK" in delete("--store", "GENEVA_DSK", check=False).stderr
     delete("--yes")
     cluster.wait_until(lambda: not stored(cluster, "GENEVA_DISK", path))
     assert not unregistered(cluster, path) and stored(cluster, "GENEVA_DISK", other) and not is_doomed(cluster, other)

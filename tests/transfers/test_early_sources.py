@@ -3,17 +3,24 @@
 import hashlib
 import zlib
 from datetime import timedelta
+from unittest.mock import AsyncMock
 
 import pytest
 
-from kestrel.catalogue.copies import files, loose_paths
-from kestrel.catalogue.lifecycle import early_paths, uploads
+from kestrel.catalogue.copies import files, loose_paths, open_uploads
+from kestrel.catalogue.grid import hearing
+from kestrel.catalogue.lifecycle import early_paths, replicas, upload_steps, uploads
 from kestrel.daemons import reaper, verifier
 from kestrel.decisions.attempts import Promised
 from kestrel.model.errors import FileConsistencyMismatch, ReplicaNotFound, UnsupportedOperation
 from kestrel.model.files import DidState
+from kestrel.model.names import incarnation_of
+from kestrel.storage.errors import Failure, StorageError
+from kestrel.storage.webdav.driver import WebDav
 from kestrel.verification import early_bytes
+from kestrel.verification.checks import fault_of
 from kestrel.verification.sweeper import sweep
+from tests.audit.test_write_offs import rot
 from tests.support.early_writes import register_early, write_early
 from tests.support.old_data import migrate_again
 from tests.support.rig import did, eventually, only
@@ -161,3 +168,122 @@ async def test_an_upgrade_spares_a_write_whose_registration_the_last_release_had
     await clean_up(rig)
     assert lying(rig) == [DATA]
     assert (await register(rig)).available
+
+
+async def test_a_source_stays_if_its_copy_is_lost_after_a_deletion_that_failed(start, monkeypatch):
+    rig = await start()
+    source = rig.sites["A"].root / await write_early(rig, "f", "A", DATA)
+    file = await register(rig)
+    with monkeypatch.context() as patch:
+        patch.setattr(
+            WebDav, "delete", refused := AsyncMock(side_effect=StorageError("No", store=1, kind=Failure.DENIED))
+        )
+        await clean_up(rig, after=timedelta(seconds=11))
+    assert refused.called
+    (rig.sites["A"].root / file.path(file.available[0])).unlink()
+    await clean_up(rig)
+    assert source.exists() and await rig.db.read(lambda tx: early_paths.of_name(tx, did("f"), rig.store("A").id))
+
+
+@pytest.mark.parametrize("meanwhile", ["paused", "declared bad"])
+async def test_a_source_stays_if_a_doubt_arises_while_its_witness_is_checked(start, monkeypatch, meanwhile):
+    rig = await start()
+    source = rig.sites["A"].root / await write_early(rig, "f", "A", DATA)
+    file = await register(rig)
+
+    async def passes(*_, **__):
+        if meanwhile == "paused":
+            return await rig.set("deletion.paused", "true")
+        await rig.db.run(lambda tx: replicas.declare_bad(tx, [(file.id, rig.store("A").id)], "a test", None))
+
+    monkeypatch.setattr(early_bytes, "fault_of", passes)
+    await clean_up(rig)
+    assert source.exists() and await rig.db.read(lambda tx: early_paths.of_name(tx, did("f"), rig.store("A").id))
+
+
+async def test_no_write_goes_in_a_cell_that_may_have_missed_a_pause(start, monkeypatch):
+    rig = await start()
+    unwanted = await write_early(rig, "g", "A", EDIT)
+    await write_early(rig, "f", "A", DATA)
+    await register(rig)
+    await rig.db.run(lambda tx: early_paths.give_up(tx, [incarnation_of(unwanted)]))
+    with monkeypatch.context() as patch:
+        patch.setattr(hearing, "is_current", AsyncMock(return_value=False))
+        await clean_up(rig)
+    assert lying(rig) == [DATA, DATA, EDIT]
+    await clean_up(rig)
+    assert lying(rig) == [DATA]
+
+
+@pytest.mark.parametrize("read_directly", ["10B", "1MB"])
+async def test_a_source_stays_if_its_copy_has_rotted_behind_a_cached_checksum(start, read_directly):
+    rig = await start()
+    await rig.set("verify.read_directly", read_directly)
+    source = rig.sites["A"].root / await write_early(rig, "f", "A", DATA)
+    file = await register(rig)
+    rot(rig.sites["A"].root / file.path(file.available[0]))
+    assert not await fault_of(rig.context, file, file.available[0])
+    await clean_up(rig)
+    assert source.exists()
+
+
+async def restored_with_other_bytes(rig):
+    known = uploads.Upload(did("f"), 100, zlib.adler32(DATA[::-1]), "A", rig.author, by_name=True)
+    file, upload = only(await rig.db.run(lambda tx: uploads.start(tx, [known])))
+    rig.sites["A"].plant(file.path(upload), DATA)
+    await rig.db.run(open_uploads.note_restore)
+    return await rig.file("f")
+
+
+@pytest.mark.parametrize("seal", ["move", "copy"])
+async def test_other_bytes_under_a_known_name_outlast_a_restore_and_the_mending_of_that_file(start, seal):
+    rig = await start()
+    await rig.change("A", seal=seal)
+    file = await restored_with_other_bytes(rig)
+    with pytest.raises(FileConsistencyMismatch):
+        await rig.checker.claimed(file, *file.replicas, None)
+    assert (await rig.file("f")).lost
+    await rig.upload("f", "B", DATA[::-1])
+
+    async def is_tidy():
+        return len((await rig.file("f")).replicas) == 1
+
+    await rig.advance(timedelta(hours=3))
+    async with rig.running(reaper):
+        await eventually(is_tidy)
+    await clean_up(rig)
+    assert lying(rig) == [DATA] and await is_tidy()
+    [kept] = await rig.db.read(lambda tx: early_paths.page(tx, rig.author.account, (0, 0), 10))
+    await rig.db.run(lambda tx: early_paths.give_up(tx, [kept.key]))
+    await clean_up(rig)
+    async with rig.running(reaper):
+        await eventually(is_tidy)
+    assert lying(rig) == [] and await rig.breaches() == []
+
+
+@pytest.mark.parametrize("checked", [False, True])
+async def test_other_bytes_under_a_known_name_outlast_a_restore_and_the_freeing_of_that_name(start, checked):
+    rig = await start()
+    file = await restored_with_other_bytes(rig)
+    if checked:
+        with pytest.raises(FileConsistencyMismatch):
+            await rig.checker.claimed(file, *file.replicas, None)
+    assert await rig.db.run(lambda tx: upload_steps.disown(tx, file.id, None, proven=True))
+    await rig.advance(timedelta(hours=3))
+    async with rig.running(reaper):
+        await rig.until("SELECT NOT EXISTS (TABLE replicas)")
+    await clean_up(rig)
+    assert lying(rig) == [DATA]
+    assert (await register(rig)).available
+
+
+async def test_a_source_is_listed_again_once_the_file_that_was_copied_from_it_is_given_up(start):
+    rig = await start()
+    path = await write_early(rig, "f", "A", DATA)
+
+    async def as_copied(tx):
+        early_paths.note_compared(tx, path, 10**6, equal=True)
+
+    await rig.db.run(as_copied)
+    await clean_up(rig)
+    assert await rig.db.read(lambda tx: early_paths.page(tx, rig.author.account, (0, 0), 10))

@@ -116,7 +116,7 @@ async def test_bytes_that_land_late_stay_within_the_capacity(start):
     assert await used_at(rig) <= rig.store("A").capacity
 
 
-async def test_what_is_written_early_goes_when_its_registration_is_refused(start):
+async def test_what_is_written_early_goes_when_its_writer_gives_it_up(start):
     rig = await start()
     store, planted, keys = rig.store("A"), [], []
     for name, beneath in (("plain", ""), ("folder", "/deep/inside")):

@@ -15,6 +15,7 @@ from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.webdav.driver import WebDav
 from kestrel.verification import early_bytes
 from kestrel.verification.sweeper import sweep
+from tests.support.early_writes import write_early
 from tests.support.rig import did, eventually
 from tests.transfers.test_upload_copies import DATA, answered_pending, written
 
@@ -51,6 +52,18 @@ async def test_what_is_written_early_stays_and_no_more_is_signed_beyond_the_quot
     assert bytes_at(rig, "A") == sum(sizes)
     with pytest.raises(InsufficientAccountLimit) if sum(sizes) >= 100 else nullcontext():
         await reserve("g")
+
+
+async def test_what_is_written_early_counts_at_every_store_under_the_same_limit_and_at_no_other(start):
+    rig = await start()
+    await rig.set_quota("A|B", 100)
+    await rig.set_quota("C", 100)
+    await write_early(rig, "f", "A", bytes(100))
+    await rig.advance(timedelta(seconds=11))
+    await early_bytes.measure(rig.context)
+    with pytest.raises(InsufficientAccountLimit, match="counts 100 B"):
+        await write_early(rig, "g", "B")
+    await write_early(rig, "g", "C")
 
 
 async def test_writes_that_are_never_registered_do_not_pile_up_beyond_the_quota(start):

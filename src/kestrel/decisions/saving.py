@@ -8,9 +8,11 @@ from ipaddress import ip_address
 from itertools import chain, combinations
 from urllib.parse import urlsplit
 
+from msgspec.structs import replace
+
 from kestrel.decisions import attempts, transitions, uploading
 from kestrel.decisions.hindrances import is_sound
-from kestrel.model.attempts import Stage
+from kestrel.model.attempts import Evidence, Stage
 from kestrel.model.events import Event
 from kestrel.model.files import File, Replica, ReplicaState
 from kestrel.model.grid import Grid
@@ -68,8 +70,9 @@ def cannot_wait(file: File, store: int, grid: Grid) -> bool:
 def forget_losses(file: File) -> None:
     """Once a store has shown its bytes. See `uploading.never_seen`."""
     for replica in file.replicas:
-        if replica.stage is Stage.LOST and (file.available or file.settling):
-            file.change(replica, attempt=None)
+        if replica.attempt and replica.stage is Stage.LOST and (file.available or file.settling):
+            failed = replace(replica.attempt, stage=Stage.FAILED, evidence=Evidence.SEEN)
+            file.change(replica, attempt=failed if replica.is_unregistered_write else None)
 
 
 def apart(one: Store, other: Store) -> bool:

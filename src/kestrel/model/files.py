@@ -7,6 +7,7 @@ from msgspec import Struct, structs
 
 from kestrel.model.attempts import GIVEN_UP, Attempt, Stage
 from kestrel.model.names import SIGNED, Did, incarnation_of, is_within_clients_path, replica_path
+from kestrel.model.stores import Seal
 
 
 class DidKind(StrEnum):
@@ -63,6 +64,15 @@ class Replica(Struct, frozen=True, array_like=True, gc=False):
     @property
     def is_open(self) -> bool:
         return self.state is ReplicaState.UPLOADING
+
+    @property
+    def is_unregistered_write(self) -> bool:
+        """It has failed, and lies where Rucio's client wrote, or was moved from there. A lost file lists such paths."""
+        attempt = self.attempt
+        if not attempt or not attempt.by_name or attempt.source or self.verified_at:
+            return False
+        moved = attempt.seal is Seal.MOVE and self.incarnation == attempt.final
+        return attempt.stage in (Stage.FAILED, Stage.LOST) and (moved or self.incarnation == attempt.client)
 
     @property
     def pending(self) -> bool:
@@ -189,7 +199,10 @@ class File(Struct, array_like=True, gc=False):
 
     def change(self, replica: Replica, **fields: object) -> Replica:
         if replica.attempt and "state" in fields:  # A record is of one state, and ends with it.
-            fields.setdefault("attempt", None)
+            lasts = (
+                replica.is_unregistered_write and fields["state"] in DISCARDED
+            )  # It keeps those bytes from deletion.
+            fields.setdefault("attempt", replica.attempt if lasts else None)
         changed = structs.replace(replica, **fields)
         self.replicas = tuple([changed if r.incarnation == replica.incarnation else r for r in self.replicas])
         return changed

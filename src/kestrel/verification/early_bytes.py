@@ -1,20 +1,25 @@
-"""Measures unregistered writes, since no URL can bound them, and gives up those whose bytes a saved file has."""
+"""Measures unregistered writes, since no URL can bound them, and deletes those whose bytes a saved file has."""
 
 import asyncio
 from contextlib import suppress
 from functools import partial
 
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.lifecycle import early_paths
+from kestrel.catalogue.lifecycle import early_paths, late_bytes, spent_writes
 from kestrel.catalogue.lifecycle.early_paths import Unregistered
-from kestrel.model.files import DidState, File
-from kestrel.model.settings import DELETION_PAUSED
+from kestrel.catalogue.lifecycle.spent_writes import Spent
+from kestrel.decisions import sparing
+from kestrel.model.files import DidState, File, Replica, ReplicaState
+from kestrel.model.settings import READ_DIRECTLY
 from kestrel.model.stores import Store
+from kestrel.runner.batcher import batched_writes
 from kestrel.runner.context import Context
 from kestrel.storage.driver import Node
 from kestrel.storage.errors import StorageError
 from kestrel.verification.checks import fault_in, fault_of
+from kestrel.verification.last_look import Fate
 from kestrel.verification.md5s import Md5s
+from kestrel.verification.sweeper import delete_unlisted
 
 AT_ONCE = 200
 
@@ -32,6 +37,12 @@ async def measure(context: Context) -> bool:
     sizes: dict[Unregistered, int | None] = {}
     compared: list[tuple[str, int, bool]] = []
     spent: list[early_paths.Key] = []
+    doom = batched_writes(context.db, spent_writes.doom)
+
+    async def has_gone(one: Unregistered, store: Store, file: File) -> bool:
+        if not ((vouched := await _as_spent(context, one, file)) and (expires := await doom(vouched))):
+            return False
+        return await delete_unlisted(context, store, one.path, file.bytes, expires) is Fate.GONE
 
     async def look(one: Unregistered, store: Store, file: File | None) -> None:
         node = await node_at(context, store, one)
@@ -39,8 +50,10 @@ async def measure(context: Context) -> bool:
         if node and node.bytes is None:  # A folder is no client's upload. XRootD lets a URL write beneath its path.
             spent.append(one.key)
         elif file and one.compared == file.id:
-            if one.equal and await _is_spare(context, store, file):
+            if one.equal and await has_gone(one, store, file):
                 spent.append(one.key)
+        elif one.equal and one.compared:  # That file was given up, so it is its writer's concern again.
+            compared.append((one.path, one.compared, False))
         elif file and sizes[one] == file.bytes and file.verified(store.id) and not store.tape:
             md5 = await md5s.wanted(file.id)
             if read := await context.driver.check(store, one.path, file.bytes, one.server, whole=True, md5=bool(md5)):
@@ -63,13 +76,22 @@ async def measure(context: Context) -> bool:
     return len(due) == AT_ONCE
 
 
-async def _is_spare(context: Context, store: Store, file: File) -> bool:
-    """Of a write with this file's bytes. It is given up only when it can go at once, and a listed copy has passed."""
+async def _as_spent(context: Context, one: Unregistered, file: File) -> Spent | None:
+    """Of a write with this file's bytes, if it could go now and a listed copy has passed."""
     grid = context.db.grid
-    if grid[DELETION_PAUSED] or not store.open_for_deletion(file.seen_at):
-        return False
-    for replica in sorted(file.available, key=lambda one: one.store != store.id):
+    if not late_bytes.may_delete(grid, one.store, file.seen_at):
+        return None
+    if file.state is DidState.ERASED:
+        return Spent(one, file.id, None)
+    doomed = Replica(one.incarnation, one.store, ReplicaState.LEFTOVER)
+    for witness in sorted(sparing.witnesses(file, doomed, grid), key=lambda each: each.store != one.store):
+        store = grid.stores[witness.store]
+        if store.tape and store.id != one.store:  # It cannot be read, and its checksum may be old.
+            continue
+        # A cached checksum hides rot. That of a large copy will do only just after it was worked out or read.
+        fresh = witness.read_at and grid.timeline.age(witness.read_at, file.seen_at) <= sparing.LATELY
+        read = not store.tape and (file.bytes <= grid[READ_DIRECTLY] or not fresh)
         with suppress(StorageError):
-            if grid.stores[replica.store].bears_witness and not await fault_of(context, file, replica):
-                return True
-    return file.state is DidState.ERASED
+            if not await fault_of(context, file, witness, read=read):
+                return Spent(one, file.id, witness.incarnation)
+    return None

@@ -61,6 +61,8 @@ class LastLook:
     async def judge(self, file: File, replica: Replica) -> tuple[Judged, str | None]:
         """With the reason why the bytes there are not the file's. A checksum may be slow, so this comes early."""
         doomed = twins.doomed(file, replica, self._context.db.grid.stores[replica.store])
+        if replica.is_unregistered_write:
+            return Judged(doomed, ours=True), "Rucio's client may have written other bytes there"
         if file.was_adopted(replica) and self._why_kept(doomed):
             return Judged(doomed, ours=False), None
         if any(map(file.was_adopted, file.replicas)):

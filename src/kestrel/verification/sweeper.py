@@ -10,10 +10,11 @@ from kestrel.catalogue.copies.loose_paths import Loose
 from kestrel.catalogue.copies.twins import Doomed
 from kestrel.catalogue.lifecycle import late_bytes
 from kestrel.model.stores import Store
+from kestrel.model.timeline import WallTime
 from kestrel.runner.context import Context
 from kestrel.storage.driver import Driver, Node
 from kestrel.storage.errors import StorageError
-from kestrel.verification.last_look import Judged, LastLook
+from kestrel.verification.last_look import Fate, Judged, LastLook
 
 log = logging.getLogger(__name__)
 
@@ -36,6 +37,12 @@ async def _look(driver: Driver, store: Store, path: str) -> Node | None:
         return await driver.describe(store, path)
 
 
+async def delete_unlisted(context: Context, store: Store, path: str, size: int, expires: WallTime) -> Fate:
+    """For a path that Kestrel gave out, and has claimed for deletion."""
+    judged = Judged(Doomed(store.id, path, size, None), ours=True, open_to_client=True)
+    return (await LastLook(context).delete(judged, expires.timestamp())).fate
+
+
 async def _sweep_store(context: Context, store: Store, due: list[Loose]) -> None:
     """The store is asked after the catalogue, so bytes that it shows came after the path's deletion."""
     db, driver = context.db, context.driver
@@ -53,7 +60,6 @@ async def _sweep_store(context: Context, store: Store, due: list[Loose]) -> None
             hollow = {path for path, node in found.items() if node.bytes == 0}
             fileless, expires = await db.run(lambda tx: late_bytes.hand_over(tx, store.id, found, hollow))
             for path in fileless:
-                judged = Judged(Doomed(store.id, path, found[path].bytes or 0, None), ours=True, open_to_client=True)
-                await LastLook(context).delete(judged, expires.timestamp())
+                await delete_unlisted(context, store, path, found[path].bytes or 0, expires)
     except StorageError as error:
         log.info("the loose paths of %s will be looked at again: %s", store.name, error)

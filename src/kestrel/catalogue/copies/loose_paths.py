@@ -50,6 +50,11 @@ def watch_unfound(tx: Tx, file: File, replica: Replica, patience: timedelta) -> 
         watch(tx, replica.store, file.path(replica), file.seen_at + patience + UNFOUND_FOR, file.seen_at + patience)
 
 
+def spare(tx: Tx, store: int, path: str) -> None:
+    """For one whose bytes are to stay after all."""
+    tx.defer(SQL.spare, [(store, path)])
+
+
 async def take(tx: Tx, most: int) -> list[Loose]:
     return [Loose(*row) for row in await tx.rows(SQL.take, most)]
 

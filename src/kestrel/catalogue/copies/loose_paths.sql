@@ -5,6 +5,9 @@ FROM unnest($1::int[], $2::text[], $3::timestamptz[], $4::timestamptz[]) new (st
 GROUP BY store, path ORDER BY store, path
 ON CONFLICT (store, path) DO UPDATE SET due = least(old.due, excluded.due), until = greatest(old.until, excluded.until);
 
+-- name: spare
+DELETE FROM loose_paths l USING unnest($1::int[], $2::text[]) kept (store, path) WHERE (l.store, l.path) = (kept.store, kept.path);
+
 -- name: take
 -- Each is put off at once, by more the longer it has been watched, so a look that fails or is cut short comes again.
 UPDATE loose_paths SET due = least(

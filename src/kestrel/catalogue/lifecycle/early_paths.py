@@ -18,6 +18,7 @@ from kestrel.catalogue.policy import quotas
 from kestrel.decisions import uploading
 from kestrel.decisions.store_habits import is_s3
 from kestrel.decisions.transitions import client_incarnation
+from kestrel.model.attempts import Attempt
 from kestrel.model.errors import InsufficientAccountLimit, ReplicaNotFound
 from kestrel.model.files import File, Replica
 from kestrel.model.names import Did, incarnation_of, new_path
@@ -28,6 +29,7 @@ from kestrel.model.units import format_size
 SQL = statements_beside(__file__)
 
 KEPT = timedelta(days=1)  # From the audit.
+HOW_TO_SEE = "kestrel unregistered list"
 
 Key = tuple[int, int]  # The id and the incarnation in a path.
 
@@ -69,14 +71,17 @@ async def _found(tx: Tx, statement: str, *arguments: object) -> list[Unregistere
 
 async def require_room(tx: Tx, account: int, store: Store, *, paid: int | None = None) -> None:
     """For one more write. If that is `paid` for already, it is refused only if what lies there passes the quota."""
-    written = await tx.value(SQL.written, account, store.id)
-    if (needed := written + 1 if paid is None else written - paid) <= 0:
+    by_store: dict[int, int] = dict(map(tuple, await tx.rows(SQL.written, account)))
+    more = 1 if paid is None else -paid
+    if (at_most := sum(by_store.values()) + more) <= 0:
         return
-    budget = (await quotas.budgets_for(tx, {(account, store.id): needed}))[account]
-    if budget.room(store.id) < needed:
-        refusal = budget.refusal(store, needed)
-        why = f" That counts {format_size(written)} that it has written and not registered: kestrel unregistered list"
-        raise InsufficientAccountLimit(refusal.message + why * bool(written), **refusal.details)
+    budget = (await quotas.budgets_for(tx, {(account, store.id): at_most}))[account]
+    under = [(limit.under(by_store), limit.left) for limit in budget.covering(store.id)]
+    for written, left in under or [(by_store.get(store.id, 0), 0)]:
+        if written + more > max(0, left):
+            refusal = budget.refusal(store, written + more)
+            why = f" That counts {format_size(written)} that it has written and not registered: {HOW_TO_SEE}"
+            raise InsufficientAccountLimit(refusal.message + why * bool(written), **refusal.details)
 
 
 async def reserve(tx: Tx, did: Did, store: Store, author: Author) -> str:
@@ -104,16 +109,23 @@ async def vouch(
 def leave(tx: Tx, file: File, upload: Replica, first_look: datetime | None = None) -> None:
     """For an upload that has failed or been replaced. Each path at which its bytes may lie or land stays on record."""
     kept, token_end = uploading.kept_paths(file, upload), uploading.deadline(file, upload)
-    until, server = max(token_end, file.seen_at + KEPT), uploading.record_of(upload).server
-    whose = *file.did, upload.store, file.id, upload.incarnation, file.owner, until
-    for one in kept:  # At S3, a server names the write at one path.
-        elsewhere = is_s3(tx.grid.stores[upload.store]) and not server.startswith(file.path(one))
-        tx.defer(SQL.keep, [(*whose, "" if elsewhere else server, one.incarnation, file.path(one))])
+    for one in kept:
+        keep(tx, file, one, uploading.record_of(upload), token_end)
     if not kept and not uploading.record_of(upload).source:
         loose_paths.watch(tx, upload.store, file.path(upload), token_end, first_look)
     for final in uploading.unrecorded(file, upload):
         if final not in kept:
             loose_paths.watch_copy(tx, file, final)
+
+
+def keep(tx: Tx, file: File, at: Replica, attempt: Attempt, token_end: datetime) -> None:
+    """Puts one of that attempt's paths on record. At S3, its server names the write at only one of them."""
+    path, until = file.path(at), max(token_end, file.seen_at + KEPT)
+    server = "" if is_s3(tx.grid.stores[at.store]) and not attempt.server.startswith(path) else attempt.server
+    loose_paths.spare(tx, at.store, path)
+    tx.defer(
+        SQL.keep, [(*file.did, at.store, file.id, attempt.client, file.owner, until, server, at.incarnation, path)]
+    )
 
 
 async def take_back(tx: Tx, file: File, upload: Replica) -> None:
@@ -129,6 +141,11 @@ async def of_name(tx: Tx, did: Did, store: int) -> list[Unregistered]:
 async def shield(tx: Tx, source: Unregistered) -> None:
     """From the audit, while it is copied."""
     await tx.execute(SQL.shield, *source.key, KEPT)
+
+
+async def unshield(tx: Tx, spent: Iterable[Unregistered]) -> None:
+    """So that their paths can be claimed for deletion."""
+    await tx.for_all(SQL.unshield, sorted(one.key for one in spent))
 
 
 def note_compared(tx: Tx, path: str, file: int, *, equal: bool) -> None:

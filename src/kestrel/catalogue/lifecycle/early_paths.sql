@@ -27,6 +27,10 @@ SELECT * FROM early_paths WHERE (scope, name, store) = ($1, $2, $3) AND signed O
 -- name: shield
 UPDATE early_paths SET expires_at = greatest(expires_at, catalogue_now() + $3::interval) WHERE (file, incarnation) = ($1, $2);
 
+-- name: unshield
+UPDATE early_paths e SET expires_at = least(expires_at, catalogue_now())
+FROM unnest($1::bigint[], $2::bigint[]) spent (file, incarnation) WHERE (e.file, e.incarnation) = (spent.file, spent.incarnation);
+
 -- name: note_compared
 UPDATE early_paths e SET compared = new.compared, equal = new.equal, due = least(due, catalogue_now() + '1s')
 FROM unnest($1::bigint[], $2::bigint[], $3::bigint[], $4::bool[]) new (file, incarnation, compared, equal)
@@ -53,7 +57,7 @@ UPDATE early_paths e SET bytes = new.bytes FROM unnest($1::bigint[], $2::bigint[
 WHERE (e.file, e.incarnation) = (new.file, new.incarnation) AND e.bytes <> new.bytes;
 
 -- name: written
-SELECT coalesce(sum(bytes), 0)::bigint FROM early_paths WHERE account = $1 AND bytes > 0 AND store = $2 AND NOT equal;
+SELECT store, sum(bytes)::bigint FROM early_paths WHERE account = $1 AND bytes > 0 AND NOT equal GROUP BY store;
 
 -- name: page
 SELECT * FROM early_paths WHERE account = $1 AND bytes > 0 AND NOT equal AND (file, incarnation) > ($2, $3)

@@ -1,11 +1,14 @@
 """Bytes that have landed at a loose path."""
 
 from collections.abc import Collection
+from datetime import datetime
 
 from kestrel.catalogue.copies import files, paths
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.grid import hearing
 from kestrel.decisions import transitions
 from kestrel.model.files import File, Replica, ReplicaState
+from kestrel.model.grid import Grid
 from kestrel.model.names import incarnation_of
 from kestrel.model.settings import DELETE_TOKEN_LIFE, DELETION_PAUSED
 from kestrel.model.timeline import WallTime
@@ -30,8 +33,16 @@ async def hand_over(
                 continue
             if not _list(held.get(id_), store, path, incarnation, hollow=path in hollow):
                 fileless.append(path)
-    allowed = fileless and not tx.grid[DELETION_PAUSED] and tx.grid.stores[store].open_for_deletion(now)
-    return fileless if allowed else [], tx.grid.timeline.to_wall(now) + tx.grid[DELETE_TOKEN_LIFE]
+    allowed = fileless and may_delete(tx.grid, store, now) and await hearing.is_current(tx)
+    return fileless if allowed else [], token_end(tx.grid, now)
+
+
+def may_delete(grid: Grid, store: int, now: datetime) -> bool:
+    return not grid[DELETION_PAUSED] and store in grid.stores and grid.stores[store].open_for_deletion(now)
+
+
+def token_end(grid: Grid, now: datetime) -> WallTime:
+    return grid.timeline.to_wall(now) + grid[DELETE_TOKEN_LIFE]
 
 
 def _list(file: File | None, store: int, path: str, incarnation: int, *, hollow: bool) -> bool:

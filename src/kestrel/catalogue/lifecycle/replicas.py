@@ -8,10 +8,10 @@ from typing import NamedTuple
 from kestrel.catalogue.audit import losses, probes
 from kestrel.catalogue.copies import files, loose_paths, space
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.lifecycle import tape_folders, upload_steps
+from kestrel.catalogue.lifecycle import early_paths, tape_folders, upload_steps
 from kestrel.catalogue.lifecycle.upload_steps import Step
 from kestrel.catalogue.policy import rules
-from kestrel.decisions import attempts, ending, saving, transitions
+from kestrel.decisions import attempts, ending, saving, transitions, uploading
 from kestrel.model.attempts import Stage
 from kestrel.model.events import Event
 from kestrel.model.files import File, Replica, ReplicaState
@@ -77,6 +77,8 @@ def _apply(tx: Tx, file: File, replica: Replica, observation: Observation) -> st
     store, verdict = tx.grid.stores[replica.store], observation.verdict
     if verdict is Verdict.LEFT:
         assert replica.state is ReplicaState.DELETING
+        if replica.is_unregistered_write:
+            early_paths.keep(tx, file, replica, uploading.record_of(replica), file.seen_at)
         file.forget(replica)
         return "replica.forgotten"
     if verdict is Verdict.WORTHLESS:

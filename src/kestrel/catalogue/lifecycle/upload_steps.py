@@ -122,7 +122,11 @@ async def disown(tx: Tx, id_: int, person: str | None, *, proven: bool = False) 
             return False
         file.state = DidState.PROVISIONAL
         for replica in (one for one in file.replicas if one.state in (ReplicaState.BAD, ReplicaState.UPLOADING)):
-            file.change(replica, state=ReplicaState.LEFTOVER)
+            if replica.is_open and uploading.kept_paths(file, replica):
+                file.forget(replica)
+                early_paths.leave(tx, file, replica)
+            else:
+                file.change(replica, state=ReplicaState.LEFTOVER)
             why = f"{file.did}: it never arrived, and its owner has sent other bytes"
             tx.events.append(Event("upload.failed", id_, store=replica.store, detail=why, actor=person))
         ending.abandon_if_hopeless(file)

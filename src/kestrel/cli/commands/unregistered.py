@@ -11,6 +11,8 @@ A_CALL = 1000
 
 
 def _writes(pattern: str, account: str, store: str | None) -> Iterator[dict[str, Any]]:
+    if store:
+        connect().store(store)  # Or a misspelt one would seem to have none.
     for one in connect().stream("GET", "/v1/unregistered", query={"account": account}):
         if store in (None, one["store"]) and matches(pattern, one["did"]):
             yield one
