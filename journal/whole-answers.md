@@ -40,4 +40,7 @@ A container's totals could [count half of a crossing](bugs/k34-figures-of-cells-
 A change shares `REGROUPING` on what it changed, and then waits until nobody has `TOTALLING` above that. A reader shares `TOTALLING` on what it reads, and starts again if anybody has `REGROUPING` beneath that.
 Each takes its own first, so at least one sees the other. A change does that in every cell before any commits, and keeps its gate in each until that one has.
 
-Changes that stay in one cell take neither, so uploads cost no more. They are whole in any case, but of two in different cells a sum may have only the later.
+At first a reader only tried again, and [overlapping changes kept it out](bugs/busy-container-starves-its-readers.md). It cannot wait with `TOTALLING`, since a change that has `REGROUPING` may be waiting for that.
+So from its second try it shares a third gate, `TURNSTILE`, which a change passes in all cells before it takes its own. The reader then gives the changes that are committing 0.15 s to end.
+
+Changes that stay in one cell take none, so uploads cost no more. They are whole in any case, but of two in different cells a sum may have only the later.

@@ -10,7 +10,7 @@
 **Fix.** Totals are read in one crossing, which prepares nothing. [Two shared gates](../whole-answers.md) keep it apart from crossings that change members beneath it.
 `quota_left` is read anew for each batch of answers, and the dashboard chooses from all cells.
 
-**Cost.** An attachment or a detachment in several cells sends two more statements to each, and waits for readings of the collections above it. A reading tries again while such a change commits,
+**Cost.** An attachment or a detachment in several cells sends three more messages to each, and waits for readings of the collections above it. A reading tries again while such a change commits,
 so behind a stranded branch it gets a 503. It also walks the collections beneath it twice. A batch of rules under a finite limit reads every cell.
 
 **Test.** `tests/cells/test_totals.py`, and `tests/cells/test_as_on_one_cell.py` for the quota and the rules.

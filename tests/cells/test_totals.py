@@ -1,13 +1,18 @@
 """A spread collection's totals have all of a change to its members, or none."""
 
 import asyncio
+from contextlib import suppress
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
+from kestrel.api.routes.names import contents
 from kestrel.catalogue.db import database
+from kestrel.catalogue.db.across import Crossing
 from kestrel.catalogue.lifecycle import spread_collections
 from kestrel.catalogue.lifecycle.collections import Attachment
-from kestrel.catalogue.names import listings
+from kestrel.catalogue.names import completeness, listings, metadata, regrouping
 from kestrel.model.cells import home_of
 from kestrel.model.errors import ServiceUnavailable
 from tests.support.crossings import after
@@ -56,6 +61,14 @@ async def files_at_stores(world, name):
     return sum(one.available_length for one in await listings.presence(world.db, [world.ids[name]]))
 
 
+async def files_where_complete(world, name):
+    return sum(one.files for one in await completeness.of(world.db, world.ids[name]))
+
+
+def events_of(world, name):
+    return metadata.events_in_parts(world.db, [world.ids[name]])
+
+
 def attach_to_two(world):
     requests = [Attachment(did(f"e{cell}"), [did(f"g{cell}")], world.author) for cell in (1, 2)]
     return world.change("e1", lambda tx: spread_collections.attach(tx, requests))
@@ -83,13 +96,16 @@ async def test_no_figure_is_given_while_a_change_beneath_is_committed_in_some_ce
     async def read():
         with monkeypatch.context() as impatient:
             impatient.setattr(database, "PATIENCE", 0)
-            figures = (figure(spread, "top") for figure in (length_of, files_at_stores))
+            figures = (
+                figure(spread, "top") for figure in (length_of, files_at_stores, files_where_complete, events_of)
+            )
             seen.extend(await asyncio.gather(*figures, return_exceptions=True))
 
     with after("leader committed", read):
         await act(spread)
-    assert [type(one) for one in seen] == [ServiceUnavailable] * 2, seen
+    assert [type(one) for one in seen] == [ServiceUnavailable] * 4, seen
     assert await length_of(spread, "top") == await files_at_stores(spread, "top") == in_the_end
+    assert await files_where_complete(spread, "top") == in_the_end
 
 
 async def test_readers_hold_up_no_reader_and_a_change_no_change_beside_it(spread, monkeypatch):
@@ -108,3 +124,57 @@ async def test_readers_hold_up_no_reader_and_a_change_no_change_beside_it(spread
 
     monkeypatch.setattr(listings, "describe", at_once)
     assert await asyncio.gather(length_of(spread, "c"), length_of(spread, "c")) == [7, 7]
+
+
+async def test_a_container_is_not_shown_with_half_of_a_change_that_begins_after_its_first_sum(spread, monkeypatch):
+    """Its files are then counted again, so that each counts once."""
+    for cell in 1, 2:
+        await spread.upload(f"g{cell}", "A", cell=cell)
+    id_, seen = spread.ids["c"], []
+    first = (await spread.rig(2).db.read(lambda tx: listings.describe(tx, [id_])))[id_]
+    monkeypatch.setattr(contents, "DESCRIPTIONS", SimpleNamespace(one=AsyncMock(return_value=first)))
+    call = SimpleNamespace(context=SimpleNamespace(db=spread.db), read=AsyncMock(return_value={}))
+
+    async def show():
+        with monkeypatch.context() as impatient, suppress(ServiceUnavailable):
+            impatient.setattr(database, "PATIENCE", 0)
+            seen.append((await contents.show_did(call, "t", "c", contents.Depth())).length)
+
+    with after("leader committed", show):
+        await spread.attach("d", "g1", "g2")
+    await show()
+    assert seen == [5]
+
+
+async def test_changes_that_always_overlap_keep_no_reader_out(spread, monkeypatch):
+    """Each change stays half committed until the other dataset's is too, or has been held up for a second."""
+    await spread.create("e", cell=1)
+    await spread.attach("c", "e")
+    for name in "d1", "d2", "e1", "e2":
+        await spread.upload(name, "A", cell=int(name[1]))
+    commit, arrivals, busy, done = Crossing.commit, [], asyncio.Event(), False
+
+    async def once_relieved(crossing):
+        if crossing.regrouped:
+            if arrivals:
+                arrivals.pop().set()
+                busy.set()
+            arrivals.append(relieved := asyncio.Event())
+            with suppress(TimeoutError):
+                await asyncio.wait_for(relieved.wait(), 1)
+        return await commit(crossing)
+
+    async def churn(name):
+        while not done:
+            await spread.attach(name, f"{name}1", f"{name}2")
+            await spread.detach(name, f"{name}1", f"{name}2")
+
+    monkeypatch.setattr(Crossing, "commit", once_relieved)
+    monkeypatch.setattr(regrouping, "CLOSED_FOR", 10)
+    changes = asyncio.gather(churn("d"), churn("e"))
+    await busy.wait()
+    try:
+        assert await length_of(spread, "c") in (3, 5, 7)
+    finally:
+        done = True
+        await changes

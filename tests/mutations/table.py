@@ -1965,6 +1965,12 @@ MUTATIONS = {
         "SAVEPOINT passing;",
         "cells/test_totals.py::test_a_spread_containers_totals_have_all_of_a_change_or_none",
     ),
+    "container-counted-again-by-halves": Mutation(
+        "api/routes/names/contents.py",
+        "parts.read_at_rest(",
+        "parts.read_each(",
+        "cells/test_totals.py::test_a_container_is_not_shown_with_half_of_a_change_that_begins_after_its_first_sum",
+    ),
     "late-try-of-unknown-name": Mutation(
         "api/name_cells.py",
         "call.refused_early |= leader not in cells",

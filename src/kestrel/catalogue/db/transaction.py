@@ -66,8 +66,9 @@ class Gate(IntEnum):
     SPREADING = 27  # Of a collection, to one cell and then to any. It only saves work.
     RIGHT_OF_WAY = 28
     CLAIMS = 29  # Shared by all that make names, in `claims_stand`.
-    REGROUPING = 290  # This and the next: see `regrouping`.
+    REGROUPING = 290  # This and the next two: see `regrouping`.
     TOTALLING = 291
+    TURNSTILE = 292
     SCRATCH_LOANS = 53
     STORE_FILES = 62
     CHECK = 63

@@ -32,7 +32,7 @@ class _Sums(NamedTuple):
 async def of(db: Database, collection: int) -> list[Holding]:
     """Complete stores come first."""
     sums, names = _Sums(Counter(), Counter(), Counter()), dict[int, str]()
-    for grid, part in await parts.read_each(db, [collection], _of_part):
+    for grid, part in await parts.read_at_rest(db, [collection], _of_part):
         names |= {store: grid.stores[store].name for store in part.files}
         sums.complete.update(part.complete)
         sums.files.update(part.files)

@@ -46,7 +46,7 @@ async def events_in_parts(db: Database, ids: Collection[int]) -> dict[int, Decim
     """Like `events_in`, for collections that may be spread. Those with no count are left out."""
     own = "(SELECT number FROM metadata WHERE did = d.id AND key || '' = 'events')"
     statement = f"SELECT id, {own}, {EVENTS} FROM dids d WHERE id = ANY($1::bigint[])"
-    rows = list(chain(*await parts.read_each(db, ids, lambda tx, some: tx.rows(statement, some))))
+    rows = list(chain(*await parts.read_at_rest(db, ids, lambda tx, some: tx.rows(statement, some))))
     totals: dict[int, Decimal] = {}
     for id_, _, count in rows:
         if count is not None:

@@ -8,7 +8,7 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping
 from contextlib import suppress
 from functools import partial
-from itertools import starmap
+from itertools import count, starmap
 from typing import TypeVar
 
 from kestrel.catalogue.db.database import Database, side_by_side
@@ -90,13 +90,17 @@ class _Read(KestrelError):
 async def read_at_rest(db: Database, ids: Collection[int], work: Callable[[Tx, list[int]], Awaitable[T]]) -> list[T]:
     """Like `read_each`, and it sees all or none of a change to members beneath them, which may wait for it."""
     answers: list[T] = []
+    tries = count()
 
     async def read_part(part: Tx, own: list[int]) -> T:
         await regrouping.keep_out(part, own)
         return await work(part, own)
 
     async def read(tx: Tx) -> None:
-        answers[:] = await side_by_side(starmap(read_part, (await of_each(tx, ids)).items()))
+        shares = await of_each(tx, ids)
+        if next(tries):
+            await regrouping.make_a_gap(shares)
+        answers[:] = await side_by_side(starmap(read_part, shares.items()))
         raise _Read("Nothing was changed.")
 
     cells = await where(db, ids)  # It finds a cell that is away or new, and holds nothing meanwhile.

@@ -26,13 +26,18 @@ DECISIVE = "account", "clauses", "grouping", "weight", "stores"  # For a rule's 
 AT_ONCE = 2000  # Collections. The other cells' transactions are idle meanwhile.
 
 
+async def finish(tx: Tx) -> None:
+    """The last of a crossing's work. It is `Database.send`."""
+    await send(tx)
+    await regrouping.await_readers(tx)
+
+
 async def send(tx: Tx) -> None:
-    """Has the parts follow whatever this transaction has changed, in any cell. It is `Database.send`."""
+    """Has the parts follow whatever this transaction has changed, in any cell."""
     assert tx.crossing
     changed = await side_by_side(home.column(SQL.take_unsent) for home in tx.crossing.members)
     tx.require_time(len(ids := set[int]().union(*changed)))
     await follow(tx, ids)
-    await regrouping.await_readers(tx)
 
 
 async def send_owed(db: Database) -> None:

@@ -144,7 +144,7 @@ async def show_did(call: Call, scope: str, name: str, query: Depth) -> DidInfo |
         return lines_reply([Named(*did) for did in holders])
     one = await DESCRIPTIONS.one(call, Did(scope, name))
     expiry = await call.read(lambda tx: erasures.expiry_of(tx, [one.id]), at=home_of(one.id))
-    counts = await parts.read_each(call.context.db, [one.id], _each_file_once) if one.type == "CONTAINER" else []
+    counts = await parts.read_at_rest(call.context.db, [one.id], _each_file_once) if one.type == "CONTAINER" else []
     if None not in counts and (groups := [group for some in counts for group in some or ()]):
         one = one._replace(length=sum(files for files, _ in groups), bytes=sum(size for _, size in groups))
     return DidInfo(
