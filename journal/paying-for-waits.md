@@ -33,7 +33,8 @@ So each row has a flag, `counted`, which the migration adds in constant time. Th
 
 ## What it costs
 
-- A stranger's waiting rule keeps the owner paying.
+- A stranger's waiting rule keeps the owner paying, [even for copies that the stranger made](bugs/strangers-copy-uses-owners-quota.md).
+- A guard copy is paid for while a rule waits, as one for tape does. The file's row does not tell it from any other copy.
 - A spare copy that the reaper is free to take is also paid for until it has gone, if another copy of the file is still missing.
 - A rule's sources count against its account's other rules and uploads until they have been copied, as its uploads always did.
 - After the upgrade an account can be over its limit. Nothing is deleted for that, and its new charges are refused.

@@ -1,6 +1,6 @@
 # Guard copies and stops have no payer
 
-**Known issue (broken promise).** [Guard copies](../../docs/storage.md#guard-copies), and copies at a rule's stops, count against no quota. A guard copy that stays is charged to an owner who may have no quota there.
+**Known issue (broken promise).** [Guard copies](../../docs/storage.md#guard-copies), and copies at a rule's stops, count against no quota. A guard copy that stays, or whose file's rule waits, is charged to an owner who may have no quota there.
 
 **Open.**
 

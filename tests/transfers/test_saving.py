@@ -144,6 +144,19 @@ async def test_a_guard_copy_saves_an_upload_costs_its_owner_nothing_and_goes_onc
     assert await kinds(rig) == ["replica.written", "replica.uploaded", "replica.copied", "replica.deleted"]
 
 
+async def test_a_guard_copy_is_held_while_a_rule_lacks_its_copy(grid):
+    rig = await grid()
+    await rig.set("upload.guard_stores", "B")
+    await claimed(rig)
+    async with rig.running(evaluator, verifier, mover):
+        assert await eventually(lambda: holders(rig)) == {"A", "B"}
+    held = "SELECT coalesce(sum(bytes), 0) FROM counters WHERE kind = 'held' AND part = $1"
+    for store, size in ("A", 0), ("C", len(SMALL)):
+        await rig.add_rule("f", store)
+        await rig.evaluate()
+        assert await rig.value(held, rig.store("B").id) == size
+
+
 async def test_a_rules_copy_saves_an_upload_and_no_guard_is_made(grid):
     rig = await grid()
     await rig.create("set")

@@ -1,0 +1,54 @@
+"""Open bugs about who pays for a copy that no rule locks, and that the reaper must keep."""
+
+import pytest
+
+from kestrel.daemons import reaper
+from kestrel.model.errors import InsufficientAccountLimit
+from tests.catalogue.test_payers import TEN
+from tests.support.orders import erase
+from tests.support.rule_steps import add_as, new_account
+from tests.transfers import conftest
+from tests.transfers.test_leaving_copies import TAPE
+
+start = conftest.start
+
+
+async def kept_at(rig, name):
+    await rig.evaluate()
+    async with rig.running(reaper):
+        await rig.until_idle()
+    return "".join(sorted(rig.on_disk(name)))
+
+
+@pytest.mark.xfail(raises=InsufficientAccountLimit, strict=True, reason="strangers-copy-uses-owners-quota")
+async def test_a_copy_that_a_stranger_made_and_keeps_takes_none_of_the_owners_quota(start):
+    rig = await start()
+    await rig.set("upload.keep", "0s")
+    await rig.set_quota("*", 20)
+    await rig.upload("f", "A", TEN)
+    await rig.add_rule("f", "A")
+    bob = await new_account(rig, "bob", {"*": None})
+    brought = await add_as(rig, bob, "f", "B")
+    await rig.evaluate()
+    await rig.upload("f", "B", TEN)
+    await add_as(rig, bob, "f", "C", source_expression="B")  # No mover runs, so it is as if paused.
+    await rig.evaluate()
+    await rig.remove_rule(brought)
+    assert await kept_at(rig, "f") == "AB"
+    await rig.start_upload("g", "A", TEN)
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="waiting-erasure-keeps-tape-for-free")
+async def test_an_erasure_that_waits_for_good_passes_no_limit_on_tape(start):
+    rig = await start(T=TAPE)
+    await rig.set("upload.keep", "0s")
+    await rig.set_quota("T", 100)
+    for name in "first", "second":
+        await rig.fill(name, "A", 1)
+        await rig.add_rule(name, "A", locked=True)
+    async with rig.running():
+        await rig.place("first", "T")
+    assert (await erase(rig, "first", rig.author)).stage == "waiting"
+    if "T" in await kept_at(rig, "first-0"):
+        with pytest.raises(InsufficientAccountLimit):
+            await rig.add_rule("second", "T")
