@@ -2,6 +2,8 @@
 
 import pytest
 
+from kestrel.catalogue.names.dids import Author
+from kestrel.catalogue.policy import rules
 from kestrel.daemons import reaper
 from kestrel.model.errors import InsufficientAccountLimit
 from tests.catalogue.test_payers import TEN
@@ -33,7 +35,7 @@ async def test_a_copy_that_a_stranger_made_and_keeps_takes_none_of_the_owners_qu
     await rig.upload("f", "B", TEN)
     await add_as(rig, bob, "f", "C", source_expression="B")  # No mover runs, so it is as if paused.
     await rig.evaluate()
-    await rig.remove_rule(brought)
+    await rig.db.run(lambda tx: rules.remove(tx, brought, Author(bob)))
     assert await kept_at(rig, "f") == "AB"
     await rig.start_upload("g", "A", TEN)
 
