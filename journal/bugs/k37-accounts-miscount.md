@@ -1,6 +1,8 @@
 # The accounts counted some things twice, and others not at all
 
-**A limit** for reads and failed attempts. The rest is fixed.
+**Known issue (wrong answer).** In the [accounts](../../docs/accounting.md#limits), a killed process loses its last seconds of reads and failed attempts. Copies are counted exactly.
+
+**Open** for those two. The rest is fixed.
 
 **Found by** a model that read the manual's limits and the journal against the promises.
 
@@ -14,8 +16,16 @@ A copy is counted [in the transaction that records it](../whole-answers.md).
 **Cost.** An attachment writes more index entries, and the count takes a page for each 5,000 shared files. Files that become shared during a count can make that one count too low.
 Each of a mover's batches appends a row. A copy that another mover adopts counts for that one's source, since the first is stored nowhere.
 
-**Why reads stay a lower bound.** An answer and a commit are two acts, and a kill can come between them. Counting first counts look-ups that were never answered, and again when they are repeated.
-It would narrow the error to the calls in flight, at the price of a replicated write, in each dataset's home, before every look-up is answered. A failed attempt is likewise known only to its mover until that commits.
+**An argument that did not stand.** The rest was stated as a limit: an answer and a commit are two acts, and a kill can come between them, so no order is exact. Another model refuted that as a proof.
+
+- It covers only the calls in flight at the kill. What is lost is 3 s of look-ups that were answered. A commit before the answer would keep those, and pass the limit's own test.
+- That commit has a price, but not an impossible one. A batch of look-ups already ends with a replicated commit, its fence. It could append a row in its own cell, to be sent on to each dataset's home.
+- A failed attempt has no answer to race with. Its path is committed before it begins, and its end is recorded in a transaction, which could count it as it counts a copy.
+
+**What stands.** A look-up whose answer is in flight at a kill can be counted wrongly in one direction or the other.
+
+**Not built.** The row would be written on the path of every look-up, so it needs measuring. Failed attempts also include checks that fail and leave the attempt open, which no transaction records.
 
 **Test.** `tests/transfers/test_unchecked_copies.py`, `test_the_copies_of_a_killed_mover_count_once`. `tests/cells/test_accounting.py`: `test_a_scope_counts_a_file_in_several_of_its_datasets_once`, and the next.
 In `tests/known/test_one_catalogue.py`, `test_a_read_counts_though_its_api_process_is_killed` is expected to fail. It kills nothing, and shows that a noted read is only in memory.
+So is `test_a_failed_attempt_that_is_recorded_counts_though_its_mover_is_killed`, in `test_stores_and_copies.py` beside it.

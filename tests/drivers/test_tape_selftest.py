@@ -37,13 +37,13 @@ async def test_a_sound_tape_passes_though_it_archives_the_file_meanwhile(driver,
         await eventually(is_archived)
 
     monkeypatch.setattr(selftest._Trial, before, slowly)
-    assert [check for check in await selftest.check_store(driver, tape) if check.problem] == []
+    assert [check for check in await selftest.check_store(driver, tape) if check.problem or check.untried] == []
 
 
 @pytest.mark.parametrize(("store", "peer"), [("T", "T"), ("T", "DISK"), ("DISK", "T")])
 async def test_so_does_one_that_archives_each_file_at_once(driver, instant, store, peer):
     checks = await selftest.check_store(driver, instant[store].store, instant[peer].store)
-    assert [check for check in checks if check.problem] == []
+    assert [check for check in checks if check.problem or check.untried] == []
 
 
 @pytest.fixture

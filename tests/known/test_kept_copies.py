@@ -18,7 +18,7 @@ start = conftest.start
 async def kept_at(rig, name):
     await rig.evaluate()
     async with rig.running(reaper):
-        await rig.until_idle()
+        await rig.until("SELECT count(*) = 0 FROM tasks WHERE job = 'reap' AND due < catalogue_now() + '2s'")
     return "".join(sorted(rig.on_disk(name)))
 
 

@@ -1,12 +1,16 @@
 """Open bugs that need stores, and the daemons that work on them."""
 
+import asyncio
 import time
 from functools import partial
+from unittest.mock import AsyncMock
 
 import pytest
 import requests
 
 from kestrel.daemons import evaluator, mover, verifier
+from kestrel.daemons.mover.outcomes import Outcomes
+from kestrel.standin.spec import TapeSpec
 from tests.support.rig import eventually
 from tests.support.standins import Issuer
 from tests.support.xrootd import running_xrootd
@@ -36,3 +40,32 @@ def test_an_upload_url_deletes_nothing_and_opens_one_path_at_xrootd(tmp_path, se
             put(url).raise_for_status()
         put(url.replace("?", second))
         assert [path.name for path in site.root.rglob("*") if path.is_file()] == ["upload"] * again
+
+
+@pytest.mark.known
+@pytest.mark.xfail(raises=TimeoutError, strict=True, reason="jammed-tape-blocks-the-way-round")
+async def test_files_go_round_although_a_tape_that_brings_nothing_has_a_link(start):
+    rig = await start(T={"tape": TapeSpec(archive_delay=0, mount_delay=3600)})
+    await rig.fill("set", "A", 3)
+    await rig.link(("A", "C", {"off": True}))
+    await rig.set("transfer.relocate_after", "2s")
+    async with rig.running():
+        await rig.place("set", "A", "T")
+        rule = await rig.add_rule("set", "C")
+        await rig.until("SELECT count(*) FROM broken_links")
+        await asyncio.wait_for(rig.until_state(rule), 40)
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="k37-accounts-miscount")
+async def test_a_failed_attempt_that_is_recorded_counts_though_its_mover_is_killed(start, monkeypatch):
+    rig = await start()
+    await rig.fill("set", "A", 1)
+    rig.fault("B", "corrupt")
+    with monkeypatch.context() as killed:  # It gets no further than recording the attempt's end.
+        killed.setattr(Outcomes, "publish", AsyncMock(return_value=None))
+        async with rig.running(evaluator, mover):
+            await rig.add_rule("set", "B")
+            await rig.until("SELECT count(*) FROM replicas WHERE state = 'leftover' AND store = $1", rig.store("B").id)
+    await Outcomes(rig.context).publish()
+    if not await rig.value("SELECT sum(failed) FROM traffic_days"):
+        pytest.fail("The catalogue has the attempt, and the accounts lack it.")

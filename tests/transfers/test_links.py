@@ -139,6 +139,7 @@ def test_files_go_round_although_a_source_that_serves_nothing_has_a_link(site, s
     assert site.sources(goal) == {stop: 3}
 
 
+@pytest.mark.slow
 def test_files_go_round_however_many_of_their_stores_are_cut_off(site):
     site.put("four", "FOUR1", 5)
     site.meet(site.ask("four", "FOUR1|FOUR2|FOUR3|FOUR4", copies=4))
