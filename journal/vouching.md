@@ -15,7 +15,7 @@ Its id is `pg_postmaster_start_time()`, which no disk from before can hold. Unti
 
 | Part | How |
 |---|---|
-| Vouching | Each cell gives its newest 1,000 names for that directory cell, its newest rule ids that clients chose, and its revision. If one is missing, the directory's cell is closed until it is restored |
+| Vouching | Each cell gives its newest 1,000 names for that directory cell, its newest rule ids that clients chose, its newest registered path at each store, and its revision. If one is missing, the directory's cell is closed until it is restored |
 | Who does it | Each machine watches its own servers of cell 0 and the directory cells. A mending does it too, since no launcher may enter a closed cell |
 | Standbys | A vouched primary lists a standby's start. That row reaches the standby only after all earlier WAL, so nobody need check that it streams |
 | Claims under way | An answer names the start that gave it. Each cell first records the new start, under a lock that all makers of names share, and is read only then. So a name is either seen, or claimed again |
@@ -40,6 +40,7 @@ None of these was built.
 
 - The old comparison left out all names from before the last restore of *any* cell. A directory cell that went back past another cell's restore would have passed. Now only its own last restore counts.
 - The newest 1,000 names do not do for several directory cells: a numbered series goes to one of them. The search goes on until it has 1,000 for the one in question.
+- Names were taken to show every setback. But [a further replica's path](bugs/put-back-directory-forgets-paths.md) is claimed with no new name.
 - One unknown name would have failed the whole batch of look-ups that it was in. Such calls now wait in a batch of their own.
 
 ## What it costs
@@ -47,9 +48,13 @@ None of these was built.
 - If all of a directory cell's servers restart while another cell is away, empty or closed, new names and 404s wait for that cell. So does a failover to a standby in its first fraction of a second.
 - With several cells, each statement that makes names takes one more shared lock, and each machine asks its own directory servers once a second.
 
+With a listed standby, a failover runs no vouching. In eight failovers of cell 0 at a load average of 50 to 200, two of them just after both standbys had started, none did.
+New names paused for 1.9 to 3.8 s, and a bare commit for 1.7 to 3.2 s.
+
 ## What it cannot see
 
 A snapshot that includes the server's memory goes on with the same start. And a cell that goes back loses its own newer files, as one cell alone does: a claim may have come to nothing, so the directory is no witness against it.
+Nor does it see a setback that loses only the move of a path's claim between two cells, or one that [a later change to the grid hides](bugs/change-hides-put-back-cell-0.md).
 If cell 0's whole machine goes back to before the others joined, a process with no folder and no `KESTREL_JOINED_CELLS` trusts it until its machine hears from another cell. All that either can see is the same as before an addition.
 
 ## Tests

@@ -11,20 +11,22 @@ from uuid import uuid4
 
 import pytest
 
-from kestrel.catalogue.cells import setbacks, vouching
+from kestrel.catalogue.cells import grid_changes, setbacks, vouching
 from kestrel.catalogue.cells.vouching import Behind, Outcome
 from kestrel.catalogue.copies import path_cells
 from kestrel.catalogue.db import database
 from kestrel.catalogue.db.across import Crossing
 from kestrel.catalogue.db.directory import Unvouched
 from kestrel.catalogue.db.transaction import Away, Gate, Tx
+from kestrel.catalogue.grid import store_removal
 from kestrel.catalogue.lifecycle import collections
 from kestrel.catalogue.names import claims
 from kestrel.catalogue.restoring import mending
 from kestrel.launcher.postgres import connected
 from kestrel.model.directory import holder_of, key_of
-from kestrel.model.errors import Conflict, ServiceUnavailable
+from kestrel.model.errors import Conflict, KestrelError, ServiceUnavailable
 from kestrel.model.files import DidKind
+from tests.cells.audits import DATA, CellsAudit
 from tests.support.cells import away, change_grid
 from tests.support.rig import did
 from tests.support.world import World
@@ -297,3 +299,75 @@ async def test_no_path_is_given_out_and_the_directorys_cells_are_not_fixed_meanw
                 await step
 
     await world.db.run(work)
+
+
+async def register_again(world, path):
+    """Registers one more replica of cell 2's file `g`, which makes no name."""
+    (audit := CellsAudit(world)).sites["A"].plant(path, DATA)
+    return await audit.adopt("g", path, 2)
+
+
+@pytest.fixture
+async def adopted(world, holder):
+    """The disk of a directory that has the file `g`, which is at B."""
+    await place_directory(world.rigs, [holder])
+    (audit := CellsAudit(world)).sites["B"].plant("first", DATA)
+    await audit.adopt("g", "first", 2, store="B")
+    await (disk := Disk(world, holder)).snapshot()
+    return disk
+
+
+@pytest.mark.parametrize("holder", [0, 1])
+async def test_a_directory_that_lacks_only_a_path_gives_it_to_no_second_file(world, adopted, holder):
+    await register_again(world, "second")
+    await adopted.restart()
+    assert await vouch(world) == Outcome()
+    await adopted.put_back()
+    assert await vouch(world) == Outcome(behind=Behind(holder, 2))
+    assert await adopted.restore() == []
+    await adopted.restart()
+    assert await vouch(world) == Outcome()
+    with pytest.raises(KestrelError, match="second"):
+        await CellsAudit(world).adopt("h", "second", 1)
+
+
+@pytest.mark.parametrize("holder", [0])
+async def test_a_path_whose_row_is_still_prepared_does_not_close_the_directory(world, adopted, monkeypatch):
+    async def work(tx):
+        await path_cells.assign(tx, {path_cells.key_of(world.rig(0).store("A").id, "second"): 2})
+
+    with patch.object(Crossing, "commit", side_effect=RuntimeError("It has died.")), pytest.raises(RuntimeError):
+        await world.rig(2).db.run(work)
+    theirs = await setbacks.traces(world.rig(2).db, setbacks.Share(0, [0], None))
+    with monkeypatch.context() as hurried, pytest.raises(ServiceUnavailable, match="row of a path"):
+        hurried.setattr(database, "PATIENCE", 0)
+        await world.db.run(partial(setbacks.lacks, theirs=theirs))
+    await adopted.restart()
+    assert await vouch(world) == Outcome()
+
+
+async def test_a_cell_keeps_one_path_for_each_store_and_none_counts_once_that_is_removed(world):
+    store = world.rig(0).store("C")
+    for path in "one", "two":
+        await world.rig(2).db.run(partial(path_cells.assign, wishes={path_cells.key_of(store.id, path): 2}))
+    theirs = await setbacks.traces(world.rig(2).db, setbacks.Share(0, [0], None))
+    assert theirs.paths == [path_cells.key_of(store.id, "two")]
+    await store_removal.remove(world.db, "C", partial(grid_changes.make, world.db, long=True))
+    assert not await world.db.run(partial(setbacks.lacks, theirs=theirs))
+    assert await world.sql("SELECT key FROM newest_paths") == [[], [], []]
+
+
+async def test_a_directory_cell_names_the_cell_that_cell_0_waits_for(world, postgres_server):
+    await place_directory(world.rigs, [2])
+    await world.create("old", cell=0)
+    for cell in 0, 2:
+        await Disk(world, cell).restart()
+    with pytest.raises(Unvouched) as raised:
+        await ask(world, "new")
+    assert raised.value.cell == 0  # Nobody has got further, so that is the one to wait for.
+    async with away(postgres_server, world.rigs[1]):
+        assert await vouch(world) == Outcome(awaited=1)
+        with pytest.raises(Unvouched) as raised:
+            await ask(world, "new")
+        assert raised.value.cell == 1
+    assert await vouch(world) == Outcome() and await ask(world, "new") is None

@@ -81,6 +81,15 @@ def test_a_directory_that_is_put_back_denies_no_name_and_gives_none_out_again(st
     cluster.check()
 
 
+def test_a_start_that_changes_a_setting_does_not_hide_that_cell_0_has_lost_one(start_cluster, tmp_path):
+    copy_disk(cluster := start_cluster(grid="[stores.ONE]", cells=2), 0, snapshot := tmp_path / "snapshot")
+    cluster.cli("deletion", "pause")
+    cluster.stop()
+    put_back(cluster, 0, snapshot)
+    assert "--cell 0" in cluster.start(settings={"history.keep": "9d"}).stdout
+    assert says(cluster, CLOSED)
+
+
 def says(cluster, question, cell=0):
     with suppress(psycopg.OperationalError):
         return bool(cluster.sql(question, cell=cell))

@@ -695,6 +695,18 @@ MUTATIONS = {
         "None",
         f"{OF_VOUCHING}new_names_wait_for_a_cell_that_is_away_and_others_do_not",
     ),
+    "vouched-without-a-path": Mutation(
+        "catalogue/cells/setbacks.py",
+        "return bool(unlisted)",
+        "return False",
+        f"{OF_VOUCHING}a_directory_that_lacks_only_a_path_gives_it_to_no_second_file",
+    ),
+    "closed-for-a-prepared-path": Mutation(
+        "catalogue/cells/setbacks.py",
+        " and undecided:",
+        " and False:",
+        f"{OF_VOUCHING}a_path_whose_row_is_still_prepared_does_not_close_the_directory",
+    ),
     "vouched-by-an-older-reading": skipping(
         "catalogue/cells/vouching.py",
         "await tx.value(SQL.this_start) != start",

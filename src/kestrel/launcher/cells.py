@@ -93,7 +93,7 @@ async def close_if_new(groups: Sequence[Group]) -> str | None:
     if len(groups) < 2 or not groups[0].admin_url:
         return None
     first, doubt = groups[0], groups[0].directory.may_be_new
-    if doubt.exists() and not await says(first, _LISTS_OTHERS):
+    if doubt.exists() and not await lists_others(first):
         why = await close_unless_listed(first, 1) if await says(groups[1], _JOINED, 1) else None
     else:
         why = await close_if_any_unlisted(first, groups[1:])
@@ -118,6 +118,10 @@ async def _is_known_to_have_joined(group: Group) -> bool:
         async with asyncio.timeout(None if met and group.admin_url else _PATIENCE):
             return await says(group, _JOINED, group.cell)
     return met
+
+
+async def lists_others(first: Group) -> bool:
+    return await says(first, _LISTS_OTHERS)
 
 
 async def listed_by(first: Group, groups: Sequence[Group]) -> set[int]:

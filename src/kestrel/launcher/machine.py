@@ -94,7 +94,7 @@ class Machine:
         """Returns why cell 0 is closed, if it finds that out."""
         plan, directory = self._plan, self._directory
         cells.note_if_new(self._groups)
-        backed_up = any([await self._prepare(first) for first in self._groups[:1]])
+        backed_up = any([await self._prepare(first, others) for first in self._groups[:1]])
         self._awaited = "the other cells"
         if why := await cells.close_if_new(self._groups) or await others.compare():
             return why
@@ -119,7 +119,7 @@ class Machine:
         for each in backing_up.programs, programs.services:
             supervisor.start([program for group in self._groups for program in each(self._plan, group.directory)])
 
-    async def _prepare(self, group: Group) -> bool:
+    async def _prepare(self, group: Group, others: OtherCells) -> bool:
         """Returns whether any machine backs it up."""
         if not (first := self._plan.founding):
             await group.join()
@@ -129,6 +129,8 @@ class Machine:
         async def fill() -> bool:
             for note in () if group.admin_url else await own_server.prepare(group.url):
                 log.warning("%s", note)
+            if self._changes.grid or self._changes.settings:
+                await others.compare_before_change()
             await founding.fill(group.url, first, self._changes)
             await cells.note_addresses(group, self._groups, self._plan)
             await cells.require_same_servers(group, self._plan.readdressed)

@@ -57,6 +57,12 @@ class OtherCells:
         self._keep_vouched()
         return str(outcome.behind) if outcome and outcome.behind and not outcome.behind.cell else None
 
+    async def compare_before_change(self) -> None:
+        """A new revision of the grid would hide that cell 0 has lost one."""
+        if self._plan.cells and await cells.lists_others(first := self._groups[0]):
+            await migrate(first.url)
+            await self._vouch()
+
     def _directories_here(self) -> list[Group]:
         groups = (self._groups[cell] for cell in {0, *self._plan.directories}) if self._plan.cells else ()
         return [group for group in groups if group.admin_url]

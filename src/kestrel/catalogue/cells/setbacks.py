@@ -11,9 +11,11 @@ from uuid import UUID
 import asyncpg
 
 from kestrel.catalogue.cells import following, strays
+from kestrel.catalogue.copies.path_cells import Key
+from kestrel.catalogue.db import verdicts
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
-from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.db.transaction import Retry, Tx
 from kestrel.model.cells import ID_BITS
 from kestrel.model.directory import holder_of, key_of, mark_of
 from kestrel.model.names import Did
@@ -41,6 +43,7 @@ class Traces(NamedTuple):
     revision: int
     claims: list[int]
     rule_ids: list[UUID]
+    paths: list[Key]
 
 
 async def share_of(first: Database, cell: int) -> Share:
@@ -50,17 +53,18 @@ async def share_of(first: Database, cell: int) -> Share:
 
 async def traces(db: Database, share: Share) -> Traces:
     revision, cell = await db.read(following.revision), db.grid.cell
-    found = Traces(cell, db.grid[RESTORED_AT], revision, [], [])
+    found = Traces(cell, db.grid[RESTORED_AT], revision, [], [], [])
     if share.cell not in share.holders:
         return found
 
     def is_its(name: Did | UUID) -> bool:
         return str(name).isprintable() and holder_of(key_of(name), share.holders) == share.cell
 
+    def since(tx: Tx) -> datetime | None:
+        return share.since and tx.grid.timeline.from_wall(share.since)
+
     async def newest(tx: Tx, statement: str, below: int, most: int) -> list[asyncpg.Record]:
-        return await tx.rows(
-            statement, cell << ID_BITS, below, most, share.since and tx.grid.timeline.from_wall(share.since)
-        )
+        return await tx.rows(statement, cell << ID_BITS, below, most, since(tx))
 
     below = end = (cell + 1) << ID_BITS
     # Names in a series share a directory cell, so the newest may all be another's.
@@ -72,6 +76,7 @@ async def traces(db: Database, share: Share) -> Traces:
         below = rows[-1]["id"]
     rows = await db.read(partial(newest, statement=SQL.rule_ids, below=end, most=SAMPLE * len(share.holders)))
     found.rule_ids.extend(id_ for (id_,) in rows if mark_of(id_) is None and is_its(id_))
+    found.paths.extend(Key(*row) for row in await db.read(lambda tx: tx.rows(SQL.paths, share.cell, since(tx))))
     return found
 
 
@@ -84,4 +89,13 @@ async def lacks(tx: Tx, theirs: Traces) -> bool:
         await tx.column(strays.SQL.not_led_to, theirs.claims, theirs.cell)
         or await tx.for_all(SQL.unclaimed_rule_ids, [(key_of(id_), str(id_)) for id_ in theirs.rule_ids])
         or (not tx.grid.cell and await following.revision(tx) < theirs.revision)
+        or await _lacks_paths(tx, theirs.paths)
     )
+
+
+async def _lacks_paths(tx: Tx, paths: list[Key]) -> bool:
+    """Their rows are made in crossings, which may have committed in the other cell and not yet here."""
+    undecided = await verdicts.prepared(tx.connection)
+    if (unlisted := await tx.for_all(SQL.unlisted_paths, paths)) and undecided:
+        raise Retry("a crossing may yet bring the row of a path")
+    return bool(unlisted)

@@ -16,6 +16,14 @@ WHERE created_at > coalesce($4::timestamptz, '-infinity') ORDER BY id DESC;
 SELECT uuid FROM (SELECT uuid, created_at FROM rules WHERE id >= $1 AND id < $2 ORDER BY id DESC LIMIT $3) newest
 JOIN stated_rules USING (uuid) WHERE created_at > coalesce($4::timestamptz, '-infinity');
 
+-- name: paths
+SELECT key, store FROM newest_paths WHERE cell = $1 AND at > coalesce($2::timestamptz, '-infinity');
+
+-- name: unlisted_paths
+-- A store's removal takes its rows.
+SELECT key FROM unnest($1::uuid[], $2::int[]) asked (key, store) JOIN stores s ON s.id = asked.store
+WHERE NOT EXISTS (SELECT FROM path_cells p WHERE (p.key, p.store) = (asked.key, asked.store));
+
 -- name: unclaimed_rule_ids
 -- Any cell may have won one.
 SELECT key FROM unnest($1::bigint[], $2::text[]) asked (key, id)

@@ -51,17 +51,18 @@ async def vouch(first: Database, close: Work[None]) -> Outcome:
     """One try for each directory cell that needs it. One that has gone back is closed.
 
     Cell 0 comes first, even if it has no names, since it says which cells there are and which have the directory.
+    The others wait for the cell that it waits for, so that their callers are told which that is.
     """
     if not await first.commits_promptly():
         return Outcome(awaited=0)
-    if (outcome := await _vouch_for(first, 0, close)) != Outcome():
+    if (outcome := await _vouch_for(first, 0, close)).behind or outcome.awaited == 0:
         return outcome
     others = [cell.id for cell in first.grid.cells.values() if cell.id and cell.directory]
-    outcomes = await side_by_side(_vouch_for(first, cell, close) for cell in others)
-    return max(outcomes, key=lambda one: (one.behind is not None, one.awaited is not None), default=outcome)
+    outcomes = await side_by_side(_vouch_for(first, cell, close, outcome.awaited) for cell in others)
+    return max([outcome, *outcomes], key=lambda one: (one.behind is not None, one.awaited is not None))
 
 
-async def _vouch_for(first: Database, cell: int, close: Work[None]) -> Outcome:
+async def _vouch_for(first: Database, cell: int, close: Work[None], away: int | None = None) -> Outcome:
     if not await (directory := first.cell(cell)).commits_promptly():
         return Outcome(awaited=cell)
     [(start, awaited)] = await directory.read(lambda tx: tx.rows(SQL.this_start))
@@ -71,6 +72,7 @@ async def _vouch_for(first: Database, cell: int, close: Work[None]) -> Outcome:
     others = [first.cell(one) for one in first.grid.cells if one != cell]
     prompt = await side_by_side(one.commits_promptly() for one in others)
     absent = [one.grid.cell for one, answers in zip(others, prompt, strict=True) if not answers]
+    absent += [] if away is None else [away]
     if not absent:
         await side_by_side(_enter(one, cell, start) for one in (directory, *others))
     found = await side_by_side(setbacks.traces(one, share) for one in others if one.grid.cell not in absent)

@@ -9,7 +9,7 @@ ON CONFLICT (id) DO UPDATE SET awaited = $1 WHERE s.awaited IS NOT NULL;
 INSERT INTO vouchers VALUES ($1, $2) ON CONFLICT (cell) DO UPDATE SET start = $2;
 
 -- name: forget
-WITH gone AS (DELETE FROM vouchers) DELETE FROM starts;
+WITH gone AS (DELETE FROM vouchers), paths AS (DELETE FROM newest_paths) DELETE FROM starts;
 
 -- name: note_standby
 -- The row reaches that server only after all that the primary has now.

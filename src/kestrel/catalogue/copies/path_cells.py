@@ -60,6 +60,10 @@ async def assign(tx: Tx, wishes: Mapping[Key, int]) -> dict[Key, int]:
             cells |= dict.fromkeys(taken, there.grid.cell)
         written = {key: wishes[key] if cell is None else cell for key, cell in before.items()}
         await register.for_all(SQL.lead, [(*key, cells[key]) for key in before if cells[key] != written[key]])
+        added = {(cells[key], key.store): key for key, cell in before.items() if cell is None}
+        for (cell, _), key in sorted(added.items()):
+            if cell not in (0, register.grid.cell):  # Those need no row, or go back with it.
+                await (await _at(tx, cell)).execute(SQL.note_newest, *key, register.grid.cell)
     return cells
 
 

@@ -10,6 +10,14 @@ ON CONFLICT (key, store) DO UPDATE SET cell = p.cell RETURNING key, store, CASE 
 UPDATE path_cells p SET cell = new.cell FROM unnest($1::uuid[], $2::int[], $3::int[]) new (key, store, cell)
 WHERE (p.key, p.store) = (new.key, new.store);
 
+-- name: note_newest
+-- It takes the place of the earlier ones, but waits for none.
+WITH earlier AS (
+    DELETE FROM newest_paths WHERE (store, cell) = ($2, $3) AND key IN (
+        SELECT key FROM newest_paths WHERE (store, cell) = ($2, $3) AND key <> $1 FOR UPDATE SKIP LOCKED))
+INSERT INTO newest_paths (key, store, cell) VALUES ($1, $2, $3)
+ON CONFLICT (store, cell, key) DO UPDATE SET at = excluded.at;
+
 -- name: settled_claims
 SELECT key, store FROM unnest($1::uuid[], $2::int[]) asked (key, store) JOIN claimed_paths c USING (key, store)
 FOR SHARE OF c;

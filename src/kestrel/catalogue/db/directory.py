@@ -26,7 +26,7 @@ class Unvouched(Away):
     """The directory has started, and may have gone back. It waits for that cell's word."""
 
     def __init__(self, directory: int, awaited: int, grid: Grid) -> None:
-        super().__init__(awaited if awaited in grid.cells else directory)
+        super().__init__(awaited if awaited in grid.cells and awaited != directory else 0)  # Cell 0 comes first.
         self.args = (f"cell {directory} has started, and the other cells have yet to vouch for its names",)
 
 

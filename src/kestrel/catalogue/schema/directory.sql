@@ -14,6 +14,15 @@ CREATE TABLE vacant_names (name text PRIMARY KEY);
 CREATE TABLE path_cells (key uuid NOT NULL, store integer NOT NULL, cell integer NOT NULL, PRIMARY KEY (key, store));
 CREATE INDEX path_cells_at ON path_cells (store) WHERE store > 0;
 
+-- The latest rows of `path_cells` that were made for this cell's claims. A directory that lacks one has gone back.
+CREATE TABLE newest_paths (
+    cell  integer NOT NULL,  -- The directory cell that has its row.
+    store integer NOT NULL,
+    key   uuid NOT NULL,
+    at    timestamptz NOT NULL DEFAULT catalogue_now(),
+    PRIMARY KEY (store, cell, key)
+);
+
 -- The starts of this cell's servers. One that is not here may have had a disk that was put back. See `cells/vouching.py`.
 CREATE TABLE starts (
     id      text PRIMARY KEY,
