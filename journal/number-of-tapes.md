@@ -14,7 +14,7 @@ after [a death](bugs/medium-changes-outside-drains.md), [an undo](bugs/undo-send
 | Step | Where | What happens |
 |---|---|---|
 | It is set | `planner._setting_tapes` | By the first plan. One dataset or file is placed freely. For several, the number is the fewest that works, unless its tapes have some of the data |
-| It changes | `media.carried_over` | Only with the clauses. It falls by the copies that are given up and cannot have been on disk, or to what new words can name. It rises if no disk can take a copy |
+| It changes | `media.carried_over` | Only with the clauses. It falls by the copies that are given up and cannot have been on disk, by the tapes that only an ended clause allows, or to what new words can name. It rises if no disk can take a copy |
 | It binds | `Placer.place` | Just that many tapes, with heirs if need be. Failing that, more, and never fewer. No disk takes a tape's seat in a record |
 | A tape is missing | `decisions/stopgaps.py` | Each file that lacks a copy gets one on disk, and an unplaced lock. Once that copy is made its lock is a leaving one, so it goes by itself when the tape's is there |
 | A disk was missing | `extra_tapes` | The rule is OK, and is placed again at doubling intervals from a minute to six hours. It returns only to a disk that is well, has room, and has none of the data |
@@ -50,7 +50,8 @@ So they do after an undo, if one of its tapes has drained or changed.
 - A stopgap is an old copy of a stuck rule. So a drain of its disk waits for the tape, and if it is lost, another is made only at the rule's next try, within six hours.
 - A copy that went to tape for lack of a disk is recalled once there is one, up to six hours later.
 - A dataset that outgrows its quota on tape waits for quota, and gets no stopgap.
-- A rule without a number loses no live tape copy, but does not return to tape after a death, nor to disk. If its owner was moving its single files off tape during the upgrade, some may wait for a tape until it is moved again.
+- A rule without a number loses no live tape copy, but [may not return to its medium](bugs/rule-without-number-changes-medium.md), and [may wait for a tape too many](bugs/rule-without-number-waits-for-needless-tape.md). If its owner was moving its single files off tape during the upgrade, some may wait for a tape until it is moved again.
+- Data that joins a rule gets its number. So a dataset that lies on tape, with no rule of its own, is recalled and loses that copy if it joins a rule with none.
 - If an empty store is changed from tape to disk, a rule that had chosen it waits for a tape until it is moved.
 
 ## Tests

@@ -50,6 +50,12 @@ ON_THREE_CELLS = [
     "forget, stop, change T, touch, rest, start, drain A, rest",
     "erase, drain T W, rest, undo, rest, kill A, rest",
 ]
+WITHOUT_A_NUMBER = [
+    (1, "drain T W, begin, starve U, starve V, kill W, rest"),
+    (1, "down W, drain T W, rest, kill A, rest"),
+    (1, "starve U, starve V, kill T U, rest"),
+    (3, "change T, begin, change U, kill A, rest"),
+]
 HOME = 1  # Of the rules. Each dataset has one file there, and one in the next cell.
 # The copies that are still wanted at the stores $1 have failed for days, and no others have.
 FAIL = """
@@ -61,6 +67,8 @@ UPDATE tasks t SET blamed = store, since = catalogue_now() - '9 days'::interval,
 WHERE job = 'copy'
 """
 SICK = "UPDATE stores SET sick_writing_since = catalogue_now() - $2::interval WHERE name = $1"
+NO_RETURN = "it does not return to its number of tapes"
+NEEDLESS_TAPE = "a tape is used for a disk that has a healthy heir"
 
 
 async def set_tier(rigs, name, tier):
@@ -121,11 +129,7 @@ class History:
             named = {"A", "T", *chance.sample("BCUV", chance.randint(max(0, copies - 2), 3))}
             await world.container(box := f"box{n}", HOME)
             self.boxes.append(box)
-            ids = []
-            for dataset in f"{box}.a", f"{box}.b":
-                await world.create(dataset, cell=HOME)
-                await world.attach(box, dataset)
-                ids += [(await world.upload(f"{dataset}.{n}", "S", DATA, dataset, HOME + n)).id for n in range(2)]
+            ids = await self.add_dataset(box, f"{box}.a") + await self.add_dataset(box, f"{box}.b")
             first = chance.sample(sorted(named), copies)
             rule = await world.add_rule(box, "|".join(first), copies, grouping=grouping)
             wider[rule] = f"({'|'.join(sorted(named))})&tier=1", copies
@@ -135,6 +139,14 @@ class History:
         await self.copy()
         for rule, terms in wider.items():
             await world.revise(rule, *terms)
+        await self.note_copies()
+
+    async def add_dataset(self, box, name):
+        await self.world.create(name, cell=HOME)
+        await self.world.attach(box, name)
+        return [(await self.world.upload(f"{name}.{n}", "S", DATA, name, HOME + n)).id for n in range(2)]
+
+    async def note_copies(self):
         self.least = {id_: (len(at), len(at & {*TAPES})) for id_, at in (await self.live_copies()).items()}
 
     def _named(self, ids):
@@ -294,7 +306,7 @@ class History:
                 self.breach(id_, "a healthy heir is not used", at)
             disks = {heir for name in self.heirs.keys() & named for heir in self.heirs[name]} & {*DISKS}
             if len(at & wanted & {*TAPES}) > self.tapes[rule] and free & disks - named:
-                self.breach(id_, "a tape is used for a disk that has a healthy heir", at)
+                self.breach(id_, NEEDLESS_TAPE, at)
 
     async def end(self):
         for name in sorted(self.starved):
@@ -314,17 +326,45 @@ class History:
             if states[rule].state != "OK" or len(at) != copies or at & self.heirs.keys():
                 self.breach(id_, f"it does not end well ({states[rule].error})", at)
             if len(at & {*TAPES}) != self.tapes[rule]:
-                self.breach(id_, "it does not return to its number of tapes", at)
+                self.breach(id_, NO_RETURN, at)
 
 
-async def check(server, folder, monkeypatch, seed, story, cells):
+class MixedHistory(History):
+    """Each rule finds its datasets with different splits, so it has no number to return to."""
+
+    async def state_rules(self, chance):
+        world, passing, boxes = self.world, [], {}
+        for n, (copies, grouping, _) in enumerate(product([1, 2, 3], [Grouping.DATASET, Grouping.NONE], range(2))):
+            others, ids = chance.sample("BCUV", chance.randint(copies - 1, 3)), []
+            await world.container(box := f"box{n}", HOME)
+            for first in "AT":
+                ids += await self.add_dataset(box, dataset := f"{box}.{first.lower()}")
+                passing.append(await world.add_rule(dataset, "|".join([first, *others[: copies - 1]]), copies))
+            boxes[box] = ids, {"A", "T", *others}, copies, grouping
+        self.cells = [Files(rig, [id_ for ids, *_ in boxes.values() for id_ in ids]) for rig in self.rigs]
+        await self.copy()
+        for box, (ids, named, copies, grouping) in boxes.items():
+            rule = await world.add_rule(box, f"({'|'.join(sorted(named))})&tier=1", copies, grouping=grouping)
+            self.rules |= dict.fromkeys(ids, (rule, named, copies, grouping.value))
+            self.tapes[rule] = 0
+        await self.settle()
+        for rule in passing:
+            await world.remove_rule(rule)
+        await self.note_copies()
+
+    def breach(self, id_, what, at):
+        if what not in (NO_RETURN, NEEDLESS_TAPE):
+            super().breach(id_, what, at)
+
+
+async def check(server, folder, monkeypatch, seed, story, cells, kind=History):
     monkeypatch.setattr(planner, "CHANCE", random.Random(seed))  # Or each run would choose other stores.
     async with running_cells(server, folder, cells, {"S": {}}) as rigs:
         for name in DISKS + TAPES:
             values = f"'{name}', 'https://127.0.0.1:1/{name}', {name in TAPES}, '0', 'standin'"
             await change_grid(rigs, f"INSERT INTO stores (name, url, tape, settling, kind) VALUES ({values})")
             await set_tier(rigs, name, "1")
-        history = History(rigs)
+        history = kind(rigs)
         await history.state_rules(random.Random(seed))
         await history.play(story + ", end")
         assert not history.breaches, "\n".join([story, *history.breaches.values()])
@@ -340,3 +380,8 @@ async def test_unasked_moves_keep_copies_and_tape_copies_and_come_to_an_end(
 @pytest.mark.parametrize(("seed", "story"), list(enumerate(ON_THREE_CELLS)))
 async def test_so_they_do_on_three_cells(postgres_server, tmp_path, monkeypatch, seed, story):
     await check(postgres_server, tmp_path, monkeypatch, seed, story, 3)
+
+
+@pytest.mark.parametrize(("cells", "story"), WITHOUT_A_NUMBER)
+async def test_so_they_do_under_rules_without_a_number(postgres_server, tmp_path, monkeypatch, cells, story):
+    await check(postgres_server, tmp_path, monkeypatch, 0, story, cells, MixedHistory)

@@ -1,8 +1,14 @@
 """What sets a rule's number of tapes, what changes it, and how a rule returns to it."""
 
+from dataclasses import replace
+from datetime import timedelta
+from functools import partial
+
 import pytest
 
-from kestrel.catalogue.policy import planning
+from kestrel.catalogue.admin import draining
+from kestrel.catalogue.erasure import ended_rules
+from kestrel.catalogue.policy import planning, rules
 from kestrel.decisions import media, planner
 from kestrel.model.grid import Grid
 from kestrel.model.rules import Clause, Grouping, Terms
@@ -18,7 +24,8 @@ from tests.catalogue.test_unasked_moves import (
     set_tier,
     world,
 )
-from tests.support.rule_steps import change_store, new_account, settle, sql
+from tests.support.rig import only
+from tests.support.rule_steps import change_store, expire, new_account, settle, sql
 from tests.support.tapes import DATA, erase, undo
 
 __all__ = ["world"]
@@ -241,3 +248,140 @@ async def test_an_older_rule_that_is_stuck_for_a_disk_asks_for_no_tape(world, gr
     await rest(world)
     await drain(world, "B", to="C")
     assert await rest(world) == {"CT"} and (await world.rig.progress(rule)).state == "OK"
+
+
+@pytest.mark.parametrize(("tape", "after"), [("stays", {"B", "T"}), ("changes", {"U"})])
+async def test_an_undo_costs_no_tape_copy_of_the_datasets_beyond_those_on_record(world, monkeypatch, tape, after):
+    rig = world.rig
+    await set_tier(world, "BT", "1")
+    await keep(world, "box.set", "tier=1", at="B")
+    await forget(world)
+    await change_store(rig, "B", can_write=False)
+    [name, *_] = await join(rig, "later")
+    world.ids.append((await rig.upload("later.f", "A", DATA, name)).id)
+    assert await rest(world) == {"B", "T"}
+    await change_store(rig, "B", can_write=True)
+    monkeypatch.setattr(ended_rules, "MOST_PLACEMENTS", 1)
+    await erase(rig, "box.set")
+    await settle(rig)
+    await set_tier(world, "T", "1" if tape == "stays" else "2")
+    await undo(rig, "box.set")
+    for _ in range(2):
+        assert await rest(world) == {"B", "T"}
+    await set_tier(world, "U", "1")
+    assert await rest(world) == after
+
+
+@pytest.mark.parametrize("grouping", [Grouping.ALL, Grouping.DATASET])
+async def test_a_new_file_gets_a_stopgap_while_an_older_rule_waits_for_a_tape(world, grouping):
+    rule = await keep(world, "box.set", "B|T", at="T", grouping=grouping)
+    await drain(world, "T", to=None, move_rules=False)
+    await forget(world)
+    world.ids.append((await world.rig.upload("late", "A", DATA, "set")).id)
+    await rest(world)
+    assert "B" in (await world.copies())[-1]
+    for _ in range(2):
+        assert await rest(world) == {"B", "T"} and (await world.rig.progress(rule)).state == "STUCK"
+    await drain(world, "T", to="U")
+    assert await rest(world) == {"U"} and (await world.rig.progress(rule)).state == "OK"
+
+
+@GROUPINGS
+async def test_so_does_a_file_whose_tape_has_died(world, grouping):
+    await set_tier(world, "BT", "1")
+    await keep(world, "box.set", "tier=1", at="T", grouping=grouping)
+    await set_tier(world, "T", "2")
+    await rest(world)
+    await forget(world)
+    await declare_dead(world, "T")
+    assert all("B" in stores for stores in await rest(world))
+
+
+async def state_clauses(world, first, second, grouping, lifetimes=None):
+    request = world.rig.request("box.set", "B", grouping=grouping)
+    request = replace(request, terms=replace(request.terms, clauses=(Clause(1, first), Clause(1, second))))
+    request = replace(request, clause_lifetimes=lifetimes)
+    return only(await world.rig.db.run(lambda tx: rules.add(tx, [request]))).uuid
+
+
+async def end_first_clause(world, rule):
+    await sql(world.rig, "UPDATE rules SET clause_ends[1] = catalogue_now() - '1s'::interval WHERE uuid = $1", rule)
+    await expire(world.rig)
+
+
+@GROUPINGS
+@pytest.mark.parametrize(("at", "after"), [("C|T", "C"), ("B|U", "U"), ("T|U", "U")])
+async def test_a_clause_that_ends_moves_no_other_clauses_copy(world, grouping, at, after):
+    other = await keep(world, "other", at, at=at, copies=2)
+    rule = await state_clauses(world, "B|T", "C|U", grouping, (timedelta(days=1), None))
+    await world.rig.remove_rule(other)
+    assert await rest(world) == {at.replace("|", "")}
+    await end_first_clause(world, rule)
+    assert await rest(world) == {after} and await number(world, rule) == (after == "U")
+
+
+@GROUPINGS
+async def test_it_takes_no_tape_copy_from_a_clause_whose_tape_has_just_changed(world, grouping):
+    await set_tier(world, "T", "1")
+    other = await keep(world, "other", "T|U", at="T|U", copies=2)
+    rule = await state_clauses(world, "B|T|U", "tier=1", grouping, (timedelta(days=1), None))
+    await world.rig.remove_rule(other)
+    assert await rest(world) == {"TU"}
+    await set_tier(world, "C", "1")
+    await set_tier(world, "T", "2")
+    await sql(world.rig, "DELETE FROM drifts")  # The clause ends before the sweep comes.
+    await end_first_clause(world, rule)
+    assert all("T" in stores for stores in await rest(world)) and await number(world, rule) == 1
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="rule-without-number-waits-for-needless-tape")
+async def test_an_older_rule_asks_for_no_tape_for_a_disk_that_dies_during_a_move_between_tapes(world, monkeypatch):
+    await set_tier(world, "T", "1")
+    await world.rig.set_quota("C", 0)
+    rule = await state_clauses(world, "B|C", "type=tape&tier=1", Grouping.NONE)
+    assert await rest(world) == {"BT"}
+    await forget(world)
+    monkeypatch.setattr(planner, "MOST_COUNTED_UNASKED", 0)
+    await set_tier(world, "U", "1")
+    await world.rig.db.run(partial(draining.start, name="T", destination=None, move_rules=False, dead=False))
+    await world.rig.db.refresh_grid()
+    await draining.advance(world.rig.db)
+    await settle(world.rig)
+    await declare_dead(world, "B")
+    await rest(world)
+    await world.rig.set_quota("C", None)
+    assert await rest(world) == {"CU"} and (await world.rig.progress(rule)).state == "OK"
+
+
+async def on_both_media(world, grouping):
+    """A new rule, as after an import."""
+    await set_tier(world, "BT", "1")
+    await world.rig.remove_rule(await one_dataset_on_each_medium(world, "tier=1"))
+    await change_store(world.rig, "T", can_write=True)
+    await world.rig.add_rule("box.set", "tier=1", grouping=grouping)
+    await rest(world)
+
+
+CHANGES_MEDIUM = pytest.mark.xfail(raises=AssertionError, strict=True, reason="rule-without-number-changes-medium")
+
+
+@pytest.mark.parametrize("grouping", [Grouping.DATASET, pytest.param(Grouping.NONE, marks=CHANGES_MEDIUM)])
+async def test_a_rule_on_both_media_returns_to_tape(world, grouping):
+    await on_both_media(world, grouping)
+    await keep(world, "other", "C", at="C")
+    await declare_dead(world, "T")
+    for _ in range(3):
+        await rest(world)
+        await world.rig.db.run(partial(draining._look_at, store=world.rig.store("T").id, ids=world.ids, dead=True))
+    await set_tier(world, "U", "1")
+    assert await rest(world) == {"B", "CU"}
+
+
+@CHANGES_MEDIUM
+@pytest.mark.parametrize("grouping", [Grouping.DATASET, Grouping.NONE])
+async def test_a_rule_on_both_media_returns_to_disk(world, grouping):
+    await on_both_media(world, grouping)
+    await drain(world, "B", to=None, move_rules=False)
+    await rest(world)
+    await set_tier(world, "C", "1")
+    assert await rest(world) == {"C", "T"}

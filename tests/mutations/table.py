@@ -153,6 +153,18 @@ MUTATIONS = {
         "pass",
         "catalogue/test_number_of_tapes.py::test_an_older_rule_on_both_media_keeps_each_datasets_medium_without_a_sweep",
     ),
+    "undo-knows-each-sort-of-choice": Mutation(
+        "catalogue/erasure/ended_rules.py",
+        "if unnumbered and tapes:",
+        "if False:",
+        "catalogue/test_number_of_tapes.py::test_an_undo_costs_no_tape_copy_of_the_datasets_beyond_those_on_record",
+    ),
+    "staying-clause-may-lack-its-tape": Mutation(
+        "catalogue/policy/tape_counts.py",
+        " - dropped) + lacking",
+        " - dropped)",
+        "catalogue/test_number_of_tapes.py::test_it_takes_no_tape_copy_from_a_clause_whose_tape_has_just_changed",
+    ),
     "return-merges-no-copies": Mutation(
         "decisions/placement.py",
         "*set(unit.present).difference(unit.current, self._sources)}",

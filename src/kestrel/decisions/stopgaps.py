@@ -3,6 +3,7 @@
 from collections.abc import Collection
 from dataclasses import replace
 
+from kestrel.decisions import media
 from kestrel.decisions.budget import Budget
 from kestrel.decisions.locking import Relocking
 from kestrel.decisions.placement import Placer, Unit
@@ -38,7 +39,9 @@ def disks(
     coming = {id_ for id_ in chosen if not placer.allows_disk_for(id_) or placer.welcomes(new, id_)}
     staying = coming | own.intersection(file.holders) - grid.dead
     lacking = rule.terms.copies - len(staying)
-    if lacking <= 0 or len(coming & grid.tapes) >= (placer.tapes_for(replace(unit, current=chosen)) or 0):
+    left = media.being_left(rule.moves).union(own).difference(chosen)  # It may wait for a tape for other files' sake.
+    tapes = placer.tapes_for(replace(unit, current=chosen, leaving=left, placed=True))
+    if lacking <= 0 or len(coming & grid.tapes) >= (tapes or 0):
         return []
     unit = replace(unit, barred=relocking.used_by_others(rule, file))  # That would be no copy more.
     return placer.stopgaps(unit, staying, lacking, budget)

@@ -31,7 +31,11 @@ async def end(tx: Tx, taken: Collection[asyncpg.Record]) -> dict[int, list[Ended
     """Ends these rules, and returns by DID what an undo needs of them."""
     if ids := [row["id"] for row in taken]:
         await tx.execute(SQL.keep_placements, ids, MOST_PLACEMENTS, tx.grid.cell)
+        unnumbered, tapes = [row["id"] for row in taken if row["tapes"] is None], list(tx.grid.ever_tapes)
         for part in await parts.of_each(tx, {row["did"] for row in taken if row["stores"] is None}):
+            if unnumbered and tapes:
+                sorts = await part.rows(SQL.one_of_each_sort, unnumbered, tapes, part.grid.cell)
+                await tx.for_all(SQL.add_placements, map(tuple, sorts))
             if part is not tx:
                 theirs = await part.rows(SQL.placements, ids, MOST_PLACEMENTS, part.grid.cell)
                 await tx.for_all(SQL.add_placements, map(tuple, theirs))

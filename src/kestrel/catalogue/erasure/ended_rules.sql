@@ -6,6 +6,13 @@ WHERE r.id = ANY($1::bigint[]) AND p.rule = ANY($1) AND r.grouping = 'DATASET' A
 SELECT r.did, r.uuid, p.dataset, p.stores::text FROM rules r JOIN placements p ON p.rule = r.id
 WHERE r.id = ANY($1::bigint[]) AND p.rule = ANY($1) AND r.grouping = 'DATASET' AND p.dataset >> 48 = $3::int LIMIT $2;
 
+-- name: one_of_each_sort
+-- Of the rules that have no number of tapes. An undo goes by the tapes $2 of all their choices, however many they are.
+SELECT DISTINCT ON (p.rule, cardinality(p.stores), its.tapes) r.did, r.uuid, p.dataset, p.stores::text
+FROM rules r JOIN placements p ON p.rule = r.id,
+    LATERAL (SELECT ARRAY(SELECT store FROM unnest(p.stores) store WHERE store = ANY($2::int[]) ORDER BY 1)) its (tapes)
+WHERE r.id = ANY($1::bigint[]) AND p.rule = ANY($1) AND r.grouping = 'DATASET' AND p.dataset >> 48 = $3::int;
+
 -- name: add_placements
 INSERT INTO ended_placements SELECT did, rule, dataset, stores::int[]
 FROM unnest($1::bigint[], $2::uuid[], $3::bigint[], $4::text[]) new (did, rule, dataset, stores);

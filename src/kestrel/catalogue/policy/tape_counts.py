@@ -37,8 +37,24 @@ async def carry_over(tx: Tx, old: Rule, new: Rule) -> Rule:
         else:
             return await _noting_tapes_left(tx, new, grid.tapes & set(old.stores or ()).union(*choices or ()) - left)
     if new.terms.clauses != old.terms.clauses:
-        tapes = media.carried_over(grid, tapes, old.terms, new.terms)
+        tapes = await _most_staying(tx, old, new, media.carried_over(grid, tapes, old.terms, new.terms))
     return await put(tx, replace(new, terms=replace(new.terms, tapes=old.terms.tapes)), tapes)
+
+
+async def _most_staying(tx: Tx, old: Rule, new: Rule, tapes: int) -> int:
+    """Of those tapes. A copy that only a dropped clause allows passes to no other, unless that has new words."""
+    grid = tx.grid
+    if not tapes or media.replaces_words(old.terms, new.terms):
+        return tapes
+    staying = planning.placer_for(new, grid).with_heirs().allowed
+    dropped = grid.tapes & grid.named_by(old.terms.expression) - grid.named_by(new.terms.expression) - staying
+
+    def wanted(stores: Collection[int]) -> int:
+        lacking = max(0, old.terms.copies - len(stores), new.terms.copies - len(staying.intersection(stores)))
+        return len(grid.ever_tapes.intersection(stores) - dropped) + lacking
+
+    choices = await _choices(tx, old) if dropped else ()
+    return min(tapes, max(map(wanted, choices or ()), default=tapes))
 
 
 async def _noting_tapes_left(tx: Tx, rule: Rule, tapes: frozenset[int]) -> Rule:
