@@ -4,10 +4,12 @@ import os
 import time
 import zlib
 from datetime import timedelta
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from kestrel.catalogue.copies import open_uploads
+from kestrel.catalogue.db.transaction import Tx
 from kestrel.daemons import verifier
 from kestrel.launcher.recovery import _Recovery
 from kestrel.model.names import SIGNED, replica_path, sealed
@@ -27,7 +29,8 @@ async def rig(database_url, tmp_path):
 async def recover_dark(rig, id_, incarnation=None, age=0):
     path = replica_path("t", "f", id_, incarnation or sealed(1 << 40, len(DATA), zlib.adler32(DATA)))
     os.utime(rig.sites["A"].plant(path, DATA), (time.time() - age,) * 2)
-    await _Recovery(rig.context, {})._register_dark(rig.store("A"), [path], [])
+    no_witness = Mock(ask=AsyncMock(return_value=[]), restore=Mock(at=await rig.db.read(Tx.wall)))
+    await _Recovery(rig.context, {})._register_dark(rig.store("A"), [path], [no_witness])
     return await rig.file("f")
 
 
