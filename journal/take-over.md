@@ -44,8 +44,13 @@ The claim stopped only the old side's deletions. Its API went on acknowledging w
 | Ask each store for one agreed name | A site that sees the question can make the folder, and stop the whole catalogue |
 | List each root for a folder that names a catalogue and its era, sealed with the signing key | Chosen (`runner/era_signs.py`). Finding it counts as meeting a server of that era, so the rest was there. A restore into a new cluster has another identifier, and begins no era |
 
-It costs nothing while all three nodes answer. While one is silent, each API process and registrar lists up to three roots every two seconds, and each root at most once in ten.
+It costs nothing while all three nodes answer. While one is silent, each API process, registrar and reaper lists up to three roots every two seconds, and each root at most once in ten.
 The folders stay. If no auditor of the new side is running, they wait for one, and so for the first replacement.
+
+Tests by another model changed two things.
+
+- The claim of the stores now waits for a replacement, so an old reaper could go on deleting for hours. It now looks for the folders too.
+- Going back to the old nodes meant removing every folder by hand. With one left at an S3 store, the cluster served until a node went down, and then stopped. Going back is now a take-over, whose era outdates them all.
 
 ## Whether anything is missing
 

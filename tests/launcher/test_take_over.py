@@ -198,18 +198,27 @@ def test_a_survivor_that_was_left_behind_says_so_and_assumes_the_worst(site, tmp
 @pytest.mark.slow
 def test_an_api_that_is_cut_off_with_the_old_nodes_hears_of_the_take_over_from_a_store(site):
     *old, survivor = site.roles()
+    seen = site.app.directory.seen_eras
     with site.app.held("api", "registrar"):
-        lose_all_but(site, survivor).cli("take-over", "--yes", "--trust-survivor")
-        wait_until(lambda: any(name.startswith(".kestrel-era-") for name in markers_at(site, "A")), 120)
-        site.lose(survivor)  # To them, it is the same as a cut.
-        shutil.rmtree(site.app.directory.seen_eras)  # The daemons have met it, and play the other side.
-        for name in old:
-            site.boot(name)
-        wait_until(lambda: roster.Roster.load(site.nodes[old[0]].directory).ready, 240)
-    wait_until(lambda: list(site.app.directory.seen_eras.glob("*")), 120)
+        with site.app.held("reaper"):
+            lose_all_but(site, survivor).cli("take-over", "--yes", "--trust-survivor")
+            wait_until(lambda: any(name.startswith(".kestrel-era-") for name in markers_at(site, "A")), 120)
+            site.lose(survivor)  # To them, it is the same as a cut.
+            shutil.rmtree(seen)  # The other daemons have met it, and play the other side.
+            for name in old:
+                site.boot(name)
+            wait_until(lambda: roster.Roster.load(site.nodes[old[0]].directory).ready, 240)
+        wait_until(lambda: list(seen.glob("*")), 120, what="the reaper stops, although no store is claimed yet")
+        shutil.rmtree(seen)
+    wait_until(lambda: list(seen.glob("*")), 120)
     site.nodes[old[0]].sql("CREATE TABLE committed ()")
     with Client(site.admin.profile, patience=0) as client, pytest.raises(ServiceUnavailable):
         client.create_dataset("demo:doomed")
+
+    site.lose(old[1])  # The operator goes back to the old nodes, and the stores keep the folders.
+    site.nodes[old[0]].cli(*ALONE, "--trust-survivor")
+    site.admin.client.create_dataset("demo:back")
+    assert site.app.sql("SELECT FROM pg_tables WHERE tablename = 'committed'")
 
 
 def is_left_out(machine):

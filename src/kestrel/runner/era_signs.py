@@ -1,6 +1,6 @@
 """Carries word of a take-over to the old nodes' side through the stores, where a cut has left any that both reach.
 
-A sign is an empty folder under a store's root, named for a catalogue and its era. It stops an API for good, so it is
+A sign is an empty folder under a store's root, named for a catalogue and its era. It stops an API or a reaper, so it is
 sealed with the signing key, which both sides have and no site has. See journal/take-over.md.
 """
 
@@ -22,6 +22,7 @@ from kestrel.storage.errors import StorageError
 log = logging.getLogger(__name__)
 
 _SIGN = re.compile(r"\.kestrel-era-([0-9]{1,20})-([0-9]{1,18})-[0-9a-f]{32}")
+_BEHIND = "A take-over has left this side's catalogue behind, says %s%s. See docs/lost-site.md."
 EVERY, _ASK_AGAIN, _PATIENCE, _LEAVE_AGAIN = 2.0, 10.0, 10.0, 30.0  # Seconds.
 _AT_ONCE = 3  # Stores that one process asks.
 
@@ -74,5 +75,5 @@ class EraSigns:
                 system, era = sign[1], int(sign[2])
                 behind = any(one.system == system and one.era < era for one in primary.sightings())
                 if behind and sign[0] in signs_of(self._context.db.grid, system, era):
-                    log.warning("A take-over has left this side's catalogue behind, says %s%s", store.url, sign[0])
+                    log.warning(_BEHIND, store.url, sign[0])
                     await primary.hear_of(system, era)
