@@ -207,7 +207,6 @@ def test_a_node_with_an_empty_disk_is_filled_again(cluster, nodes, probe, which)
     name = nodes.settle()[which]
     with nodes.down(name):
         nodes.wipe_disk(name)
-        shutil.rmtree(cluster.directory.etcd_data(name))
     nodes.settle()
     assert f"The etcd member of {name} has no usable log" in cluster.log("supervisor")
 

@@ -3,7 +3,7 @@
 import json
 import shutil
 import time
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, contextmanager, suppress
 
 import psycopg
 import pytest
@@ -75,8 +75,8 @@ def test_an_old_disk_does_not_vote_with_a_node_that_was_away_since(cluster, node
             cluster.cli("start", primary)
         probe.wait_for_writes()
         why = "it was not stopped in good order" if back == "disk" else "its etcd member's log may be older"
-        refusals = f"{primary} does not start: {why}", f"{primary} lacks writes that it once held"
-        refused = wait_for_words(cluster, *refusals)
+        set_aside = [f"{primary} lacks writes that it once held"] * (back == "disk")
+        refused = wait_for_words(cluster, f"{primary} does not start: {why}", *set_aside)
         dead.enter_context(nodes.down(standby))
         with nodes.down(primary):
             if back == "disk":
@@ -87,6 +87,46 @@ def test_an_old_disk_does_not_vote_with_a_node_that_was_away_since(cluster, node
         away.close()
         refused()
         assert bool(cluster.processes(f"{primary}-etcd")) == (back == "disk") and not cluster.processes(primary)
+
+
+@contextmanager
+def folder_put_back(cluster, nodes, spoil, meanwhile):  # noqa: F811
+    """The third node confirms a write, and forgets that it was named. Only the standby that it replaced is then up.
+
+    `spoil` gets that node's name, and its disk's count from the time of the snapshot, while it is down.
+    Its server starts once `meanwhile` has returned.
+    """
+    primary, standby, spare = nodes.settle()
+    odometer = Plan.load(cluster.directory).catalogue.node(cluster.directory, spare).odometer
+    log, old_log = cluster.directory.etcd_data(spare), cluster.dir / "etcd.snapshot"
+    with ExitStack() as away, ExitStack() as dead:
+        with cluster.paused(f"{primary}-patroni", f"{primary}-watchdog"):
+            cluster.cli("stop", standby)
+            away.enter_context(nodes.down(standby))
+            with cluster.held(f"{spare}-etcd"):
+                shutil.copytree(log, old_log)
+                count = odometer.on_disk.read_bytes()
+        cluster.wait_until(lambda: nodes.view().synchronous == spare)
+        cluster.sql("CREATE TABLE acknowledged ()")
+        dead.enter_context(nodes.down(primary))
+        with cluster.held(f"{spare}-patroni", spare):  # Slow to start, so that it lends the standby no WAL.
+            with cluster.held(f"{spare}-etcd", f"{spare}-watchdog"):
+                shutil.rmtree(log)
+                old_log.rename(log)
+                spoil(spare, count)
+                away.close()
+                cluster.cli("start", standby)
+            meanwhile()
+        yield spare
+
+
+def test_an_old_folder_does_not_vote_with_an_empty_disk(cluster, nodes):  # noqa: F811
+    """As when a machine is made again from an image of its system."""
+    refused = wait_for_words(cluster, "does not start: its etcd member's log may be older")
+    with folder_put_back(cluster, nodes, lambda name, _: nodes.wipe_disk(name), refused) as spare:
+        assert not cluster.processes(f"{spare}-etcd")
+    nodes.settle(240)
+    assert cluster.sql("DROP TABLE acknowledged") == []
 
 
 def put_back_uncounted_log(cluster, name):

@@ -128,7 +128,7 @@ async def test_a_log_does_not_vote_if_it_is_put_back_or_from_before_a_take_over(
         odometer.beside_log.write_bytes(count.to_bytes(8))
         return await etcd._way_in(node, Members(node, {}), gave_up=False)
 
-    assert await way_in(499) == "existing"
+    assert not await way_in(499)  # The disk is empty, and cannot tell.
     odometer.advance()
     assert not await way_in(499)
     assert await way_in(500) == "existing"

@@ -1360,6 +1360,12 @@ MUTATIONS = {
         "launcher/test_holes.py::"
         "test_an_upgrade_stays_closed_if_the_node_that_leads_has_a_hole_and_goes_on_from_a_sound_one",
     ),
+    "old-folder-votes-with-empty-disk": Mutation(
+        "launcher/ha/odometer.py",
+        " and (os.path.exists(self.on_disk) or not self.beside_log.exists())",
+        "",
+        "launcher/test_trusting_disks.py::test_a_log_does_not_vote_if_it_is_put_back_or_from_before_a_take_over",
+    ),
     "old-etcd-log-is-moved": Mutation(
         "launcher/ha/etcd_log.py",
         "if not _former_is_latest(node):",

@@ -12,6 +12,7 @@ import pytest
 from kestrel.launcher import roster
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.ha import etcd, etcd_log
+from kestrel.launcher.ha import odometer as odometers
 from kestrel.launcher.ha.consensus import Unanswered
 from kestrel.launcher.ha.node import Address, Node
 from tests.support.cluster import wait_until
@@ -82,8 +83,14 @@ async def vote_of(node):
 
 @pytest.mark.parametrize(
     ("count", "record", "joined", "votes"),
-    [(7, 7, True, True), (8, 7, True, True), (6, 7, True, False), (7, 0, True, True), (7, 0, False, False)],
-    ids=["stopped", "power cut", "put back", "before 0.3", "new folder"],
+    [
+        pytest.param(7, 7, True, True, id="stopped"),
+        pytest.param(8, 7, True, True, id="power cut"),
+        pytest.param(6, 7, True, False, id="put back"),
+        pytest.param(500, 9, True, False, id="counted anew"),
+        pytest.param(7, 0, True, True, id="before 0.3"),
+        pytest.param(7, 0, False, False, id="new folder"),
+    ],
 )
 async def test_a_log_of_an_earlier_release_is_moved_only_if_it_is_the_latest(tmp_path, count, record, joined, votes):
     as_left_by_0_5(node := node_in(Directory(tmp_path)), count, record)
@@ -114,10 +121,26 @@ async def test_no_snapshot_of_the_nodes_disk_takes_a_vote_back(tmp_path):
     (node.directory.etcd_data("one") / "member/wal/0.wal").write_text("last")
     shutil.rmtree(tmp_path / "one")
     as_left_by_0_5(node, 7, 7, "earlier")
+    assert await vote_of(node) is None  # From before the first count.
+    node.odometer.on_disk.write_bytes(bytes(8))
+    as_left_by_0_5(node, 7, 7, "earlier")
     assert await vote_of(node) == "last"
     etcd_log.discard(node)
     as_left_by_0_5(node, 7, 7, "earlier")
     assert await vote_of(node) is None
+
+
+async def test_a_log_votes_although_its_first_count_was_cut_short(tmp_path, monkeypatch):
+    write = odometers._write
+    for step in range(3):
+        (folder := tmp_path / str(step)).mkdir()
+        as_left_by_0_5(node := node_in(Directory(folder)), 7, 7)
+        assert await vote_of(node) == "last"
+        writes = iter([write] * step + [Mock(side_effect=SystemExit)])
+        with monkeypatch.context() as killed, pytest.raises(SystemExit):
+            killed.setattr(odometers, "_write", lambda *how, writes=writes: next(writes)(*how))
+            node.odometer.advance()
+        assert await vote_of(node) == "last"
 
 
 def counting(folder, script):

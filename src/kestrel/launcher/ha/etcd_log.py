@@ -18,7 +18,7 @@ def can_vote(node: Node) -> bool:
     """Whether it has all that the member has promised."""
     if _is_unmoved(node):
         return _former_is_latest(node)
-    return exists(node) and not node.odometer.was_put_back()
+    return exists(node) and node.odometer.vouches()
 
 
 def move_in(node: Node) -> None:

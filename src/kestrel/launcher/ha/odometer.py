@@ -36,8 +36,15 @@ class Odometer:
     def was_put_back(self) -> bool:
         return read(self.beside_log) < read(self.on_disk)
 
+    def vouches(self) -> bool:
+        """That the log is the latest. A disk with no count cannot tell how old a counted log is."""
+        return not self.was_put_back() and (os.path.exists(self.on_disk) or not self.beside_log.exists())
+
     def advance(self) -> None:
         """In this order, so a log is never behind unless it has lost what it had synced."""
+        with suppress(OSError):
+            if not self.on_disk.exists():
+                _write(self.on_disk, 0)
         count = max(read(self.beside_log), read(self.on_disk)) + 1
         _write(self.beside_log, count)
         with suppress(OSError):
