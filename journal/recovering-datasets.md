@@ -18,7 +18,9 @@ A file that is or was in the dataset with the former name is left where its owne
 
 **Cost.** An owner who makes a dataset again before the recovery, as `rucio upload` does unasked, finds the older files in `NAME.recovered-ID`. Each page of memberships takes two more reads and a transaction.
 
-**What remains.** A restored cell gives its ids out again. A dataset that gets both the name and the id of a lost one is taken for it, as it was in 0.5. That needs the same cell, so it is never a twin.
+A restore [gives no id out again](bugs/recover-takes-reused-id-for-lost-dataset.md) that a replaced catalogue has used. Comparing the moments of creation was weighed, but each cell has those by its own clock.
+
+**What remains.** After a restore by 0.5, or one that could not read the catalogue in question, a dataset that gets both the name and the id of a lost one is taken for it.
 The comparison of orders and of `monotonic` goes by name too. It only calls erasures off and sets that flag, so a wrong match keeps data.
 
 ## Three leads

@@ -122,6 +122,18 @@ def test_dates_that_were_cancelled_or_put_off_stay_so(cluster, tmp_path):
     ]
 
 
+def test_the_first_dataset_after_a_restore_is_not_taken_for_the_first_that_it_lost(cluster, tmp_path):
+    cluster.cli("backup", tmp_path / "backup")
+    cluster.client.create_dataset("demo:set")
+    upload(cluster.client, tmp_path, "demo:set", "lost")
+    [lost] = cluster.sql("SELECT id FROM dids WHERE name = 'set' AND id >> 48 = (SELECT id FROM this_cell)")
+    cluster.cli("restore", tmp_path / "backup", "--yes")
+    cluster.client.create_dataset("demo:set")
+    cluster.cli("recover")
+    assert names_in(cluster, "demo:set") == []
+    assert names_in(cluster, f"demo:set.recovered-{lost['id']:x}") == ["demo:lost"]
+
+
 def test_what_is_acknowledged_while_a_restore_runs_is_not_taken_back(cluster, tmp_path, monkeypatch):
     """Calls are made at the worst moment: just after the restore has read who has access."""
     upload(cluster.client, tmp_path, "demo:set", "file")

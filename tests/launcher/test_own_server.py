@@ -166,6 +166,22 @@ def test_a_restore_of_a_dump_takes_no_word_from_a_catalogue_that_has_gone_back(s
             cluster.client_as("olga", "hers").whoami()
 
 
+def test_a_restore_in_place_believes_no_store_dead_and_sends_to_no_webhook_yet(site, tmp_path):
+    with receiving() as receiver, Cluster(tmp_path, grid=f"[stores.B]{GRID}", database_url=site.url) as cluster:
+        (secret := tmp_path / "secret").write_text("a" * 32)
+        cluster.cli("webhook", "add", receiver.url, "--secret-file", secret)
+        upload(cluster, "demo:run")
+        cluster.store_root("A")  # Until the client's path has gone.
+        cluster.client.put("/v1/stores/A/downtime", {})
+        with cluster.faulty("A", "down"):
+            cluster.cli("audit", "declare-lost", "A", "--all", "--reason", "a fire", "--yes")
+            cluster.cli("store", "drain", "A", "--dead")
+            notes = cluster.json("restore", "--in-place", "--yes")["notes"]
+            assert cluster.sql("SELECT dead FROM drains") == [{"dead": False}]
+        assert any(note.startswith("A ") and "--dead" in note for note in notes)
+        assert "may be a trial" in cluster.cli("webhook", "list", "--json").stdout
+
+
 async def save(db):
     async def work(tx):
         tx.events.append(Event("erasure.undone"))

@@ -48,6 +48,9 @@ def test_a_trial_leaves_the_stores_to_the_old_cluster_and_a_successor_takes_them
     assert "takes the stores" in new.cli("status", check=False).stdout
     with pytest.raises(UnsupportedOperation, match="This restore is a trial"):
         upload(new.client, tmp_path, "demo:trial-set", "trial")
+    new.cli("backup", tmp_path / "of-the-trial")
+    new.cli("restore", tmp_path / "of-the-trial", "--yes")  # That does not end it.
+    new.wait_until(lambda: not new.json("deletion", "status")["resume_after"])
     new.cli("audit", "accept", "A", "--yes")
     assert new.cli("upload", tmp_path / "grid.toml", "--to", "A", "--dataset", "demo:x", check=False).returncode
     upload(old.client, tmp_path, "demo:during-set", "during")

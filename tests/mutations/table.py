@@ -2210,6 +2210,18 @@ MUTATIONS = {
         "False",
         "launcher/test_own_server.py::test_a_restore_of_a_dump_takes_no_word_from_a_catalogue_that_has_gone_back",
     ),
+    "restore-in-place-believes-deaths": Mutation(
+        "launcher/own_server.py",
+        " + await draining.doubt_deaths(tx)",
+        "",
+        "launcher/test_own_server.py::test_a_restore_in_place_believes_no_store_dead_and_sends_to_no_webhook_yet",
+    ),
+    "restore-gives-ids-out-again": Mutation(
+        "launcher/past.py",
+        "await tx.execute(_PASS_NAME_IDS, self._name_ids)",
+        "pass",
+        "launcher/test_after_restore.py::test_the_first_dataset_after_a_restore_is_not_taken_for_the_first_that_it_lost",
+    ),
     "ids-in-the-future-are-kept": Mutation(
         "launcher/own_server.py",
         "await feed.renumber(tx)",

@@ -3,6 +3,7 @@
 import asyncio
 from datetime import UTC, datetime
 
+from kestrel.catalogue.admin import draining
 from kestrel.catalogue.db import own_server
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.migrate import migrate
@@ -10,7 +11,7 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import settings
 from kestrel.catalogue.policy import quotas
 from kestrel.catalogue.restoring import in_place, mending
-from kestrel.catalogue.views import feed
+from kestrel.catalogue.views import feed, webhooks
 from kestrel.launcher import founding
 from kestrel.launcher.comparison import Comparison, compare_after_swap
 from kestrel.launcher.directory import Directory
@@ -60,7 +61,8 @@ async def restore_in_place(url: str, directory: Directory, *, trusted: bool) -> 
             raise LaunchError("--in-place is for a catalogue of one cell. Restore from a backup of Kestrel's.")
         await feed.restart(tx)
         fresh: list[tuple[object, ...]] = [(key.id, key.private_pem, datetime.fromtimestamp(0, UTC))]
-        return await in_place.protect(tx, fresh, trusted=trusted)
+        notes = await in_place.protect(tx, fresh, trusted=trusted)
+        return notes + await webhooks.pause_others(tx, []) + await draining.doubt_deaths(tx)
 
     await migrate(url)
     with mending.opened(url) as db:

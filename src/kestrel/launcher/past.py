@@ -31,6 +31,10 @@ _NEWEST_MARK = "SELECT id, created_at FROM dump_marks ORDER BY id DESC LIMIT 1"
 _HAS = "SELECT true FROM {} WHERE id = $1 AND created_at = $2"
 _HAS_MARK = "SELECT true FROM dump_marks WHERE created_at = $1"  # One that was handed on has another id.
 _WENT_BACK = "SELECT restored_with = '{}' FROM this_cell"  # It was closed because it lacks a cell that has joined.
+_NAME_IDS = "pg_get_serial_sequence('dids', 'id')"
+_LAST_NAME_ID = f"SELECT pg_sequence_last_value({_NAME_IDS})"
+_PASS_NAME_IDS = f"""SELECT setval({_NAME_IDS}, max(used)) FROM unnest($1::bigint[]) used
+    WHERE used >> 48 = (SELECT id FROM this_cell) HAVING max(used) > coalesce(({_LAST_NAME_ID}), 0)"""
 _MARKS = "SELECT created_at FROM dump_marks"
 _HAND_ON_MARKS = f"INSERT INTO dump_marks (created_at) SELECT unnest($1::timestamptz[]) EXCEPT {_MARKS} ORDER BY 1"
 
@@ -62,6 +66,7 @@ class Past:
         # By line of catalogues: the dumps that it has been as far as, and its clock.
         self._marks: dict[datetime | None, list[datetime]] = defaultdict(list)
         self._clocks: dict[datetime | None, timekeeping.Reading] = {}
+        self._name_ids: list[int | None] = []  # The last that each has given out.
         self._keys: doubts.Keys = []  # The live ones, which stores know already.
         self._fresh: doubts.Keys = []
 
@@ -72,6 +77,7 @@ class Past:
                 self._later.append(rights)
             if sites := await attempt(catalogue, _sites):
                 self._later_sites.append(sites)
+            await attempt(catalogue, self._read_name_id)
         self._earlier[entry.name] = entry
         return rights is not None
 
@@ -97,6 +103,7 @@ class Past:
                     self._served.append(await catalogue.read(revocations.read))
                     await catalogue.read(self._read_marks)
                     await catalogue.read(self._read_sites)
+                    await catalogue.read(self._read_name_id)
                     unknown = await catalogue.read(partial(_lacked, rows=unknown))
             except Unreadable:
                 self._all_are_read = False
@@ -115,6 +122,7 @@ class Past:
             await attempt(live, self._read_marks)
         self._keys = await attempt(live, doubts.keys) or []
         await attempt(live, self._read_sites)
+        await attempt(live, self._read_name_id)
         if not self._unseen:
             await attempt(live, self._read_clock)
 
@@ -141,6 +149,9 @@ class Past:
     async def _read_sites(self, tx: Tx) -> None:
         self._sites.append(await _sites(tx))
 
+    async def _read_name_id(self, tx: Tx) -> None:
+        self._name_ids.append(await tx.value(_LAST_NAME_ID))
+
     async def _read_clock(self, tx: Tx) -> None:
         self._clocks[await line_of(tx)] = await timekeeping.read(tx.connection)
 
@@ -164,6 +175,7 @@ class Past:
             earlier.append(Earlier(self._retired + MISSING, await tx.wall(), covered=False))
         await ledger.begin(tx, self._retired, earlier, trusted=self._trusted)
         await tx.execute(_HAND_ON_MARKS, self._marks[line])  # With their access, so that they may be dropped.
+        await tx.execute(_PASS_NAME_IDS, self._name_ids)  # A recovery tells a lost dataset from a new one by its id.
         if tx.grid.cell:  # All the rest is of the grid.
             return []
         unbroken = self._live_is_read and self._all_are_read and not missing

@@ -198,7 +198,7 @@ PREDECESSOR = _define(
     "deletion.predecessor",
     "",
     str,
-    "After a restore, the URL of the backup's cluster. While another answers there, this one is a trial.",
+    "After a restore, the URLs of the clusters before it. While another answers at one, this one is a trial.",
 )
 SAFEGUARDS = frozenset(one.key for one in (PREDECESSOR, RESTORED_AT, RESUME_AFTER, TAKEN_OVER_AT, DELETION_DOUBT))
 CHECK_FOLLOWING = _define(

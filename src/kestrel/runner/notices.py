@@ -74,14 +74,15 @@ async def _ask(url: str, path: str) -> _Ping | None:
 
 async def require_no_trial(db: Database) -> None:
     """Before its first claim. It is a trial while the backup's cluster works on, unless that is this very one."""
-    if not (url := db.grid[PREDECESSOR]) or not (answer := await _ask(url, "/ready")):
-        return
-    await db.refresh_grid()
-    if db.grid[PREDECESSOR] and answer.restored_at != db.grid[RESTORED_AT]:
-        raise UnsupportedOperation(
-            f"This restore is a trial, and takes no new file or store: the backup's cluster works on at {url}. "
-            "To put this one in its place, stop that one, or run: kestrel deletion resume"
-        )
+    for url in db.grid[PREDECESSOR].split():
+        if not (answer := await _ask(url, "/ready")):
+            continue
+        await db.refresh_grid()
+        if db.grid[PREDECESSOR] and answer.restored_at != db.grid[RESTORED_AT]:
+            raise UnsupportedOperation(
+                f"This restore is a trial, and takes no new file or store: the backup's cluster works on at {url}. "
+                "To put this one in its place, stop that one, or run: kestrel deletion resume"
+            )
 
 
 async def require_no_deaf_predecessor(grid: Grid) -> None:

@@ -29,7 +29,8 @@ async def read(tx: Tx) -> Known:
 
 async def note_predecessor(tx: Tx, lacked: Collection[str]) -> None:
     """A cluster so old that its backup `lacked` that migration heeds no claim. So it must be seen to have stopped."""
-    await settings.change(tx, {PREDECESSOR.key: tx.grid[TOKEN_ISSUER]})
+    urls = {*tx.grid[PREDECESSOR].split(), tx.grid[TOKEN_ISSUER]}  # The backup may be a trial's.
+    await settings.change(tx, {PREDECESSOR.key: " ".join(sorted(urls))})
     if _FIRST_TO_HEED_CLAIMS in lacked:
         await settings.change(tx, {FORMER_API.key: tx.grid[TOKEN_ISSUER]})
 
