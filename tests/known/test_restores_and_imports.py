@@ -1,9 +1,15 @@
 """Open bugs of the operator's commands."""
 
+import asyncio
 from datetime import timedelta
+from unittest.mock import Mock
 
 import pytest
 
+from kestrel.catalogue.restoring import refilling
+from kestrel.launcher import recovery
+from kestrel.launcher.plan import Plan
+from kestrel.model.node import NodeConfig
 from tests.launcher import test_after_restore, test_what_only_lost_disks_knew
 from tests.launcher.test_restoring_cells import (
     GRID,
@@ -63,6 +69,20 @@ def test_an_erasure_in_another_cell_outlasts_the_loss_of_cell_0(start_cluster, t
     if registered(cluster):
         assert dataset in cluster.cli("events", "--kind", "erasure.lapsed").stdout
         pytest.fail("The erasure has lapsed.")
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="cut-recovery-leaves-files-in-no-dataset")
+def test_a_recovery_that_was_cut_short_gathers_its_files_at_the_repeat(start_cluster, tmp_path, monkeypatch):
+    cluster = start_cluster(SETTINGS, grid=GRID)
+    test_what_only_lost_disks_knew.leave_only_its_path(cluster, tmp_path)
+    monkeypatch.setattr(refilling, "gather", Mock(side_effect=InterruptedError))
+    config = NodeConfig.from_environment(Plan.load(cluster.directory).environment(cluster.directory))
+    with pytest.raises(InterruptedError):
+        asyncio.run(recovery.recover(config, print))
+    cluster.cli("recover")
+    assert cluster.sql("SELECT FROM names WHERE name = 'newer'")
+    if not cluster.sql("SELECT FROM names WHERE name ^@ 'recovered.root.'"):
+        pytest.fail("The file is in no dataset.")
 
 
 @pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="k12-recovered-file-loses-its-dataset")

@@ -21,7 +21,7 @@ from tests.launcher.test_restoring_cells import (
 pytestmark = pytest.mark.slow
 
 
-def recover_from_its_path(cluster, tmp_path):
+def leave_only_its_path(cluster, tmp_path):
     cluster.client.create_dataset("demo:set")
     cluster.cli("backup", tmp_path / "backup")
     test_after_restore.upload(cluster.client, tmp_path, "demo:set", "newer")
@@ -29,6 +29,10 @@ def recover_from_its_path(cluster, tmp_path):
     cluster.sql(f"DROP DATABASE {replaced} WITH (FORCE)")
     cluster.cli("audit", "collect", "A")
     cluster.wait_until(lambda: cluster.sql("SELECT FROM dark_files WHERE state = 'suspected'"))
+
+
+def recover_from_its_path(cluster, tmp_path):
+    leave_only_its_path(cluster, tmp_path)
     return cluster.json("recover")
 
 
