@@ -20,3 +20,4 @@ A model that wrote none of these changes read each changed test against its diff
 | `test_rule_changes`, `test_ways_back_in`, the twin in `test_mending` | Expected failures pass, with more assertions | Stricter |
 | `test_enrolment`, two callers of `refill`, the expected failures of k12 and the quota | Renames and shared set-up | As strict |
 | The script of k13 | Now a strict expected failure in the rig | Stricter on the loss, which the script let pass if it was listed |
+| `test_restoring_blind`, a lost cluster | The reader stops the old cluster, whose answers made the restore a trial | As strict. It had failed, and no assertion changed. Nobody else has read this change |

@@ -51,6 +51,7 @@ def test_what_no_catalogue_can_confirm_does_not_come_back(start_cluster, tmp_pat
         old, cluster = cluster, start_cluster(SETTINGS, grid=GRID)
         for store in old.stores:
             shutil.copytree(old.store_root(store), cluster.store_root(store), dirs_exist_ok=True)
+        old.stop()  # Or the restore would be a trial.
     restored = cluster.json("restore", tmp_path / "backup", "--yes")
 
     assert cluster.json("erase", "--list") == [] and not cluster.json("rule", "show", dated)["erases"]
