@@ -55,7 +55,7 @@ COLUMNS = {
     "contents": "file dataset",
     "file_states": "file noted replicas locks datasets",
     "rules": "id uuid did account clauses grouping stores activity priority locked purge created_at"
-    " announced completed",
+    " announced completed tapes",
     "stated_rules": "uuid did",
 }
 BLOCK = 512  # Files in a row of `store_files`.
@@ -274,7 +274,7 @@ class _Rows:
             stores = "{" + ",".join(map(str, loaded.store_ids)) + "}"
             terms = clauses.replace("\\", "\\\\"), "DATASET", stores, DEFAULT_ACTIVITY, 3, False, False
             self.rule_ids.append(marked(uuid.uuid4(), home_of(id_)) if home_of(id_) else uuid.uuid4())
-            self.add("rules", loaded.rule, self.rule_ids[-1], id_, owner, *terms, born, "OK", not dataset.open)
+            self.add("rules", loaded.rule, self.rule_ids[-1], id_, owner, *terms, born, "OK", not dataset.open, 0)
             self.add("stated_rules", self.rule_ids[-1], id_)
 
     def add_files(self, loaded, born, piece):

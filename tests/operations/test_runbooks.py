@@ -6,7 +6,7 @@ from pathlib import Path
 
 TEXT = (Path(__file__).parents[2] / "docs/runbooks.md").read_text()
 COMMAND = re.compile(r"^kestrel (.+)$|`kestrel ([^`]+)`", re.MULTILINE)
-ONLY_NAMED = {"apply"}
+ONLY_NAMED = {"apply", "restore --in-place"}  # The second would sign everyone out. test_own_server.py runs it.
 
 
 def test_every_command_works(site, upload):
