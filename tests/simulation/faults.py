@@ -10,7 +10,7 @@ from pathlib import Path
 
 from kestrel.standin.faults import set_fault
 from tests.simulation.loop import OUTSIDE
-from tests.simulation.terms import ARCHIVE_DELAY, SETTLING, TAPES
+from tests.simulation.terms import ARCHIVE_DELAY, DISKS, SETTLING, TAPES
 
 log = logging.getLogger(__name__)
 
@@ -135,6 +135,6 @@ class Faults:
 
     async def litter(self):
         """A dark file."""
-        file = Path(self.cluster.stores[self.pick("AB")].root, f"litter-{self.luck.getrandbits(24)}")
+        file = Path(self.cluster.stores[DISKS[0]].root, f"litter-{self.luck.getrandbits(24)}")
         file.write_bytes(b"litter")
         os.utime(file, (time.time(), time.time()))

@@ -44,7 +44,7 @@ class Judge:
         self.copies = defaultdict(dict)  # By file, and then by store and path.
         self.damaged_at = {}  # By file. Power cuts do not count: they may cost a copy, but never a confirmed file.
         self.breaches, self.seen = [], Counter()  # The second shows that the story has come about.
-        self._unnoticed = []
+        self._unnoticed, self._met, self._looks, self._is_settling = [], set(), 0, False
         cluster.watchers.append(self._note_change)
 
     def breach(self, invariant, text):
@@ -148,42 +148,64 @@ class Judge:
         ids = [rule.id for rule in self.orders.rules]
         progress = (await self.cluster.call("POST", "/v1/rules/progress", {"ids": ids})).body
         self.orders.catch_up()
-        met = defaultdict(list)
+        met = {}
         for rule in self.orders.rules:
             if rule.stands and not rule.did.doomed and rule.id not in progress:
                 self.breach(WRONG, f"rule {rule.id} has ended unasked")
             elif rule.stands and progress.get(rule.id, {}).get("state") == "OK":
-                for file, rules in beneath.items():
-                    if rule in rules and rule in self.orders.rules_over(file):
-                        met[file].append(rule)
-        for file, rules in met.items():
-            at = {copy.store for copy in self.copies[file.name].values() if _counts(copy, asked_at)}
-            self._judge_apart(file, rules, at)
-            for rule in rules:
-                await self._judge_met(rule, file, at & self.orders.allowed(rule.stores))
+                met[rule] = [
+                    one for one, over in beneath.items() if rule in over and rule in self.orders.rules_over(one)
+                ]
+                for file in met[rule]:
+                    self._judge_met(rule, file, asked_at)
+        if self._has_news(met):
+            await self._look_at_locks(met)
         return progress
 
-    def _judge_apart(self, file, rules, at):
-        for one, other in combinations([rule for rule in rules if not rule.former_stores], 2):
-            stores = one.stores | other.stores
-            if self._is_whole(file.name) and not (one.stores & other.stores or stores & self.orders.heirs.keys()):
-                self.orders.apart[one, other, file] = None
-            if (one, other, file) in self.orders.apart and len(at) < one.copies + other.copies:
-                self.breach(UNLOCKED, f"rules {one.id} and {other.id} now share a copy of {file.name}: {sorted(at)}")
-
-    async def _judge_met(self, rule, file, at):
+    def _judge_met(self, rule, file, asked_at):
+        at = {copy.store for copy in self.copies[file.name].values() if _counts(copy, asked_at)}
         self.seen["rule met"] += 1
-        if len(at) < rule.copies:
+        if len(at & self.orders.allowed(rule.stores)) < rule.copies:
             wanted = f"{rule.copies} of {sorted(rule.stores)}"
-            return self.breach(WRONG, f"rule {rule.id} for {wanted} is OK, but {file.name} is at {sorted(at)}")
-        total, tapes = rule.met.get(file.name, (0, 0))
-        if total < rule.copies:
-            stated = await self.cluster.call("GET", f"/rules/{rule.id}")
-            tapes = max(tapes, (stated.ok and stated.body["tapes"]) or 0)
-            if self._is_whole(file.name):
-                rule.met[file.name] = rule.copies, tapes
-        if len(at & set(TAPES)) < tapes:
-            self.breach(UNLOCKED, f"rule {rule.id} had {tapes} on tape, and is OK with {file.name} at {sorted(at)}")
+            self.breach(WRONG, f"rule {rule.id} for {wanted} is OK, but {file.name} is at {sorted(at)}")
+
+    def _has_news(self, met):
+        """Locks are dear to list, so that is done when a rule has been met anew, and now and then."""
+        pairs, self._looks = {(rule, file) for rule, files in met.items() for file in files}, self._looks + 1
+        fresh, self._met = pairs - self._met, pairs
+        return bool(met) and (fresh or self._looks % 8 == 0 or self._is_settling)
+
+    async def _look_at_locks(self, met):
+        """Another rule's copy can hide that a rule has lost its own. Only rules that stay OK meanwhile count."""
+        answers = {rule: await self.cluster.call("GET", f"/rules/{rule.id}/locks") for rule in met}
+        numbers = {rule: await self.cluster.call("GET", f"/rules/{rule.id}") for rule in met}
+        self.orders.catch_up()
+        stores = defaultdict(dict)  # By file and rule.
+        for rule, files in met.items():
+            if not (rule.stands and answers[rule].ok and numbers[rule].ok and numbers[rule].body["state"] == "OK"):
+                continue
+            for file in files:
+                locks = [lock for lock in answers[rule].lines if lock["name"] == file.name]
+                if len(locks) == rule.copies and all(lock["state"] == "OK" for lock in locks):
+                    stores[file][rule] = own = {lock["rse"] for lock in locks}
+                    self._judge_tapes(rule, file, own, numbers[rule].body.get("tapes"))
+        for file, of_rules in stores.items():
+            self._judge_apart(file, of_rules)
+
+    def _judge_tapes(self, rule, file, stores, number):
+        """A rule that has no number keeps what each file has."""
+        had, has = rule.met.get(file.name, (0, 0))[1], len(stores & set(TAPES))
+        if has < had:
+            self.breach(UNLOCKED, f"rule {rule.id} had {had} on tape, and is OK with {file.name} at {sorted(stores)}")
+        if self._is_whole(file.name):
+            rule.met[file.name] = rule.copies, max(had, has if number is None else min(has, number))
+
+    def _judge_apart(self, file, stores):
+        for one, other in combinations([rule for rule in stores if not rule.former_stores], 2):
+            if not (one.stores & other.stores or (one.stores | other.stores) & self.orders.heirs.keys()):
+                self.orders.apart[one, other, file] = None
+            if (one, other, file) in self.orders.apart and (shared := stores[one] & stores[other]):
+                self.breach(UNLOCKED, f"rules {one.id} and {other.id} now share {file.name} at {sorted(shared)}")
 
     async def check(self):
         for breach in (await self.cluster.call("POST", "/v1/check")).body["breaches"]:
@@ -191,7 +213,7 @@ class Judge:
 
     async def settle(self):
         """Once the faults are over."""
-        give_up = time.time() + PATIENCE
+        give_up, self._is_settling = time.time() + PATIENCE, True
         while (unsettled := await self._unsettled()) and time.time() < give_up and not self.breaches:
             await asyncio.sleep(5)
         for text in () if self.breaches else unsettled:

@@ -59,4 +59,5 @@ class Runs:
             finally:
                 with suppress(ProcessLookupError):  # If it is still there, its server is too.
                     os.killpg(process.pid, signal.SIGQUIT)
+                process.kill()
         return process.returncode and (errors[-3000:] or f"it ended with {process.returncode}")

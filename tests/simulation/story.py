@@ -20,7 +20,7 @@ SEQUELS = {
     "sicken": ("upload", "upload", "upload", "rule", "remove_rule"),
     "power_cut": ("upload", "upload", "move_rule"),
     "drain": ("undo", "upload", "drain"),
-    "dump": ("dump",),
+    "litter": ("audit",),
 }
 PAUSES = (0, 0, 0, 0, 0.05, 0.3, 1, 1, 3, 6)  # Seconds after a step.
 
@@ -77,7 +77,7 @@ class Story:
     async def _end(self):
         await self.faults.over()
         log.info("The faults are over")
-        await asyncio.gather(*self.users.uploads)
+        await asyncio.gather(*self.users.under_way)
         await asyncio.sleep(ERASURE_WINDOW + TOKEN_LIFE)  # Whatever was ordered last takes effect.
         for name, copies in list(self.judge.copies.items()):
             for copy in list(copies.values()):

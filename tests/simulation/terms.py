@@ -23,12 +23,12 @@ SETTINGS = {
 ALWAYS = {"dataset": 1, "upload": 4, "rule": 5, "remove_rule": 2}
 THEMES = {
     "erasures": {"erase": 2.5, "undo": 2},
-    "drains": {"drain": 2, "cancel_drain": 1},
+    "drains": {"drain": 3, "cancel_drain": 1.5},
     "moves": {"move_rule": 2, "rebalance": 0.5},
     "members": {"attach": 1.5, "detach": 0.5, "container": 1},
     "repeats": {"upload_again": 1.5, "write_early": 1},
     "power": {"power_cut": 3},
-    "dumps": {"dump": 2, "litter": 0.5},
+    "dumps": {"dump": 1.5, "litter": 1, "audit": 0.3},
     "damage": {"damage": 2.5, "report": 1},
     "kills": {"kill": 2, "ambush": 2},
     "sickness": {"sicken": 2.5},

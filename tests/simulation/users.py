@@ -12,7 +12,7 @@ from urllib.parse import urlencode
 from kestrel.standin.faults import get_fault
 from tests.simulation.loop import OUTSIDE
 from tests.simulation.orders import Rule
-from tests.simulation.terms import DISKS, TAPES
+from tests.simulation.terms import DISKS, GRACE, TAPES
 
 log = logging.getLogger(__name__)
 
@@ -25,8 +25,8 @@ class Users:
     def __init__(self, cluster, orders, judge, luck):
         self.cluster, self.orders, self.judge, self.luck = cluster, orders, judge, luck
         self.pick = luck.choice
-        self.datasets, self.containers, self.uploads = [], [], []
-        self._draining, self._dumps, self._last = [], [], None
+        self.datasets, self.containers, self.under_way = [], [], []
+        self._draining, self._heirs, self._dumps, self._last = [], [], [], None
 
     async def _call(self, method, path, body=None):
         self.orders.catch_up()
@@ -129,7 +129,7 @@ class Users:
             file.parents.append(dataset)
         if answer.ok and answer.body[0]["url"]:
             sent = self.pick([file.data] * 12 + [file.data[:10], file.data[::-1], None])
-            self.uploads.append(OUTSIDE.start(self._write(file, answer.body[0], sent)))
+            self.under_way.append(OUTSIDE.start(self._write(file, answer.body[0], sent)))
 
     async def _write(self, file, ticket, sent):
         if sent is None:  # The job has died.
@@ -146,7 +146,8 @@ class Users:
             await asyncio.sleep(1)
 
     def _terms(self):
-        stores = self.luck.sample(self.pick((DISKS, DISKS, TAPES, DISKS + TAPES)), self.pick((1, 2, 2, 3)))
+        disks, tapes = self.pick(((1, 0), (1, 0), (2, 0), (3, 0), (0, 1), (0, 2), (0, 3), (1, 1), (1, 1), (2, 1)))
+        stores = self.luck.sample(DISKS, disks) + self.luck.sample(TAPES, tapes)
         return {"where": "|".join(stores), "copies": self.luck.randint(1, min(2, len(stores)))}
 
     async def rule(self):
@@ -189,12 +190,17 @@ class Users:
             self.judge.seen["erasure undone"] += 1
 
     async def drain(self):
-        in_use = [store for file in self.orders.files for store in sorted(self.judge.holders(file.name))]
-        store = self.pick([one for one in in_use if one not in self._draining and len(self._draining) < 2])
-        heirs = self.luck.sample([one for one in DISKS + TAPES if one != store], self.pick((1, 2, 4, 6)))
+        in_use = [store for rule in self.orders.rules if rule.met for store in sorted(rule.stores)] * 3 + [*DISKS]
+        store = self.pick(in_use if len(self._draining) < 3 else self._draining)
+        alike = self.pick((TAPES if store in TAPES else DISKS, DISKS + TAPES))
+        others = [one for one in alike if one != store]
+        heirs = self.luck.sample(others, self.luck.randint(1, len(others)))
+        if self.luck.random() < 0.5:  # Two rules' copies are then bound for one store.
+            heirs = [one for one in others if one in self._heirs] or heirs
+        self._heirs = heirs
         self.orders.heirs.setdefault(store, set()).update(heirs)
-        wish = {"to": "|".join(heirs), "move_rules": self.pick((True, True, False))}
-        if (await self._call("PUT", f"/v1/stores/{store}/drain", wish)).ok:
+        wish = {"to": "|".join(heirs), "move_rules": self.pick((True, True, True, False))}
+        if (await self._call("PUT", f"/v1/stores/{store}/drain", wish)).ok and store not in self._draining:
             self._draining.append(store)
 
     async def cancel_drain(self):
@@ -206,13 +212,29 @@ class Users:
 
     async def dump(self):
         """Of now, or an old one under its own date or today's. It may be cut short."""
-        root = Path(self.cluster.stores[store := self.pick(DISKS[:2] * 3 + DISKS + TAPES)].root)
-        paths = sorted(str(path.relative_to(root)) for path in root.rglob("*") if path.is_file())
-        self._dumps.append((store, paths, time.time()))
+        store = self.pick(DISKS[:1] * 6 + DISKS + TAPES)
+        self._dumps.append((store, self._paths(store), time.time()))
         store, paths, taken_at = self.pick(self._dumps[-1:] * 3 + self._dumps[-4:])
-        taken_at = datetime.fromtimestamp(self.pick([taken_at] * 4 + [time.time()]), UTC).isoformat()
-        text = "".join(f"{path}\n" for path in paths[: self.pick((None, None, None, len(paths) // 2))])
-        if (begun := await self._call("POST", "/v1/dumps", {"store": store, "taken_at": taken_at})).ok:
+        paths = paths[: self.pick((None, None, None, len(paths) // 2))]
+        await self._submit(store, paths, self.pick([taken_at] * 4 + [time.time()]))
+
+    async def audit(self):
+        """All that the clean-up of a store's dark files takes, while the story goes on."""
+
+        async def dumps(store):
+            for _ in range(3):
+                await self._submit(store, self._paths(store), time.time())
+                await asyncio.sleep(GRACE + 3)
+
+        self.under_way.append(OUTSIDE.start(dumps(DISKS[0])))
+
+    def _paths(self, store):
+        root = Path(self.cluster.stores[store].root)
+        return sorted(str(path.relative_to(root)) for path in root.rglob("*") if path.is_file())
+
+    async def _submit(self, store, paths, taken_at):
+        text, when = "".join(f"{path}\n" for path in paths), datetime.fromtimestamp(taken_at, UTC).isoformat()
+        if (begun := await self._call("POST", "/v1/dumps", {"store": store, "taken_at": when})).ok:
             await self._call("PUT", f"/v1/dumps/{begun.body['id']}/parts/0", text.encode())
             await self._call("POST", f"/v1/dumps/{begun.body['id']}/finish", {"parts": 1})
         dark = await self.cluster.call("GET", f"/v1/audit/{store}/dark?state=held")
