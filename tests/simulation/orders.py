@@ -37,9 +37,9 @@ class Rule:
     def stands(self):
         return not self.dormant and time.time() < self.ends_at
 
-    def move(self, stores, copies):
-        """It keeps the old copies until it has the new, and its number of tapes as far as it can."""
-        tapes = min(copies, len(stores & set(TAPES)))
+    def move(self, stores, copies, drained):
+        """It keeps the old copies until it has the new, and its number of tapes as far as open ones allow."""
+        tapes = min(copies, len(stores & set(TAPES) - drained))
         self.met = {name: (min(total, copies), min(taped, tapes)) for name, (total, taped) in self.met.items()}
         self.former_stores |= self.stores
         self.stores, self.copies = stores, copies

@@ -163,10 +163,10 @@ class Users:
 
     async def move_rule(self):
         rule, terms = self._standing(), self._terms()
-        before = rule.stores, rule.copies
-        rule.move(set(terms["where"].split("|")), terms["copies"])
+        before, drained = (rule.stores, rule.copies), set(self.orders.heirs)
+        rule.move(set(terms["where"].split("|")), terms["copies"], drained)
         if not (answer := await self._call("PUT", f"/v1/rules/{rule.id}", terms)).ok:
-            rule.move(*before)
+            rule.move(*before, drained)
             rule.ends_at = 0 if answer.repeated else rule.ends_at
 
     async def remove_rule(self):
