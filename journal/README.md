@@ -147,6 +147,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 ## Looking for faults
 
 - [Fault testing](fault-testing.md)
+- [A simulation of the whole system](simulation.md)
 - [The fault test of cells, on separate machines](cells-on-separate-machines.md)
 - [The promises, and a second check of them](outside-check.md)
 - [Halving the time of CI](halving-ci.md)

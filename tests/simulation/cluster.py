@@ -18,6 +18,7 @@ from kestrel.catalogue.admin.bootstrap import bootstrap
 from kestrel.catalogue.cells import joining
 from kestrel.catalogue.db.database import Database
 from kestrel.daemons import auditor, evaluator, expirer, mover, reaper, steward, verifier
+from kestrel.daemons.auditor import comparing
 from kestrel.model.cells import Cell
 from kestrel.model.node import NodeConfig
 from kestrel.net import server
@@ -110,6 +111,7 @@ def _fit_in(key):
     server.Listener, server.unconfirmed = network.Listener, lambda connection: 0
     ssl.SSLContext.set_default_verify_paths = lambda self: None
     Context.repeat = repeat_seldom
+    comparing.THREADS = 1  # With more, DuckDB gives rows in any order.
     Siblings.run = lambda self: asyncio.Event().wait()
     IssuerKeys._fetch = lambda self: jwt.PyJWKSet.from_dict(jwks([key])).keys
     vars(clock).clear()

@@ -17,7 +17,7 @@ def runs():
         yield Runs(Path(name))
 
 
-@pytest.mark.parametrize(("seed", "cells", "steps"), [(1, 1, 80), (2, 1, 80), (2, 3, 30)])
+@pytest.mark.parametrize(("seed", "cells", "steps"), [(1, 1, 80), (2, 1, 80), (2, 3, 60)])
 def test_a_story_breaks_no_invariant(runs, seed, cells, steps):
     outcome, _ = runs.play(seed, cells, steps)
     assert not outcome.breaches, f'See it again with: make sim ARGS="--seeds {seed} --cells {cells} --steps {steps}"'
