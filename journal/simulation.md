@@ -17,11 +17,13 @@ So the loop now has no real events at all. Connections are in memory, and each m
 | The order of counters and of queued tasks | Presumably that msgspec hashes a struct with its class's address, and Python 3.11 hashes `None` by its own | Both were replaced in one step, so neither was tried alone. Switching off address randomisation had not been enough |
 | Which of two waiters got a row | PostgreSQL wakes all who wait for a transaction, and they race for the row's new version | A backend that waits is stopped with SIGSTOP, and they go on one at a time |
 | A claim's parameters, with several cells | The server's starting time | It is shadowed, like `now()`, by a function earlier in the search path |
+| The order of a dump's paths | DuckDB's threads | It gets one |
 
 The server's timeouts would run in real time, which is how load fails other tests. They are renamed on the wire. `lock_timeout` becomes `application_name`, the one setting that another session can read,
 and the simulation cancels the wait at the right virtual moment. It finds deadlocks in the same way.
 
-Since then each of REPLAYS runs that was repeated gave the same digest, at a load of 55 to 170 on 32 cores. That is the evidence, and no proof: DuckDB's threads in the auditor, for one, are not controlled.
+Before the last cure, seven of eight repeated stories gave the same digest, five of them at a load of about 100 on 32 cores. Since then five of five have, at a load of 15 to 40. That is the evidence, and no proof.
+So the quick tests play three stories, and leave the comparison of two runs to `--twice`.
 
 Wrong guesses:
 
@@ -52,7 +54,7 @@ a few seeds with their own themes find. The seeds are those of the day, since an
 | `kept-by-rule` | No page: an erasure waits for no rule | erasures, members | 1 | 3 |
 | `clashing-lock-refused` | No page: a moved rule may lock another's copy. It showed as a rule that stayed pending, which was not traced to the edit | drains, members | 3, after 3 that missed it | 5 |
 
-That is twelve edits, of which eight belong to seven bugs that have a page. The aim was ten such bugs.
+That is twelve edits, of which eight belong to seven bugs that have a page. The aim was ten such bugs. Earlier forms of the story had missed `wanted-again`, `tape-for-undo` and `tape-buffer-is-read` in 3, 7 and 4 seeds.
 
 ## What it missed
 
@@ -69,8 +71,8 @@ Some of these ran on earlier forms of the story. The causes are guesses.
 | `failed-source-is-deleted`, `failed-write-is-not-kept`, `wrong-figure-makes-a-lost-file` | 6, 2, 2 | A wrong checksum is refused before any upload is open |
 | `only-a-copy-and-its-source-are-saved`, `rescued-copy-settles` | 3, 2 | The story never sends an unconfirmed file again, or loses every copy |
 
-Ten seeds with drains, erasures or power cuts also passed on release 0.5, which had open bugs in all three. So the bugs of heirs, which are the most numerous, need hundreds of seeds or sharper stories. No edit was tried on three cells.
+Twelve stories with drains, erasures or power cuts also passed on release 0.5, which had open bugs of drains and undos. So the bugs of heirs, which are the most numerous, need hundreds of seeds or sharper stories. No edit was tried on three cells.
 
 ## Today's code
 
-SOAK
+Seeds 1 to 29 on one cell, and 1 to 9 on three, found no bug. Seed 13 is told of above. No run of 200 seeds has been made yet.
