@@ -25,6 +25,7 @@ def test_a_data_server_that_is_away_causes_no_loss_and_no_false_deletion(cluster
     identity = Authority(cluster.directory.authority(cluster.directory.identity)).issue(tmp_path / "tls")
     with running_xrootd_cluster(tmp_path / "xrootd", cluster.url, identity, lookup=1) as servers:
         cluster.cli("store", "add", "CLUSTER", "--url", servers[0].site.store.url, "--kind", "xrootd-cluster")
+        cluster.cli("store", "set", "CLUSTER", "--exclusive")  # Or no adopted file would be deleted there.
         wait_for_marker(cluster, servers)  # So it still shows while one is away.
         away = servers[0]
         files = {name: away.site.plant(f"old/{name}", name.encode()) for name in ("kept", "spare")}
