@@ -162,6 +162,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 
 ## Measuring
 
+- [A model of a real grid](real-grid-model.md)
 - [Measuring K without fooling ourselves](mix-benchmark.md)
 - [Stores and a load in Go](instruments-in-go.md)
 - [Following the bottleneck of the daily mix](the-mix.md)
