@@ -18,4 +18,4 @@ It has no limit of depth: from 16 levels on, only a folder that lists the same a
 
 **The limit.** A site can make a URL lead into another store at any time, with no word to Kestrel. Both stores then answer as before, but for the listing of one folder. The expected failure shows that.
 
-**Test.** `tests/audit/test_overlap.py`: `test_two_stores_are_not_two_places_before_the_search_has_ended`, `test_a_search_that_was_hindered_tells_nothing_apart` and `test_the_search_passes_over_nothing`.
+**Test.** `tests/audit/test_overlap.py`: `test_two_stores_are_not_two_places_before_the_search_has_ended`, `test_a_search_that_was_hindered_tells_nothing_apart` and `test_the_search_passes_over_nothing`. `test_a_store_that_comes_to_lie_deep_within_another_is_one_place_at_once` is expected to fail.

@@ -472,6 +472,23 @@ async def test_a_search_that_was_hindered_tells_nothing_apart(rig, monkeypatch, 
         assert not await take_two_copies(rig)
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="denied-folder-hides-a-nested-store")
+async def test_a_new_store_beneath_a_folder_that_is_denied_is_no_second_place(rig, monkeypatch):
+    async def denying(store, folder, list_folder=rig.context.driver.list_folder):
+        if folder == "groups/":
+            raise StorageError("it is private", store=store.id, kind=Failure.DENIED)
+        return await list_folder(store, folder)
+
+    monkeypatch.setattr(overlaps, "RETRY", 0)
+    await add_b_afresh(rig)
+    alias(rig, "B", rig.sites["A"].root / "groups/2024/disk")
+    monkeypatch.setattr(rig.context.driver, "list_folder", denying)
+    search = nesting.Search(rig.context)
+    for _ in range(3):
+        await search.step()
+        assert not await take_two_copies(rig)
+
+
 @pytest.mark.parametrize("word", [{"exclusive": True}, "site"])
 async def test_the_operators_word_ends_the_doubt_for_good(rig, word):
     await add_b_afresh(rig)

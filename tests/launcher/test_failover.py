@@ -202,11 +202,14 @@ def test_a_killed_patroni_is_back_before_its_lease_ends(cluster, nodes, probe):
     assert nodes.settle()[0] == primary and cluster.processes(primary)[0]["pid"] == server
 
 
+@pytest.mark.parametrize("log", ["kept", "gone"])
 @pytest.mark.parametrize("which", [0, 1], ids=["primary", "synchronous standby"])
-def test_a_node_with_an_empty_disk_is_filled_again(cluster, nodes, probe, which):
+def test_a_node_with_an_empty_disk_is_filled_again(cluster, nodes, probe, which, log):
     name = nodes.settle()[which]
     with nodes.down(name):
         nodes.wipe_disk(name)
+        if log == "gone":
+            shutil.rmtree(cluster.directory.etcd_data(name))
     nodes.settle()
     assert f"The etcd member of {name} has no usable log" in cluster.log("supervisor")
 
