@@ -92,7 +92,9 @@ def test_a_dry_run_warns_of_too_little_room_and_of_a_source_that_cannot_be_read(
 def test_a_dry_run_warns_of_a_source_that_is_sick(page, cluster):
     cluster.fault("HOME", "down")
     try:
-        cluster.wait_until(lambda: any(one["state"] == "sick" for one in cluster.client.get("/v1/stores")), timeout=120)
+        # The status says "sick" as soon as either breaker has tripped in any cell.
+        unreadable = "SELECT FROM stores WHERE name = 'HOME' AND sick_reading_since IS NOT NULL"
+        cluster.wait_until(lambda: all(cluster.sql(unreadable, cell=cell) for cell in range(2)), timeout=120)
         dry_run(page, "demo:run", "OTHER").to_contain_text("HOME has data to be copied, and cannot be read", **PATIENCE)
         said = cluster.cli("rule", "add", "demo:run", "--where", "OTHER", "--dry-run")
         assert "HOME has data to be copied" in said.stdout + said.stderr

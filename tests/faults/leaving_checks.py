@@ -36,6 +36,8 @@ def drains_empty_their_store(h):
             yield "P2 an acknowledged drain goes on", not call.done and f"{drain}, yet {call}"
             if call.done and call.answer["done"]:
                 copies = (h.copies[DRAINED, path] for path, since in listed.items() if since < end)
+                # A look-up that was sent before the drain's cancelling can be answered with a copy from after it.
+                copies = (c for c in copies if not end + h.slack < c.written < NEVER)
                 left = [c for c in copies if call.answered + h.slack < c.deleted and (c.on_disk or c.deleted < NEVER)]
                 yield "Drains are done only when the store is empty", left and f"{call}, yet {left[0]}"
             if call.done and call.about.get("final") and timely:
