@@ -6,6 +6,6 @@
 
 **Cause.** The check dates a listing by when its look-up was sent. One was sent before the cancelling, and answered 8 s later with the new copy.
 
-**Fix.** The check leaves out copies that the store's own log dates after the cancelling was sent. Every copy that was there when the drain was called done still counts.
+**Fix.** The check leaves out copies that the store's own log dates after the cancelling was sent, unless an answer had listed them before. A second model asked for that exception. Every copy that was there when the drain was called done still counts.
 
 **Test.** The same record, judged again, has no breach. The run was not repeated.

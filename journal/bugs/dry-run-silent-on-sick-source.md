@@ -8,4 +8,6 @@
 
 **Fix.** It asks `closures`, as the explanation of a stuck rule does, for destinations too.
 
+**Cost.** By reading, it goes by one cell's breakers. So it can lack the warning while only another cell has found the store sick.
+
 **Test.** `tests/dashboard/test_whole_answers.py`, `test_a_dry_run_warns_of_a_source_that_is_sick`.

@@ -25,10 +25,11 @@ def a_pause_stops_erasures(h):
 
 def drains_empty_their_store(h):
     """When it is called done, every replica that was ever listed there must have gone."""
-    listed = {}
+    listed, shown = {}, {}
     for call, _, _, store, path in h.listings():
         if store == DRAINED and (store, path) in h.copies:
             listed[path] = min(listed.get(path, NEVER), call.sent)
+            shown[path] = min(shown.get(path, NEVER), call.answered)
     timely = not any(copy.store == DRAINED and file_of(copy.path) in h.postponed for copy in h.copies.values())
     for drain in (call for call in h.calls["drain"] if call.done):
         end = min((call.sent for call in h.calls["cancel drain"] if drain.sent < call.sent), default=NEVER)
@@ -37,7 +38,7 @@ def drains_empty_their_store(h):
             if call.done and call.answer["done"]:
                 copies = (h.copies[DRAINED, path] for path, since in listed.items() if since < end)
                 # A look-up that was sent before the drain's cancelling can be answered with a copy from after it.
-                copies = (c for c in copies if not end + h.slack < c.written < NEVER)
+                copies = (c for c in copies if shown[c.path] < end or not end + h.slack < c.written < NEVER)
                 left = [c for c in copies if call.answered + h.slack < c.deleted and (c.on_disk or c.deleted < NEVER)]
                 yield "Drains are done only when the store is empty", left and f"{call}, yet {left[0]}"
             if call.done and call.about.get("final") and timely:
