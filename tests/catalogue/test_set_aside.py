@@ -61,6 +61,7 @@ WITHOUT_ITEMS = {
     "overlaps.step": "stores",
     "plain_redirects.step": "stores, side by side",
     "era_signs.leave": "stores, side by side",
+    "era_signs.look": "a few stores, side by side",
     "returns.step": "stores",
     "unseen_cuts.step": "a new sample each time",
     "expirer.end_subscriptions": "one statement",
