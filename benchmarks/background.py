@@ -35,9 +35,9 @@ from kestrel.catalogue.lifecycle.collections import NewCollection
 from kestrel.catalogue.names import claims, homes
 from kestrel.catalogue.names.dids import Author, find_part
 from kestrel.catalogue.parts import following, spreading
-from kestrel.decisions import births
+from kestrel.decisions.files import births
 from kestrel.launcher.directory import Directory
-from kestrel.launcher.plan import Plan
+from kestrel.launcher.planning.plan import Plan
 from kestrel.model.cells import home_of
 from kestrel.model.counts import Counter, LockStatus, Occupancy
 from kestrel.model.directory import holder_of, key_of, marked

@@ -12,9 +12,9 @@ import click
 import psutil
 
 from benchmarks.background import Dataset, load
-from kestrel.launcher import roster
 from kestrel.launcher.archive.folder import series_in
-from kestrel.launcher.plan import Plan
+from kestrel.launcher.planning.plan import Plan
+from kestrel.launcher.processes import roster
 from kestrel.model.node import BACKUP_CLIENT
 from kestrel.model.units import format_size
 from tests.support.backups import Ledger

@@ -18,7 +18,7 @@ from uuid import UUID
 from kestrel.catalogue.cells import vouching
 from kestrel.catalogue.db import directory, migrate
 from kestrel.catalogue.db.database import Database
-from kestrel.launcher.postgres import connected
+from kestrel.launcher.database.postgres import connected
 from kestrel.model.directory import Name, key_of
 from kestrel.model.names import Did
 from tests.support.database import fresh_database, running_server

@@ -10,7 +10,7 @@ import time
 import zlib
 from pathlib import Path
 
-from kestrel.launcher.certificates import Authority
+from kestrel.launcher.planning.certificates import Authority
 from tests.support.cluster import Cluster, wait_until
 from tests.support.xrootd import running_xrootd, running_xrootd_cluster, wait_for_marker
 

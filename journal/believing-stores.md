@@ -1,6 +1,6 @@
 # How far a store is believed
 
-**Status:** in use. The table is `decisions/store_kinds.py`. Its rows for XRootD were tried on the real program; those for
+**Status:** in use. The table is `decisions/stores/store_kinds.py`. Its rows for XRootD were tried on the real program; those for
 dCache, EOS and StoRM come from reading their source, and are tested only against stand-ins that imitate it.
 
 ## The problem

@@ -14,7 +14,7 @@ when another job's bytes had [taken the name](bugs/rucio-claim-confirms-other-by
 | Keep each signed path by name, with its outcome and whether its writer has been answered | Chosen |
 | Also give each job a cookie with its path | [Added later](bugs/stale-path-refuses-right-upload.md). It narrows the paths below to the job's own |
 
-`decisions/claiming.py` has the rule. A claim succeeds if a path that it may be about has passed, and none that it may be about had other bytes. A refusal counts as the answer
+`decisions/uploads/claiming.py` has the rule. A claim succeeds if a path that it may be about has passed, and none that it may be about had other bytes. A refusal counts as the answer
 to the other bytes' writer only if no writer of the right ones is waiting too. Otherwise it may have gone to either, and all are refused until the URL's time is over.
 
 That rests on three more changes.

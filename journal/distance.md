@@ -7,7 +7,7 @@ the primary to a far site, for good. All figures here are single runs, in networ
 | Option | Outcome |
 |---|---|
 | Patroni's `sync_priority` and `failover_priority` | Not built. The best standby depends on which node leads, a priority outweighs our rule against laggards, and neither moves a primary back |
-| Each watchdog measures, and the primary's moves the roles | Chosen (`decisions/roles.py`, `launcher/ha/placing.py`). After the two restarts a look-up's median was 68 ms, and had been 1.7 s |
+| Each watchdog measures, and the primary's moves the roles | Chosen (`decisions/nodes/roles.py`, `launcher/ha/placing.py`). After the two restarts a look-up's median was 68 ms, and had been 1.7 s |
 
 A node that stepped out for a wrong clock or a cut network must not get the lead back, so the same signs are checked first. Each move also doubles the wait for the next.
 At first that held for standbys too, which then stayed far away for a minute longer.

@@ -1,6 +1,6 @@
 # One decision before every end of a file
 
-**Status:** in use. `decisions/ending.py` decides, `catalogue/erasure/subjects.py` gathers the facts, and
+**Status:** in use. `decisions/deletion/ending.py` decides, `catalogue/erasure/subjects.py` gathers the facts, and
 `tests/catalogue/test_endings_against_model.py` tests the two together.
 
 ## The problem

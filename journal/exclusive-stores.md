@@ -1,6 +1,6 @@
 # A store gets no trust that its operator has not stated
 
-**Status:** in use. The mark is `Store.exclusive`, and `decisions/store_kinds.py` says what follows from it.
+**Status:** in use. The mark is `Store.exclusive`, and `decisions/stores/store_kinds.py` says what follows from it.
 
 ## The problem
 Kestrel guessed about storage that it does not own. It took a path for unchanged because it had just looked, and two stores for separate because they named different sites.

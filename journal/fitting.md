@@ -1,6 +1,6 @@
 # Defaults that fit the machine
 
-**Status:** built, in `launcher/fitting.py`.
+**Status:** built, in `launcher/planning/fitting.py`.
 
 ## The problem
 `kestrel up` started one process of each kind, so any machine held about K = 10. The benchmark had a table of its own, and its figures were for no cluster that a user got.

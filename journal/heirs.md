@@ -6,7 +6,7 @@
 claims for data yet to come, rivals, departures, a sample of each rule's files and then a survey of all. Each wrong prediction got a guard, and seven bugs were still open, three of which cost a copy.
 A placement's inputs were put together in four places, and a move's state was four flags.
 
-**Choice.** No rule is reworded. A drained store gets heirs, and one check is made where the truth is known: under the file's hold, as the lock is made (`decisions/company.py`).
+**Choice.** No rule is reworded. A drained store gets heirs, and one check is made where the truth is known: under the file's hold, as the lock is made (`decisions/placing/company.py`).
 A lock that fails stays unplaced, so the old copy stays. The planner asks the same question beforehand of the choices that it can see, which spares most second walks.
 
 ## What is checked
@@ -38,7 +38,7 @@ The heirs that were used are kept for each clause. For the whole rule, a tape cl
 They are also what lets a moved rule stay after `--cancel`, or after other heirs are named.
 
 ## The planner
-`decisions/planner.py` takes a snapshot and returns a plan, for a new rule, a change, a store's change, an undo, and datasets that join. It raises `Lacking` where it needs files or held bytes counted.
+`decisions/placing/planner.py` takes a snapshot and returns a plan, for a new rule, a change, a store's change, an undo, and datasets that join. It raises `Lacking` where it needs files or held bytes counted.
 The snapshot holds values only, so its totals could be summed from several databases. Files that go alone are still chosen for under their holds, by the same `Placer`.
 
 ## The upgrade

@@ -16,7 +16,7 @@ after [a death](bugs/medium-changes-outside-drains.md), [an undo](bugs/undo-send
 | It is set | `planner._setting_tapes` | By the first plan. One dataset or file is placed freely. For several, the number is the fewest that works, unless its tapes have some of the data |
 | It changes | `media.carried_over` | Only with the clauses. It falls by the copies that are given up and cannot have been on disk, by the tapes that only an ended clause allows, or to what new words can name. It rises if no disk can take a copy |
 | It binds | `Placer.place` | Just that many tapes, with heirs if need be. Failing that, more, and never fewer. No disk takes a tape's seat in a record |
-| A tape is missing | `decisions/stopgaps.py` | Each file that lacks a copy gets one on disk, and an unplaced lock. Once that copy is made its lock is a leaving one, so it goes by itself when the tape's is there |
+| A tape is missing | `decisions/placing/stopgaps.py` | Each file that lacks a copy gets one on disk, and an unplaced lock. Once that copy is made its lock is a leaving one, so it goes by itself when the tape's is there |
 | A disk was missing | `extra_tapes` | The rule is OK, and is placed again at doubling intervals from a minute to six hours. It returns only to a disk that is well, has room, and has none of the data |
 
 ## Options

@@ -1,6 +1,6 @@
 # One gate, and fair turns
 
-**Status:** in use. `api/admission.py` is the gate, `api/turns.py` the queue, and `api/loans.py` the connections.
+**Status:** in use. `api/gate/admission.py` is the gate, `api/gate/turns.py` the queue, and `api/gate/loans.py` the connections.
 
 ## The problem
 One account could stop all the others with calls that were inside every limit. Twelve slow searches took the ten connections of a

@@ -1,6 +1,6 @@
 # One list of problems
 
-**Status:** in use. `decisions/problems.py` decides it, and `kestrel status`, the metrics and the dashboard only show it.
+**Status:** in use. `decisions/reports/problems.py` decides it, and `kestrel status`, the metrics and the dashboard only show it.
 
 ## The problem
 `kestrel status` said "All is well." with a file lost, a store 99% full, a tape subscription refused or the evaluator

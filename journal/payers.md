@@ -1,6 +1,6 @@
 # Who pays for each byte
 
-**Status:** in use. `decisions/payers.py` names the payers, and `decisions/reservations.py` says what a reservation is for.
+**Status:** in use. `decisions/quota/payers.py` names the payers, and `decisions/quota/reservations.py` says what a reservation is for.
 
 ## The problem
 Release 0.1 charged locks, reservations, and a last copy if it was the only one. A review found what lay between:

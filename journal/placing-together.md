@@ -1,6 +1,6 @@
 # Luck that belongs to the dataset, and leaving a full store
 
-**Status:** in use, in `decisions/placement.py` and `catalogue/policy/crowding.py`.
+**Status:** in use, in `decisions/placing/placement.py` and `catalogue/policy/crowding.py`.
 
 ## Three copies where two were asked
 A subscription for two tape copies matched a container and its datasets, and 4 of 6 datasets got three. Each rule drew its

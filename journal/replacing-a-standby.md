@@ -1,6 +1,6 @@
 # Replacing a silent standby in under a second
 
-**Status:** in use (`launcher/ha/naming.py`, `decisions/standbys.py`). On separate machines [one cut cost 0.6 s](cells-on-separate-machines.md#a-silent-standby-and-a-silent-primary).
+**Status:** in use (`launcher/ha/naming.py`, `decisions/nodes/standbys.py`). On separate machines [one cut cost 0.6 s](cells-on-separate-machines.md#a-silent-standby-and-a-silent-primary).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Speaking to dCache, EOS and StoRM, and to a busy store
 
-**Status:** in use. The table is `decisions/store_habits.py`. None of the three servers was run. The stand-ins follow their source
+**Status:** in use. The table is `decisions/stores/store_habits.py`. None of the three servers was run. The stand-ins follow their source
 (dCache 77340d6, EOS e63126c, StoRM WebDAV f9ae714), so a misreading would be in both the driver and its test.
 
 ## The problem

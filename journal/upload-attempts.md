@@ -10,7 +10,7 @@ An upload's state was also nowhere written down. "Pending" was an open replica w
 next 24 s. "Settling" looked like the wait for tape. Three more facts lay in three tables. Nine open bugs were each a wrong guess from these.
 
 ## The record
-`model/attempts.py` has one `Attempt`, and `decisions/attempts.py` the one pure `step(attempt, event, now)`. `decisions/uploading.py` makes the file's
+`model/attempts.py` has one `Attempt`, and `decisions/uploads/attempts.py` the one pure `step(attempt, event, now)`. `decisions/uploads/uploading.py` makes the file's
 replicas follow, under its hold. [docs/architecture.md](../docs/architecture.md#an-uploads-life) has the picture.
 
 - **It lies in `replica_notes`,** on the replica that has the bytes. So it is read with the file, in the same statement, stays in the file's database,

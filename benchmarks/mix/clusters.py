@@ -14,7 +14,7 @@ from unittest.mock import patch
 import psutil
 
 from benchmarks.mix import programs, real
-from kestrel.launcher import fitting
+from kestrel.launcher.planning import fitting
 from tests.support.cluster import Cluster
 
 CONTINENTS = ("europe", "north-america", "asia", "south-america")

@@ -15,8 +15,8 @@ import psutil
 
 from benchmarks.mix import cells, load, records
 from benchmarks.mix.records import Change, Evidence, Machine, Run, name_in
-from kestrel.launcher.listing import list_processes
-from kestrel.launcher.plan import Plan
+from kestrel.launcher.planning.plan import Plan
+from kestrel.launcher.processes.listing import list_processes
 from kestrel.standin import synthetic
 from kestrel.standin.disk import Disk
 from kestrel.standin.faults import set_fault

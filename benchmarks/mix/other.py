@@ -14,7 +14,7 @@ import tempfile
 from pathlib import Path
 
 from benchmarks.mix import programs
-from kestrel.launcher import fitting
+from kestrel.launcher.planning import fitting
 from kestrel.standin import log
 
 MIX = Path(__file__).parent
@@ -40,7 +40,9 @@ def combine(checkout, tree):
         shutil.copy(checkout / "benchmarks/mix" / name, tree / "benchmarks/mix")
     (tree / "src/kestrel/standin/server.py").write_text(HANDOVER)
     shutil.copy(log.__file__, tree / "src/kestrel/standin")  # It reads what our stores write.
-    if not (sizing := tree / "src/kestrel/launcher/fitting.py").exists():  # Such a version has no registrars either.
+    if not (
+        sizing := tree / "src/kestrel/launcher/planning/fitting.py"
+    ).exists():  # Such a version has no registrars either.
         sizing.write_text(Path(fitting.__file__).read_text() + "del CORES_A_PROCESS[REGISTRAR]\n")
         with (tree / "src/kestrel/model/node.py").open("a") as roles:
             roles.write(f"REGISTRAR = {fitting.REGISTRAR!r}\n")

@@ -10,7 +10,7 @@ import tempfile
 from contextlib import suppress
 from pathlib import Path
 
-from kestrel.launcher import binaries
+from kestrel.launcher.processes import binaries
 
 GO = "go-nocgo 1.26.*"  # Its JSON package is an experiment, which another version may change.
 SOURCES = Path(__file__).with_name("go")

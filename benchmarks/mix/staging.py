@@ -14,7 +14,7 @@ import psycopg
 from benchmarks import background
 from benchmarks.mix.records import Run
 from benchmarks.mix.scenario import PAUPER, SCOPE, account_names, archive, draw, scope_of
-from kestrel.launcher.plan import Plan
+from kestrel.launcher.planning.plan import Plan
 from tests.support.cluster import wait_until
 
 ARCHIVED = """SELECT count(*) FROM dids

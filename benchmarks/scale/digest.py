@@ -14,7 +14,7 @@ from msgspec import Struct, field
 
 from benchmarks.mix.machine import OTHERS, cpu_by_role
 from kestrel.catalogue.db.fences import FENCE
-from kestrel.launcher.roster import Roster
+from kestrel.launcher.processes.roster import Roster
 
 KINDS = 12  # Of log lines and of waits, in a report.
 WAITS = """

@@ -28,11 +28,11 @@ from benchmarks.mix.scenario import PARTS, SCOPE, Archive, Shape
 from benchmarks.scale import digest, exchange, outage
 from benchmarks.scale.storm import Storm
 from kestrel.cli.arguments import PAIR
-from kestrel.launcher import fitting
-from kestrel.launcher.deployment import deploy
 from kestrel.launcher.directory import Directory
-from kestrel.launcher.options import sort_settings
-from kestrel.launcher.plan import Plan
+from kestrel.launcher.planning import fitting
+from kestrel.launcher.planning.deployment import deploy
+from kestrel.launcher.planning.options import sort_settings
+from kestrel.launcher.planning.plan import Plan
 from kestrel.runner.calm import CALM_AFTER
 from tests.support.cluster import Cluster, wait_until
 

@@ -13,7 +13,7 @@ from typing import NamedTuple
 import click
 
 from benchmarks.transfers import stage
-from kestrel.launcher.plan import Plan
+from kestrel.launcher.planning.plan import Plan
 from kestrel.standin import peers
 from kestrel.standin.library import work_done
 from tests.support.cluster import Cluster, wait_until

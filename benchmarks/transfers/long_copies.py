@@ -7,7 +7,7 @@ import click
 from benchmarks import background
 from benchmarks.background import Dataset
 from benchmarks.transfers import stage
-from kestrel.decisions.pacing import FIRST_LIMIT
+from kestrel.decisions.traffic.pacing import FIRST_LIMIT
 from tests.support.cluster import wait_until
 
 SOURCES = [f"SOURCE{n}" for n in range(32)]

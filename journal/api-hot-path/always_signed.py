@@ -1,6 +1,6 @@
 """Every URL in a look-up is signed, whether or not that was asked for."""
 
-from kestrel.api import sources
+from kestrel.api.reads import sources
 
 real = sources.Chooser.__init__
 

@@ -2,7 +2,7 @@
 
 import math
 
-from kestrel.api import merging
+from kestrel.api.batching import merging
 from kestrel.runner import batcher
 
 merging.READ_PACE = 0.004

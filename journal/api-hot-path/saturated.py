@@ -19,8 +19,8 @@ import psutil
 import uvloop
 
 from benchmarks import background
-from kestrel.launcher.certificates import Authority
-from kestrel.launcher.ports import free_ports
+from kestrel.launcher.planning.certificates import Authority
+from kestrel.launcher.processes.ports import free_ports
 from kestrel.net.client import Http
 from kestrel.net.server import Response, Server
 from tests.support.api import running_api

@@ -1,6 +1,6 @@
 """Every call's token is checked in the catalogue, merged with its neighbours'. Revocation is then instant."""
 
-from kestrel.api import authentication
+from kestrel.api.access import authentication
 
 
 async def identify(self, request):

@@ -14,7 +14,7 @@ import aiofastnet
 import psutil
 import uvloop
 
-from kestrel.launcher.ports import free_ports
+from kestrel.launcher.processes.ports import free_ports
 from kestrel.net.client import Http
 from kestrel.net.server import Response, Server
 

@@ -1,6 +1,6 @@
 """Each look-up has its own statement and its own fence."""
 
-from kestrel.api import merging
+from kestrel.api.batching import merging
 
 
 async def one(self, call, item):

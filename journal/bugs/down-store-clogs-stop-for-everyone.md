@@ -8,7 +8,7 @@
 
 **Cause:** A stop's lock stayed while any store of its rule lacked the file.
 
-**Fix:** A file that can go on to none of its stores gives up a stop that has a capacity: at once if that is nearly full, and else after 15 minutes there. None is sent to such a stop for a store that takes no copy. See `decisions/giving_way.py`.
+**Fix:** A file that can go on to none of its stores gives up a stop that has a capacity: at once if that is nearly full, and else after 15 minutes there. None is sent to such a stop for a store that takes no copy. See `decisions/traffic/giving_way.py`.
 
 **Cost:** Such files cross their first link again. An outage counts after `transfer.recall_after`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Only the resuming of deletion left the notices.
 
-**Fix.** No upload is opened and no file registered until the store has the new cluster's marker and the notice (`api/new_files.py`). The verifier then does the same at the other stores. The old marker stays until deletion is resumed, so the old cluster still reads and writes.
+**Fix.** No upload is opened and no file registered until the store has the new cluster's marker and the notice (`api/uploads/new_files.py`). The verifier then does the same at the other stores. The old marker stays until deletion is resumed, so the old cluster still reads and writes.
 
 **Cost.** A trial that uploads a file pauses the real cluster's deletion. Each API process lists a store's root once after such a restore.
 

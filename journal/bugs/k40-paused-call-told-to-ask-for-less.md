@@ -4,7 +4,7 @@
 
 **How it shows.** A call that can be large gets 422 `TookTooLong` if its PostgreSQL process was only paused. Clients do not repeat it.
 
-**Cause.** `api/loans.py` [cannot tell a pause from work](paused-backend-called-too-long.md) by the time taken.
+**Cause.** `api/gate/loans.py` [cannot tell a pause from work](paused-backend-called-too-long.md) by the time taken.
 
 **Fix.** A session that runs obeys the server, so the API looks at it from another connection. It was paused if its transaction is half a second past the server's limit, or if it is still there 2 s after its connection was dropped. The call is then tried again.
 

@@ -13,7 +13,7 @@
 It needs no heirs: a rule that places each file alone can spread over both stores that are left, and a later one that keeps its files together then has neither.
 [A binding medium](drain-changes-medium-among-own-stores.md) brought that out in three cases of `test_rules_of_two_erasures_that_leave_two_drained_stores_keep_apart`. Weights in the test hid it for a while.
 
-**Fixed in part.** Before the evaluator leaves a drained rule without a store, `decisions/making_way.py` looks for the shortest chain of rules that can each move on, and that ends at a free store.
+**Fixed in part.** Before the evaluator leaves a drained rule without a store, `decisions/placing/making_way.py` looks for the shortest chain of rules that can each move on, and that ends at a free store.
 Each step keeps its medium, and needs room and quota. If the bytes have arrived, the store is barred until the next copy is made, and the stuck rule's retry then takes it.
 
 **Cost.** A file can be copied twice. An evaluation that meets such a rule during a move reads it too.

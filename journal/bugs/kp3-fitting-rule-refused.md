@@ -12,7 +12,7 @@
 
 **Test.** `tests/catalogue/test_what_is_paid.py`, `test_a_tight_fit_is_found_though_all_the_data_lies_at_one_store`, and `tests/catalogue/test_reservations.py`, `test_a_file_that_joins_after_a_restore_does_not_spend_the_reservation`. Seen to fail without the fix. The script that showed it now passes.
 
-**A second round.** After those tries, `decisions/tight_fits.py` searches. It fills one store at a time by an exact subset sum, and passes the rest on.
+**A second round.** After those tries, `decisions/placing/tight_fits.py` searches. It fills one store at a time by an exact subset sum, and passes the rest on.
 For a few datasets it then tries every arrangement. It is skipped if the limits together are too small, and above 5,000 datasets.
 A refusal can take about 2 s longer. In `tests/catalogue/test_what_is_paid.py`, `test_an_exact_fit_of_many_datasets_is_found` was the expected failure.
 

@@ -8,7 +8,7 @@
 
 **Cause:** A restore may withdraw every other way in, so it sets root's password. It took for granted that this user still existed, and was a member of the account.
 
-**Fix:** It enters the user first. A password counts as root's only in a catalogue where that membership exists, so one that was closed is not revived: root gets a new one, in the cluster's folder. `launcher/root_password.py` has all of this. Refusing the removal would not have helped the backups that exist.
+**Fix:** It enters the user first. A password counts as root's only in a catalogue where that membership exists, so one that was closed is not revived: root gets a new one, in the cluster's folder. `launcher/database/root_password.py` has all of this. Refusing the removal would not have helped the backups that exist.
 
 **Cost:** Whoever wants no shared sign-in removes it again after a restore.
 

@@ -4,7 +4,7 @@
 
 **How it showed.** An undo got 422 after 3.9 s, while a cell's node was starting. Clients do not repeat a 422. We infer that the first cause below was at work.
 
-**Cause.** `api/loans.py` took three things for the call's own work.
+**Cause.** `api/gate/loans.py` took three things for the call's own work.
 - A call that waits for a cell asks it to commit, with a deadline of 3 s. Missing that counted as running out of time.
 - Only cell 0 was watched for pauses, so a write that had waited for another frozen cell had run out of time.
 - A cell that could not be asked about the session counted as saying that it had ended.

@@ -6,7 +6,7 @@
 
 **Cause.** `parts/rows.py` moved past moments by the clocks' present difference. So in the part the rule seemed newer than the heirs. A part's outage gave rules older heirs, and moves and placements shifted likewise. So did the date of a store's heirs when the store was removed.
 
-**Fix.** Each cell dates heirs by its own clock, when it takes their revision, and never dates them again. `decisions/past_moments.py` keeps each of a rule's past moments on its side of every such revision, and of every drain's start. Between two of them it keeps its age. Migration 1481 repairs the parts of rules that had gone to heirs. Other parts are put right at the collection's next change.
+**Fix.** Each cell dates heirs by its own clock, when it takes their revision, and never dates them again. `decisions/nodes/past_moments.py` keeps each of a rule's past moments on its side of every such revision, and of every drain's start. Between two of them it keeps its age. Migration 1481 repairs the parts of rules that had gone to heirs. Other parts are put right at the collection's next change.
 
 **Cost.** None measured. A wrong time of day can still shift a move against a part's copies, though never against a drain or its heirs.
 

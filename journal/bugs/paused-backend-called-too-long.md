@@ -6,7 +6,7 @@
 
 **How it showed.** One session was stopped for 30 s. The call that had it, which set one metadata key, got 422 `TookTooLong`, so its client did not repeat it. 0.2 does the same.
 
-**Cause.** `api/loans.py` took any connection that was lost late, while the catalogue committed for others, for too much work.
+**Cause.** `api/gate/loans.py` took any connection that was lost late, while the catalogue committed for others, for too much work.
 
 **Fix.** The catalogue ends a transaction after 20 s. Work that only our own deadline of 25 s stops gets one more try. If that runs out of time too, the call is
 refused there and then: the patience for retries is over by that time, and its 503 would have the client repeat for ever.

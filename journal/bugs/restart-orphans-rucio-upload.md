@@ -10,7 +10,7 @@ available, in no dataset and under no rule. Its bytes stay, as a held copy.
 **Cause:** The client attaches only after its claim, which lasts as long as the settling. While the only API process restarts nobody listens
 on the port, and the client spends its three tries, and those of its attach, within milliseconds.
 
-**Fix:** `kestrel restart` runs a second API process on the same port while a machine's only one restarts (`launcher/relief.py`).
+**Fix:** `kestrel restart` runs a second API process on the same port while a machine's only one restarts (`launcher/processes/relief.py`).
 
 **Cost:** The restart takes a few seconds longer, and a waiting client spends two of its three tries. If it needs another, it reports a
 failure, but still attaches its file. With `--register-after-upload` it does not, and must be repeated.

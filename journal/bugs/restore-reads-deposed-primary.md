@@ -6,7 +6,7 @@
 
 **Cause.** Each connection of a restore chose its server anew, and took the first that called itself primary. So the reading of the live catalogue could be on one server, and the swap on another.
 
-**Fix.** A restore chooses one server, after [hearing them all](backup-dumps-deposed-primary.md), and does everything there (`launcher/one_primary.py`). The swap's commit then proves that what it read was current.
+**Fix.** A restore chooses one server, after [hearing them all](backup-dumps-deposed-primary.md), and does everything there (`launcher/database/one_primary.py`). The swap's commit then proves that what it read was current.
 
 **Cost.** A failover always ends a restore, which must be run again.
 

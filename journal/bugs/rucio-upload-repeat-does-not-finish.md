@@ -14,7 +14,7 @@ out again, and its writer gets a new one until the file joins a dataset or is lo
 so that the repeat waits and does not say that the file exists.
 
 Only "no such file" from `get_metadata` makes the client state a rule, and only the client knows that rule's lifetime. So that is the answer
-to an upload's own look at its account's upload with no dataset, rule or erasure (`api/rucio_repeats.py`). The registration that follows still refuses
+to an upload's own look at its account's upload with no dataset, rule or erasure (`api/uploads/rucio_repeats.py`). The registration that follows still refuses
 other bytes. Other callers find the file. The command names itself in a header, and the Python class has just listed its account's scopes on the
 same connection.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The stores of all clauses were pooled, so two tapes passed for the two copies. Also, of a container that is kept together only the largest dataset was weighed.
 
-**Fix.** `decisions/leaving.py` judges each clause by its own stores and places, and weighs all that the rule keeps together. A dead store, or one that the rule could not move to, offers no room. A cache offers what it can evict.
+**Fix.** `decisions/placing/leaving.py` judges each clause by its own stores and places, and weighs all that the rule keeps together. A dead store, or one that the rule could not move to, offers no room. A cache offers what it can evict.
 
 **Cost.** None.
 

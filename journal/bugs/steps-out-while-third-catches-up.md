@@ -8,7 +8,7 @@
 With the third node in step they resumed within 2 s. Before [the closed port's fix](closed-port-keeps-lead.md), there was no failover, and they resumed within 1.2 s. No data was lost.
 
 **Cause.** `ha/node_reports.py` takes a WAL receiver that is `streaming` for one that replicates, which holds during a catch-up too. So `ha/stepping_out.py` takes the other two to manage, though the third cannot confirm a commit.
-Nor does `has_cause_to_complain` in `decisions/fitness.py` look at the third node's position.
+Nor does `has_cause_to_complain` in `decisions/nodes/fitness.py` look at the third node's position.
 
 **Tried first.** The former primary ends its rest as soon as it sees that the third is far behind. It stepped in after 2 s, but writes still waited for 34 s on a busy machine: its crash recovery,
 rewind and replay are the cost, not the rest. That change stays, for step-outs with other reasons.

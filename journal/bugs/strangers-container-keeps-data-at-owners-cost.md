@@ -15,7 +15,7 @@ record of his inputs. Mei erases her dataset.
 full. Not even root can detach the dataset. By hand, `held erase --yes` did free her files one by one, but nothing
 tells her so, and the empty dataset then still waits.
 
-**Cause:** `_parent_keeps` in `decisions/ending.py` waits for any monotonic parent, whoever owns it.
+**Cause:** `_parent_keeps` in `decisions/deletion/ending.py` waits for any monotonic parent, whoever owns it.
 `catalogue/policy/keepers.py` bills only for a dataset that has the file, and not for a container.
 
 **Repeated:** 2 of 2, and once by hand on three cells. The control (a plain container) passed.

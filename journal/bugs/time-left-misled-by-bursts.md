@@ -6,7 +6,7 @@
 
 **Cause.** The server and the page each took the last minute's rate, even from one copy.
 
-**Fix.** `decisions/time_left.py` goes by up to 15 minutes unless copies end steadily, counts a silence as time already spent, and gives no figure from too few copies. A rule's page shows that figure. Lists show their own only for steady copies.
+**Fix.** `decisions/reports/time_left.py` goes by up to 15 minutes unless copies end steadily, counts a silence as time already spent, and gives no figure from too few copies. A rule's page shows that figure. Lists show their own only for steady copies.
 
 **Cost.** A slow rule has no figure until 20 copies, or a tenth of its work, are done.
 

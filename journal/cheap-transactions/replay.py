@@ -36,8 +36,9 @@ from kestrel.catalogue.lifecycle import collections, deletion, replicas, uploads
 from kestrel.catalogue.lifecycle.replicas import Observation, Verdict
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy import evaluation, progress, rules
-from kestrel.decisions import sparing, transitions
-from kestrel.launcher import postgres
+from kestrel.decisions.deletion import sparing
+from kestrel.decisions.files import transitions
+from kestrel.launcher.database import postgres
 from kestrel.model.files import DidKind, ReplicaState
 from kestrel.model.names import Did
 from kestrel.model.rules import Clause, RuleRequest, Terms

@@ -7,7 +7,7 @@ from pathlib import Path
 import psycopg
 
 from kestrel.launcher.archive.folder import zstd
-from kestrel.launcher.plan import Plan
+from kestrel.launcher.planning.plan import Plan
 from tests.support.backups import write_wal
 from tests.support.cluster import Cluster
 

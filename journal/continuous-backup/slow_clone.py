@@ -10,8 +10,8 @@ from contextlib import suppress
 
 import psutil
 
-from kestrel.launcher.plan import Plan
-from kestrel.launcher.roster import find_postmaster
+from kestrel.launcher.planning.plan import Plan
+from kestrel.launcher.processes.roster import find_postmaster
 from tests.support.backups import wait_until_backed_up, write_wal
 from tests.support.cluster import Cluster, wait_until
 from tests.support.nodes import Nodes

@@ -11,11 +11,11 @@ from itertools import pairwise
 from pathlib import Path
 
 from journal.failover.partitions import ADDRESSES, CLUSTER, inside, make_network, sh
-from kestrel.launcher.deployment import deploy
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.ha.health import wait_until_redundant
 from kestrel.launcher.ha.node import NODE_NAMES
-from kestrel.launcher.plan import Plan
+from kestrel.launcher.planning.deployment import deploy
+from kestrel.launcher.planning.plan import Plan
 from tests.support.cluster import Cluster
 from tests.support.probe import Probe
 

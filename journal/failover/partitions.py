@@ -10,11 +10,11 @@ import tempfile
 import time
 from pathlib import Path
 
-from kestrel.launcher.deployment import deploy
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.ha.health import wait_until_redundant
 from kestrel.launcher.ha.node import NODE_NAMES
-from kestrel.launcher.plan import Plan
+from kestrel.launcher.planning.deployment import deploy
+from kestrel.launcher.planning.plan import Plan
 from tests.support.probe import Probe
 
 ADDRESSES = {name: f"192.0.2.{number}" for number, name in enumerate((*NODE_NAMES, "client"), start=1)}

@@ -8,8 +8,8 @@ Prompt refusals keep it short over connections that last, and the calls come bac
 from collections import Counter
 from dataclasses import dataclass
 
-from kestrel.api.authentication import token_of
-from kestrel.api.outages import would_rather_wait
+from kestrel.api.access.authentication import token_of
+from kestrel.api.gate.outages import would_rather_wait
 from kestrel.net.server import Request
 
 HANG_UPS = 5  # In each of so many seconds running. One burst of them, as after a pause, mends itself.

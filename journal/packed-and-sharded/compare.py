@@ -25,7 +25,7 @@ from msgspec import msgpack
 from benchmarks.mix.scenario import LOOKUPS, SIZES, UPLOADS, Urn, size_shares
 from kestrel.catalogue.db.connections import SESSION
 from kestrel.catalogue.db.database import FENCE
-from kestrel.launcher.ports import free_ports
+from kestrel.launcher.processes.ports import free_ports
 
 FILES, DATASET, WARM, SECONDS, LIFE = 1_000_000, 1000, 300, 600, 150  # Seconds of K = 1.
 SCALE = int(os.environ.get("BATCH_SCALE", 1))

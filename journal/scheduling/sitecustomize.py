@@ -12,7 +12,7 @@ POLICY = os.environ.get("POLICY")
 
 if POLICY and "mover" in sys.orig_argv:
     from kestrel.daemons.mover import flows, scheduler
-    from kestrel.decisions import fairness, pacing
+    from kestrel.decisions.traffic import fairness, pacing
 
     def first_come(lane):
         """Rule ids rise with time."""

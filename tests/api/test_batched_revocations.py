@@ -5,7 +5,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from kestrel.api.authentication import Authenticator
+from kestrel.api.access.authentication import Authenticator
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.people import access
 from kestrel.model.errors import CannotAuthenticate

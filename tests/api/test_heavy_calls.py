@@ -19,10 +19,10 @@ import pytest
 from benchmarks import background
 from benchmarks.heavy_calls import BIG, GRID, Caller, Heavy, names, past_the_limits, within_the_limits
 from kestrel.api import table
-from kestrel.api.admission import MANY_VALUES
-from kestrel.api.lines import NARROWEST
-from kestrel.api.loans import CONNECTIONS, SLOW_CONNECTIONS
-from kestrel.api.merging import MOST_MERGED, SHARED_FOR
+from kestrel.api.batching.merging import MOST_MERGED, SHARED_FOR
+from kestrel.api.gate.admission import MANY_VALUES
+from kestrel.api.gate.lines import NARROWEST
+from kestrel.api.gate.loans import CONNECTIONS, SLOW_CONNECTIONS
 from kestrel.api.routes.policy.rule_lists import FEW_RULES
 from kestrel.catalogue.db.fences import FENCE
 from tests.support.api import WAITING, cell_urls, locked, running_api
@@ -224,7 +224,7 @@ def test_work_that_runs_out_of_time_is_not_repeated_or_called_an_outage(postgres
 
 
 def test_an_account_keeps_only_so_many_listings_open_and_its_next_waits_for_one_to_end(catalogue_url, tmp_path):
-    prelude = "from kestrel.api import admission as a\na.LISTINGS_AT_ONCE, a.LONGEST_WAIT_TO_LIST = 2, 3"
+    prelude = "from kestrel.api.gate import admission as a\na.LISTINGS_AT_ONCE, a.LONGEST_WAIT_TO_LIST = 2, 3"
     listing = Heavy("POST", "/replicas/list", {"dids": [{"scope": "s", "name": "big"}]})
     with running_api(catalogue_url, tmp_path, prelude) as root, ThreadPoolExecutor() as threads:
         heavy = root.acting_as("heavy")
@@ -269,7 +269,7 @@ UPLOADS = {"store": "A", "files": [{"did": f"s:crowd{n}", "bytes": 1, "adler32":
 @pytest.fixture
 def narrow(root, catalogue_url, tmp_path):
     """An API whose lines keep their width. Calls that pass on to another cell would else widen them by chance."""
-    with running_api(catalogue_url, tmp_path, "from kestrel.api import lines\nlines._GAIN = 0") as http:
+    with running_api(catalogue_url, tmp_path, "from kestrel.api.gate import lines\nlines._GAIN = 0") as http:
         yield http
 
 
@@ -310,7 +310,7 @@ def test_lines_that_can_widen_refuse_a_crowd_too(catalogue_url, tmp_path, crowdi
 
 HELD_LOOK_UPS = """
 import asyncio, os
-from kestrel.api import sources
+from kestrel.api.reads import sources
 
 async def find(*arguments, find=sources.find):
     while not os.path.exists({!r}):

@@ -8,7 +8,7 @@ from tests.support.database import fresh_database
 
 ADMIT_NOBODY = """
 import pathlib
-from kestrel.decisions.throttle import Throttles
+from kestrel.decisions.quota.throttle import Throttles
 Throttles.admits = lambda *_: pathlib.Path({!r}).touch()
 """
 STOCK = {"X-Rucio-Script": "python"}

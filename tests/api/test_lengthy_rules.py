@@ -93,7 +93,7 @@ def test_one_that_is_too_large_to_plan_is_told_so(postgres_server, tmp_path):
 
 
 def test_our_client_does_not_send_it_again_while_the_server_is_at_work(postgres_server, tmp_path):
-    prelude = "from kestrel.api import outages\noutages.REASSURE_EVERY = 0.1"
+    prelude = "from kestrel.api.gate import outages\noutages.REASSURE_EVERY = 0.1"
     with fresh_database(postgres_server) as url, running_api(url, tmp_path, prelude) as root:
         fill(root, url)
         body = {"rules": [TIGHT | {"account": tight_account(root), "id": uuid4().hex}]}

@@ -5,7 +5,7 @@ from unittest.mock import Mock
 import asyncpg
 import pytest
 
-from kestrel.api.outages import BEAT, Outages
+from kestrel.api.gate.outages import BEAT, Outages
 from kestrel.catalogue.db.database import Database
 from kestrel.model.errors import ServiceUnavailable
 from tests.support.relay import through_unix_socket

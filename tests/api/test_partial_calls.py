@@ -2,7 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-from kestrel.api.merging import A_TURN
+from kestrel.api.batching.merging import A_TURN
 from tests.support.api import in_each_cell
 
 GRID = '[stores.A]\nurl = "https://127.0.0.1:1/A"\n[accounts.root]\nscopes = ["s"]\nquotas = { "*" = "1TB" }'

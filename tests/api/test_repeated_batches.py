@@ -6,7 +6,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from kestrel.api import merging
+from kestrel.api.batching import merging
 from kestrel.api.call import HUNG_UP
 from kestrel.catalogue.db.database import Database
 from kestrel.runner.pace import PATIENT

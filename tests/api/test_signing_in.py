@@ -6,7 +6,7 @@ import jwt
 import psycopg
 import pytest
 
-from kestrel.api.origins import nearest_stranger
+from kestrel.api.access.origins import nearest_stranger
 from kestrel.model.units import parse_networks
 from kestrel.storage.tokens import new_signing_key
 from tests.support.api import cell_urls

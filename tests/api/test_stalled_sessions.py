@@ -10,8 +10,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from kestrel.api import merging
-from kestrel.api.loans import Loans
+from kestrel.api.batching import merging
+from kestrel.api.gate.loans import Loans
 from kestrel.catalogue.db import connections, database
 from kestrel.model.errors import Overran, TookTooLong
 from tests.catalogue import conftest

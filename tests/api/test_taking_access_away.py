@@ -337,7 +337,7 @@ def test_a_remembered_bearer_token_is_judged_by_new_settings(root, issuer, setti
 
 @pytest.mark.parametrize("issuer_answers", [True, False])
 def test_an_idle_process_refuses_a_withdrawn_key(postgres_server, tmp_path, issuer_answers):
-    brief_keys = "import kestrel.api.oidc\nkestrel.api.oidc.KEYS_LIFE = 1\n"
+    brief_keys = "import kestrel.api.access.oidc\nkestrel.api.access.oidc.KEYS_LIFE = 1\n"
     with (
         fresh_database(postgres_server) as url,
         running_api(url, tmp_path, brief_keys) as root,

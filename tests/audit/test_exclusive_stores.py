@@ -11,7 +11,7 @@ from kestrel.catalogue.audit import dark
 from kestrel.catalogue.grid import stores
 from kestrel.catalogue.lifecycle import reports
 from kestrel.daemons import reaper
-from kestrel.launcher import unmarked_stores
+from kestrel.launcher.database import unmarked_stores
 from kestrel.model.grid_file import StoreEntry
 from kestrel.model.names import is_own_path, moved_to, new_path, sealed
 from kestrel.model.stores import Store, StoreKind

@@ -11,7 +11,7 @@ import pytest
 
 from kestrel.daemons.auditor import comparing, reading
 from kestrel.daemons.auditor.reading import DumpReader
-from kestrel.decisions.dump_times import taken_between
+from kestrel.decisions.stores.dump_times import taken_between
 from kestrel.model.errors import InvalidObject
 
 FILES = [("a/b/one.root", 9, 0x0A1B2C3D), ("a/two", 12345678, 0x12345678), ("a/c/three.root", 0, 1)]

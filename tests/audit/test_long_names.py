@@ -6,7 +6,7 @@ from urllib.parse import quote
 import pytest
 
 from kestrel.daemons import evaluator, mover
-from kestrel.decisions import transitions
+from kestrel.decisions.files import transitions
 from kestrel.model.audit import did_in_path, is_data_path
 from kestrel.model.files import ReplicaState
 from kestrel.model.names import dataset_folder

@@ -9,7 +9,7 @@ import pytest
 
 from kestrel.daemons import mover, reaper
 from kestrel.daemons.verifier import Verifier
-from kestrel.decisions.attempts import Promised
+from kestrel.decisions.uploads.attempts import Promised
 from kestrel.model.errors import DataIdentifierNotFound, UnsupportedOperation
 from kestrel.model.files import ReplicaState
 from kestrel.model.tasks import Later

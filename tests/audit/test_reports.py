@@ -9,7 +9,7 @@ from kestrel.catalogue.lifecycle import reports
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.people import accounts
 from kestrel.daemons import verifier
-from kestrel.decisions.reporting import URGENT_AT_ONCE, URGENT_EVERY, Allowance
+from kestrel.decisions.stores.reporting import URGENT_AT_ONCE, URGENT_EVERY, Allowance
 from kestrel.model.tasks import Job, Urgency
 from kestrel.standin.log import read_log
 from tests.support.rig import did, eventually

@@ -18,8 +18,8 @@ from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author
 from kestrel.daemons import evaluator, expirer, reaper
 from kestrel.daemons.verifier import WRITTEN_OFF_REST, Verifier
-from kestrel.decisions.attempts import Promised
-from kestrel.decisions.sparing import spare
+from kestrel.decisions.deletion.sparing import spare
+from kestrel.decisions.uploads.attempts import Promised
 from kestrel.model.errors import DataIdentifierNotFound, UnsupportedOperation
 from kestrel.model.files import ReplicaState
 from kestrel.model.markers import Roll

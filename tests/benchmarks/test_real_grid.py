@@ -13,7 +13,7 @@ from benchmarks.mix import clusters, real, real_report
 from benchmarks.mix.ledger import Work
 from benchmarks.mix.records import NEVER, Evidence, Upload
 from benchmarks.mix.scenario import Shape, draw
-from kestrel.launcher.standins import Standin
+from kestrel.launcher.processes.standins import Standin
 from kestrel.model import byte_scale
 from kestrel.standin import synthetic
 

@@ -9,7 +9,7 @@ import pytest
 from kestrel.catalogue.copies import by_store, files
 from kestrel.catalogue.db.transaction import Gate
 from kestrel.catalogue.lifecycle import uploads
-from kestrel.decisions import transitions
+from kestrel.decisions.files import transitions
 from kestrel.model.files import ReplicaState
 from tests.support.rig import did
 from tests.support.rule_steps import sql

@@ -8,7 +8,7 @@ import pytest
 from kestrel.catalogue.copies import packing
 from kestrel.catalogue.policy import evaluation, pending, rules, shortfalls
 from kestrel.daemons import evaluator
-from kestrel.decisions import locking, portions
+from kestrel.decisions.files import locking, portions
 from kestrel.model.files import DidKind, Lock
 from kestrel.model.rules import Grouping
 from tests.support.rig import eventually

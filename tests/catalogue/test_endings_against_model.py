@@ -22,7 +22,7 @@ from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.people import accounts, scopes
 from kestrel.catalogue.policy import rules
 from kestrel.daemons import evaluator, expirer, mover, reaper, verifier
-from kestrel.launcher import backup
+from kestrel.launcher.restoring import backup
 from kestrel.model.errors import AccessDenied, UnsupportedOperation
 from kestrel.model.files import DidKind
 from kestrel.model.names import Did

@@ -15,7 +15,7 @@ from kestrel.catalogue.lifecycle import reports
 from kestrel.catalogue.people import accounts
 from kestrel.catalogue.views import measures
 from kestrel.daemons import reaper, verifier
-from kestrel.decisions.problems import problems
+from kestrel.decisions.reports.problems import problems
 from kestrel.model.errors import DataIdentifierNotFound
 from kestrel.model.files import ReplicaState
 from kestrel.model.rules import Grouping

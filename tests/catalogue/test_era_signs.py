@@ -8,7 +8,7 @@ import pytest
 
 from kestrel.catalogue.db import primary, seen_eras
 from kestrel.catalogue.db.primary import Lookout, Sighting
-from kestrel.launcher.ports import free_ports
+from kestrel.launcher.processes.ports import free_ports
 from kestrel.runner.era_signs import EraSigns, signs_of
 from kestrel.storage.tokens import new_signing_key
 from tests.support.rig import eventually

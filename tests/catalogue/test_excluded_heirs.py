@@ -4,7 +4,7 @@ import pytest
 
 from kestrel.api.routes.policy.rule_changes import Change, _new_terms
 from kestrel.catalogue.policy import revision, rules
-from kestrel.decisions import company
+from kestrel.decisions.placing import company
 from kestrel.model.rules import Grouping
 from tests.catalogue.test_later_data_stays_apart import blocked_by, copies_of_later_files, drain, join, remove
 from tests.catalogue.test_undo_model import World

@@ -5,7 +5,7 @@ from functools import partial
 
 import pytest
 
-from kestrel.api.rule_wording import other_orders
+from kestrel.api.rules.rule_wording import other_orders
 from kestrel.catalogue.erasure import forecast
 from kestrel.catalogue.policy import rules
 from kestrel.model.files import DidKind

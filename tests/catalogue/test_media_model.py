@@ -17,7 +17,7 @@ from kestrel.catalogue.admin import draining
 from kestrel.catalogue.grid import stores
 from kestrel.catalogue.policy import crowding
 from kestrel.daemons import evaluator
-from kestrel.decisions import planner
+from kestrel.decisions.placing import planner
 from kestrel.model.cells import home_of
 from kestrel.model.rules import Grouping
 from tests.catalogue import test_undo_model

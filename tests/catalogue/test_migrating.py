@@ -10,7 +10,7 @@ import pytest
 
 from kestrel.catalogue.db import migrate
 from kestrel.catalogue.db.database import Database
-from kestrel.launcher.backup import back_up
+from kestrel.launcher.restoring.backup import back_up
 from tests.support.cluster import wait_until
 from tests.support.released import released_source
 

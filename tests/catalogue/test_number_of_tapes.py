@@ -9,7 +9,7 @@ import pytest
 from kestrel.catalogue.admin import draining
 from kestrel.catalogue.erasure import ended_rules
 from kestrel.catalogue.policy import planning, rules
-from kestrel.decisions import media, planner
+from kestrel.decisions.placing import media, planner
 from kestrel.model.grid import Grid
 from kestrel.model.rules import Clause, Grouping, Terms
 from kestrel.model.stores import Store

@@ -10,11 +10,11 @@ import pytest
 
 from kestrel.catalogue.db import migrate
 from kestrel.catalogue.db.database import Database
-from kestrel.launcher import founding
-from kestrel.launcher.contents import Contents, Founding
+from kestrel.launcher.database import founding
+from kestrel.launcher.database.contents import Contents, Founding
 from kestrel.launcher.directory import Directory
-from kestrel.launcher.options import Options, sort_settings
-from kestrel.launcher.standins import Standin, Table
+from kestrel.launcher.planning.options import Options, sort_settings
+from kestrel.launcher.processes.standins import Standin, Table
 from kestrel.model.errors import InvalidObject
 from kestrel.model.grid import Grid
 from kestrel.model.grid_file import GridFile, StoreEntry, parse_grid_file

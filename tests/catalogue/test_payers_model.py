@@ -13,9 +13,9 @@ from kestrel.catalogue.copies import files
 from kestrel.catalogue.lifecycle import collections, upload_steps, uploads
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy import evaluation, keepers, limits, rules
-from kestrel.decisions.attempts import Faulty, Verified
-from kestrel.decisions.consequences import tallies
-from kestrel.decisions.sparing import spare
+from kestrel.decisions.deletion.sparing import spare
+from kestrel.decisions.files.consequences import tallies
+from kestrel.decisions.uploads.attempts import Faulty, Verified
 from kestrel.model.counts import PAID_FOR
 from kestrel.model.errors import DuplicateRule, InsufficientAccountLimit
 from kestrel.model.files import DidKind

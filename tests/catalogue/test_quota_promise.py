@@ -9,7 +9,8 @@ import pytest
 
 from kestrel.catalogue.policy import planning, revision, rules
 from kestrel.catalogue.policy.limits import set_limits
-from kestrel.decisions import locking, planner
+from kestrel.decisions.files import locking
+from kestrel.decisions.placing import planner
 from kestrel.model.errors import InsufficientAccountLimit
 from kestrel.model.files import DidKind
 from kestrel.model.rules import Grouping

@@ -5,9 +5,9 @@ from functools import partial
 
 import pytest
 
-from kestrel.api.plan_views import placed
+from kestrel.api.rules.plan_views import placed
 from kestrel.catalogue.policy import quotas, revision, rules
-from kestrel.decisions import planner
+from kestrel.decisions.placing import planner
 from kestrel.model.errors import InsufficientAccountLimit
 from kestrel.model.files import DidKind
 from kestrel.model.rules import Grouping

@@ -8,7 +8,7 @@ import psycopg
 import pytest
 
 from kestrel.catalogue.db import migrate
-from kestrel.launcher import binaries
+from kestrel.launcher.processes import binaries
 from tests.support.database import fresh_database
 
 SCHEMA = sorted((migrate.MIGRATIONS[0].parents[1] / "schema").glob("*.sql"))

@@ -17,8 +17,8 @@ from kestrel.catalogue.policy import moves, subscriptions
 from kestrel.catalogue.queues import aside, steps
 from kestrel.catalogue.views import measures
 from kestrel.daemons import auditor, evaluator, expirer, reaper, verifier
-from kestrel.decisions import moving
-from kestrel.decisions.problems import work_set_aside
+from kestrel.decisions.placing import moving
+from kestrel.decisions.reports.problems import work_set_aside
 from kestrel.model.errors import ServiceUnavailable, TookTooLong
 from kestrel.model.subscriptions import Template
 from kestrel.runner import context

@@ -5,8 +5,8 @@ from unittest.mock import patch
 
 import pytest
 
-from kestrel.decisions.reading import Viewpoints
-from kestrel.decisions.saving import apart
+from kestrel.decisions.traffic.reading import Viewpoints
+from kestrel.decisions.uploads.saving import apart
 from kestrel.model.errors import InsufficientTargetRSEs
 from kestrel.model.rules import Clause, RuleRequest, Terms
 from kestrel.model.stores import Store

@@ -12,8 +12,9 @@ from kestrel.catalogue.db import primary
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.migrate import migrate
 from kestrel.catalogue.grid import settings
-from kestrel.launcher import backup, tools
+from kestrel.launcher.database import tools
 from kestrel.launcher.errors import LaunchError
+from kestrel.launcher.restoring import backup
 from kestrel.model.errors import InvalidObject, ServiceUnavailable
 from tests.support.cluster import wait_until
 

@@ -11,7 +11,7 @@ from kestrel.catalogue.lifecycle.uploads import Upload
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.people import accounts
 from kestrel.catalogue.policy import rules
-from kestrel.launcher import backup
+from kestrel.launcher.restoring import backup
 from kestrel.model.files import DidKind
 from kestrel.model.names import Did
 from kestrel.verification.adoption import adopt

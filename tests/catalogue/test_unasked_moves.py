@@ -12,7 +12,7 @@ from kestrel.catalogue.copies import files
 from kestrel.catalogue.grid import store_removal
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy import revision, rules
-from kestrel.decisions import transitions
+from kestrel.decisions.files import transitions
 from kestrel.model.errors import InsufficientAccountLimit, InsufficientTargetRSEs
 from kestrel.model.files import ReplicaState
 from kestrel.model.rules import Clause, Grouping, RuleRequest, Terms

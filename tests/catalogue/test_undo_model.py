@@ -19,8 +19,9 @@ from kestrel.catalogue.copies import files
 from kestrel.catalogue.grid import store_removal
 from kestrel.catalogue.lifecycle import deletion
 from kestrel.catalogue.policy import planning, revision, rules
-from kestrel.decisions import sparing, transitions
-from kestrel.decisions.dooming import Intent
+from kestrel.decisions.deletion import sparing
+from kestrel.decisions.deletion.dooming import Intent
+from kestrel.decisions.files import transitions
 from kestrel.model.errors import DuplicateRule
 from kestrel.model.files import DISCARDED, DidKind, ReplicaState
 from kestrel.model.rules import Grouping

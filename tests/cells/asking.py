@@ -10,7 +10,7 @@ from tests.support.api import running_api
 from tests.support.cluster import Cluster
 
 _PATIENT = {"Prefer": "wait"}  # On a busy machine a cell may seem silent for a moment.
-_IMPATIENT = "from kestrel.api import rule_cells; rule_cells.PATIENCE = 0\n"
+_IMPATIENT = "from kestrel.api.cells import rule_cells; rule_cells.PATIENCE = 0\n"
 
 
 class Asker:

@@ -15,7 +15,7 @@ from kestrel.catalogue.names import loads
 from kestrel.catalogue.policy import limits, quotas, rule_ids, rules, shortfalls
 from kestrel.client import manifest
 from kestrel.daemons import evaluator
-from kestrel.decisions import births
+from kestrel.decisions.files import births
 from kestrel.model.errors import (
     DataIdentifierAlreadyExists,
     DuplicateRule,

@@ -11,7 +11,7 @@ from uuid import uuid4
 import psycopg
 import pytest
 
-from kestrel.api.lines import NARROWEST
+from kestrel.api.gate.lines import NARROWEST
 from tests.api.test_heavy_calls import Heavy, sent
 from tests.support.api import cell_urls, running_api
 from tests.support.cluster import Cluster, wait_until
@@ -21,7 +21,7 @@ ROUTES = """
 import asyncio
 from datetime import datetime
 from kestrel.api.call import Call
-from kestrel.api.merging import Merged
+from kestrel.api.batching.merging import Merged
 from kestrel.api.table import Who, nothing, route
 from kestrel.catalogue.db.across import Crossing
 from kestrel.catalogue.db.database import Database
@@ -72,7 +72,9 @@ def urls(postgres_server):
 
 @pytest.fixture(scope="module")
 def root(urls, tmp_path_factory):
-    narrow = "from kestrel.api import lines\nlines._GAIN = 0"  # Or an earlier test's crowd may have widened a line.
+    narrow = (
+        "from kestrel.api.gate import lines\nlines._GAIN = 0"  # Or an earlier test's crowd may have widened a line.
+    )
     with running_api(urls[0], tmp_path_factory.mktemp("api"), ROUTES + narrow) as http:
         for url in urls:
             sql(url, "CREATE TABLE notes (name text)")

@@ -12,7 +12,7 @@ from kestrel.catalogue.admin import draining
 from kestrel.catalogue.db.transaction import Gate
 from kestrel.catalogue.grid import space_reports
 from kestrel.catalogue.policy import planning
-from kestrel.decisions import plans
+from kestrel.decisions.placing import plans
 from kestrel.model.stores import FreeSpace
 from tests.cells.audits import DATA, CellsAudit
 from tests.support.cells import change_grid

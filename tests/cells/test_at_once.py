@@ -21,7 +21,7 @@ from kestrel.catalogue.admin import draining
 from kestrel.catalogue.cells import comparison, grid_changes
 from kestrel.catalogue.policy import subscriptions
 from kestrel.daemons import steward
-from kestrel.launcher.postgres import connected
+from kestrel.launcher.database.postgres import connected
 from kestrel.model.errors import (
     DataIdentifierAlreadyExists,
     DataIdentifierNotFound,

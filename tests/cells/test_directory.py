@@ -14,7 +14,7 @@ from kestrel.catalogue.db.directory import Directory
 from kestrel.catalogue.lifecycle import collections, early_paths, spread_uploads, uploads
 from kestrel.catalogue.names import claims, dids, homes
 from kestrel.catalogue.policy import rule_homes, rules
-from kestrel.decisions.births import Birth
+from kestrel.decisions.files.births import Birth
 from kestrel.model.cells import home_of
 from kestrel.model.directory import mark_of, marked
 from kestrel.model.errors import (

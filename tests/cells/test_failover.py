@@ -6,12 +6,12 @@ from contextlib import ExitStack, closing
 import pytest
 
 from kestrel.catalogue.db.database import Database
-from kestrel.launcher import local
-from kestrel.launcher.catalogues import Replicated
-from kestrel.launcher.credentials import issue_certificates
+from kestrel.launcher.database.catalogues import Replicated
 from kestrel.launcher.ha.health import wait_until_redundant
 from kestrel.launcher.ha.node import NODE_NAMES, Address
-from kestrel.launcher.ports import free_ports
+from kestrel.launcher.planning import local
+from kestrel.launcher.planning.credentials import issue_certificates
+from kestrel.launcher.processes.ports import free_ports
 from tests.support.cells import join
 from tests.support.cluster import Cluster
 from tests.support.crossings import DECIDED, frozen_crossing, settle, written

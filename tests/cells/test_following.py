@@ -21,7 +21,7 @@ from kestrel.catalogue.people import accounts, scopes
 from kestrel.catalogue.policy import limits, planning, revision, rules, subscriptions
 from kestrel.catalogue.queues import health
 from kestrel.daemons import evaluator, steward
-from kestrel.launcher.cells import _READDRESS
+from kestrel.launcher.across_cells.cells import _READDRESS
 from kestrel.model.errors import Conflict, InsufficientAccountLimit, ServiceUnavailable, UnsupportedOperation
 from kestrel.model.settings import ERASURE_WINDOW
 from kestrel.model.stores import FreeSpace

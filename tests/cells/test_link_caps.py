@@ -4,7 +4,7 @@ from unittest.mock import Mock
 
 from kestrel.daemons.mover import cell_shares
 from kestrel.daemons.mover.cell_shares import CellShares
-from kestrel.decisions.dividing import divide
+from kestrel.decisions.traffic.dividing import divide
 from kestrel.model.links import LinkTerms
 from kestrel.model.settings import RECALLS_AT_ONCE
 

@@ -17,7 +17,7 @@ from kestrel.catalogue.names import homes, loads
 from kestrel.catalogue.parts import following, spreading
 from kestrel.catalogue.queues import workers
 from kestrel.catalogue.views import machines
-from kestrel.decisions import births
+from kestrel.decisions.files import births
 from kestrel.model.cells import home_of
 from kestrel.model.errors import Conflict, ServiceUnavailable
 from kestrel.model.measures import Disk, Machine

@@ -26,8 +26,8 @@ from kestrel.catalogue.policy import rules
 from kestrel.catalogue.policy.shortfalls import Outlooks
 from kestrel.catalogue.restoring import differences, mending, newer, refilling, replaced, reprieves, successors
 from kestrel.daemons import evaluator
-from kestrel.launcher.postgres import connected, with_database
-from kestrel.launcher.recovery import _Recovery
+from kestrel.launcher.database.postgres import connected, with_database
+from kestrel.launcher.restoring.recovery import _Recovery
 from kestrel.model.directory import key_of
 from kestrel.model.errors import Conflict, InsufficientAccountLimit, ServiceUnavailable, UnsupportedOperation
 from kestrel.model.files import DidKind

@@ -16,12 +16,12 @@ PROBES = """
 import asyncio
 from collections import Counter
 from copy import copy
-from kestrel.api import name_cells
+from kestrel.api.cells import name_cells
 from kestrel.api.call import Call
 from kestrel.api.table import Who, route
 from kestrel.catalogue.db.across import Crossing
 from kestrel.catalogue.db.directory import Directory
-from kestrel.decisions.births import Birth
+from kestrel.decisions.files.births import Birth
 from kestrel.model.names import Did
 
 COUNTS, OVERLOOKED = Counter(), set()

@@ -10,7 +10,7 @@ from kestrel.catalogue.admin import draining
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.policy import drift, evaluation, planning, quotas, revision, shortfalls
 from kestrel.daemons import evaluator, mover, reaper, verifier
-from kestrel.decisions import transitions
+from kestrel.decisions.files import transitions
 from kestrel.model.files import ReplicaState
 from kestrel.model.rules import Grouping
 from tests.cells.spread import FILES, events, locks, uncommitted

@@ -7,7 +7,7 @@ import pytest
 
 from kestrel.catalogue.queues import shares
 from kestrel.daemons import evaluator, mover, reaper
-from kestrel.decisions.dividing import Need
+from kestrel.decisions.traffic.dividing import Need
 from kestrel.runner import shares as holding
 from kestrel.storage.webdav.driver import WebDav
 from tests.cells.test_room import running

@@ -22,7 +22,7 @@ from kestrel.catalogue.grid import store_removal
 from kestrel.catalogue.lifecycle import collections
 from kestrel.catalogue.names import claims
 from kestrel.catalogue.restoring import mending
-from kestrel.launcher.postgres import connected
+from kestrel.launcher.database.postgres import connected
 from kestrel.model.directory import holder_of, key_of
 from kestrel.model.errors import Conflict, KestrelError, ServiceUnavailable
 from kestrel.model.files import DidKind

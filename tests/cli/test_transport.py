@@ -16,7 +16,7 @@ from kestrel.client import Client, Profile, read_rucio_config, route, transport
 from kestrel.client.crew import Crew
 from kestrel.client.download import Download
 from kestrel.client.stores import HASTY, PATIENT, SILENCES, StoreFailure, Stores, sum_up
-from kestrel.launcher.ports import free_ports
+from kestrel.launcher.processes.ports import free_ports
 from kestrel.model.errors import (
     CannotAuthenticate,
     DataIdentifierNotFound,

@@ -1,6 +1,6 @@
 import pytest
 
-from kestrel.decisions.link_grid import Cell, groups, most_telling
+from kestrel.decisions.reports.link_grid import Cell, groups, most_telling
 from kestrel.model.errors import InvalidObject
 from kestrel.model.stores import Store
 

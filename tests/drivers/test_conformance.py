@@ -14,7 +14,7 @@ import pytest
 import requests
 from rucio.rse.protocols.webdav import NoRename
 
-from kestrel.decisions.store_habits import habits_of
+from kestrel.decisions.stores.store_habits import habits_of
 from kestrel.model.stores import Seal
 from kestrel.standin.dialects import DIALECTS
 from kestrel.storage.driver import Entry, Facts

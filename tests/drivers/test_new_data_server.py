@@ -8,8 +8,8 @@ from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 
-from kestrel.launcher import unprivileged
-from kestrel.launcher.certificates import Authority
+from kestrel.launcher.planning.certificates import Authority
+from kestrel.launcher.processes import unprivileged
 from kestrel.model.markers import notice_for
 from kestrel.model.names import replica_path
 from kestrel.model.stores import StoreKind

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from kestrel.decisions.sightings import Sightings
+from kestrel.decisions.traffic.sightings import Sightings
 from kestrel.model.stores import Store, StoreKind
 from kestrel.net.clock import clock
 from kestrel.runner.breakers import Breakers

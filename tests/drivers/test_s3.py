@@ -14,7 +14,7 @@ from urllib.parse import urlsplit
 import pytest
 
 from kestrel.client.stores import Stores, sum_up
-from kestrel.decisions import store_habits
+from kestrel.decisions.stores import store_habits
 from kestrel.model.access_keys import AccessKeys, read_credentials
 from kestrel.model.errors import InvalidObject
 from kestrel.model.stores import Seal, Store, StoreKind

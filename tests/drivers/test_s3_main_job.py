@@ -9,7 +9,7 @@ from functools import partial
 import pytest
 import requests
 
-from kestrel.launcher.certificates import Authority
+from kestrel.launcher.planning.certificates import Authority
 from kestrel.model.errors import FileConsistencyMismatch
 from tests.support.cluster import wait_until
 from tests.support.early_writes import lying_in, require_writes_to_outlast_failures

@@ -14,7 +14,7 @@ from urllib.parse import urlsplit
 import pytest
 import requests
 
-from kestrel.decisions.store_habits import seal_of
+from kestrel.decisions.stores.store_habits import seal_of
 from kestrel.model.stores import Seal, Store, StoreKind
 from kestrel.standin.faults import set_fault
 from kestrel.standin.log import read_log

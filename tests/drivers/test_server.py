@@ -12,8 +12,8 @@ from itertools import pairwise
 
 import pytest
 
-from kestrel.launcher.certificates import Authority
-from kestrel.launcher.ports import free_ports
+from kestrel.launcher.planning.certificates import Authority
+from kestrel.launcher.processes.ports import free_ports
 from kestrel.net.server import MOST_PIPELINED, Response, Server
 
 

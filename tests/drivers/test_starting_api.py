@@ -7,7 +7,7 @@ from unittest.mock import Mock
 import aiohttp
 
 from kestrel.api import server
-from kestrel.launcher.ports import free_ports
+from kestrel.launcher.processes.ports import free_ports
 from kestrel.net import kept_port
 from tests.support.rig import eventually
 

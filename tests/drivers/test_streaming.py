@@ -8,7 +8,7 @@ from urllib.parse import urlsplit
 import pytest
 import requests
 
-from kestrel.launcher.certificates import Authority
+from kestrel.launcher.planning.certificates import Authority
 from tests.support.cluster import wait_until
 from tests.support.rucio import Rucio, RucioError
 from tests.support.xrootd import programs, running_xrootd, xrdcp

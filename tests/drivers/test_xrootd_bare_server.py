@@ -5,8 +5,8 @@ import zlib
 
 import pytest
 
-from kestrel.launcher import unprivileged
-from kestrel.launcher.certificates import Authority
+from kestrel.launcher.planning.certificates import Authority
+from kestrel.launcher.processes import unprivileged
 from tests.support.cluster import wait_until
 from tests.support.xrootd import running_xrootd_cluster, wait_for_marker
 

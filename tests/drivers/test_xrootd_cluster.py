@@ -4,7 +4,7 @@ import zlib
 
 import pytest
 
-from kestrel.launcher.certificates import Authority
+from kestrel.launcher.planning.certificates import Authority
 from tests.support.cluster import wait_until
 from tests.support.xrootd import running_xrootd_cluster, wait_for_marker
 

@@ -11,8 +11,8 @@ import psutil
 
 from kestrel.launcher.ha.health import wait_until_redundant
 from kestrel.launcher.ha.node import NODE_NAMES
-from kestrel.launcher.plan import Plan
-from kestrel.launcher.roster import Roster, find_postmaster
+from kestrel.launcher.planning.plan import Plan
+from kestrel.launcher.processes.roster import Roster, find_postmaster
 from tests.faults import network, power, sickness
 from tests.faults.cases import SCRIPTS
 from tests.faults.cases.stage import Stage

@@ -13,10 +13,10 @@ from contextlib import contextmanager, nullcontext
 from itertools import chain
 from pathlib import Path
 
-from kestrel.launcher import binaries
-from kestrel.launcher.deployment import deploy
 from kestrel.launcher.directory import Directory
-from kestrel.launcher.ports import free_ports
+from kestrel.launcher.planning.deployment import deploy
+from kestrel.launcher.processes import binaries
+from kestrel.launcher.processes.ports import free_ports
 from tests.faults import bucket, clocks, network, power, restoring
 from tests.faults.cases import CASES
 from tests.faults.deployment import store_names, write_cluster_file

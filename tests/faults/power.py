@@ -12,7 +12,7 @@ from pathlib import Path
 
 import psutil
 
-from kestrel.launcher.roster import Roster, wait_until_gone
+from kestrel.launcher.processes.roster import Roster, wait_until_gone
 from tests.support.cluster import wait_until
 
 STOPPING_SECONDS = 90  # After which systemd would kill what is left.

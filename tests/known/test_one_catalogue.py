@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from kestrel.api.read_notes import ReadNotes
+from kestrel.api.reads.read_notes import ReadNotes
 from kestrel.catalogue.policy import planning, rules
 from kestrel.catalogue.views import feed
 from kestrel.model.files import DidKind

@@ -10,11 +10,11 @@ from select import select
 
 import pytest
 
-from kestrel.api.lines import NARROWEST
+from kestrel.api.gate.lines import NARROWEST
 from kestrel.catalogue.db import connections, database
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.migrate import migrate
-from kestrel.launcher.ports import free_ports
+from kestrel.launcher.processes.ports import free_ports
 from kestrel.net.listener import is_established
 from kestrel.net.server import Server
 from tests.api import test_stalled_sessions

@@ -7,8 +7,8 @@ from unittest.mock import Mock
 import pytest
 
 from kestrel.catalogue.restoring import refilling
-from kestrel.launcher import recovery
-from kestrel.launcher.plan import Plan
+from kestrel.launcher.planning.plan import Plan
+from kestrel.launcher.restoring import recovery
 from kestrel.model.node import NodeConfig
 from tests.launcher import test_after_restore, test_what_only_lost_disks_knew
 from tests.launcher.test_restoring_cells import (

@@ -8,13 +8,13 @@ from contextlib import ExitStack, contextmanager, suppress
 import psycopg
 import pytest
 
-from kestrel.launcher import local
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.ha.consensus import Consensus, Unanswered
 from kestrel.launcher.ha.node import NODE_NAMES
-from kestrel.launcher.plan import Plan
-from kestrel.launcher.restoring_cells import Fellowship
-from kestrel.launcher.roster import Roster, kill, wait_until_gone
+from kestrel.launcher.planning import local
+from kestrel.launcher.planning.plan import Plan
+from kestrel.launcher.processes.roster import Roster, kill, wait_until_gone
+from kestrel.launcher.restoring.restoring_cells import Fellowship
 from tests.support.cluster import Cluster
 from tests.support.released import RELEASE_0_3, ReleasedCluster
 from tests.support.traffic import GRID, Traffic

@@ -13,9 +13,9 @@ import pytest
 from kestrel.catalogue.db import database
 from kestrel.catalogue.restoring import reprieves
 from kestrel.catalogue.views import feed
-from kestrel.launcher import restore, restore_source
 from kestrel.launcher.errors import LaunchError
-from kestrel.launcher.plan import Plan
+from kestrel.launcher.planning.plan import Plan
+from kestrel.launcher.restoring import restore, restore_source
 from kestrel.model.errors import CannotAuthenticate, DataIdentifierNotFound, ServiceUnavailable
 
 GRID = """

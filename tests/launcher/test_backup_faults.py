@@ -7,9 +7,9 @@ from datetime import timedelta
 
 import pytest
 
-from kestrel.launcher import unprivileged
 from kestrel.launcher.archive.folder import series_in, zstd
-from kestrel.launcher.plan import Plan
+from kestrel.launcher.planning.plan import Plan
+from kestrel.launcher.processes import unprivileged
 from tests.launcher.test_continuous_backup import backed_up, files, upload  # noqa: F401
 from tests.support.backups import as_admin, backup_problems, now, wait_until_backed_up, write_wal
 from tests.support.released import RELEASES, ReleasedCluster

@@ -8,14 +8,14 @@ from unittest.mock import AsyncMock
 import msgspec
 import pytest
 
-from kestrel.decisions.backups import SEGMENT, Base, Cut, segment_name
-from kestrel.launcher import restore_source
+from kestrel.decisions.nodes.backups import SEGMENT, Base, Cut, segment_name
 from kestrel.launcher.archive import replay
 from kestrel.launcher.archive.claiming import claim
 from kestrel.launcher.archive.folder import next_series
 from kestrel.launcher.archive.source import Kinship
 from kestrel.launcher.errors import LaunchError
-from kestrel.launcher.local import Request, revise
+from kestrel.launcher.planning.local import Request, revise
+from kestrel.launcher.restoring import restore_source
 from kestrel.model.errors import KestrelError
 
 HISTORY = ((1, 0),)

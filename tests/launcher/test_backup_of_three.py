@@ -6,7 +6,7 @@ from datetime import UTC, datetime
 import pytest
 
 from kestrel.launcher.archive.folder import series_in
-from kestrel.launcher.ports import free_ports
+from kestrel.launcher.processes.ports import free_ports
 from tests.launcher.test_deploy import write
 from tests.support.backups import Ledger, now
 from tests.support.cluster import Cluster, wait_until

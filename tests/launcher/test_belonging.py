@@ -10,12 +10,13 @@ import psycopg
 import pytest
 
 from kestrel.catalogue.db.migrate import migrate
-from kestrel.launcher import founding, machine
-from kestrel.launcher.catalogues import External
-from kestrel.launcher.credentials import issue_certificates
+from kestrel.launcher import machine
+from kestrel.launcher.database import founding
+from kestrel.launcher.database.catalogues import External
 from kestrel.launcher.directory import Directory
-from kestrel.launcher.plan import Plan
-from kestrel.launcher.roster import Entry, Roster, Running
+from kestrel.launcher.planning.credentials import issue_certificates
+from kestrel.launcher.planning.plan import Plan
+from kestrel.launcher.processes.roster import Entry, Roster, Running
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.node import NodeConfig
 from kestrel.runner.context import Context

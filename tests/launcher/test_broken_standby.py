@@ -4,7 +4,7 @@ import signal
 
 import pytest
 
-from kestrel.launcher import roster
+from kestrel.launcher.processes import roster
 from tests.support.nodes import Nodes
 
 pytestmark = pytest.mark.slow

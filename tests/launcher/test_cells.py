@@ -8,11 +8,11 @@ import pytest
 
 from kestrel.catalogue.cells import opening
 from kestrel.catalogue.db.database import Database
-from kestrel.launcher import cells
-from kestrel.launcher.catalogues import External
+from kestrel.launcher.across_cells import cells
+from kestrel.launcher.database.catalogues import External
+from kestrel.launcher.database.group import Group
+from kestrel.launcher.database.postgres import Sizing
 from kestrel.launcher.errors import LaunchError
-from kestrel.launcher.group import Group
-from kestrel.launcher.postgres import Sizing
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.node import ALL_ROLES
 from tests.support.cluster import Cluster

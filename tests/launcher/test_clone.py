@@ -9,9 +9,10 @@ import psutil
 import psycopg
 import pytest
 
-from kestrel.launcher import binaries, data_folder, roster, unprivileged
+from kestrel.launcher.database import data_folder
 from kestrel.launcher.ha import clone, half_rewound, patroni
 from kestrel.launcher.ha.copying import copies_into
+from kestrel.launcher.processes import binaries, roster, unprivileged
 from tests.support.cluster import wait_until
 from tests.support.database import running_server
 

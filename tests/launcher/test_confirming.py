@@ -11,9 +11,9 @@ import pytest
 from patroni.postgresql import PgIsReadyStatus
 from patroni.postgresql.config import ConfigWriter
 
-from kestrel.launcher import binaries, roster
 from kestrel.launcher.ha import naming
 from kestrel.launcher.ha.naming import SETTING, Interrupted, Naming
+from kestrel.launcher.processes import binaries, roster
 from tests.support.cluster import wait_until
 from tests.support.database import running_server
 

@@ -11,7 +11,7 @@ import psutil
 import pytest
 
 from kestrel.launcher.archive.folder import series_in
-from kestrel.launcher.roster import Roster, find_postmaster, wait_until_gone
+from kestrel.launcher.processes.roster import Roster, find_postmaster, wait_until_gone
 from kestrel.model.errors import CannotAuthenticate
 from tests.launcher.test_full_disk import full, on_small_disks
 from tests.support.backups import Ledger, as_admin, backup_problems, now, wait_until_backed_up, write_wal

@@ -9,13 +9,13 @@ from pathlib import Path
 
 import pytest
 
-from kestrel.launcher.certificates import hosts_of
-from kestrel.launcher.deployment import deploy
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.ha.node import NODE_NAMES
-from kestrel.launcher.plan import Plan
-from kestrel.launcher.ports import free_ports
-from kestrel.launcher.roster import Roster, wait_until_gone
+from kestrel.launcher.planning.certificates import hosts_of
+from kestrel.launcher.planning.deployment import deploy
+from kestrel.launcher.planning.plan import Plan
+from kestrel.launcher.processes.ports import free_ports
+from kestrel.launcher.processes.roster import Roster, wait_until_gone
 from kestrel.model.errors import InvalidObject
 from kestrel.model.node import ROLES
 from tests.support.cluster import Cluster, wait_until

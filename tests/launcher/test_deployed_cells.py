@@ -9,8 +9,8 @@ from contextlib import ExitStack, closing, contextmanager
 import psycopg
 import pytest
 
-from kestrel.launcher import local
-from kestrel.launcher.plan import Plan
+from kestrel.launcher.planning import local
+from kestrel.launcher.planning.plan import Plan
 from kestrel.model.errors import InvalidObject
 from kestrel.model.node import NodeConfig
 from kestrel.runner.context import Context

@@ -3,7 +3,7 @@ import shutil
 import psycopg
 import pytest
 
-from kestrel.launcher.data_folder import control, end_of_wal, holds_segment, holds_wal
+from kestrel.launcher.database.data_folder import control, end_of_wal, holds_segment, holds_wal
 from kestrel.launcher.ha.replaying import holds_two
 from tests.support.database import running_server
 

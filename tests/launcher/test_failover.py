@@ -18,7 +18,7 @@ from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
 from kestrel.catalogue.db.database import Database
 from kestrel.launcher.ha.node import NODE_NAMES
-from kestrel.launcher.plan import Plan
+from kestrel.launcher.planning.plan import Plan
 from tests.support.nodes import STEADY_ROLES, Nodes
 from tests.support.probe import Probe
 

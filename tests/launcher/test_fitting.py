@@ -7,13 +7,13 @@ from types import SimpleNamespace
 import psutil
 import pytest
 
-from kestrel.launcher import fitting, local
-from kestrel.launcher.catalogues import Single
-from kestrel.launcher.deployment import deploy
+from kestrel.launcher.database.catalogues import Single
+from kestrel.launcher.database.postgres import CONNECTIONS_PER_PROCESS, Sizing
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
-from kestrel.launcher.plan import Plan
-from kestrel.launcher.postgres import CONNECTIONS_PER_PROCESS, Sizing
+from kestrel.launcher.planning import fitting, local
+from kestrel.launcher.planning.deployment import deploy
+from kestrel.launcher.planning.plan import Plan
 
 GIB = 2**30
 

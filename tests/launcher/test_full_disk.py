@@ -12,7 +12,7 @@ import pytest
 from kestrel.client import Client
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.ha.node import NODE_NAMES
-from kestrel.launcher.roster import Roster, family, postmaster_pid, wait_until_gone
+from kestrel.launcher.processes.roster import Roster, family, postmaster_pid, wait_until_gone
 from kestrel.model.errors import ServiceUnavailable
 from tests.launcher.test_deploy import MACHINES, some_ports, write
 from tests.support.backups import as_admin

@@ -9,11 +9,11 @@ from contextlib import ExitStack, contextmanager
 import psycopg
 import pytest
 
+from kestrel.launcher.database.postgres import OWNER
 from kestrel.launcher.ha import holes
 from kestrel.launcher.ha.node import NODE_NAMES
-from kestrel.launcher.plan import Plan
-from kestrel.launcher.postgres import OWNER
-from kestrel.launcher.roster import Roster
+from kestrel.launcher.planning.plan import Plan
+from kestrel.launcher.processes.roster import Roster
 from tests.support.backups import as_admin
 from tests.support.cluster import wait_until
 from tests.support.database import running_server

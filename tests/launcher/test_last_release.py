@@ -7,9 +7,9 @@ from datetime import datetime, timedelta
 import psycopg
 import pytest
 
-from kestrel.launcher.plan import Plan
-from kestrel.launcher.postgres import with_database
-from kestrel.launcher.restore_source import restore
+from kestrel.launcher.database.postgres import with_database
+from kestrel.launcher.planning.plan import Plan
+from kestrel.launcher.restoring.restore_source import restore
 from tests.faults import clocks
 from tests.support.nodes import Nodes
 from tests.support.released import (

@@ -6,7 +6,7 @@ from contextlib import closing
 import pytest
 
 from kestrel.catalogue.db.primary import Lookout
-from kestrel.launcher.swap import swapping
+from kestrel.launcher.restoring.swap import swapping
 from tests.support.nodes import STEADY_ROLES, Nodes
 
 pytestmark = pytest.mark.slow

@@ -12,10 +12,11 @@ import pytest
 from kestrel.catalogue.db import primary
 from kestrel.catalogue.db.primary import Server, servers_in
 from kestrel.catalogue.restoring import reprieves
-from kestrel.launcher import backup, comparison, restore, tools
-from kestrel.launcher.plan import Plan
-from kestrel.launcher.postgres import connected
-from kestrel.launcher.restoring_cells import Fellowship
+from kestrel.launcher.database import tools
+from kestrel.launcher.database.postgres import connected
+from kestrel.launcher.planning.plan import Plan
+from kestrel.launcher.restoring import backup, comparison, restore
+from kestrel.launcher.restoring.restoring_cells import Fellowship
 from kestrel.model.errors import ServiceUnavailable
 from tests.support.cluster import wait_until
 

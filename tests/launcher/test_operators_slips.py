@@ -7,7 +7,7 @@ import psycopg
 import pytest
 
 from kestrel.catalogue.db.migrate import migrate
-from kestrel.launcher.postgres import with_database
+from kestrel.launcher.database.postgres import with_database
 from kestrel.model.errors import KestrelError
 from tests.launcher.test_belonging import refusal
 

@@ -6,8 +6,8 @@ import psutil
 import psycopg
 import pytest
 
-from kestrel.launcher import roster
-from kestrel.launcher.postgres import Sizing
+from kestrel.launcher.database.postgres import Sizing
+from kestrel.launcher.processes import roster
 from tests.support.cluster import wait_until
 from tests.support.database import running_server
 from tests.support.nodes import Nodes

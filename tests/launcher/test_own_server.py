@@ -10,8 +10,9 @@ import psycopg
 import pytest
 
 from kestrel.catalogue.db.database import Database
-from kestrel.launcher import binaries, own_server, unprivileged
-from kestrel.launcher.ports import free_ports
+from kestrel.launcher.database import own_server
+from kestrel.launcher.processes import binaries, unprivileged
+from kestrel.launcher.processes.ports import free_ports
 from kestrel.model.errors import CannotAuthenticate, KestrelError
 from kestrel.model.events import Event
 from tests.support.cluster import Cluster, wait_until

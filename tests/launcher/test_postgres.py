@@ -3,8 +3,8 @@ import os
 import asyncpg
 import pytest
 
-from kestrel.launcher import binaries, unprivileged
 from kestrel.launcher.errors import LaunchError
+from kestrel.launcher.processes import binaries, unprivileged
 from tests.support.database import running_server
 
 

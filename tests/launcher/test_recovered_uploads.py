@@ -11,7 +11,7 @@ import pytest
 from kestrel.catalogue.copies import open_uploads
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.daemons import verifier
-from kestrel.launcher.recovery import _Recovery
+from kestrel.launcher.restoring.recovery import _Recovery
 from kestrel.model.names import SIGNED, replica_path, sealed
 from tests.support.rig import running_rig
 from tests.support.trust import Doubts

@@ -9,7 +9,7 @@ import psutil
 import psycopg
 import pytest
 
-from kestrel.api.lines import NARROWEST
+from kestrel.api.gate.lines import NARROWEST
 from tests.api.test_heavy_calls import Heavy, sent
 from tests.support.api import Http
 from tests.support.cluster import Cluster, wait_until

@@ -10,7 +10,7 @@ from unittest.mock import Mock
 import pytest
 import urllib3
 
-from kestrel.launcher import restore
+from kestrel.launcher.restoring import restore
 from tests.launcher.test_after_restore import GRID, SETTINGS, names_in, restore_here, upload
 from tests.scenarios.test_payers import put, start
 

@@ -10,8 +10,8 @@ from itertools import count
 import pytest
 
 from kestrel.catalogue.restoring import reprieves
-from kestrel.launcher import restore, restore_source
-from kestrel.launcher.plan import Plan
+from kestrel.launcher.planning.plan import Plan
+from kestrel.launcher.restoring import restore, restore_source
 from kestrel.model.errors import DataIdentifierNotFound
 from tests.launcher.test_after_restore import GRID, SETTINGS, names_in, on_disk, resume
 from tests.launcher.test_restoring_again import listed

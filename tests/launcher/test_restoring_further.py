@@ -11,11 +11,11 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from kestrel.launcher import backup, restore, restore_source
 from kestrel.launcher.archive.folder import series_in
+from kestrel.launcher.database.postgres import connected
 from kestrel.launcher.errors import LaunchError
-from kestrel.launcher.plan import Plan
-from kestrel.launcher.postgres import connected
+from kestrel.launcher.planning.plan import Plan
+from kestrel.launcher.restoring import backup, restore, restore_source
 from kestrel.model.errors import ServiceUnavailable
 from tests.launcher.test_after_restore import SETTINGS
 from tests.launcher.test_continuous_backup import backed_up, upload  # noqa: F401

@@ -9,8 +9,8 @@ import psycopg
 import pytest
 
 from kestrel.launcher.ha.node import NODE_NAMES
-from kestrel.launcher.plan import Plan
-from kestrel.launcher.roster import Roster
+from kestrel.launcher.planning.plan import Plan
+from kestrel.launcher.processes.roster import Roster
 from tests.launcher.test_failover import CLUSTER, nodes, probe  # noqa: F401
 
 pytestmark = pytest.mark.slow

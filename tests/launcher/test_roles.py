@@ -5,8 +5,8 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from kestrel.decisions.fitness import NodeReport
-from kestrel.decisions.roles import Place, Roles, best, would_last
+from kestrel.decisions.nodes.fitness import NodeReport
+from kestrel.decisions.nodes.roles import Place, Roles, best, would_last
 from kestrel.launcher.ha.consensus import View
 from kestrel.launcher.ha.placing import Placing
 from tests.launcher.test_take_over import MACHINES, Site

@@ -10,7 +10,7 @@ import pytest
 
 from kestrel.catalogue.restoring import mending, taking_over
 from kestrel.client import Client
-from kestrel.launcher.comparison import compare
+from kestrel.launcher.restoring.comparison import compare
 from kestrel.model.errors import CannotAuthenticate
 from tests.support.traffic import GRID
 

@@ -17,9 +17,9 @@ from kestrel.catalogue.db.primary import Lookout
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.ha.node import ask_patroni
 from kestrel.launcher.ha.patroni import share_patience
-from kestrel.launcher.plan import Plan
-from kestrel.launcher.roster import find_postmaster
-from kestrel.launcher.supervisor import Program, Supervisor
+from kestrel.launcher.planning.plan import Plan
+from kestrel.launcher.processes.roster import find_postmaster
+from kestrel.launcher.processes.supervisor import Program, Supervisor
 from tests.support.nodes import STEADY_ROLES, Nodes
 from tests.support.probe import Probe
 from tests.support.rig import eventually

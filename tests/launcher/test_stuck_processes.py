@@ -9,14 +9,15 @@ import psutil
 import psycopg
 import pytest
 
-from kestrel.launcher import roster, stalls
+from kestrel.launcher.database import stalls
+from kestrel.launcher.database.postgres import connected
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.ha import stuck
 from kestrel.launcher.ha.copying import copies_into
 from kestrel.launcher.ha.stuck import end_abandoned_commits
-from kestrel.launcher.plan import Plan
-from kestrel.launcher.postgres import connected
-from kestrel.launcher.supervisor import Program, Supervisor
+from kestrel.launcher.planning.plan import Plan
+from kestrel.launcher.processes import roster
+from kestrel.launcher.processes.supervisor import Program, Supervisor
 from tests.launcher.test_failover import CLUSTER, nodes, probe  # noqa: F401
 from tests.support.cluster import wait_until
 from tests.support.database import running_server

@@ -1,8 +1,8 @@
 import asyncio
 
 from kestrel.launcher.directory import Directory
-from kestrel.launcher.roster import Entry, Roster
-from kestrel.launcher.supervisor import Program, Supervisor
+from kestrel.launcher.processes.roster import Entry, Roster
+from kestrel.launcher.processes.supervisor import Program, Supervisor
 
 
 async def test_an_error_while_a_program_is_stopped_does_not_start_it_again(tmp_path, monkeypatch):

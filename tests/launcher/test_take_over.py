@@ -18,14 +18,14 @@ import pytest
 from kestrel.catalogue.db.primary import ERA, Lookout, Server
 from kestrel.catalogue.db.verdicts import Branch
 from kestrel.client import Client
-from kestrel.launcher import roster
-from kestrel.launcher.deployment import deploy
-from kestrel.launcher.founding import system_of
+from kestrel.launcher.database.founding import system_of
+from kestrel.launcher.database.take_over import finish, protect
 from kestrel.launcher.ha import eras
 from kestrel.launcher.ha.eras import Era, Stage
 from kestrel.launcher.ha.node import NODE_NAMES, Address
-from kestrel.launcher.plan import Plan
-from kestrel.launcher.take_over import finish, protect
+from kestrel.launcher.planning.deployment import deploy
+from kestrel.launcher.planning.plan import Plan
+from kestrel.launcher.processes import roster
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.node import ALL_ROLES
 from tests.launcher.test_after_restore import upload

@@ -19,17 +19,17 @@ from aiohttp import ClientTimeout
 
 from kestrel.catalogue.db import seen_eras
 from kestrel.catalogue.db.primary import Lookout
-from kestrel.launcher import belonging, data_folder, postgres, take_over
 from kestrel.launcher.commands import take_over as command
+from kestrel.launcher.database import belonging, data_folder, postgres, take_over
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.ha import catch_up, disk_check, eras, etcd, heirs, last_contact, words
 from kestrel.launcher.ha.consensus import Unanswered, View
 from kestrel.launcher.ha.eras import Era, Stage
 from kestrel.launcher.ha.interim import Interim
 from kestrel.launcher.ha.node import NODE_NAMES
-from kestrel.launcher.plan import Plan
-from kestrel.launcher.ports import free_ports
-from kestrel.launcher.roster import Roster
+from kestrel.launcher.planning.plan import Plan
+from kestrel.launcher.processes.ports import free_ports
+from kestrel.launcher.processes.roster import Roster
 from tests.launcher.test_deploy import MACHINES, some_ports, write
 from tests.support.cluster import wait_until
 from tests.support.database import running_server

@@ -10,7 +10,7 @@ import psutil
 import pytest
 
 from kestrel.client import Client
-from kestrel.launcher.roster import Roster, Running
+from kestrel.launcher.processes.roster import Roster, Running
 
 GRID = """
 [stores.HOT]

@@ -10,7 +10,7 @@ from urllib.parse import urlsplit
 import pytest
 
 from kestrel.catalogue.db import migrate
-from kestrel.launcher.roster import Running
+from kestrel.launcher.processes.roster import Running
 from tests.support.cluster import Cluster
 from tests.support.traffic import GRID, Traffic
 

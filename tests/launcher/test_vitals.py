@@ -4,9 +4,10 @@ import asyncio
 from datetime import timedelta
 from unittest.mock import Mock
 
-from kestrel.decisions.fitness import FreeTrend
-from kestrel.launcher import certificates, vitals
-from kestrel.launcher.credentials import issue_certificates
+from kestrel.decisions.nodes.fitness import FreeTrend
+from kestrel.launcher.planning import certificates
+from kestrel.launcher.planning.credentials import issue_certificates
+from kestrel.launcher.processes import vitals
 from tests.support.traffic import GRID
 
 

@@ -23,7 +23,7 @@ def skipping(file: str, condition: str, caught_by: str) -> Mutation:
     return Mutation(file, condition, "False", caught_by)
 
 
-DOOMING = "decisions/dooming.py"
+DOOMING = "decisions/deletion/dooming.py"
 OF_COMPLETION = "cells/test_completion.py::test_"
 OF_DOOMING = "unit/test_dooming.py::test_"
 NAMES_GUARD, OF_DIRECTORY = "catalogue/migrations/0620_directory.sql", "cells/test_directory.py::test_"
@@ -42,7 +42,7 @@ OF_PLACING = "cells/test_placing_parts.py::test_"
 CONNECTIONS, DATABASE = "catalogue/db/connections.py", "catalogue/db/database.py"
 STANDBY = "catalogue/test_standby_away.py::test_an_answer_waits_for_the_standby_even_if_the_wait_is_cancelled"
 CANCELLED = "catalogue/test_standby_away.py::test_a_cancelled_write_is_not_acknowledged_however_the_server_is_set"
-ENDING, KEEPS = "decisions/ending.py", "unit/test_ending.py::test_what_keeps_a_file"
+ENDING, KEEPS = "decisions/deletion/ending.py", "unit/test_ending.py::test_what_keeps_a_file"
 GRID_CHANGES, FOLLOWER = "catalogue/migrations/0610_grid_changes.sql", "catalogue/cells/following.py"
 OF_FOLLOWING, OF_JOINING = "cells/test_following.py::test_", "cells/test_joining.py::test_"
 RIGHT = "unit/test_ending.py::test_no_order_outlives_the_right_to_give_it"
@@ -87,7 +87,7 @@ MUTATIONS = {
         "catalogue/test_heirs.py::test_a_rule_gives_way_when_its_file_joins_an_older_rule_at_its_heir",
     ),
     "heirs-keep-apart": Mutation(
-        "decisions/company.py",
+        "decisions/placing/company.py",
         "if common == heir.stands_for or len(common) >= fewer:",
         "if True:",
         "catalogue/test_later_data_stays_apart.py::test_later_datasets_get_both_copies",
@@ -99,7 +99,7 @@ MUTATIONS = {
         "catalogue/test_undo_model.py::test_a_drain_between_an_erasure_and_its_undo_leaves_as_many_tape_copies",
     ),
     "exclusions-tell-clauses-apart": Mutation(
-        "decisions/company.py",
+        "decisions/placing/company.py",
         "grid.named_by(expression), grid.index.excluded(expression)",
         "grid.named_by(expression), Ids()",
         "catalogue/test_excluded_heirs.py::test_clauses_that_differ_only_in_an_exclusion_have_different_heirs",
@@ -111,7 +111,7 @@ MUTATIONS = {
         "catalogue/test_copies_stay_apart.py::test_two_rules_that_have_yet_to_choose_take_turns",
     ),
     "older-choice-is-separate": Mutation(
-        "decisions/company.py",
+        "decisions/placing/company.py",
         "made and move.since and made >= move.since",
         "True",
         "catalogue/test_later_data_stays_apart.py"
@@ -130,19 +130,19 @@ MUTATIONS = {
         "catalogue/test_excluded_heirs.py::test_a_rule_goes_to_no_heir_that_it_excludes",
     ),
     "locked-rule-gets-no-heirs": Mutation(
-        "decisions/placement.py",
+        "decisions/placing/placement.py",
         "if grid.heirs and clause.expression in self._heirless:",
         "if False:",
         "transfers/test_leaving_copies.py::test_a_drain_does_not_move_a_locked_rule",
     ),
     "disk-takes-tapes-seat": Mutation(
-        "decisions/placement.py",
+        "decisions/placing/placement.py",
         "self._seated(unit, self.terms.copies - (self.tapes_for(unit) or 0))",
         "self._seated(unit, self.terms.copies)",
         "catalogue/test_number_of_tapes.py::test_a_stopgap_never_meets_its_rule",
     ),
     "rule-without-number-keeps-tapes": Mutation(
-        "decisions/placement.py",
+        "decisions/placing/placement.py",
         "if self.terms.tapes is not None or not (unit.current or unit.placed):",
         "if True:",
         "catalogue/test_number_of_tapes.py::test_older_files_that_are_too_many_to_count_keep_their_tapes",
@@ -166,7 +166,7 @@ MUTATIONS = {
         "catalogue/test_number_of_tapes.py::test_it_takes_no_tape_copy_from_a_clause_whose_tape_has_just_changed",
     ),
     "return-merges-no-copies": Mutation(
-        "decisions/placement.py",
+        "decisions/placing/placement.py",
         "*set(unit.present).difference(unit.current, self._sources)}",
         "}",
         "catalogue/test_number_of_tapes.py::test_it_stays_on_tape_while_the_disk_is_of_no_use",
@@ -217,19 +217,19 @@ MUTATIONS = {
         "transfers/test_idle_stores.py::test_a_thousand_idle_stores_share_a_few_pings_a_second_and_each_gets_one",
     ),
     "restore-moves-only-stand-ins": Mutation(
-        "launcher/standins.py",
+        "launcher/processes/standins.py",
         "store.url in stand_in_urls",
         "store.url.endswith(PREFIX)",
         "launcher/test_operators_slips.py::test_no_stand_in_takes_the_place_of_a_real_store",
     ),
     "event-ids-go-on": Mutation(
-        "launcher/restore.py",
+        "launcher/restoring/restore.py",
         "feed.restart(tx, last_event)",
         "feed.restart(tx)",
         "launcher/test_restoring_again.py::test_two_restores_in_one_second_keep_both_catalogues_and_repeat_no_event_id",
     ),
     "restore-keeps-time": Mutation(
-        "launcher/restore.py",
+        "launcher/restoring/restore.py",
         "await database.run(past.hand_on_clock, long=True)",
         "pass",
         "launcher/test_restoring_again.py::test_the_time_that_had_passed_is_not_given_back_by_a_restore",
@@ -253,7 +253,7 @@ MUTATIONS = {
         "catalogue/test_windows.py::test_unwatched_time_does_not_count_for_a_file_that_was_released_late",
     ),
     "tape-for-undo": Mutation(
-        "decisions/sparing.py",
+        "decisions/deletion/sparing.py",
         "elif wanting:",
         "elif False:",
         "catalogue/test_tape_for_undo.py::test_delete_after_keeps_its_tape_copies_while_it_waits",
@@ -268,19 +268,19 @@ MUTATIONS = {
     "kept-by-monotonic": skipping(ENDING, "parent.monotonic", KEEPS),
     "kept-by-other-account": skipping(ENDING, "order.account not in parent.owners", KEEPS),
     "last-copy-outside-caches": Mutation(
-        "decisions/sparing.py",
+        "decisions/deletion/sparing.py",
         " if r is not kept]",
         "]",
         "transfers/test_last_copy_and_caches.py::test_the_cache_gives_its_copy_up_and_the_other_stays",
     ),
     "written-off-copies-stay": Mutation(
-        "decisions/sparing.py",
+        "decisions/deletion/sparing.py",
         " or file.written_off:",
         ":",
         "audit/test_write_offs.py::test_an_upload_brings_it_back_and_no_copy_goes_before_its_rules_have_had_their_say",
     ),
     "write-off-frees-erasure": Mutation(
-        "decisions/ending.py",
+        "decisions/deletion/ending.py",
         "order.serial < subject.written_off or ",
         "",
         "audit/test_write_offs.py::test_a_write_off_lets_no_earlier_order_erase_the_file",
@@ -321,10 +321,10 @@ MUTATIONS = {
         "catalogue/test_last_look.py::test_the_only_source_that_an_unfinished_copy_may_use_stays",
     ),
     "locked-replica": Mutation(
-        "decisions/sparing.py", "r.store not in locked and ", "", f"{OF_DOOMING}rules_keep_what_they_are_owed"
+        "decisions/deletion/sparing.py", "r.store not in locked and ", "", f"{OF_DOOMING}rules_keep_what_they_are_owed"
     ),
     "owed-to-stuck-rules": skipping(
-        "decisions/sparing.py",
+        "decisions/deletion/sparing.py",
         "len(available) <= _owed_to_stuck_rules(file)",
         f"{OF_DOOMING}rules_keep_what_they_are_owed",
     ),
@@ -346,7 +346,7 @@ MUTATIONS = {
         "audit/test_lone_witness.py::test_a_rotten_one_is_copied_once_and_then_left_to_the_verifier",
     ),
     "witness-read-since-queued": Mutation(
-        "decisions/sparing.py",
+        "decisions/deletion/sparing.py",
         "grid.stores[witness.store], was_good(file, doomed)",
         "grid.stores[witness.store], False,",
         "audit/test_lone_witness.py::test_one_copy_within_the_store_proves_it_and_goes_with_the_spare_one",
@@ -398,13 +398,13 @@ MUTATIONS = {
         "catalogue/test_last_look.py::test_a_copy_that_is_only_in_a_tape_buffer_is_no_witness",
     ),
     "tape-witness-read": Mutation(
-        "decisions/sparing.py",
+        "decisions/deletion/sparing.py",
         "store.fresh_sums or not was_good(file, doomed)",
         "True",
         "transfers/test_witnesses.py::test_a_tape_copy_that_has_rotted_lets_no_copy_go_and_is_written_again",
     ),
     "listing-on-tape-is-no-reading": Mutation(
-        "decisions/sparing.py",
+        "decisions/deletion/sparing.py",
         "not was_read(witness, store)",
         "False",
         "transfers/test_witnesses.py::test_listing_a_tape_copy_is_no_reading_of_it",
@@ -416,7 +416,7 @@ MUTATIONS = {
         "transfers/test_witnesses.py::test_a_store_whose_program_has_gone_is_not_believed",
     ),
     "witness-older-than-marker": Mutation(
-        "decisions/sparing.py",
+        "decisions/deletion/sparing.py",
         "witness.verified_at > store.marker_since",
         "True",
         "audit/test_looks.py::test_a_bare_mount_point_bears_no_witness",
@@ -447,25 +447,25 @@ MUTATIONS = {
         "transfers/test_upload_copies.py::test_a_lost_file_is_rescued_from_the_clients_path_by_a_copy",
     ),
     "upload-settles": Mutation(
-        "decisions/transitions.py",
+        "decisions/files/transitions.py",
         "bool(file.available) or not store.settling",
         "True",
         "transfers/test_upload_copies.py::test_a_sole_upload_is_listed_only_once_it_has_settled_and_been_read",
     ),
     "upload-saved-at-a-second-site": Mutation(
-        "decisions/saving.py",
+        "decisions/uploads/saving.py",
         "one.site == other.site",
         "one.id == other.id",
         "transfers/test_saving.py::test_a_copy_at_the_same_site_saves_nothing",
     ),
     "only-a-copy-and-its-source-are-saved": Mutation(
-        "decisions/saving.py",
+        "decisions/uploads/saving.py",
         "one.incarnation in (source.incarnation, copy.incarnation)",
         "True",
         "transfers/test_second_sites.py::test_a_copy_that_a_cut_has_destroyed_is_no_second_site_for_a_repeat_elsewhere",
     ),
     "adopted-guard-is-made-again": skipping(
-        "decisions/saving.py",
+        "decisions/uploads/saving.py",
         "bool(file.settling) and not file.available",
         "transfers/test_second_sites.py::test_a_guard_copy_that_a_dead_mover_left_saves_nothing_until_it_is_made_again",
     ),
@@ -476,13 +476,13 @@ MUTATIONS = {
         "drivers/test_redirector_waits.py::test_a_redirector_that_has_turned_a_writer_away_is_not_passed_by",
     ),
     "witness-is-read-after-settling": Mutation(
-        "decisions/sparing.py",
+        "decisions/deletion/sparing.py",
         "not was_read(witness, store)",
         "False",
         "transfers/test_second_sites.py::test_a_reading_from_before_a_witness_had_settled_lets_no_guard_copy_go",
     ),
     "verified-path-is-the-final-one": Mutation(
-        "decisions/attempts.py",
+        "decisions/uploads/attempts.py",
         "Verified(attempt.final,",
         "Verified(_,",
         "unit/test_attempts.py::test_no_history_breaks_an_attempts_promises",
@@ -499,7 +499,7 @@ MUTATIONS = {
         "transfers/test_saving.py::test_moved_bytes_with_another_md5_are_neither_listed_nor_rescued",
     ),
     "late-move-is-watched": skipping(
-        "decisions/uploading.py",
+        "decisions/uploads/uploading.py",
         "attempts.may_be_sealed(record_of(upload)) and not recorded",
         "transfers/test_saving.py::test_a_move_that_lands_after_its_upload_was_given_up_is_deleted",
     ),
@@ -520,13 +520,13 @@ MUTATIONS = {
         "transfers/test_upload_copies.py::test_a_sole_upload_is_listed_only_once_it_has_settled_and_been_read",
     ),
     "rucios-claim-waits": Mutation(
-        "decisions/transitions.py",
+        "decisions/files/transitions.py",
         "return bool(file.available) or any(",
         "return bool(file.replicas) or any(",
         "transfers/test_upload_troubles.py::test_rucios_client_is_answered_only_once_its_upload_has_settled",
     ),
     "tape-buffer-is-read": Mutation(
-        "decisions/transitions.py",
+        "decisions/files/transitions.py",
         "if file.available or not store.settling or not copy.read_at:",
         "if True:",
         "transfers/test_upload_troubles.py::"
@@ -538,7 +538,7 @@ MUTATIONS = {
         "transfers/test_upload_safety.py::test_an_upload_that_reaches_tape_early_is_read_back_after_its_settling",
     ),
     "failed-write-is-not-kept": Mutation(
-        "decisions/uploading.py",
+        "decisions/uploads/uploading.py",
         "if attempt.source or not attempt.by_name:",
         "if True:",
         OF_SOURCES + "other_bytes_under_a_known_name_outlast_their_upload_and_can_be_registered",
@@ -550,7 +550,7 @@ MUTATIONS = {
         OF_SOURCES + "a_wrong_figure_that_was_pending_leaves_the_write_and_frees_its_name",
     ),
     "wrong-figure-makes-a-lost-file": skipping(
-        "decisions/attempts.py",
+        "decisions/uploads/attempts.py",
         "(attempt.stated or attempt.source) and not attempt.restored",
         OF_SOURCES + "a_wrong_figure_that_was_pending_leaves_the_write_and_frees_its_name",
     ),
@@ -601,7 +601,7 @@ MUTATIONS = {
         OF_SOURCES + "only_the_writes_that_equal_the_saved_file_go",
     ),
     "upload-without-a-marker": skipping(
-        "api/new_files.py",
+        "api/uploads/new_files.py",
         "store.awaits_marker",
         "drivers/test_real_storage.py::test_a_store_gets_no_marker_and_no_upload_until_its_site_has_shown_its_disk",
     ),
@@ -612,13 +612,13 @@ MUTATIONS = {
         "rucio/test_repeats.py::test_the_command_attaches_its_file_and_ends_only_when_that_is_safe",
     ),
     "upload-once-seen-right": Mutation(
-        "decisions/attempts.py",
+        "decisions/uploads/attempts.py",
         "not fault.sure or attempt.evidence is Evidence.SEEN",
         "not fault.sure",
         "transfers/test_upload_troubles.py::test_other_bytes_in_an_upload_that_was_once_seen_right_make_a_lost_file",
     ),
     "upload-open-at-a-restore": skipping(
-        "decisions/attempts.py",
+        "decisions/uploads/attempts.py",
         "attempt.stage is Stage.PENDING or attempt.restored",
         "transfers/test_upload_troubles.py::test_an_upload_that_was_open_at_a_restore_is_never_given_up",
     ),
@@ -634,7 +634,7 @@ MUTATIONS = {
         "transfers/test_upload_troubles.py::test_a_rescued_copy_settles_before_it_is_listed",
     ),
     "pending-upload-stops-write-off": skipping(
-        "decisions/ending.py",
+        "decisions/deletion/ending.py",
         "any(replica.pending for replica in file.replicas)",
         "transfers/test_upload_troubles.py::test_a_lost_file_is_not_written_off_while_its_new_upload_is_pending",
     ),
@@ -949,13 +949,13 @@ MUTATIONS = {
         "cells/test_paths.py::test_the_right_to_register_is_checked_again_as_the_file_is_listed",
     ),
     "group-is-needed-each-time": Mutation(
-        "api/oidc.py",
+        "api/access/oidc.py",
         "account, by_group))",
         "account))",
         "cli/test_browser_login.py::test_an_account_is_open_only_to_a_token_that_has_its_group",
     ),
     "group-is-of-one-issuer": Mutation(
-        "api/oidc.py",
+        "api/access/oidc.py",
         ' and (one.issuer or first) == claims["iss"]',
         "",
         "cli/test_browser_login.py::test_an_account_is_open_only_to_a_token_that_has_its_group",
@@ -1198,13 +1198,13 @@ MUTATIONS = {
         "launcher/test_last_contact.py::test_the_later_word_counts_of_its_watchdog_and_its_own_etcd_member",
     ),
     "paused-survivor-is-complete": Mutation(
-        "launcher/take_over.py",
+        "launcher/database/take_over.py",
         "elif contact.paused:",
         "elif False:",
         "launcher/test_last_contact.py::test_a_standby_that_stood_still_while_it_was_replaced_is_not_called_complete",
     ),
     "cut-off-survivor-is-complete": Mutation(
-        "launcher/take_over.py",
+        "launcher/database/take_over.py",
         "elif not stopped_first:",
         "elif False:",
         "launcher/test_last_contact.py::test_a_survivor_that_was_cut_off_first_erases_nothing_that_the_others_spared",
@@ -1266,24 +1266,24 @@ MUTATIONS = {
         "launcher/test_deploy.py::test_two_replacements_found_no_catalogue_and_the_third_does_not_guess",
     ),
     "another-catalogue": skipping(
-        "launcher/belonging.py",
+        "launcher/database/belonging.py",
         "own != system",
         "launcher/test_belonging.py::test_a_single_server_starts_only_on_its_own_folder_until_that_is_given_up",
     ),
     "founded-anew": Mutation(
-        "launcher/group.py",
+        "launcher/database/group.py",
         "raise belonging.gone(directory)",
         "pass",
         "launcher/test_belonging.py::test_a_database_that_was_dropped_is_not_founded_anew_unasked",
     ),
     "founding-noted-in-folder": Mutation(
-        "launcher/group.py",
+        "launcher/database/group.py",
         "belonging.note_founded(self.directory)",
         "pass",
         "launcher/test_belonging.py::test_an_empty_database_at_another_url_is_not_founded",
     ),
     "founding-noted-at-server": Mutation(
-        "launcher/group.py",
+        "launcher/database/group.py",
         "await founding.note_founded(self.admin_url)",
         "pass",
         "launcher/test_belonging.py::test_a_new_machine_folder_founds_nothing_over_a_dropped_database",
@@ -1296,7 +1296,7 @@ MUTATIONS = {
     ),
     # Restoring and migrating.
     "restore-seal": Mutation(
-        "launcher/swap.py",
+        "launcher/restoring/swap.py",
         "; LOCK grid_version",
         "",
         f"{OF_RESTORE}what_is_acknowledged_while_a_restore_runs_is_not_taken_back",
@@ -1318,7 +1318,7 @@ MUTATIONS = {
         f"{OF_RESTORE}deletion_stays_paused_until_a_restore_that_was_cut_short_is_finished",
     ),
     "restore-earlier-catalogues": Mutation(
-        "launcher/past.py",
+        "launcher/restoring/past.py",
         "earlier = list(self._earlier.values())",
         "earlier = []",
         "launcher/test_restoring_again.py::test_a_second_restore_knows_all_that_the_first_replaced",
@@ -1342,7 +1342,7 @@ MUTATIONS = {
         "launcher/test_restoring_cells.py::test_trust_in_a_backup_does_not_give_its_files_to_a_later_erasure",
     ),
     "restore-unconfirmed-access": Mutation(
-        "launcher/past.py",
+        "launcher/restoring/past.py",
         "if not self._trusted and (missing or not self._live_is_read):",
         "if False:",
         "launcher/test_restoring_blind.py::test_what_no_catalogue_can_confirm_does_not_come_back",
@@ -1385,13 +1385,13 @@ MUTATIONS = {
         "unit/test_etcd_member.py::test_a_member_ends_with_its_odometer",
     ),
     "restore-unmarked-dump": Mutation(
-        "launcher/backup.py",
+        "launcher/restoring/backup.py",
         "if live:",
         "if False:",
         "launcher/test_restoring_further.py::test_a_newer_dump_with_no_new_name_or_account_is_not_taken_for_seen",
     ),
     "restore-how-far-seen": Mutation(
-        "launcher/restore_source.py",
+        "launcher/restoring/restore_source.py",
         "await source.has_seen(series, ends[series])",
         "await source.has_seen(series, [])",
         "launcher/test_restoring_further.py::test_an_older_copy_that_was_restored_first_hides_nothing",
@@ -1530,7 +1530,7 @@ MUTATIONS = {
         "catalogue/test_endings_and_stores.py::test_an_erasure_that_lapses_gives_back_a_rule_that_no_longer_fits",
     ),
     "tape-for-stuck-rule": skipping(
-        "decisions/dooming.py",
+        "decisions/deletion/dooming.py",
         "would_meet(file, replica, clauses, grid)",
         "catalogue/test_endings_and_stores.py::test_a_stuck_rule_spares_the_tape_copies_that_would_meet_it",
     ),
@@ -1546,7 +1546,7 @@ MUTATIONS = {
         "audit/test_overlap.py::test_one_copy_does_not_count_as_two_where_neither_name_has_a_marker",
     ),
     "overlapping-stores-are-one-place": skipping(
-        "decisions/placement.py",
+        "decisions/placing/placement.py",
         "any(map(store.may_overlap, self._chosen if store.entangled else showing))",
         "audit/test_overlap.py::test_a_store_within_another_does_not_share_a_rules_copies_with_it",
     ),
@@ -1581,13 +1581,13 @@ MUTATIONS = {
         "cells/test_rule_routes.py::test_a_dry_run_needs_a_silent_cell_only_beyond_its_own_allowance",
     ),
     "batch-asks-for-the-version": Mutation(
-        "api/authentication.py",
+        "api/access/authentication.py",
         " and (await access.version(tx), self._issuer.terms()) == self._version:",
         ":",
         "api/test_batched_revocations.py::test_one_revoked_token_among_several_stops_the_commit",
     ),
     "batch-trusts-only-remembered-tokens": Mutation(
-        "api/authentication.py",
+        "api/access/authentication.py",
         "self.remembered(request, now) is began",
         "True",
         "api/test_batched_revocations.py::test_one_revoked_token_among_several_stops_the_commit",
@@ -1659,7 +1659,7 @@ MUTATIONS = {
         "audit/test_renewed_markers.py::test_a_restore_claims_nothing_until_it_may_delete",
     ),
     "no-deletion-beside-former-marker": Mutation(
-        "decisions/sparing.py",
+        "decisions/deletion/sparing.py",
         "if grid.stores[doomed.store].former_markers:",
         "if False:",
         "audit/test_renewed_markers.py::test_no_copy_goes_where_the_backups_cluster_may_take_it_for_a_witness",
@@ -1677,19 +1677,19 @@ MUTATIONS = {
         "audit/test_looks.py::test_a_bare_mount_point_confirms_no_upload",
     ),
     "foreign-path-stays": Mutation(
-        "decisions/store_kinds.py",
+        "decisions/stores/store_kinds.py",
         "if store.exclusive or is_own_path(path):",
         "if True:",
         "audit/test_exclusive_stores.py::test_a_hostile_site_loses_no_bytes_and_every_listed_replica_can_be_read",
     ),
     "link-needs-the-mark": Mutation(
-        "decisions/store_kinds.py",
+        "decisions/stores/store_kinds.py",
         "other.exclusive and not may_share_a_site",
         "not may_share_a_site",
         "audit/test_exclusive_stores.py::test_a_hostile_site_loses_no_bytes_and_every_listed_replica_can_be_read",
     ),
     "link-needs-two-sites": Mutation(
-        "decisions/store_kinds.py",
+        "decisions/stores/store_kinds.py",
         "not may_share_a_site(target, other)",
         "target.site != other.site",
         "audit/test_exclusive_stores.py::test_a_link_is_sought_at_an_exclusive_store_that_may_be_at_the_same_site",
@@ -1725,7 +1725,7 @@ MUTATIONS = {
         "audit/test_overlap.py::test_a_second_name_is_read_and_can_be_drained",
     ),
     "no-url-at-plain-store": Mutation(
-        "api/sources.py",
+        "api/reads/sources.py",
         "store.redirects_plain or ",
         "",
         "transfers/test_plain_http.py::test_no_url_is_signed_at_a_store_that_was_seen_to_redirect_so",
@@ -1761,19 +1761,19 @@ MUTATIONS = {
         "audit/test_dark_evidence.py::test_one_list_under_a_later_time_deletes_nothing_unasked",
     ),
     "reading-of-minutes": Mutation(
-        "decisions/sparing.py",
+        "decisions/deletion/sparing.py",
         "queued_at, file.seen_at - LATELY)",
         "queued_at)",
         "audit/test_lone_witness.py::test_a_good_copy_does_not_go_on_a_reading_of_an_hour_ago",
     ),
     "access-after-turn": Mutation(
-        "api/loans.py",
+        "api/gate/loans.py",
         "await call.confirm_access()",
         "pass",
         "api/test_taking_access_away.py::test_a_read_whose_turn_comes_after_the_right_was_taken_is_not_answered",
     ),
     "rules-ignore-held": Mutation(
-        "decisions/planner.py",
+        "decisions/placing/planner.py",
         "if not snapshot.weighs_held or made.budget.bears_held(charged):",
         "if True:",
         "catalogue/test_what_is_paid.py::test_held_bytes_make_room_once_for_the_rules_that_take_them_over",
@@ -1785,13 +1785,13 @@ MUTATIONS = {
         "catalogue/test_what_is_paid.py::test_a_rule_is_planned_again_if_an_upload_takes_its_room_first",
     ),
     "newcomers-ignore-held": Mutation(
-        "decisions/locking.py",
+        "decisions/files/locking.py",
         "self._purse.weigh(rule.account, files)",
         "pass",
         "catalogue/test_what_is_paid.py::test_a_move_and_a_file_that_joins_must_fit_beside_what_is_held_there",
     ),
     "handover-moves-copies": Mutation(
-        "decisions/placement.py",
+        "decisions/placing/placement.py",
         "if self.stays and self.keeps(unit):",
         "if False:",
         "catalogue/test_what_is_paid.py::test_a_retirement_moves_no_copy",
@@ -1803,25 +1803,25 @@ MUTATIONS = {
         "audit/test_sites_files.py::test_a_spare_copy_stays_if_another_files_replica_may_be_a_link_to_it",
     ),
     "moves-to-closed-store": Mutation(
-        "decisions/placement.py",
+        "decisions/placing/placement.py",
         "return id_ not in unit.current\n",
         "return False\n",
         "transfers/test_leaving_stores.py::test_a_rule_leaves_a_full_store_only_for_one_that_can_be_written_now",
     ),
     "downtime-counts-as-sickness": Mutation(
-        "decisions/leaving.py",
+        "decisions/placing/leaving.py",
         "store.last_reopened(now) or failing_since",
         "failing_since",
         "unit/test_leaving.py::test_a_sick_stores_time_runs_from_the_end_of_its_last_downtime",
     ),
     "stop-deleted-too-soon": Mutation(
-        "decisions/sparing.py",
+        "decisions/deletion/sparing.py",
         "(not as_good or any(cut_off))",
         "not as_good",
         "unit/test_detours.py::test_the_copy_at_a_stop_stays_until_it_has_been_passed_on",
     ),
     "drain-merges-at-heir": Mutation(
-        "decisions/company.py",
+        "decisions/placing/company.py",
         "barred = separate if left & self._grid.closed else separate & inherited",
         "barred = set()",
         "catalogue/test_later_data_stays_apart.py"
@@ -1932,13 +1932,13 @@ MUTATIONS = {
         "transfers/test_links.py::test_files_go_round_although_a_source_that_serves_nothing_has_a_link",
     ),
     "waiting-copies-are-free": Mutation(
-        "decisions/payers.py",
+        "decisions/quota/payers.py",
         "kept_waiting(file) - fresh",
         "set[int]()",
         "catalogue/test_waiting_copies.py::test_a_rule_that_never_gets_its_copy_passes_no_limit_at_its_sources",
     ),
     "uncounted-copies-are-refunded": Mutation(
-        "decisions/payers.py",
+        "decisions/quota/payers.py",
         "file.locks and file.counted",
         "file.locks",
         "catalogue/test_waiting_copies.py::test_what_05_kept_for_free_is_charged_once_by_a_change_or_by_the_walk",
@@ -1967,7 +1967,7 @@ MUTATIONS = {
         "launcher/test_adding_cells.py::test_a_killed_command_is_repeated_for_the_same_cell_which_stays_as_it_is_left",
     ),
     "repeat-adds-another-cell": skipping(
-        "launcher/adding.py",
+        "launcher/across_cells/adding.py",
         "note.exists()",
         "launcher/test_adding_cells.py::test_a_killed_command_is_repeated_for_the_same_cell_which_stays_as_it_is_left",
     ),
@@ -2002,13 +2002,13 @@ MUTATIONS = {
         "cells/test_totals.py::test_a_container_is_not_shown_with_half_of_a_change_that_begins_after_its_first_sum",
     ),
     "late-try-of-unknown-name": Mutation(
-        "api/name_cells.py",
+        "api/cells/name_cells.py",
         "call.refused_early |= leader not in cells",
         "pass",
         OF_NAMES + "a_late_try_is_shut_out_of_a_cell_that_its_name_did_not_have_yet",
     ),
     "leading-name-made-meanwhile": skipping(
-        "api/name_cells.py",
+        "api/cells/name_cells.py",
         "await claims.ask(tx, [leader], claiming=False)",
         OF_NAMES + "tries_meet_although_the_leading_name_was_made_during_the_first",
     ),
@@ -2018,7 +2018,7 @@ MUTATIONS = {
         OF_NAMES + "a_process_that_has_not_heard_of_the_cells_finds_them_within_the_call",
     ),
     "pooled-read-of-newer-grid": Mutation(
-        "api/pooling.py",
+        "api/batching/pooling.py",
         " and answer[0] <= call.context.db.cell(cell).grid.version",
         "",
         "unit/test_pooling.py::test_an_answer_that_may_name_a_store_which_we_do_not_know_is_read_again",
@@ -2052,13 +2052,13 @@ MUTATIONS = {
         "rucio/test_switches.py::test_a_rule_chooses_by_the_switches_and_stays_when_they_change",
     ),
     "switch-releases-source": Mutation(
-        "decisions/sparing.py",
+        "decisions/deletion/sparing.py",
         "grid.possible_sources(",
         "grid.sources_for(",
         "unit/test_switch_flips.py::test_a_rules_only_source_is_kept_while_it_is_switched_out",
     ),
     "earlier-catalogue-not-asked-of-uploads": Mutation(
-        "launcher/past.py",
+        "launcher/restoring/past.py",
         "self._earlier if ids else ()",
         "()",
         "launcher/test_restore_keeps.py::test_an_upload_that_nobody_was_ever_told_of_is_given_up_and_not_lost",
@@ -2118,7 +2118,7 @@ MUTATIONS = {
         "transfers/test_tape_folders.py::test_no_folder_is_deleted_where_that_could_take_a_file_along",
     ),
     "rebalance-merges-copies": Mutation(
-        "decisions/rebalancing.py",
+        "decisions/placing/rebalancing.py",
         "one.id not in bundle.locked_at and ",
         "",
         "transfers/test_steering.py::test_rules_that_share_files_move_together_to_a_store_that_has_no_copy_yet",
@@ -2136,7 +2136,7 @@ MUTATIONS = {
         "catalogue/test_refunds.py::test_a_reservation_that_is_carried_over_during_its_refund_is_refunded",
     ),
     "stop-is-unlocked-early": Mutation(
-        "decisions/consequences.py",
+        "decisions/files/consequences.py",
         "return bool(there and wanted.difference(file.holders))",
         "return False",
         "transfers/test_links.py::test_a_stops_copy_is_locked_until_its_rule_needs_it_no_more",
@@ -2148,12 +2148,12 @@ MUTATIONS = {
         "unit/test_siblings.py::test_what_was_read_just_after_a_pause_is_not_relayed_however_long_it_has_waited",
     ),
     "stuck-account-starves-others": skipping(
-        "api/lines.py",
+        "api/gate/lines.py",
         "(held + 1) * len(self._held) <= self.width",
         "unit/test_lines.py::test_a_party_whose_calls_are_stuck_leaves_each_other_party_a_share",
     ),
     "patient-call-is-refused": Mutation(
-        "api/lines.py",
+        "api/gate/lines.py",
         "not key[1] and ",
         "",
         "unit/test_lines.py::test_a_swamped_line_refuses_at_once_but_not_a_newcomer_or_a_patient_call_and_not_for_ever",
@@ -2165,7 +2165,7 @@ MUTATIONS = {
         "api/test_heavy_calls.py::test_a_crowd_of_small_look_ups_outwaits_what_gets_other_calls_refused",
     ),
     "busy-denies-a-change": skipping(
-        "api/intake.py",
+        "api/gate/intake.py",
         "call.route.writes and bool(call.lined_up)",
         "cells/test_api_frame.py::test_a_call_that_one_cell_refuses_does_nothing_there_and_denies_no_change",
     ),
@@ -2176,7 +2176,7 @@ MUTATIONS = {
         "cells/test_completion.py::test_a_last_file_and_a_close_between_the_readings_of_two_parts_hold_it_up",
     ),
     "container-is-polled-once": Mutation(
-        "api/rule_cells.py",
+        "api/cells/rule_cells.py",
         "elif one.nested and",
         "elif False and",
         "cells/test_completion.py::test_a_last_file_and_a_close_during_a_poll_do_not_make_it_seem_complete",
@@ -2205,25 +2205,25 @@ MUTATIONS = {
         "launcher/test_own_server.py::test_a_process_notices_the_loss_of_a_write_that_no_heartbeat_followed",
     ),
     "restore-trusts-a-doubted-catalogue": Mutation(
-        "launcher/past.py",
+        "launcher/restoring/past.py",
         "bool(await attempt(live, in_place.may_have_gone_back))",
         "False",
         "launcher/test_own_server.py::test_a_restore_of_a_dump_takes_no_word_from_a_catalogue_that_has_gone_back",
     ),
     "restore-in-place-believes-deaths": Mutation(
-        "launcher/own_server.py",
+        "launcher/database/own_server.py",
         " + await draining.doubt_deaths(tx)",
         "",
         "launcher/test_own_server.py::test_a_restore_in_place_believes_no_store_dead_and_sends_to_no_webhook_yet",
     ),
     "restore-gives-ids-out-again": Mutation(
-        "launcher/past.py",
+        "launcher/restoring/past.py",
         "await tx.execute(_PASS_NAME_IDS, self._name_ids)",
         "pass",
         "launcher/test_after_restore.py::test_the_first_dataset_after_a_restore_is_not_taken_for_the_first_that_it_lost",
     ),
     "ids-in-the-future-are-kept": Mutation(
-        "launcher/own_server.py",
+        "launcher/database/own_server.py",
         "await feed.renumber(tx)",
         "pass",
         "launcher/test_own_server.py::test_webhooks_and_the_feed_go_on_after_pg_dump_into_a_younger_server",

@@ -1,7 +1,7 @@
 from hypothesis import given
 from hypothesis import strategies as st
 
-from kestrel.decisions.inheritance import joined
+from kestrel.decisions.quota.inheritance import joined
 from kestrel.model.expressions import StoreIndex
 from kestrel.model.stores import Store
 

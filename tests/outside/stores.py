@@ -7,7 +7,7 @@ from uuid import uuid4
 
 import requests
 
-from kestrel.launcher.certificates import Authority
+from kestrel.launcher.planning.certificates import Authority
 from tests.outside.facts import did_at
 from tests.outside.users import STORES
 from tests.support.seaweed import Seaweed

@@ -10,7 +10,7 @@ from contextlib import ExitStack
 import pytest
 import requests
 
-from kestrel.launcher.certificates import Authority
+from kestrel.launcher.planning.certificates import Authority
 from kestrel.standin.power import LOSSES, cut_power
 from tests.support.cluster import wait_until
 from tests.support.rucio import Rucio

@@ -10,7 +10,7 @@ from urllib.parse import urlsplit
 import pytest
 import requests
 
-from kestrel.launcher.certificates import Authority
+from kestrel.launcher.planning.certificates import Authority
 from tests.scenarios import test_quick_uploads
 from tests.scenarios.test_quick_uploads import ACCOUNT, SIZE, adler32_of, listed, new_file, timed_upload, upload
 from tests.support.cluster import wait_until

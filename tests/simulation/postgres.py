@@ -18,8 +18,8 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from zlib import crc32
 
-from kestrel.launcher import postgres
-from kestrel.launcher.postgres import ADMIN
+from kestrel.launcher.database import postgres
+from kestrel.launcher.database.postgres import ADMIN
 from tests.simulation.loop import OUTSIDE
 from tests.simulation.network import Transport
 

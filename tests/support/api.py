@@ -19,9 +19,9 @@ from kestrel.catalogue.admin.bootstrap import bootstrap
 from kestrel.catalogue.cells import joining
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.grid import settings
-from kestrel.launcher.certificates import Authority
-from kestrel.launcher.ports import free_ports
-from kestrel.launcher.postgres import connected, with_database
+from kestrel.launcher.database.postgres import connected, with_database
+from kestrel.launcher.planning.certificates import Authority
+from kestrel.launcher.processes.ports import free_ports
 from kestrel.storage.tokens import new_signing_key
 from tests.support import clocks
 from tests.support.cells import cell_at

@@ -8,7 +8,7 @@ from contextlib import suppress
 
 import psycopg
 
-from kestrel.launcher.plan import Plan
+from kestrel.launcher.planning.plan import Plan
 from tests.support.cluster import wait_until
 
 

@@ -6,7 +6,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from kestrel.catalogue.cells import grid_changes, joining
-from kestrel.launcher.postgres import connected
+from kestrel.launcher.database.postgres import connected
 from kestrel.model.cells import Cell
 from tests.support.database import fresh_database, migrate_quickly
 from tests.support.rig import STORES, Rig, running_rig

@@ -2,7 +2,7 @@
 
 from datetime import timedelta
 
-from kestrel.launcher.postgres import connected
+from kestrel.launcher.database.postgres import connected
 
 RIGS_BEHIND = timedelta(days=400)  # As after outages.
 CLUSTERS_AHEAD = timedelta(hours=3)  # A running catalogue's cannot go back, and nothing falls due in this time.

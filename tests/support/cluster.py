@@ -25,10 +25,10 @@ from kestrel.catalogue.cells.sides import COPIED, DECLARED
 from kestrel.client import Client
 from kestrel.client.private_files import write_private
 from kestrel.client.profile import read_rucio_config
-from kestrel.launcher import roster
 from kestrel.launcher.directory import Directory
-from kestrel.launcher.listing import list_processes
-from kestrel.launcher.plan import Plan
+from kestrel.launcher.planning.plan import Plan
+from kestrel.launcher.processes import roster
+from kestrel.launcher.processes.listing import list_processes
 from kestrel.standin.faults import set_fault
 from kestrel.standin.log import read_log
 from tests.support import clocks

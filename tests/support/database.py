@@ -11,8 +11,8 @@ from urllib.parse import urlsplit
 import psycopg
 
 from kestrel.catalogue.db import migrate
-from kestrel.launcher import postgres
-from kestrel.launcher.ports import free_ports
+from kestrel.launcher.database import postgres
+from kestrel.launcher.processes.ports import free_ports
 
 _UNUSED = """
     SELECT NOT EXISTS (

@@ -8,8 +8,8 @@ from contextlib import suppress
 from kestrel.launcher.ha.consensus import SCOPE, Consensus, Unanswered
 from kestrel.launcher.ha.health import wait_until_redundant
 from kestrel.launcher.ha.node import NODE_NAMES
-from kestrel.launcher.plan import Plan
-from kestrel.launcher.roster import find_postmaster
+from kestrel.launcher.planning.plan import Plan
+from kestrel.launcher.processes.roster import find_postmaster
 from tests.support.cluster import wait_until
 
 # For tests that aim at a node by its role. On a busy machine the standbys could else change roles just before.

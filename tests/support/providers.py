@@ -20,7 +20,7 @@ import requests
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 from jwt.algorithms import ECAlgorithm
 
-from kestrel.launcher.ports import free_ports
+from kestrel.launcher.processes.ports import free_ports
 from kestrel.storage.tokens import new_signing_key
 from tests.support.bearers import bearer
 from tests.support.cluster import wait_until

@@ -6,7 +6,7 @@ from dataclasses import replace
 from kestrel.catalogue.grid import ledger
 from kestrel.catalogue.people import revocations
 from kestrel.catalogue.restoring import replaced, reprieves, witnesses
-from kestrel.launcher import backup
+from kestrel.launcher.restoring import backup
 from tests.support.database import fresh_database
 from tests.support.rig import Rig
 from tests.support.rule_steps import pass_time

@@ -12,7 +12,7 @@ from unittest.mock import patch
 
 from msgspec import structs
 
-from kestrel.api.merging import without_refusals
+from kestrel.api.batching.merging import without_refusals
 from kestrel.catalogue.audit import check
 from kestrel.catalogue.cells import grid_changes
 from kestrel.catalogue.copies import files
@@ -22,7 +22,7 @@ from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy import evaluation, limits, progress, rules
 from kestrel.daemons import auditor, evaluator, expirer, mover, reaper, verifier
-from kestrel.decisions import attempts
+from kestrel.decisions.uploads import attempts
 from kestrel.model.files import DidKind, ReplicaState
 from kestrel.model.names import Did
 from kestrel.model.node import NodeConfig

@@ -14,8 +14,8 @@ from html import unescape
 
 import requests
 
-from kestrel.launcher import binaries
-from kestrel.launcher.ports import free_ports
+from kestrel.launcher.processes import binaries
+from kestrel.launcher.processes.ports import free_ports
 from kestrel.model.access_keys import AccessKeys
 from kestrel.model.stores import Store, StoreKind
 from kestrel.storage.s3.signing import prefix_of, signed_url

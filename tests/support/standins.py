@@ -15,8 +15,8 @@ import msgspec
 import pytest
 
 from benchmarks.mix.programs import program
-from kestrel.launcher.certificates import Authority
-from kestrel.launcher.ports import free_ports
+from kestrel.launcher.planning.certificates import Authority
+from kestrel.launcher.processes.ports import free_ports
 from kestrel.model.stores import Store
 from kestrel.standin.dialects import DIALECTS
 from kestrel.standin.spec import StandinSpec, StoreSpec

@@ -11,7 +11,7 @@ from kestrel.catalogue.names import dids, homes
 from kestrel.catalogue.parts import comparison, spreading
 from kestrel.catalogue.policy import progress, revision, rule_homes, rules
 from kestrel.daemons import evaluator
-from kestrel.decisions.births import Birth
+from kestrel.decisions.files.births import Birth
 from kestrel.model.cells import home_of
 from kestrel.model.errors import DataIdentifierNotFound, RuleNotFound
 from kestrel.model.files import DidKind

@@ -12,8 +12,8 @@ from pathlib import Path
 from urllib.parse import urlsplit
 from uuid import uuid4
 
-from kestrel.launcher import binaries, unprivileged
-from kestrel.launcher.ports import free_ports
+from kestrel.launcher.processes import binaries, unprivileged
+from kestrel.launcher.processes.ports import free_ports
 from kestrel.model.stores import Store, StoreKind
 from tests.support.cluster import wait_until
 from tests.support.standins import Site, store_ids, wait_for_port

@@ -11,7 +11,7 @@ from kestrel.catalogue.copies import files, space
 from kestrel.catalogue.policy import room
 from kestrel.daemons import evaluator, mover, reaper, verifier
 from kestrel.daemons.mover.room import Room
-from kestrel.decisions import transitions
+from kestrel.decisions.files import transitions
 from kestrel.model.files import ReplicaState
 from kestrel.model.tasks import STUCK_AFTER, Obstructed
 from kestrel.standin.spec import TapeSpec

@@ -2,7 +2,7 @@ import time
 from datetime import UTC, datetime, timedelta
 from unittest.mock import MagicMock
 
-from kestrel.api.sources import Chooser
+from kestrel.api.reads.sources import Chooser
 from kestrel.catalogue.copies import lookups
 from kestrel.daemons import expirer
 from kestrel.net.clock import clock

@@ -11,7 +11,7 @@ from kestrel.catalogue.copies import files, loose_paths, open_uploads
 from kestrel.catalogue.grid import hearing
 from kestrel.catalogue.lifecycle import early_paths, replicas, upload_steps, uploads
 from kestrel.daemons import reaper, verifier
-from kestrel.decisions.attempts import Promised
+from kestrel.decisions.uploads.attempts import Promised
 from kestrel.model.errors import FileConsistencyMismatch, ReplicaNotFound, UnsupportedOperation
 from kestrel.model.files import DidState
 from kestrel.model.names import incarnation_of

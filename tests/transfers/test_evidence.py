@@ -10,7 +10,8 @@ from kestrel.catalogue.lifecycle import replicas, uploads
 from kestrel.catalogue.lifecycle.replicas import Observation, Verdict
 from kestrel.daemons import mover, reaper, verifier
 from kestrel.daemons.mover.writer import Writer
-from kestrel.decisions import saving, transitions
+from kestrel.decisions.files import transitions
+from kestrel.decisions.uploads import saving
 from kestrel.model.files import ReplicaState
 from kestrel.model.tasks import Later
 from kestrel.standin.power import LOSSES

@@ -9,7 +9,7 @@ import pytest
 from kestrel.catalogue.copies import files, space
 from kestrel.catalogue.lifecycle import transfers
 from kestrel.daemons import evaluator, mover, reaper, verifier
-from kestrel.decisions import transitions
+from kestrel.decisions.files import transitions
 from kestrel.model.files import ReplicaState
 from kestrel.standin.spec import TapeSpec
 from kestrel.storage.errors import Failure, StorageError

@@ -13,8 +13,9 @@ from kestrel.catalogue.lifecycle import transfers
 from kestrel.catalogue.policy import revision
 from kestrel.catalogue.queues import backlog
 from kestrel.daemons import evaluator, mover, reaper
-from kestrel.decisions import detours, transitions
+from kestrel.decisions.files import transitions
 from kestrel.decisions.scheduling import headway, reviews
+from kestrel.decisions.traffic import detours
 from kestrel.model.files import NOBODY, Lock, ReplicaState
 from kestrel.model.links import Stall
 from kestrel.model.tasks import Later, Task

@@ -7,7 +7,7 @@ import pytest
 from kestrel.catalogue.admin import drain_reports
 from kestrel.catalogue.queues import tasks
 from kestrel.daemons.reaper import Reaper
-from kestrel.decisions import dooming
+from kestrel.decisions.deletion import dooming
 from kestrel.runner.worker import outcome_of, remainder_of
 from tests.support.trust import Doubts
 

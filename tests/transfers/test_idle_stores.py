@@ -8,7 +8,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from kestrel.daemons import mover
-from kestrel.decisions.sightings import Sightings
+from kestrel.decisions.traffic.sightings import Sightings
 from kestrel.model.grid import Grid
 from kestrel.model.stores import Store
 from kestrel.runner import breakers

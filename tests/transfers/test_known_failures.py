@@ -7,7 +7,7 @@ import pytest
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.lifecycle import transfers
 from kestrel.daemons import evaluator, expirer, mover, reaper
-from kestrel.decisions import transitions
+from kestrel.decisions.files import transitions
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.runner import worker
 from kestrel.standin.spec import TapeSpec

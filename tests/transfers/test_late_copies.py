@@ -10,7 +10,7 @@ from kestrel.catalogue.lifecycle import adoption, late_bytes, replicas
 from kestrel.catalogue.lifecycle.replicas import Observation, Verdict
 from kestrel.catalogue.lifecycle.uploads import Upload
 from kestrel.daemons.mover import strays
-from kestrel.decisions import transitions
+from kestrel.decisions.files import transitions
 from kestrel.model.files import Replica, ReplicaState
 from kestrel.standin.spec import TapeSpec
 from kestrel.storage.webdav.driver import WebDav

@@ -15,7 +15,7 @@ from kestrel.catalogue.queues import health, tasks
 from kestrel.catalogue.queues.tasks import Remainder
 from kestrel.catalogue.views import overview
 from kestrel.daemons import evaluator, mover, reaper
-from kestrel.decisions import leaving
+from kestrel.decisions.placing import leaving
 from kestrel.model.files import DidKind
 from kestrel.model.rules import Clause, Grouping, Terms
 from kestrel.model.tasks import NO_ROOM

@@ -11,8 +11,9 @@ import pytest
 from kestrel.catalogue.copies import files, loose_paths, space
 from kestrel.catalogue.lifecycle import early_paths, replicas
 from kestrel.daemons import mover, reaper
-from kestrel.decisions import attempts, transitions
-from kestrel.decisions.attempts import LEASE, CopyBegun
+from kestrel.decisions.files import transitions
+from kestrel.decisions.uploads import attempts
+from kestrel.decisions.uploads.attempts import LEASE, CopyBegun
 from kestrel.model.files import ReplicaState
 from kestrel.model.names import incarnation_of
 from kestrel.net.clock import clock

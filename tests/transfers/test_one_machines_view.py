@@ -7,7 +7,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from kestrel.api.claims import Claims
+from kestrel.api.uploads.claims import Claims
 from kestrel.catalogue.db.connections import BORROWER
 from kestrel.catalogue.queues import health, tasks, workers
 from kestrel.daemons import evaluator, mover, reaper, verifier

@@ -100,7 +100,9 @@ async def test_a_rule_that_was_hindered_while_no_mover_ran_is_listed_as_stuck(st
 
 
 async def test_a_lone_file_goes_round_when_the_links_from_all_its_sources_fail(start, monkeypatch):
-    monkeypatch.setattr("kestrel.decisions.breakers.FORGIVEN_AFTER", 0.5)  # Its rests soon outlast a link's memory.
+    monkeypatch.setattr(
+        "kestrel.decisions.traffic.breakers.FORGIVEN_AFTER", 0.5
+    )  # Its rests soon outlast a link's memory.
     rig = await start(D={}, E={}, F={})
     await rig.link(*((source, "E", {"cost": cost}) for cost, source in enumerate("ABCD", 1)))
     await rig.fill("set", "A", 1)

@@ -12,8 +12,8 @@ from kestrel.catalogue.lifecycle import collections
 from kestrel.catalogue.views import measures
 from kestrel.daemons import verifier
 from kestrel.daemons.reaper import Reaper
-from kestrel.decisions import problems
-from kestrel.decisions.transitions import is_safe
+from kestrel.decisions.files.transitions import is_safe
+from kestrel.decisions.reports import problems
 from kestrel.model.tasks import Later
 from kestrel.standin.spec import TapeSpec
 from kestrel.storage.tape import Locality

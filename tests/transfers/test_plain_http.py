@@ -9,11 +9,11 @@ from types import SimpleNamespace
 import pytest
 import requests
 
+from kestrel.api.reads.sources import signed_for_reading
 from kestrel.api.routes.copies.signposts import find_source
-from kestrel.api.sources import signed_for_reading
 from kestrel.catalogue.grid import stores
 from kestrel.client.stores import PATIENT, StoreFailure, Stores
-from kestrel.decisions import store_habits
+from kestrel.decisions.stores import store_habits
 from kestrel.model.errors import ServiceUnavailable, UnsupportedOperation
 from kestrel.storage import signposts
 from kestrel.storage.errors import StorageError

@@ -4,9 +4,9 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from kestrel.decisions import balancing, pacing
-from kestrel.decisions.breakers import Evidence, Throughput
-from kestrel.decisions.fairness import FairQueue
+from kestrel.decisions.traffic import balancing, pacing
+from kestrel.decisions.traffic.breakers import Evidence, Throughput
+from kestrel.decisions.traffic.fairness import FairQueue
 from kestrel.model.transfers import Lease
 
 

@@ -7,7 +7,7 @@ import pytest
 from kestrel.catalogue.admin import draining
 from kestrel.catalogue.copies import files
 from kestrel.daemons.mover import writer
-from kestrel.decisions import transitions
+from kestrel.decisions.files import transitions
 from kestrel.model.tasks import NO_ROOM, Urgency
 from tests.support.rule_steps import settle
 

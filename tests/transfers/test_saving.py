@@ -16,10 +16,10 @@ from kestrel.catalogue.lifecycle import collections, replicas, upload_steps, upl
 from kestrel.catalogue.lifecycle.replicas import Observation, Verdict
 from kestrel.catalogue.views import measures
 from kestrel.daemons import evaluator, mover, reaper, verifier
-from kestrel.decisions import saving
-from kestrel.decisions.attempts import MoveUndone, Promised
-from kestrel.decisions.transitions import new_incarnation
-from kestrel.decisions.uploading import open_at
+from kestrel.decisions.files.transitions import new_incarnation
+from kestrel.decisions.uploads import saving
+from kestrel.decisions.uploads.attempts import MoveUndone, Promised
+from kestrel.decisions.uploads.uploading import open_at
 from kestrel.model.attempts import Stage
 from kestrel.model.errors import FileConsistencyMismatch, InvalidObject
 from kestrel.model.stores import Store
@@ -449,7 +449,7 @@ async def test_an_upload_that_is_moved_needs_its_room_once_and_lies_once_where_n
 
 
 async def test_a_repeat_at_a_tight_store_takes_the_room_of_a_path_that_is_empty(grid, monkeypatch):
-    monkeypatch.setattr("kestrel.decisions.uploading.HOLD", timedelta())  # Each job has died.
+    monkeypatch.setattr("kestrel.decisions.uploads.uploading.HOLD", timedelta())  # Each job has died.
     rig = await grid()
     await rig.change("A", capacity=3 * len(SMALL))
     for written in (1, 2, 3):
@@ -463,7 +463,7 @@ async def test_a_repeat_at_a_tight_store_takes_the_room_of_a_path_that_is_empty(
 
 
 async def test_a_cut_upload_that_fills_its_store_makes_way_for_its_repeat(grid, monkeypatch):
-    monkeypatch.setattr("kestrel.decisions.uploading.HOLD", timedelta())  # Each job has died.
+    monkeypatch.setattr("kestrel.decisions.uploads.uploading.HOLD", timedelta())  # Each job has died.
     rig = await grid()
     await rig.change("A", capacity=len(SMALL))
     await sent(rig, SMALL[:100], announced=SMALL)

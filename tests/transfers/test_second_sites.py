@@ -10,7 +10,7 @@ from kestrel.catalogue.lifecycle import replicas, upload_steps
 from kestrel.catalogue.lifecycle.replicas import Observation, Verdict
 from kestrel.daemons import mover, reaper, verifier
 from kestrel.daemons.mover.writer import Writer
-from kestrel.decisions import saving
+from kestrel.decisions.uploads import saving
 from kestrel.model.files import Lock
 from kestrel.model.stores import Store
 from kestrel.storage.webdav.driver import WebDav

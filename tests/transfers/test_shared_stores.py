@@ -9,7 +9,7 @@ from kestrel.catalogue.queues.tasks import Remainder
 from kestrel.daemons import evaluator, mover
 from kestrel.daemons.mover import store_leases
 from kestrel.daemons.mover.reviews import Reviews
-from kestrel.decisions import balancing
+from kestrel.decisions.traffic import balancing
 from kestrel.model.transfers import Lease, Portion
 from kestrel.storage.webdav.driver import WebDav
 from tests.support.scheduling import scheduler_at

@@ -292,7 +292,7 @@ async def two_sources(start, monkeypatch, request):
 @pytest.mark.parametrize("two_sources", [None, 5], ids=["as measured", "after a slow first copy"], indirect=True)
 async def test_a_copy_leaves_a_source_that_crawls_and_answers_promptly(two_sources, monkeypatch):
     monkeypatch.setattr(
-        "kestrel.decisions.pacing.MEASURED", 0.1
+        "kestrel.decisions.traffic.pacing.MEASURED", 0.1
     )  # B's one tiny file took longer, at 100 bytes a second.
     rig = two_sources
     rig.fault("A", "slow")

@@ -6,9 +6,10 @@ from datetime import timedelta
 import pytest
 from msgspec.structs import replace
 
-from kestrel.api import claims
+from kestrel.api.uploads import claims
 from kestrel.catalogue.copies import files
-from kestrel.decisions import attempts, transitions
+from kestrel.decisions.files import transitions
+from kestrel.decisions.uploads import attempts
 from kestrel.model.errors import FileConsistencyMismatch
 from kestrel.model.files import DidState, ReplicaState
 from kestrel.model.tasks import Later

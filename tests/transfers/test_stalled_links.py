@@ -6,8 +6,9 @@ from functools import partial
 import pytest
 
 from kestrel.daemons import evaluator, mover, verifier
-from kestrel.decisions import spreading, transitions
+from kestrel.decisions.files import transitions
 from kestrel.decisions.scheduling import headway
+from kestrel.decisions.traffic import spreading
 from kestrel.standin.spec import TapeSpec
 from tests.support.rig import eventually
 from tests.support.standins import speaking

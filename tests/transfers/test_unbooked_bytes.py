@@ -9,7 +9,7 @@ import pytest
 
 from kestrel.catalogue.lifecycle import early_paths
 from kestrel.daemons import reaper, verifier
-from kestrel.decisions.attempts import Promised
+from kestrel.decisions.uploads.attempts import Promised
 from kestrel.model.errors import InsufficientAccountLimit, UnsupportedOperation
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.webdav.driver import WebDav

@@ -10,7 +10,7 @@ from kestrel.catalogue.copies import files
 from kestrel.daemons import evaluator, mover
 from kestrel.daemons.mover.outcomes import Outcomes
 from kestrel.daemons.mover.writer import Writer
-from kestrel.decisions import transitions
+from kestrel.decisions.files import transitions
 from kestrel.decisions.scheduling import scheduler
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.files import ReplicaState

@@ -6,7 +6,7 @@ from unittest.mock import Mock
 import pytest
 
 from kestrel.daemons.mover.relocation import Relocation
-from kestrel.decisions import leaving
+from kestrel.decisions.placing import leaving
 from kestrel.model.files import DidKind
 from kestrel.model.rules import Grouping
 from kestrel.standin.spec import TapeSpec

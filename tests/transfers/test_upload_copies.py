@@ -10,14 +10,14 @@ from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 
-from kestrel.api import upload_places
 from kestrel.api.routes.copies import uploads as routes
+from kestrel.api.uploads import upload_places
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.lifecycle import replicas, uploads
 from kestrel.catalogue.queues import health
 from kestrel.daemons import reaper, verifier
-from kestrel.decisions import attempts
-from kestrel.decisions.attempts import Promised
+from kestrel.decisions.uploads import attempts
+from kestrel.decisions.uploads.attempts import Promised
 from kestrel.model.errors import FileConsistencyMismatch, UnsupportedOperation
 from kestrel.model.files import ReplicaState
 from kestrel.model.tasks import Later
@@ -378,7 +378,7 @@ async def test_no_more_urls_can_be_written_than_a_store_has_room_for(start):
 
 async def test_a_live_job_holds_up_no_other_while_there_is_room_for_both(start, monkeypatch):
     monkeypatch.setattr(upload_places, "HOLD", timedelta())
-    monkeypatch.setattr("kestrel.decisions.uploading.HOLD", timedelta(minutes=10))
+    monkeypatch.setattr("kestrel.decisions.uploads.uploading.HOLD", timedelta(minutes=10))
     rig = await start()
     await rig.change("A", capacity=10**9)
     first, second = await tickets_for(rig, times=2)

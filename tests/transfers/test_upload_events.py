@@ -5,7 +5,7 @@ from kestrel.catalogue.lifecycle import transfers
 from kestrel.catalogue.lifecycle.transfers import Ending, Result
 from kestrel.catalogue.views import feed
 from kestrel.daemons import reaper, verifier
-from kestrel.decisions import transitions
+from kestrel.decisions.files import transitions
 from kestrel.model.files import ReplicaState
 from kestrel.standin.spec import TapeSpec
 from tests.support.rig import eventually

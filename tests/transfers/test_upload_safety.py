@@ -11,7 +11,7 @@ from kestrel.catalogue.erasure import restore
 from kestrel.catalogue.lifecycle import replicas, uploads
 from kestrel.catalogue.lifecycle.replicas import Observation, Verdict
 from kestrel.daemons import verifier
-from kestrel.decisions.transitions import left_to_settle
+from kestrel.decisions.files.transitions import left_to_settle
 from kestrel.model.errors import InsufficientAccountLimit, UnsupportedOperation
 from kestrel.model.files import ReplicaState
 from kestrel.model.tasks import Later

@@ -15,9 +15,10 @@ from kestrel.catalogue.copies import space
 from kestrel.catalogue.erasure import restore
 from kestrel.catalogue.lifecycle import replicas, uploads
 from kestrel.daemons import reaper, verifier
-from kestrel.decisions import attempts, transitions
-from kestrel.decisions.attempts import Promised
-from kestrel.decisions.transitions import is_safe
+from kestrel.decisions.files import transitions
+from kestrel.decisions.files.transitions import is_safe
+from kestrel.decisions.uploads import attempts
+from kestrel.decisions.uploads.attempts import Promised
 from kestrel.model.errors import FileConsistencyMismatch, ServiceUnavailable, UnsupportedOperation
 from kestrel.model.files import ReplicaState
 from kestrel.model.tasks import STUCK_AFTER, Later

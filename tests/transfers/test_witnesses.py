@@ -10,8 +10,10 @@ import pytest
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.queues import scratch_loans
 from kestrel.daemons import evaluator, mover, reaper, verifier
-from kestrel.decisions import dooming, pacing, transitions
+from kestrel.decisions.deletion import dooming
+from kestrel.decisions.files import transitions
 from kestrel.decisions.scheduling.links import Links
+from kestrel.decisions.traffic import pacing
 from kestrel.model.files import ReplicaState
 from kestrel.model.grid import Grid
 from kestrel.model.stores import Store

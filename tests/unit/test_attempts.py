@@ -6,7 +6,7 @@ from random import Random
 
 import pytest
 
-from kestrel.decisions import attempts as a
+from kestrel.decisions.uploads import attempts as a
 from kestrel.model.attempts import GIVEN_UP, UNSEALED, Attempt, Evidence, Stage
 from kestrel.model.stores import Seal
 

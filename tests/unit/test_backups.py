@@ -1,7 +1,7 @@
 from datetime import UTC, datetime, timedelta
 
-from kestrel.decisions import backups
-from kestrel.decisions.backups import SEGMENT, Base, Cut, Span
+from kestrel.decisions.nodes import backups
+from kestrel.decisions.nodes.backups import SEGMENT, Base, Cut, Span
 
 FIRST = ((1, 0),)
 SECOND = backups.parse_history(2, "1\t0/5000100\tno recovery target specified\n")  # It began in segment 5.

@@ -2,7 +2,7 @@
 
 from uuid import uuid4
 
-from kestrel.decisions.births import (
+from kestrel.decisions.files.births import (
     LARGE_CELL,
     LARGE_PART,
     Birth,

@@ -2,9 +2,9 @@
 
 from dataclasses import replace
 
-from kestrel.decisions import detours
-from kestrel.decisions.routing import Obstacle, route
-from kestrel.decisions.sparing import is_needed_source, spare
+from kestrel.decisions.deletion.sparing import is_needed_source, spare
+from kestrel.decisions.traffic import detours
+from kestrel.decisions.traffic.routing import Obstacle, route
 from kestrel.model.files import NOBODY, DidState, File, Lock, Replica, ReplicaState
 from kestrel.model.grid import Grid
 from kestrel.model.links import Break

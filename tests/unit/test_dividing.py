@@ -1,7 +1,7 @@
 from hypothesis import given
 from hypothesis import strategies as st
 
-from kestrel.decisions.dividing import Need, divide
+from kestrel.decisions.traffic.dividing import Need, divide
 
 AMOUNTS = st.integers(0, 40)
 

@@ -9,7 +9,7 @@ from hypothesis import example, given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from kestrel.decisions.dooming import WITNESS_VALIDITY, Intent, Wants, Warrant, doom
+from kestrel.decisions.deletion.dooming import WITNESS_VALIDITY, Intent, Wants, Warrant, doom
 from kestrel.model.files import DidState, File, Lock, Replica, ReplicaState
 from kestrel.model.grid import Grid
 from kestrel.model.stores import Downtime, Store

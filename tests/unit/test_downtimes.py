@@ -2,7 +2,7 @@ from datetime import UTC, datetime, timedelta
 
 import pytest
 
-from kestrel.decisions.downtimes import schedule
+from kestrel.decisions.stores.downtimes import schedule
 from kestrel.model.stores import Downtime
 
 NOW = datetime(2027, 1, 1, tzinfo=UTC)

@@ -5,8 +5,8 @@ from uuid import uuid4
 
 import pytest
 
-from kestrel.decisions import ending
-from kestrel.decisions.ending import Cause, Cover, Giver, Order, Parent, Subject, Tenure
+from kestrel.decisions.deletion import ending
+from kestrel.decisions.deletion.ending import Cause, Cover, Giver, Order, Parent, Subject, Tenure
 from kestrel.model.files import DidKind, DidState, File, Replica, ReplicaState
 
 ME, YOU, ADMIN = 1, 2, 3

@@ -9,12 +9,12 @@ from unittest.mock import AsyncMock, Mock
 import psutil
 import pytest
 
-from kestrel.launcher import roster
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.ha import etcd, etcd_log
 from kestrel.launcher.ha import odometer as odometers
 from kestrel.launcher.ha.consensus import Unanswered
 from kestrel.launcher.ha.node import Address, Node
+from kestrel.launcher.processes import roster
 from tests.support.cluster import wait_until
 
 NO_ROOM = '{"level":"fatal","error":"no space left on device"}\n'

@@ -1,6 +1,6 @@
 import pytest
 
-from kestrel.decisions.fitness import (
+from kestrel.decisions.nodes.fitness import (
     BEAT,
     Complaint,
     DiskSample,

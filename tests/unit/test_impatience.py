@@ -1,6 +1,6 @@
 from types import SimpleNamespace
 
-from kestrel.api.impatience import STALE_CALLS, Impatience
+from kestrel.api.gate.impatience import STALE_CALLS, Impatience
 
 
 def request(token="shared", remote="127.0.0.1", agent="script", number=1):

@@ -6,9 +6,9 @@ from datetime import UTC, datetime, timedelta
 
 import pytest
 
-from kestrel.decisions import leaving, moving
-from kestrel.decisions.budget import Budget, Limit
-from kestrel.decisions.placement import Placer, Unit
+from kestrel.decisions.placing import leaving, moving
+from kestrel.decisions.placing.placement import Placer, Unit
+from kestrel.decisions.quota.budget import Budget, Limit
 from kestrel.model.grid import Grid
 from kestrel.model.rules import Clause, Terms
 from kestrel.model.stores import Downtime, Store

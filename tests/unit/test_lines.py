@@ -2,9 +2,9 @@ import asyncio
 import time
 from collections import Counter
 
-from kestrel.api import refusals
-from kestrel.api.intake import READING, WRITING
-from kestrel.api.lines import BURST, NARROWEST, SWAMPED_FOR, Line
+from kestrel.api.gate import refusals
+from kestrel.api.gate.intake import READING, WRITING
+from kestrel.api.gate.lines import BURST, NARROWEST, SWAMPED_FOR, Line
 
 
 def fill(line, now=0.0, party="flood"):

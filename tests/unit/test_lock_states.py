@@ -1,6 +1,6 @@
 import pytest
 
-from kestrel.decisions.lock_states import LockView, of_files
+from kestrel.decisions.files.lock_states import LockView, of_files
 
 RULE, STORE = 7, 1
 

@@ -1,6 +1,6 @@
 """A destination draws a few of a file's many sources, and never passes over a better kind."""
 
-from kestrel.decisions.routing import MOST_SOURCES, route
+from kestrel.decisions.traffic.routing import MOST_SOURCES, route
 from kestrel.model.transfers import Standing
 from tests.support.simulated_links import MOMENT, grid_of
 

@@ -4,7 +4,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from kestrel.api.merging import Merged
+from kestrel.api.batching.merging import Merged
 from kestrel.catalogue.queues import steps
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.runner.batcher import batched_writes

@@ -7,8 +7,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec import structs
 
-from kestrel.decisions import narrowing
-from kestrel.decisions.consequences import needs, tallies
+from kestrel.decisions.files import narrowing
+from kestrel.decisions.files.consequences import needs, tallies
 from kestrel.model.files import DidState, File, Lock, Replica, ReplicaState
 
 NOW = datetime(2027, 1, 1, tzinfo=UTC)

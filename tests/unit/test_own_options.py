@@ -3,8 +3,8 @@
 import pytest
 
 from kestrel.launcher import up
-from kestrel.launcher.local import Request
-from kestrel.launcher.plan import Plan
+from kestrel.launcher.planning.local import Request
+from kestrel.launcher.planning.plan import Plan
 from tests.launcher.test_deploy import MACHINES, write
 
 

@@ -9,9 +9,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from kestrel.decisions import moving
-from kestrel.decisions.budget import Budget, Limit
-from kestrel.decisions.placement import Placer, Unit
+from kestrel.decisions.placing import moving
+from kestrel.decisions.placing.placement import Placer, Unit
+from kestrel.decisions.quota.budget import Budget, Limit
 from kestrel.model.errors import InsufficientAccountLimit, InsufficientTargetRSEs
 from kestrel.model.grid import Grid
 from kestrel.model.rules import Clause, Terms

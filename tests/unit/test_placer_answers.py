@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from kestrel.decisions.placement import Placer, Unit
+from kestrel.decisions.placing.placement import Placer, Unit
 from kestrel.model.errors import InsufficientTargetRSEs
 from kestrel.model.grid import Grid
 from kestrel.model.rules import Clause, Move, Reason, Terms

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from kestrel.api import pooling
+from kestrel.api.batching import pooling
 from kestrel.catalogue.db.transaction import Away
 from kestrel.model.errors import Overran, ServiceUnavailable
 

@@ -8,7 +8,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from kestrel.decisions.problems import KINDS, problems
+from kestrel.decisions.reports.problems import KINDS, problems
 from kestrel.model.audit import DarkState
 from kestrel.model.findings import NO_COPY_LEFT, StoreAudit
 from kestrel.model.grid import Grid

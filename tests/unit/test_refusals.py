@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from kestrel.decisions.budget import Budget, Limit
+from kestrel.decisions.quota.budget import Budget, Limit
 from kestrel.model.spelling import is_slip_for
 from kestrel.model.stores import Store
 from kestrel.model.units import exact_size, parse_size

@@ -6,8 +6,8 @@ from uuid import UUID
 from hypothesis import given
 from hypothesis import strategies as st
 
-from kestrel.decisions.ending import Cause, Cover, Parent, Subject, Tenure
-from kestrel.decisions.reprieving import Threat, Threatened, still_stands, was_saved
+from kestrel.decisions.deletion.ending import Cause, Cover, Parent, Subject, Tenure
+from kestrel.decisions.nodes.reprieving import Threat, Threatened, still_stands, was_saved
 from kestrel.model.files import DidKind
 
 NOW = datetime(2030, 1, 1, tzinfo=UTC)

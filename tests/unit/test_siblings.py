@@ -9,7 +9,7 @@ from contextlib import AsyncExitStack
 
 import pytest
 
-from kestrel.launcher.ports import free_ports
+from kestrel.launcher.processes.ports import free_ports
 from kestrel.net import channel, siblings
 from kestrel.net.server import Response, Server
 from kestrel.net.siblings import Siblings

@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from kestrel.decisions.standbys import Chooser, Follower
+from kestrel.decisions.nodes.standbys import Chooser, Follower
 
 STEP = 0.05
 

@@ -6,7 +6,8 @@ from unittest.mock import AsyncMock, Mock
 import asyncpg
 import pytest
 
-from kestrel.launcher import cells, founding
+from kestrel.launcher.across_cells import cells
+from kestrel.launcher.database import founding
 from kestrel.model.errors import ServiceUnavailable
 
 GROUP = Mock(admin_url=None)

@@ -6,7 +6,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from kestrel.decisions.fitness import BEAT, DiskSample, NodeReport
+from kestrel.decisions.nodes.fitness import BEAT, DiskSample, NodeReport
 from kestrel.launcher.ha import stepping_out
 from kestrel.launcher.ha.consensus import View
 

@@ -10,8 +10,8 @@ import pytest
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.ha import leaving
 from kestrel.launcher.ha.consensus import Unanswered, View
-from kestrel.launcher.roster import Roster
-from kestrel.launcher.supervisor import Program, Supervisor
+from kestrel.launcher.processes.roster import Roster
+from kestrel.launcher.processes.supervisor import Program, Supervisor
 from tests.support.rig import eventually
 
 

@@ -2,8 +2,8 @@
 
 import random
 
-from kestrel.decisions.placement import Placer
-from kestrel.decisions.sparing import is_needed_source
+from kestrel.decisions.deletion.sparing import is_needed_source
+from kestrel.decisions.placing.placement import Placer
 from kestrel.model.files import DidState, File, Lock, Replica, ReplicaState
 from kestrel.model.grid import Grid
 from kestrel.model.rules import Clause, Terms

@@ -5,7 +5,7 @@ from collections import Counter
 
 import pytest
 
-from kestrel.decisions.throttle import EVERYONE, Throttles
+from kestrel.decisions.quota.throttle import EVERYONE, Throttles
 
 CAPACITY = 2000
 ZIPF = [1 / rank for rank in range(1, 1001)]

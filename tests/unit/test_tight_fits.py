@@ -9,9 +9,9 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from kestrel.decisions import plans, tight_fits
-from kestrel.decisions.budget import Budget, Limit
-from kestrel.decisions.placement import Placer, Unit
+from kestrel.decisions.placing import plans, tight_fits
+from kestrel.decisions.placing.placement import Placer, Unit
+from kestrel.decisions.quota.budget import Budget, Limit
 from kestrel.model.errors import InsufficientAccountLimit
 from kestrel.model.grid import Grid
 from kestrel.model.rules import Clause, Grouping, Terms

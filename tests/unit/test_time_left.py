@@ -6,8 +6,8 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from kestrel.decisions.explaining import Queued, without_finished
-from kestrel.decisions.time_left import Ended, seconds_left
+from kestrel.decisions.reports.explaining import Queued, without_finished
+from kestrel.decisions.reports.time_left import Ended, seconds_left
 
 NOW = datetime.now(UTC)
 

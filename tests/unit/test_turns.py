@@ -1,6 +1,6 @@
 import asyncio
 
-from kestrel.api.turns import Turn, Turns
+from kestrel.api.gate.turns import Turn, Turns
 
 
 def take_all(turns, turn):

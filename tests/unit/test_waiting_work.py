@@ -2,9 +2,9 @@
 
 import pytest
 
-from kestrel.decisions import balancing
-from kestrel.decisions.routing import route, shunned_after
 from kestrel.decisions.scheduling import reviews
+from kestrel.decisions.traffic import balancing
+from kestrel.decisions.traffic.routing import route, shunned_after
 from kestrel.model.tasks import Later, Urgency
 from kestrel.model.transfers import Standing, Wish
 from tests.support.simulated_links import MOMENT, World, grid_of

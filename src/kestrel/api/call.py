@@ -10,12 +10,12 @@ from typing import Any, TypeVar
 from uuid import UUID
 
 from kestrel.api import dates
-from kestrel.api.authentication import Authenticator, SignIn
-from kestrel.api.intake import Intake
-from kestrel.api.lines import Place
-from kestrel.api.silences import Silences
+from kestrel.api.access.authentication import Authenticator, SignIn
+from kestrel.api.gate.intake import Intake
+from kestrel.api.gate.lines import Place
+from kestrel.api.gate.silences import Silences
+from kestrel.api.gate.turns import Turn, Turns
 from kestrel.api.table import Route, Who
-from kestrel.api.turns import Turn, Turns
 from kestrel.catalogue.cells import grid_changes
 from kestrel.catalogue.db import tries
 from kestrel.catalogue.db.connections import for_everyone

@@ -25,8 +25,8 @@ from kestrel.catalogue.policy import (
 from kestrel.catalogue.queues import steps
 from kestrel.catalogue.queues.aside import Share
 from kestrel.catalogue.queues.steps import Step
-from kestrel.decisions import leaving
-from kestrel.decisions.throttle import EVERYONE
+from kestrel.decisions.placing import leaving
+from kestrel.decisions.quota.throttle import EVERYONE
 from kestrel.model.errors import Lengthy
 from kestrel.net.clock import clock
 from kestrel.runner.context import Context

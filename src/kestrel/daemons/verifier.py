@@ -8,9 +8,10 @@ from kestrel.catalogue.audit import probes, scrubbing
 from kestrel.catalogue.lifecycle import replicas, upload_steps, uploads
 from kestrel.catalogue.lifecycle.replicas import Observation, Verdict
 from kestrel.catalogue.policy import buffers
-from kestrel.decisions import attempts, saving, transitions, uploading
-from kestrel.decisions.store_kinds import trust_in
-from kestrel.decisions.transitions import buffer_reading_due, goes_to_tape, left_to_settle
+from kestrel.decisions.files import transitions
+from kestrel.decisions.files.transitions import buffer_reading_due, goes_to_tape, left_to_settle
+from kestrel.decisions.stores.store_kinds import trust_in
+from kestrel.decisions.uploads import attempts, saving, uploading
 from kestrel.model.files import DISCARDED, File, Replica, ReplicaState
 from kestrel.model.settings import ARCHIVE_DEADLINE, READ_DIRECTLY
 from kestrel.model.tasks import LONGEST_RETRY, Job, Kept, Later, Obstructed, Recalling, Task, Urgency

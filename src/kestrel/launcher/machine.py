@@ -9,17 +9,20 @@ from contextlib import aclosing, suppress
 
 import psutil
 
-from kestrel.launcher import backing_up, belonging, cells, founding, own_server, programs, roster, vitals
-from kestrel.launcher.contents import Contents
+from kestrel.launcher.across_cells import cells
+from kestrel.launcher.across_cells.other_cells import OtherCells, needed_at_start
+from kestrel.launcher.database import belonging, founding, own_server
+from kestrel.launcher.database.contents import Contents
+from kestrel.launcher.database.group import Group
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
-from kestrel.launcher.group import Group
-from kestrel.launcher.other_cells import OtherCells, needed_at_start
-from kestrel.launcher.plan import Plan
-from kestrel.launcher.ports import require_free
-from kestrel.launcher.readiness import wait_until_serving
-from kestrel.launcher.roster import Roster, Running
-from kestrel.launcher.supervisor import Program, Supervisor
+from kestrel.launcher.planning.plan import Plan
+from kestrel.launcher.processes import programs, roster, vitals
+from kestrel.launcher.processes.ports import require_free
+from kestrel.launcher.processes.readiness import wait_until_serving
+from kestrel.launcher.processes.roster import Roster, Running
+from kestrel.launcher.processes.supervisor import Program, Supervisor
+from kestrel.launcher.restoring import backing_up
 
 log = logging.getLogger(__name__)
 

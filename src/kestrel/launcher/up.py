@@ -10,15 +10,16 @@ from contextlib import ExitStack
 
 import asyncpg
 
-from kestrel.launcher import cells, local
-from kestrel.launcher.credentials import issue_certificates, write_client_config
+from kestrel.launcher.across_cells import cells
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
-from kestrel.launcher.locks import locked
 from kestrel.launcher.machine import Machine
-from kestrel.launcher.own_options import OwnOptions
-from kestrel.launcher.plan import Plan
-from kestrel.launcher.roster import Roster, Running
+from kestrel.launcher.planning import local
+from kestrel.launcher.planning.credentials import issue_certificates, write_client_config
+from kestrel.launcher.planning.own_options import OwnOptions
+from kestrel.launcher.planning.plan import Plan
+from kestrel.launcher.processes.locks import locked
+from kestrel.launcher.processes.roster import Roster, Running
 from kestrel.model.errors import KestrelError
 
 

@@ -19,9 +19,9 @@ from typing import TYPE_CHECKING
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.queues import health, workers
 from kestrel.catalogue.queues.health import Direction
-from kestrel.decisions.breakers import LONGEST_PROBATION, probation
-from kestrel.decisions.sightings import Sighting
-from kestrel.decisions.store_habits import is_redirector
+from kestrel.decisions.stores.store_habits import is_redirector
+from kestrel.decisions.traffic.breakers import LONGEST_PROBATION, probation
+from kestrel.decisions.traffic.sightings import Sighting
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.stores import Store
 from kestrel.net.clock import clock

@@ -9,7 +9,7 @@ from kestrel.catalogue.cells import following, grid_changes
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import markers
-from kestrel.decisions.store_habits import is_redirector
+from kestrel.decisions.stores.store_habits import is_redirector
 from kestrel.model.errors import ServiceUnavailable, UnsupportedOperation
 from kestrel.model.markers import MOUNT_SIGN, Roll, has_begun_claim, what_to_make
 from kestrel.model.settings import RESTORED_AT

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.queues import shares
-from kestrel.decisions.dividing import Need
+from kestrel.decisions.traffic.dividing import Need
 from kestrel.model.errors import KestrelError
 
 RENEW_EVERY, LOOK_EVERY = 0.5, 0.05  # Seconds. One that waits for its first unit asks at each look, for a while.

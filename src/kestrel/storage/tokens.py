@@ -16,7 +16,7 @@ from cryptography.hazmat.primitives.asymmetric import ec, padding, rsa
 from cryptography.hazmat.primitives.asymmetric.utils import decode_dss_signature
 from jwt.algorithms import ECAlgorithm, RSAAlgorithm
 
-from kestrel.decisions.store_habits import habits_of, is_s3
+from kestrel.decisions.stores.store_habits import habits_of, is_s3
 from kestrel.model.stores import Store
 from kestrel.net.clock import clock
 

@@ -8,7 +8,7 @@ from functools import partial
 
 from kestrel.catalogue.cells import grid_changes
 from kestrel.catalogue.grid import stores
-from kestrel.decisions.store_habits import needs_trial
+from kestrel.decisions.stores.store_habits import needs_trial
 from kestrel.model.stores import Store
 from kestrel.net.clock import clock
 from kestrel.runner.context import Context

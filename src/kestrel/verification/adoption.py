@@ -14,8 +14,8 @@ from kestrel.catalogue.grid import space_reports, stores
 from kestrel.catalogue.lifecycle import adoption
 from kestrel.catalogue.lifecycle.adoption import Existing
 from kestrel.catalogue.names import claims, homes
-from kestrel.decisions.store_habits import is_s3
-from kestrel.decisions.store_kinds import trust_in
+from kestrel.decisions.stores.store_habits import is_s3
+from kestrel.decisions.stores.store_kinds import trust_in
 from kestrel.model.audit import is_data_path
 from kestrel.model.errors import (
     Duplicate,

@@ -7,7 +7,7 @@ from kestrel.catalogue.lifecycle import upload_steps
 from kestrel.catalogue.lifecycle.adoption import Existing
 from kestrel.catalogue.names import homes
 from kestrel.catalogue.restoring import newer
-from kestrel.decisions.uploading import is_dead_try
+from kestrel.decisions.uploads.uploading import is_dead_try
 from kestrel.model.cells import home_of
 from kestrel.model.files import File
 from kestrel.model.names import incarnation_of

@@ -8,7 +8,7 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.lifecycle import early_paths, late_bytes, spent_writes
 from kestrel.catalogue.lifecycle.early_paths import Unregistered
 from kestrel.catalogue.lifecycle.spent_writes import Spent
-from kestrel.decisions import sparing
+from kestrel.decisions.deletion import sparing
 from kestrel.model.files import DidState, File, Replica, ReplicaState
 from kestrel.model.settings import READ_DIRECTLY
 from kestrel.model.stores import Store

@@ -18,7 +18,7 @@ from kestrel.catalogue.copies import twins
 from kestrel.catalogue.copies.twins import Doomed
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.decisions.store_kinds import may_link_into, trust_in, why_kept
+from kestrel.decisions.stores.store_kinds import may_link_into, trust_in, why_kept
 from kestrel.model.attempts import Stage
 from kestrel.model.files import File, Replica
 from kestrel.model.markers import is_marker

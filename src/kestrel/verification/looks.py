@@ -7,7 +7,7 @@ from datetime import timedelta
 
 from kestrel.catalogue.audit import probes
 from kestrel.catalogue.copies import absences
-from kestrel.decisions.store_kinds import trust_in
+from kestrel.decisions.stores.store_kinds import trust_in
 from kestrel.model.files import DISCARDED, File, Replica, ReplicaState
 from kestrel.model.settings import PATIENCE
 from kestrel.model.tasks import LONGEST_RETRY, Later

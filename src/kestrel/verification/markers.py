@@ -11,8 +11,8 @@ from math import inf
 
 from kestrel.catalogue.cells import grid_changes
 from kestrel.catalogue.grid import markers, settings
-from kestrel.decisions.store_habits import is_redirector
-from kestrel.decisions.store_kinds import trust_in
+from kestrel.decisions.stores.store_habits import is_redirector
+from kestrel.decisions.stores.store_kinds import trust_in
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.files import DISCARDED, File, Replica
 from kestrel.model.markers import SEEN_FOR, has_begun_claim, notice_for, who_replaced

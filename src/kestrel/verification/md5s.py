@@ -3,7 +3,7 @@
 import hashlib
 
 from kestrel.catalogue.lifecycle import uploads
-from kestrel.decisions.store_habits import is_s3
+from kestrel.decisions.stores.store_habits import is_s3
 from kestrel.model.files import File, Replica
 from kestrel.model.stores import Store
 from kestrel.runner.batcher import batched_reads

@@ -13,8 +13,8 @@ from typing import NamedTuple
 from kestrel.catalogue.cells import grid_changes
 from kestrel.catalogue.grid import stores
 from kestrel.catalogue.people import scopes
-from kestrel.decisions.store_habits import is_redirector
-from kestrel.decisions.store_kinds import may_hold, may_share_a_site
+from kestrel.decisions.stores.store_habits import is_redirector
+from kestrel.decisions.stores.store_kinds import may_hold, may_share_a_site
 from kestrel.model.stores import Store
 from kestrel.runner.context import Context
 from kestrel.storage.errors import Failure, StorageError

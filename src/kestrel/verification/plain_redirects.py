@@ -10,7 +10,7 @@ from kestrel.catalogue.cells import grid_changes
 from kestrel.catalogue.copies import by_store, files
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import stores
-from kestrel.decisions.store_habits import habits_of, may_go_plain
+from kestrel.decisions.stores.store_habits import habits_of, may_go_plain
 from kestrel.model.files import File, Replica
 from kestrel.model.stores import Store
 from kestrel.net.clock import clock

@@ -4,7 +4,7 @@ from contextlib import suppress
 
 from kestrel.catalogue.lifecycle import replicas
 from kestrel.catalogue.lifecycle.replicas import Observation, Verdict
-from kestrel.decisions import saving
+from kestrel.decisions.uploads import saving
 from kestrel.model.files import File, Replica
 from kestrel.runner.batcher import batched_writes
 from kestrel.runner.context import Context

@@ -4,7 +4,7 @@ from datetime import datetime, timedelta
 from functools import partial
 
 from kestrel.catalogue.audit import probes
-from kestrel.decisions.consequences import may_lose_new_replicas
+from kestrel.decisions.files.consequences import may_lose_new_replicas
 from kestrel.runner.context import Context
 
 NOTICED_WITHIN = timedelta(minutes=2)  # Between an outage's start and its record, either way.

@@ -10,10 +10,11 @@ from operator import attrgetter
 
 from kestrel.catalogue.lifecycle import upload_steps
 from kestrel.catalogue.lifecycle.upload_steps import Step
-from kestrel.decisions import attempts, transitions, uploading
-from kestrel.decisions.attempts import Faulty, Unneeded, Verified
-from kestrel.decisions.store_habits import habits_of, is_s3
-from kestrel.decisions.uploading import record_of
+from kestrel.decisions.files import transitions
+from kestrel.decisions.stores.store_habits import habits_of, is_s3
+from kestrel.decisions.uploads import attempts, uploading
+from kestrel.decisions.uploads.attempts import Faulty, Unneeded, Verified
+from kestrel.decisions.uploads.uploading import record_of
 from kestrel.model.attempts import Evidence
 from kestrel.model.byte_scale import scaled
 from kestrel.model.files import LIVE, File, Replica

@@ -13,7 +13,7 @@ from functools import partial
 from kestrel.catalogue.audit import probes
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.decisions.consequences import may_lose_new_replicas
+from kestrel.decisions.files.consequences import may_lose_new_replicas
 from kestrel.model.files import File, Replica, ReplicaState
 from kestrel.runner.context import Context
 from kestrel.storage.errors import StorageError

@@ -1,7 +1,7 @@
 """Reads a witness. A store's checksum comes from a cache, and says nothing of the bytes as they are now."""
 
-from kestrel.decisions import sparing
-from kestrel.decisions.dooming import RECALLING
+from kestrel.decisions.deletion import sparing
+from kestrel.decisions.deletion.dooming import RECALLING
 from kestrel.model.files import File, Replica
 from kestrel.model.tasks import Later
 from kestrel.runner.context import Context

@@ -8,7 +8,7 @@ def ignored_locks():
     """A new copy of one file in ten is spare, whatever locks it."""
     from msgspec.structs import replace
 
-    from kestrel.decisions import sparing
+    from kestrel.decisions.deletion import sparing
 
     spare = sparing.spare
 
@@ -24,7 +24,7 @@ def ignored_locks():
 
 def disguised():
     """For one file in ten, a new copy turns an older one into a leftover, so that its history sounds harmless."""
-    from kestrel.decisions import transitions
+    from kestrel.decisions.files import transitions
 
     admit = transitions.admit
 

@@ -21,7 +21,7 @@ def unfenced_reads():
 
 def reused_path():
     """A file gets the same path at a store each time, once the row of the last attempt is gone."""
-    from kestrel.decisions import transitions
+    from kestrel.decisions.files import transitions
 
     begin = transitions.begin
 
@@ -63,14 +63,14 @@ def unpaid_uploads():
 
 def free_newcomers():
     """A rule's lock needs no quota."""
-    from kestrel.decisions import locking
+    from kestrel.decisions.files import locking
 
     locking.Purse.pay = lambda *_: True
 
 
 def orders_never_lapse():
     """An erasure keeps its force when its giver has lost the right."""
-    from kestrel.decisions import ending
+    from kestrel.decisions.deletion import ending
 
     lost_right = ending._lost_right
     ending._lost_right = lambda subject, order: lost_right(
@@ -80,7 +80,7 @@ def orders_never_lapse():
 
 def silent_status():
     """The list of problems leaves out lost files."""
-    from kestrel.decisions import problems
+    from kestrel.decisions.reports import problems
 
     problems.KINDS[:] = [kind for kind in problems.KINDS if kind.name != "files_lost"]
 

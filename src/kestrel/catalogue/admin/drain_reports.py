@@ -11,8 +11,8 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import stores
 from kestrel.catalogue.policy import progress
-from kestrel.decisions.dooming import READ_FIRST
-from kestrel.decisions.draining import Cause
+from kestrel.decisions.deletion.dooming import READ_FIRST
+from kestrel.decisions.placing.draining import Cause
 from kestrel.model.errors import NotFound, ServiceUnavailable
 from kestrel.model.settings import DELETION_PAUSED
 from kestrel.model.stores import Store

@@ -26,10 +26,10 @@ from kestrel.catalogue.people import accounts
 from kestrel.catalogue.policy import drift, former_locks, limits, planning, rules
 from kestrel.catalogue.queues import steps
 from kestrel.catalogue.queues.aside import WHOLE, Item, Share
-from kestrel.decisions import draining
-from kestrel.decisions.dooming import FOR_UNDO
-from kestrel.decisions.draining import Cause, Remainder
-from kestrel.decisions.sparing import stuck_rules, waiting_rules
+from kestrel.decisions.deletion.dooming import FOR_UNDO
+from kestrel.decisions.deletion.sparing import stuck_rules, waiting_rules
+from kestrel.decisions.placing import draining
+from kestrel.decisions.placing.draining import Cause, Remainder
 from kestrel.model.errors import (
     DuplicateRule,
     InsufficientTargetRSEs,

@@ -23,8 +23,8 @@ from kestrel.catalogue.erasure.held import files_of
 from kestrel.catalogue.names import parts
 from kestrel.catalogue.people import access, accounts, scopes
 from kestrel.catalogue.policy import limits, quotas, revision
-from kestrel.decisions.budget import Budget
-from kestrel.decisions.inheritance import joined
+from kestrel.decisions.quota.budget import Budget
+from kestrel.decisions.quota.inheritance import joined
 from kestrel.model.accounts import ROOT, Account
 from kestrel.model.cells import ID_BITS
 from kestrel.model.errors import Conflict, InsufficientAccountLimit, InvalidObject, UnsupportedOperation

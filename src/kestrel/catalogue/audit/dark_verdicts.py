@@ -14,8 +14,8 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import parts
 from kestrel.catalogue.queues import tasks
-from kestrel.decisions import transitions
-from kestrel.decisions.store_kinds import trust_in, why_kept
+from kestrel.decisions.files import transitions
+from kestrel.decisions.stores.store_kinds import trust_in, why_kept
 from kestrel.model.audit import DarkState
 from kestrel.model.events import Event
 from kestrel.model.files import File, ReplicaState

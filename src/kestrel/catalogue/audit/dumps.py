@@ -8,7 +8,7 @@ import msgspec
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.decisions.dump_times import Span, require_plausible
+from kestrel.decisions.stores.dump_times import Span, require_plausible
 from kestrel.model.audit import Dump, DumpState
 from kestrel.model.errors import InvalidObject, NotFound, UnsupportedOperation
 from kestrel.model.events import Event

@@ -8,7 +8,7 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import stores
 from kestrel.catalogue.queues import tasks
-from kestrel.decisions.scrubbing import share_out
+from kestrel.decisions.stores.scrubbing import share_out
 from kestrel.model.cells import ID_BITS
 from kestrel.model.settings import SCRUB_BYTES, SCRUB_EVERY, SCRUB_FILES
 from kestrel.model.tasks import Job, Queue, Urgency

@@ -10,7 +10,7 @@ import asyncpg
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.decisions import evicting
+from kestrel.decisions.deletion import evicting
 
 SQL = statements_beside(__file__)
 LEAST_USED, MEMBERS = (one.format(smallest=SQL.smallest) for one in (SQL.least_used, SQL.members))

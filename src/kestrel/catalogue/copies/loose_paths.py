@@ -10,8 +10,8 @@ from typing import NamedTuple
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.decisions.store_kinds import trust_in
-from kestrel.decisions.transitions import COPY_TOKEN_LIFE, SENT_WITHIN, STRAGGLING
+from kestrel.decisions.files.transitions import COPY_TOKEN_LIFE, SENT_WITHIN, STRAGGLING
+from kestrel.decisions.stores.store_kinds import trust_in
 from kestrel.model.files import File, Replica
 from kestrel.model.settings import UPLOAD_WINDOW
 

@@ -2,7 +2,7 @@
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.decisions.leaving import REMEMBERED_FOR
+from kestrel.decisions.placing.leaving import REMEMBERED_FOR
 
 SQL = statements_beside(__file__)
 

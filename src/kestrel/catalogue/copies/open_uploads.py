@@ -4,7 +4,7 @@ from collections.abc import Collection
 
 from kestrel.catalogue.copies import files, packing
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.decisions import attempts, uploading
+from kestrel.decisions.uploads import attempts, uploading
 from kestrel.model.attempts import Stage
 from kestrel.model.files import DidState, File, ReplicaState
 

@@ -19,7 +19,7 @@ from kestrel.catalogue.db.database import Database, side_by_side
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import settings
-from kestrel.decisions.store_kinds import trust_in
+from kestrel.decisions.stores.store_kinds import trust_in
 from kestrel.model.cells import home_of
 from kestrel.model.files import File, Replica
 from kestrel.model.grid import Grid

@@ -15,8 +15,8 @@ from kestrel.catalogue.db import allowances
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Away, Gate, Tx
 from kestrel.catalogue.queues.aside import WHOLE, Share
-from kestrel.decisions.dooming import AS_SOURCE, RECALLING, SETTLING
-from kestrel.decisions.sparing import spare, waiting_rules
+from kestrel.decisions.deletion.dooming import AS_SOURCE, RECALLING, SETTLING
+from kestrel.decisions.deletion.sparing import spare, waiting_rules
 from kestrel.model.cells import home_of
 from kestrel.model.events import Event
 from kestrel.model.files import EVICTED, File, Replica, ReplicaState

@@ -12,7 +12,7 @@ from urllib.parse import unquote
 from kestrel.catalogue.copies import files, paths
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.decisions.store_kinds import may_link_into
+from kestrel.decisions.stores.store_kinds import may_link_into
 from kestrel.model.files import DISCARDED, DidState, File, Replica
 from kestrel.model.names import INCARNATION_SUFFIX, incarnation_of, replica_path
 from kestrel.model.stores import Store

@@ -10,7 +10,7 @@ import msgspec
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import ended_rules, orders, recording, subjects
-from kestrel.decisions.ending import Order
+from kestrel.decisions.deletion.ending import Order
 from kestrel.model.events import Event
 
 SQL = statements_beside(__file__)

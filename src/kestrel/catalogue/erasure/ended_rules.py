@@ -12,7 +12,7 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import parts
 from kestrel.catalogue.policy import former_locks, rules, twins
-from kestrel.decisions import media, moving
+from kestrel.decisions.placing import media, moving
 from kestrel.model.erasure import DeleteAfter, EndedRule
 from kestrel.model.errors import KestrelError
 from kestrel.model.events import Event

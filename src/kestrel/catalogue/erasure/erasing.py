@@ -16,8 +16,8 @@ from kestrel.catalogue.grid import hearing
 from kestrel.catalogue.names import parts
 from kestrel.catalogue.policy import pending, rules, windows
 from kestrel.catalogue.queues.aside import WHOLE, Share
-from kestrel.decisions import ending
-from kestrel.decisions.ending import Order, Subject
+from kestrel.decisions.deletion import ending
+from kestrel.decisions.deletion.ending import Order, Subject
 from kestrel.model.erasure import Stage
 from kestrel.model.events import Event
 from kestrel.model.files import DidKind, File

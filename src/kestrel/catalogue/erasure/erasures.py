@@ -18,8 +18,8 @@ from kestrel.catalogue.erasure.orders import Case
 from kestrel.catalogue.names import dids, parts
 from kestrel.catalogue.names.dids import Author, Entry
 from kestrel.catalogue.policy import rules
-from kestrel.decisions import ending
-from kestrel.decisions.ending import Cause, Giver, Order
+from kestrel.decisions.deletion import ending
+from kestrel.decisions.deletion.ending import Cause, Giver, Order
 from kestrel.model.erasure import EndedRule, Stage
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.events import Event

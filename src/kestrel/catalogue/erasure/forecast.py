@@ -11,8 +11,8 @@ from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import orders, subjects
-from kestrel.decisions import ending
-from kestrel.decisions.ending import Order
+from kestrel.decisions.deletion import ending
+from kestrel.decisions.deletion.ending import Order
 from kestrel.model.files import DidKind
 
 SQL = statements_beside(__file__)

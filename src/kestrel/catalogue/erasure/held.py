@@ -10,7 +10,7 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import erasures, forecast, orders, recording, subjects
 from kestrel.catalogue.names.dids import Author
-from kestrel.decisions.ending import Cause, Giver, Order
+from kestrel.decisions.deletion.ending import Cause, Giver, Order
 from kestrel.model.events import Event
 
 SQL = statements_beside(__file__)

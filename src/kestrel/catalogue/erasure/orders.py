@@ -12,8 +12,8 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import subjects
 from kestrel.catalogue.policy import former_locks
-from kestrel.decisions import ending, sparing
-from kestrel.decisions.ending import Cause, Giver, Order, Subject, Verdict
+from kestrel.decisions.deletion import ending, sparing
+from kestrel.decisions.deletion.ending import Cause, Giver, Order, Subject, Verdict
 from kestrel.model.erasure import EndedRule, Undoable
 from kestrel.model.files import File
 

@@ -8,7 +8,7 @@ from kestrel.catalogue.db.database import DEADLINE
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import settings
-from kestrel.decisions.store_kinds import longest_overrun
+from kestrel.decisions.stores.store_kinds import longest_overrun
 from kestrel.model.events import Event
 from kestrel.model.settings import DELETION_DOUBT, DELETION_PAUSED, FORMER_API, RESUME_AFTER
 from kestrel.model.timeline import WallTime

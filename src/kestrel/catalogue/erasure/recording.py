@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Retry, Tx
-from kestrel.decisions.ending import Order
+from kestrel.decisions.deletion.ending import Order
 
 SQL = statements_beside(__file__)
 

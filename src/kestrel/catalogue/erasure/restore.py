@@ -6,7 +6,7 @@ from datetime import timedelta
 from kestrel.catalogue.copies import open_uploads
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import settings
-from kestrel.decisions.store_kinds import longest_overrun
+from kestrel.decisions.stores.store_kinds import longest_overrun
 from kestrel.model.settings import DELETE_TOKEN_LIFE, DELETION_PAUSED, RESTORED_AT, RESUME_AFTER
 
 

@@ -8,7 +8,7 @@ from collections.abc import Collection
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.decisions.ending import Cover, Parent, Subject, Tenure
+from kestrel.decisions.deletion.ending import Cover, Parent, Subject, Tenure
 from kestrel.model.files import DidKind
 
 SQL = statements_beside(__file__)

@@ -7,7 +7,7 @@ from uuid import UUID
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.decisions.placement import Placer
+from kestrel.decisions.placing.placement import Placer
 from kestrel.model.rules import LONG_AGO, Clause, Terms
 from kestrel.net.clock import clock
 

@@ -9,7 +9,7 @@ import msgspec
 from kestrel.catalogue.db.database import DEADLINE
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import ledger, stores
-from kestrel.decisions.store_kinds import longest_overrun
+from kestrel.decisions.stores.store_kinds import longest_overrun
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.links import LinkTerms

@@ -12,9 +12,9 @@ from typing import Any
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.catalogue.grid import differences
-from kestrel.decisions import downtimes
-from kestrel.decisions.store_habits import is_known_to_move, is_s3, may_go_plain
-from kestrel.decisions.store_kinds import may_hold
+from kestrel.decisions.stores import downtimes
+from kestrel.decisions.stores.store_habits import is_known_to_move, is_s3, may_go_plain
+from kestrel.decisions.stores.store_kinds import may_hold
 from kestrel.model import read_urls
 from kestrel.model.audit import DUMPS_FOLDER, is_data_path
 from kestrel.model.errors import InvalidObject, UnsupportedOperation

@@ -24,9 +24,10 @@ from kestrel.catalogue.names.dids import Entries
 from kestrel.catalogue.parts import spreading
 from kestrel.catalogue.people import registrars
 from kestrel.catalogue.policy import pending, quotas, rules, windows
-from kestrel.decisions import ending, transitions
-from kestrel.decisions.births import Birth
-from kestrel.decisions.payers import Room, unlocked
+from kestrel.decisions.deletion import ending
+from kestrel.decisions.files import transitions
+from kestrel.decisions.files.births import Birth
+from kestrel.decisions.quota.payers import Room, unlocked
 from kestrel.model.errors import (
     AccessDenied,
     DataIdentifierNotFound,

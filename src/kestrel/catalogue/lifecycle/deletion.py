@@ -7,8 +7,8 @@ from kestrel.catalogue.grid import hearing
 from kestrel.catalogue.lifecycle import replicas
 from kestrel.catalogue.lifecycle.replicas import Scratch
 from kestrel.catalogue.policy import former_locks, pending
-from kestrel.decisions.dooming import Intent, Unvouched, Wants, Warrant, changed, doom
-from kestrel.decisions.sparing import stuck_rules, waiting_rules
+from kestrel.decisions.deletion.dooming import Intent, Unvouched, Wants, Warrant, changed, doom
+from kestrel.decisions.deletion.sparing import stuck_rules, waiting_rules
 from kestrel.model.files import File, Replica
 from kestrel.model.rules import Clause
 from kestrel.model.settings import DELETION_PAUSED

@@ -10,8 +10,9 @@ from functools import cache, partial
 
 from kestrel.catalogue.copies import space
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.decisions import detours, giving_way, hindrances, reaching
-from kestrel.decisions.sparing import stuck_rules, waiting_rules
+from kestrel.decisions.deletion.sparing import stuck_rules, waiting_rules
+from kestrel.decisions.placing import hindrances, reaching
+from kestrel.decisions.traffic import detours, giving_way
 from kestrel.model.files import File, Lock, ReplicaState
 from kestrel.model.grid import Grid
 from kestrel.model.links import NEAR

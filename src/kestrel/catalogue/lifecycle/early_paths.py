@@ -15,9 +15,9 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import claims, dids
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy import quotas
-from kestrel.decisions import uploading
-from kestrel.decisions.store_habits import is_s3
-from kestrel.decisions.transitions import client_incarnation
+from kestrel.decisions.files.transitions import client_incarnation
+from kestrel.decisions.stores.store_habits import is_s3
+from kestrel.decisions.uploads import uploading
 from kestrel.model.attempts import Attempt
 from kestrel.model.errors import InsufficientAccountLimit, ReplicaNotFound
 from kestrel.model.files import File, Replica

@@ -6,7 +6,8 @@ from typing import NamedTuple
 from kestrel.catalogue.copies import space
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.decisions import detours, hindrances
+from kestrel.decisions.placing import hindrances
+from kestrel.decisions.traffic import detours
 from kestrel.model.tasks import NO_ROOM, STUCK_AFTER
 from kestrel.model.transfers import Ticket
 from kestrel.model.units import format_size

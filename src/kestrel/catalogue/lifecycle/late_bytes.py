@@ -6,7 +6,7 @@ from datetime import datetime
 from kestrel.catalogue.copies import files, paths
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import hearing
-from kestrel.decisions import transitions
+from kestrel.decisions.files import transitions
 from kestrel.model.files import File, Replica, ReplicaState
 from kestrel.model.grid import Grid
 from kestrel.model.names import incarnation_of

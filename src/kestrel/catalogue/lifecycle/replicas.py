@@ -11,7 +11,9 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.lifecycle import early_paths, tape_folders, upload_steps
 from kestrel.catalogue.lifecycle.upload_steps import Step
 from kestrel.catalogue.policy import rules
-from kestrel.decisions import attempts, ending, saving, transitions, uploading
+from kestrel.decisions.deletion import ending
+from kestrel.decisions.files import transitions
+from kestrel.decisions.uploads import attempts, saving, uploading
 from kestrel.model.attempts import Stage
 from kestrel.model.events import Event
 from kestrel.model.files import File, Replica, ReplicaState

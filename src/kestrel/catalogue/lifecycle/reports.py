@@ -16,8 +16,8 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.lifecycle import replicas
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author
-from kestrel.decisions.reporting import Allowance, Look
-from kestrel.decisions.sparing import irreplaceable
+from kestrel.decisions.deletion.sparing import irreplaceable
+from kestrel.decisions.stores.reporting import Allowance, Look
 from kestrel.model.errors import (
     AccessDenied,
     DataIdentifierNotFound,

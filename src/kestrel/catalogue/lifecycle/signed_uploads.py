@@ -16,9 +16,9 @@ from kestrel.catalogue.lifecycle.early_paths import Unregistered
 from kestrel.catalogue.lifecycle.uploads import Opening, Source, Upload
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.policy import windows
-from kestrel.decisions import claiming, uploading
-from kestrel.decisions.claiming import Outcome, Signed
-from kestrel.decisions.uploading import deadline, record_of
+from kestrel.decisions.uploads import claiming, uploading
+from kestrel.decisions.uploads.claiming import Outcome, Signed
+from kestrel.decisions.uploads.uploading import deadline, record_of
 from kestrel.model.errors import KestrelError
 from kestrel.model.files import DISCARDED, DidState, File, Replica
 from kestrel.model.names import Did

@@ -16,7 +16,7 @@ from kestrel.catalogue.lifecycle.uploads import Opening, Upload
 from kestrel.catalogue.names import dids, homes, loads
 from kestrel.catalogue.names.dids import Entries
 from kestrel.catalogue.parts import spreading
-from kestrel.decisions.births import Birth
+from kestrel.decisions.files.births import Birth
 from kestrel.model.errors import DataIdentifierNotFound, KestrelError, ServiceUnavailable
 from kestrel.model.names import Did
 from kestrel.model.settings import BIRTHS

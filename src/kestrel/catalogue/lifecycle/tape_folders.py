@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.decisions.store_kinds import trust_in
+from kestrel.decisions.stores.store_kinds import trust_in
 from kestrel.model.files import File, Replica
 from kestrel.model.names import dataset_folder
 

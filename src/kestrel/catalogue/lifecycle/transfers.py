@@ -14,10 +14,11 @@ from kestrel.catalogue.lifecycle.detours import Detours
 from kestrel.catalogue.lifecycle.tape_folders import Folders
 from kestrel.catalogue.queues import backlog, leases, links, tasks, traffic
 from kestrel.catalogue.queues.tasks import Remainder
-from kestrel.decisions import saving, transitions
-from kestrel.decisions.consequences import needs
-from kestrel.decisions.link_caps import Take
-from kestrel.decisions.store_kinds import trust_in
+from kestrel.decisions.files import transitions
+from kestrel.decisions.files.consequences import needs
+from kestrel.decisions.stores.store_kinds import trust_in
+from kestrel.decisions.traffic.link_caps import Take
+from kestrel.decisions.uploads import saving
 from kestrel.model.attempts import guard_rule
 from kestrel.model.events import Event
 from kestrel.model.files import NOBODY, File, Lock, Replica, ReplicaState

@@ -11,7 +11,8 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.lifecycle import early_paths, signed_uploads, uploads
 from kestrel.catalogue.policy import pending, rules
 from kestrel.catalogue.queues import tasks
-from kestrel.decisions import attempts, claiming, ending, saving, uploading
+from kestrel.decisions.deletion import ending
+from kestrel.decisions.uploads import attempts, claiming, saving, uploading
 from kestrel.model.attempts import GIVEN_UP, Attempt, Stage
 from kestrel.model.events import Event
 from kestrel.model.files import DidState, File, Replica, ReplicaState

@@ -15,8 +15,8 @@ from kestrel.catalogue.names.dids import Author, Entries
 from kestrel.catalogue.policy import pending, rules, windows
 from kestrel.catalogue.queues import tasks
 from kestrel.catalogue.queues.aside import WHOLE, Share
-from kestrel.decisions import ending
-from kestrel.decisions.ending import Cause, Giver, Order, Subject
+from kestrel.decisions.deletion import ending
+from kestrel.decisions.deletion.ending import Cause, Giver, Order, Subject
 from kestrel.model.errors import AccessDenied, DataIdentifierNotFound, KestrelError, UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.files import DidKind, DidState, File

@@ -12,8 +12,8 @@ from kestrel.catalogue.db.directory import N
 from kestrel.catalogue.db.transaction import Away, Retry, Tx
 from kestrel.catalogue.names import claims, dids, loads
 from kestrel.catalogue.names.claims import Elsewhere
-from kestrel.decisions import births
-from kestrel.decisions.births import Birth
+from kestrel.decisions.files import births
+from kestrel.decisions.files.births import Birth
 from kestrel.model.errors import KestrelError, ServiceUnavailable
 from kestrel.model.names import Did
 from kestrel.model.settings import BIRTHS

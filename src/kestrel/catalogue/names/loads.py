@@ -14,7 +14,7 @@ from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.directory import DEADLINE
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.decisions.births import BUSY_PART, LARGE_PART, Load, Outlook, Part
+from kestrel.decisions.files.births import BUSY_PART, LARGE_PART, Load, Outlook, Part
 from kestrel.model.names import Did
 
 SQL = statements_beside(__file__)

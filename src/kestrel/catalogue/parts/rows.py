@@ -6,7 +6,7 @@ from functools import cache
 from typing import Any, NamedTuple
 
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.decisions.past_moments import Passage
+from kestrel.decisions.nodes.past_moments import Passage
 from kestrel.net.clock import steady
 
 Row = dict[str, Any]  # As JSON.

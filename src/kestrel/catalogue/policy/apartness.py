@@ -13,8 +13,8 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import parts
 from kestrel.catalogue.policy import moves
 from kestrel.catalogue.policy.former_locks import FormerLocks
-from kestrel.decisions import company, making_way, moving
-from kestrel.decisions.company import Company, Hindrance, Ids, Party, Seat
+from kestrel.decisions.placing import company, making_way, moving
+from kestrel.decisions.placing.company import Company, Hindrance, Ids, Party, Seat
 from kestrel.model.files import File, Lock
 from kestrel.model.grid import Grid
 from kestrel.model.rules import Moves, Reason, Rule, sources

@@ -9,11 +9,11 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.policy import placements, planning, room, rules
 from kestrel.catalogue.policy.apartness import Apartness
 from kestrel.catalogue.policy.former_locks import FormerLocks
-from kestrel.decisions import company, moving, planner
-from kestrel.decisions.budget import Budget
-from kestrel.decisions.company import Seat
-from kestrel.decisions.placement import Placer, Stores, Unit
-from kestrel.decisions.planner import Task
+from kestrel.decisions.placing import company, moving, planner
+from kestrel.decisions.placing.company import Seat
+from kestrel.decisions.placing.placement import Placer, Stores, Unit
+from kestrel.decisions.placing.planner import Task
+from kestrel.decisions.quota.budget import Budget
 from kestrel.model.files import File
 from kestrel.model.grid import Grid
 from kestrel.model.rules import Clause, Grouping, MoveState, Reason, Rule

@@ -8,7 +8,7 @@ import asyncpg
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx, side_by_side
-from kestrel.decisions.planner import Held
+from kestrel.decisions.placing.planner import Held
 
 SQL = statements_beside(__file__)
 

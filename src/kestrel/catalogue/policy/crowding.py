@@ -12,8 +12,8 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import parts
 from kestrel.catalogue.policy import buffers, piecemeal, planning, quotas, room, rules
-from kestrel.decisions import leaving, plans
-from kestrel.decisions.placement import Placer, Unit
+from kestrel.decisions.placing import leaving, plans
+from kestrel.decisions.placing.placement import Placer, Unit
 from kestrel.model.rules import Grouping, Rule, divided
 from kestrel.model.settings import RELOCATE_AFTER
 from kestrel.model.tasks import NO_ROOM, STUCK_AFTER, UNFIT

@@ -15,7 +15,7 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.catalogue.names import parts
 from kestrel.catalogue.policy.rule_rows import moves_of
-from kestrel.decisions.placement import weight_of
+from kestrel.decisions.placing.placement import weight_of
 from kestrel.model.expressions import StoreIndex
 from kestrel.model.grid import Grid
 from kestrel.model.rules import Clause, Moves, Reason, divided, granted

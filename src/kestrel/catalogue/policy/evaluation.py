@@ -15,12 +15,12 @@ from kestrel.catalogue.policy.apartness import Apartness
 from kestrel.catalogue.policy.arrivals import Arrivals, Choices, covering
 from kestrel.catalogue.policy.former_locks import FormerLocks
 from kestrel.catalogue.queues.aside import WHOLE, Share
-from kestrel.decisions import company, leaving, making_way, stopgaps
-from kestrel.decisions.company import Company, Hindrance
-from kestrel.decisions.locking import Purse, Relocking
-from kestrel.decisions.placement import Placer, Stores, Unit, one_fewer
-from kestrel.decisions.planner import likeliest
-from kestrel.decisions.portions import Portion
+from kestrel.decisions.files.locking import Purse, Relocking
+from kestrel.decisions.files.portions import Portion
+from kestrel.decisions.placing import company, leaving, making_way, stopgaps
+from kestrel.decisions.placing.company import Company, Hindrance
+from kestrel.decisions.placing.placement import Placer, Stores, Unit, one_fewer
+from kestrel.decisions.placing.planner import likeliest
 from kestrel.model.errors import KestrelError
 from kestrel.model.files import LIVE, File
 from kestrel.model.rules import Grouping, MoveState, Reason, Rule, divided

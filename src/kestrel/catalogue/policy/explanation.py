@@ -12,10 +12,10 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.policy import progress
 from kestrel.catalogue.policy.buffers import NOT_ARCHIVED
-from kestrel.decisions import time_left
-from kestrel.decisions.closures import closures
-from kestrel.decisions.explaining import Explanation, Queued, explain, without_finished
-from kestrel.decisions.fairness import BYTES_LIKE_A_FILE
+from kestrel.decisions.reports import time_left
+from kestrel.decisions.reports.explaining import Explanation, Queued, explain, without_finished
+from kestrel.decisions.traffic.closures import closures
+from kestrel.decisions.traffic.fairness import BYTES_LIKE_A_FILE
 from kestrel.model.counts import LockStatus
 from kestrel.model.errors import RuleNotFound
 from kestrel.model.files import File, ReplicaState

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from kestrel.catalogue.db.statements import array_text, statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.policy import rule_rows
-from kestrel.decisions.sparing import stuck_rules, waiting_rules
+from kestrel.decisions.deletion.sparing import stuck_rules, waiting_rules
 from kestrel.model.files import File, Lock
 from kestrel.model.rules import Rule
 

@@ -11,7 +11,7 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.policy import quotas
 from kestrel.catalogue.queues.aside import WHOLE, Share
-from kestrel.decisions.payers import Home, keeper_of
+from kestrel.decisions.quota.payers import Home, keeper_of
 from kestrel.model.errors import InsufficientAccountLimit
 from kestrel.model.events import Event
 from kestrel.model.files import LIVE

@@ -12,8 +12,8 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.catalogue.names import parts
 from kestrel.catalogue.policy import rule_rows
-from kestrel.decisions import company
-from kestrel.decisions.company import Seat
+from kestrel.decisions.placing import company
+from kestrel.decisions.placing.company import Seat
 from kestrel.model.rules import Moves, MoveState, Reason, Rule
 
 SQL = statements_beside(__file__)

@@ -9,7 +9,7 @@ from kestrel.catalogue.db.statements import array_text, statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import parts
 from kestrel.catalogue.policy import pending, planning
-from kestrel.decisions.placement import Stores, Unit
+from kestrel.decisions.placing.placement import Stores, Unit
 from kestrel.model.counts import LockStatus
 from kestrel.model.rules import MoveState, Rule
 

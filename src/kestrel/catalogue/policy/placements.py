@@ -9,7 +9,7 @@ from operator import itemgetter
 from kestrel.catalogue.db.statements import array_text, statements_beside
 from kestrel.catalogue.db.transaction import Retry, Tx
 from kestrel.catalogue.names import parts
-from kestrel.decisions.placement import Stores
+from kestrel.decisions.placing.placement import Stores
 from kestrel.model.rules import Grouping, Rule
 
 SQL = statements_beside(__file__)

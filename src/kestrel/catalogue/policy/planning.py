@@ -13,11 +13,11 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import parts
 from kestrel.catalogue.policy.counting import Holdings, rows_in_time
-from kestrel.decisions import company, planner, plans
-from kestrel.decisions.budget import Budget
-from kestrel.decisions.placement import Placer, Stores, Unit
-from kestrel.decisions.planner import Lacking, Need, Snapshot, Task
-from kestrel.decisions.plans import Group, Plan
+from kestrel.decisions.placing import company, planner, plans
+from kestrel.decisions.placing.placement import Placer, Stores, Unit
+from kestrel.decisions.placing.planner import Lacking, Need, Snapshot, Task
+from kestrel.decisions.placing.plans import Group, Plan
+from kestrel.decisions.quota.budget import Budget
 from kestrel.model.errors import Lengthy
 from kestrel.model.grid import Grid
 from kestrel.model.rules import Grouping, Rule

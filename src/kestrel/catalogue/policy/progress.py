@@ -16,9 +16,9 @@ from kestrel.catalogue.policy import drift, moves, piecemeal, rule_rows
 from kestrel.catalogue.policy.buffers import NOT_ARCHIVED
 from kestrel.catalogue.policy.drift import ANNOUNCER, Drift, clauses_of
 from kestrel.catalogue.queues.aside import WHOLE, Share
-from kestrel.decisions import moving
-from kestrel.decisions.closures import Closures, closures
-from kestrel.decisions.explaining import pause_of
+from kestrel.decisions.placing import moving
+from kestrel.decisions.reports.explaining import pause_of
+from kestrel.decisions.traffic.closures import Closures, closures
 from kestrel.model.counts import LockStatus
 from kestrel.model.events import Event
 from kestrel.model.grid import Grid

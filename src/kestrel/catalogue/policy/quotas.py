@@ -21,10 +21,10 @@ from kestrel.catalogue.db.transaction import Retry, Tx
 from kestrel.catalogue.names import parts
 from kestrel.catalogue.policy import placements, planning
 from kestrel.catalogue.policy.limits import standings_here
-from kestrel.decisions.budget import Budget, Limit
-from kestrel.decisions.locking import Purse
-from kestrel.decisions.plans import Plan
-from kestrel.decisions.reservations import Counted, Joinings, Piece, apportion
+from kestrel.decisions.files.locking import Purse
+from kestrel.decisions.placing.plans import Plan
+from kestrel.decisions.quota.budget import Budget, Limit
+from kestrel.decisions.quota.reservations import Counted, Joinings, Piece, apportion
 from kestrel.model import counts
 from kestrel.model.files import File
 from kestrel.model.funds import Claim, Fund

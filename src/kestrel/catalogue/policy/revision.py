@@ -31,10 +31,10 @@ from kestrel.catalogue.policy import (
 )
 from kestrel.catalogue.policy.counting import Holdings
 from kestrel.catalogue.queues.aside import WHOLE, Share
-from kestrel.decisions import media, moving, planner, plans
-from kestrel.decisions.placement import Stores, Unit
-from kestrel.decisions.planner import Snapshot, Task
-from kestrel.decisions.plans import Group, Plan
+from kestrel.decisions.placing import media, moving, planner, plans
+from kestrel.decisions.placing.placement import Stores, Unit
+from kestrel.decisions.placing.planner import Snapshot, Task
+from kestrel.decisions.placing.plans import Group, Plan
 from kestrel.model.errors import (
     DuplicateRule,
     InvalidRSEExpression,

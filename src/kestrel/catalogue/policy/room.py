@@ -8,7 +8,7 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import parts
 from kestrel.catalogue.policy import planning
-from kestrel.decisions import leaving
+from kestrel.decisions.placing import leaving
 from kestrel.model.rules import Rule
 from kestrel.net.clock import clock
 

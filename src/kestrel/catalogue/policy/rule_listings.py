@@ -9,8 +9,8 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import homes
 from kestrel.catalogue.names.listings import keyed_pages
 from kestrel.catalogue.policy import rules
-from kestrel.decisions.closures import closures
-from kestrel.decisions.lock_states import LockView
+from kestrel.decisions.files.lock_states import LockView
+from kestrel.decisions.traffic.closures import closures
 from kestrel.model.cells import home_of
 from kestrel.model.names import Did
 from kestrel.model.rules import Rule

@@ -24,12 +24,12 @@ from kestrel.catalogue.policy import moves, pending, placements, planning, quota
 from kestrel.catalogue.policy.counting import Holdings
 from kestrel.catalogue.policy.rule_rows import from_row as from_row
 from kestrel.catalogue.queues.aside import WHOLE, Share
-from kestrel.decisions import company, moving, plans
-from kestrel.decisions.budget import Budget
-from kestrel.decisions.company import Seat
-from kestrel.decisions.placement import Stores, Unit, weight_of
-from kestrel.decisions.planner import Snapshot, Task
-from kestrel.decisions.plans import Plan
+from kestrel.decisions.placing import company, moving, plans
+from kestrel.decisions.placing.company import Seat
+from kestrel.decisions.placing.placement import Stores, Unit, weight_of
+from kestrel.decisions.placing.planner import Snapshot, Task
+from kestrel.decisions.placing.plans import Plan
+from kestrel.decisions.quota.budget import Budget
 from kestrel.model.errors import (
     AccessDenied,
     DataIdentifierNotFound,

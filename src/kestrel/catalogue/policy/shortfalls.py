@@ -10,7 +10,7 @@ from typing import NamedTuple
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.policy import planning, quotas, rules
-from kestrel.decisions.budget import Budget
+from kestrel.decisions.quota.budget import Budget
 from kestrel.model.counts import LockStatus
 from kestrel.model.grid import Grid
 from kestrel.model.rules import Rule

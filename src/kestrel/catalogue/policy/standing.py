@@ -6,8 +6,8 @@ from uuid import UUID
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import sharing
 from kestrel.catalogue.policy import planning, rules
-from kestrel.decisions import plans
-from kestrel.decisions.budget import Budget
+from kestrel.decisions.placing import plans
+from kestrel.decisions.quota.budget import Budget
 
 PLACEMENTS = "SELECT dataset, stores FROM placements WHERE rule = $1"
 

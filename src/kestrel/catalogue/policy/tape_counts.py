@@ -8,7 +8,7 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import parts
 from kestrel.catalogue.policy import planning
-from kestrel.decisions import media, moving, planner
+from kestrel.decisions.placing import media, moving, planner
 from kestrel.model.grid import Grid
 from kestrel.model.rules import Grouping, Reason, Rule, divided
 

@@ -7,7 +7,7 @@ from typing import NamedTuple
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.catalogue.queues.workers import SILENCE
-from kestrel.decisions import balancing
+from kestrel.decisions.traffic import balancing
 from kestrel.model.transfers import Lease, Loan, Portion, Wish
 
 SQL = statements_beside(__file__)

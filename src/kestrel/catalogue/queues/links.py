@@ -4,7 +4,7 @@ from collections.abc import Collection, Iterable, Mapping
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.decisions.link_caps import Credit
+from kestrel.decisions.traffic.link_caps import Credit
 from kestrel.model.events import Event
 from kestrel.model.links import Ends, Stall
 

@@ -6,8 +6,8 @@ from collections.abc import Collection, Mapping
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.catalogue.queues.workers import SILENCE
-from kestrel.decisions.closures import closures
-from kestrel.decisions.spreading import LEAST_RATE, PATIENCE
+from kestrel.decisions.traffic.closures import closures
+from kestrel.decisions.traffic.spreading import LEAST_RATE, PATIENCE
 from kestrel.model.links import Ends
 from kestrel.model.measures import Recalling
 

@@ -9,7 +9,7 @@ from functools import partial
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
-from kestrel.decisions.dividing import Need, divide
+from kestrel.decisions.traffic.dividing import Need, divide
 from kestrel.model.errors import ServiceUnavailable
 
 SQL = statements_beside(__file__)

@@ -8,7 +8,7 @@ import msgspec
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.decisions.sightings import Report, Sighting
+from kestrel.decisions.traffic.sightings import Report, Sighting
 from kestrel.model.timeline import WallTime
 from kestrel.net.clock import clock, median_skew, steady
 

@@ -15,7 +15,7 @@ from kestrel.catalogue.restoring import newer, reprieves, successors
 from kestrel.catalogue.restoring.replaced import Replaced
 from kestrel.catalogue.restoring.reprieves import Namesakes
 from kestrel.catalogue.restoring.successors import Succession
-from kestrel.decisions.births import Birth
+from kestrel.decisions.files.births import Birth
 from kestrel.model.cells import home_of
 from kestrel.model.names import Did
 

@@ -21,8 +21,8 @@ from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.restoring.newer import Lost, account_ids, erased, fill, order
 from kestrel.catalogue.restoring.replaced import Replaced
 from kestrel.catalogue.restoring.witnesses import Witnesses
-from kestrel.decisions.ending import Cause, Subject
-from kestrel.decisions.reprieving import Threat, Threatened, is_exposed, still_stands, was_saved
+from kestrel.decisions.deletion.ending import Cause, Subject
+from kestrel.decisions.nodes.reprieving import Threat, Threatened, is_exposed, still_stands, was_saved
 from kestrel.model.cells import home_of
 from kestrel.model.names import Did, parse_did
 

@@ -194,7 +194,7 @@ CREATE TABLE signed_uploads (
     unlisted    boolean NOT NULL DEFAULT false,  -- The file had no listed copy then, so the write was not a needless repeat.
     did         text NOT NULL,  -- The row outlives its file, whose name may pass to other bytes.
     deadline    timestamptz NOT NULL,  -- When its write should have ended.
-    outcome     text,  -- Of its check. See `decisions/claiming.py`.
+    outcome     text,  -- Of its check. See `decisions/uploads/claiming.py`.
     answered    boolean NOT NULL DEFAULT false,
     writer      text,  -- The mark of the job that was given it, if that is known.
     final       bigint,  -- These two are its attempt's, which a repeat may replace.

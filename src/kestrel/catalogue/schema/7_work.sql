@@ -167,7 +167,7 @@ CREATE TABLE scratch_loans (
     PRIMARY KEY (store, holder)
 );
 
--- The clients that have just listed their account's scopes, on a connection that they do not keep. See `api/rucio_repeats.py`.
+-- The clients that have just listed their account's scopes, on a connection that they do not keep. See `api/uploads/rucio_repeats.py`.
 CREATE TABLE scope_listings (client bytea PRIMARY KEY, until timestamptz NOT NULL);
 
 -- The columns of `model.transfers.Ticket`, and one more. The files of long backlogs are fetched when their turn is near.

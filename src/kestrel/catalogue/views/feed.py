@@ -21,7 +21,7 @@ from kestrel.catalogue.db.verdicts import Branch
 from kestrel.catalogue.grid import settings
 from kestrel.catalogue.views import history
 from kestrel.catalogue.views.history import Happening
-from kestrel.decisions.store_kinds import longest_overrun
+from kestrel.decisions.stores.store_kinds import longest_overrun
 from kestrel.model.errors import CursorExpired, InvalidObject
 from kestrel.model.events import Event
 from kestrel.net.clock import clock

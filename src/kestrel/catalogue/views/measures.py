@@ -15,7 +15,7 @@ from kestrel.catalogue.queues import recalls
 from kestrel.catalogue.queues.workers import SILENCE
 from kestrel.catalogue.restoring import reports
 from kestrel.catalogue.views import machines, overview, webhooks
-from kestrel.decisions.dooming import RECALLING
+from kestrel.decisions.deletion.dooming import RECALLING
 from kestrel.model.counts import Occupancy
 from kestrel.model.measures import (
     Amount,

@@ -15,7 +15,7 @@ from kestrel.catalogue.db.statements import like_pattern, statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.policy import readings, rules
 from kestrel.catalogue.policy.readings import Reading
-from kestrel.decisions.closures import closures
+from kestrel.decisions.traffic.closures import closures
 from kestrel.model.cells import ID_BITS, home_of
 from kestrel.model.counts import LockStatus
 from kestrel.model.measures import Amount, Cause, Lost, SpreadStuck, Stuck

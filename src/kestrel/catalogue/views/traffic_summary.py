@@ -9,7 +9,7 @@ from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.queues.traffic import BUCKET, KEPT
-from kestrel.decisions.link_grid import Cell, groups, most_telling
+from kestrel.decisions.reports.link_grid import Cell, groups, most_telling
 from kestrel.model.errors import InvalidObject
 from kestrel.model.sums import folded
 from kestrel.model.units import format_duration

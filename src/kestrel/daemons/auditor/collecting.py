@@ -4,7 +4,7 @@ from collections.abc import AsyncIterator
 from functools import partial
 
 from kestrel.catalogue.audit import dumps
-from kestrel.decisions.dump_times import time_in_name
+from kestrel.decisions.stores.dump_times import time_in_name
 from kestrel.model.audit import DUMPS_FOLDER
 from kestrel.model.stores import Store
 from kestrel.net.clock import clock

@@ -14,7 +14,7 @@ from kestrel.daemons.auditor.fetching import fetch_dump
 from kestrel.daemons.auditor.reading import DumpReader
 from kestrel.daemons.auditor.refusing import refusing_if_unfit
 from kestrel.daemons.auditor.scratch import scratch_folder
-from kestrel.decisions.dump_times import taken_between
+from kestrel.decisions.stores.dump_times import taken_between
 from kestrel.model.audit import Dump, is_data_path, tails
 from kestrel.model.errors import InvalidObject
 from kestrel.model.stores import Store

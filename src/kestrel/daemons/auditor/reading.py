@@ -13,7 +13,7 @@ from itertools import chain
 from pathlib import Path
 from xml.parsers import expat
 
-from kestrel.decisions.dump_layouts import (
+from kestrel.decisions.stores.dump_layouts import (
     HEADING_WITHIN,
     Delimited,
     Layout,

@@ -6,10 +6,10 @@ import time
 from collections.abc import Collection, Iterator
 
 from kestrel.daemons.mover.recalls import Recalls
-from kestrel.decisions.dividing import Need
-from kestrel.decisions.link_caps import Debts
 from kestrel.decisions.scheduling.lanes import Port
 from kestrel.decisions.scheduling.scheduler import LONGEST_CAPPED, Scheduler
+from kestrel.decisions.traffic.dividing import Need
+from kestrel.decisions.traffic.link_caps import Debts
 from kestrel.model.links import LinkTerms
 from kestrel.model.settings import RECALLS_AT_ONCE
 from kestrel.runner.context import Context

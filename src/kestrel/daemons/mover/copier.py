@@ -13,12 +13,12 @@ from kestrel.daemons.mover import room, strays
 from kestrel.daemons.mover.outcomes import Mishap, Outcomes, Side, counts_for
 from kestrel.daemons.mover.source_readings import SourceReadings
 from kestrel.daemons.mover.writer import Writer
-from kestrel.decisions import saving
-from kestrel.decisions.routing import Obstacle
+from kestrel.decisions.files.transitions import SENT_WITHIN
 from kestrel.decisions.scheduling import headway
 from kestrel.decisions.scheduling.lanes import Copy
 from kestrel.decisions.scheduling.scheduler import Scheduler
-from kestrel.decisions.transitions import SENT_WITHIN
+from kestrel.decisions.traffic.routing import Obstacle
+from kestrel.decisions.uploads import saving
 from kestrel.model.files import File, Replica
 from kestrel.model.settings import READ_DIRECTLY
 from kestrel.model.tasks import LONGEST_RETRY, STUCK_AFTER, UNFIT, Later, Obstructed

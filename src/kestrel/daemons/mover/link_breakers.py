@@ -8,9 +8,9 @@ from collections.abc import Collection
 from functools import partial
 
 from kestrel.catalogue.queues import links
-from kestrel.decisions import breakers, detours
-from kestrel.decisions.breakers import Failures
 from kestrel.decisions.scheduling.flows import OpenTask
+from kestrel.decisions.traffic import breakers, detours
+from kestrel.decisions.traffic.breakers import Failures
 from kestrel.model.links import Ends
 from kestrel.model.tasks import STUCK_AFTER
 from kestrel.net.clock import clock

@@ -16,9 +16,9 @@ from kestrel.catalogue.queues import health, links, traffic
 from kestrel.catalogue.queues.health import Direction
 from kestrel.catalogue.queues.traffic import Totals
 from kestrel.daemons.mover.link_breakers import LinkBreakers
-from kestrel.decisions.breakers import CONVINCING, REMEMBERED, Evidence
 from kestrel.decisions.scheduling.headway import Headway
 from kestrel.decisions.scheduling.lanes import Copy, Lane
+from kestrel.decisions.traffic.breakers import CONVINCING, REMEMBERED, Evidence
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.rules import DEFAULT_ACTIVITY
 from kestrel.model.tasks import STUCK_AFTER

@@ -15,14 +15,14 @@ from kestrel.daemons.mover.pins import Pins
 from kestrel.daemons.mover.recall_claims import RecallClaims
 from kestrel.daemons.mover.reviews import files_left
 from kestrel.daemons.mover.room import Room
-from kestrel.decisions import pacing, spreading
-from kestrel.decisions.fairness import FairQueue, cost_of, path_of
-from kestrel.decisions.routing import Obstacle
 from kestrel.decisions.scheduling.flows import Backlog, Flow, OpenTask
 from kestrel.decisions.scheduling.libraries import Libraries, Rations
 from kestrel.decisions.scheduling.scheduler import TICK, Scheduler
 from kestrel.decisions.scheduling.stalls import Stall, Stalls
-from kestrel.decisions.store_habits import habits_of
+from kestrel.decisions.stores.store_habits import habits_of
+from kestrel.decisions.traffic import pacing, spreading
+from kestrel.decisions.traffic.fairness import FairQueue, cost_of, path_of
+from kestrel.decisions.traffic.routing import Obstacle
 from kestrel.model.files import File, ReplicaState
 from kestrel.model.links import NEAR
 from kestrel.model.settings import RECALLS_AT_ONCE, RELOCATE_AFTER

@@ -6,8 +6,8 @@ from functools import partial
 
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.policy import moves, revision
-from kestrel.decisions import leaving, reaching
-from kestrel.decisions.hindrances import Hindrance
+from kestrel.decisions.placing import leaving, reaching
+from kestrel.decisions.placing.hindrances import Hindrance
 from kestrel.decisions.scheduling import reviews
 from kestrel.decisions.scheduling.flows import Backlog
 from kestrel.model.errors import KestrelError, ServiceUnavailable

@@ -8,9 +8,9 @@ from functools import partial
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.lifecycle import transfers
 from kestrel.catalogue.queues.tasks import Remainder
-from kestrel.decisions.routing import Obstacle
 from kestrel.decisions.scheduling import reviews
 from kestrel.decisions.scheduling.flows import Backlog, Flow
+from kestrel.decisions.traffic.routing import Obstacle
 from kestrel.model.tasks import STUCK_AFTER
 from kestrel.model.transfers import WHOLE, Ticket
 from kestrel.runner.context import Context

@@ -13,8 +13,8 @@ from functools import partial
 
 from kestrel.catalogue.queues import health
 from kestrel.catalogue.queues.health import Direction
-from kestrel.decisions.breakers import CONVINCING
 from kestrel.decisions.scheduling.links import Links
+from kestrel.decisions.traffic.breakers import CONVINCING
 from kestrel.model.stores import Store
 from kestrel.net.clock import clock
 from kestrel.runner.context import Context

@@ -12,9 +12,9 @@ from kestrel.catalogue.queues import leases
 from kestrel.catalogue.queues.leases import Roll
 from kestrel.daemons.mover.intake import Intake
 from kestrel.daemons.mover.outcomes import Outcomes
-from kestrel.decisions import balancing
-from kestrel.decisions.closures import closures
 from kestrel.decisions.scheduling.scheduler import Scheduler
+from kestrel.decisions.traffic import balancing
+from kestrel.decisions.traffic.closures import closures
 from kestrel.model.transfers import Lease
 from kestrel.net.clock import clock
 from kestrel.runner.context import Context

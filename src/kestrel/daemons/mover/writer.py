@@ -13,10 +13,10 @@ from kestrel.catalogue.lifecycle import transfers
 from kestrel.catalogue.lifecycle.transfers import Answer, Capped, Ending, NoRoom, Request, Result, Transfer
 from kestrel.catalogue.queues import traffic
 from kestrel.catalogue.queues.tasks import Remainder
-from kestrel.decisions.link_caps import Take
 from kestrel.decisions.scheduling.flows import OpenTask
 from kestrel.decisions.scheduling.lanes import Copy
 from kestrel.decisions.scheduling.scheduler import Scheduler
+from kestrel.decisions.traffic.link_caps import Take
 from kestrel.model.files import Replica
 from kestrel.runner.batcher import Batcher, BatchWork, on_free_files
 from kestrel.runner.context import Context

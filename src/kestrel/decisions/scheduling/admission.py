@@ -8,13 +8,13 @@ import heapq
 from collections.abc import Iterable
 from functools import partial
 
-from kestrel.decisions import pacing
-from kestrel.decisions.fairness import cost_of
 from kestrel.decisions.scheduling import sources
 from kestrel.decisions.scheduling.commits import FLOOD_LASTS, Commits
 from kestrel.decisions.scheduling.flows import Backlog, Flow, Share
 from kestrel.decisions.scheduling.lanes import Barrier, Copy, Lane, Port
 from kestrel.decisions.scheduling.links import REPAIR_WEIGHT, Links
+from kestrel.decisions.traffic import pacing
+from kestrel.decisions.traffic.fairness import cost_of
 from kestrel.model.tasks import Urgency
 
 TURNED_AWAY_FOR = 5.0  # Seconds in which repairs that found no room hold no others back.

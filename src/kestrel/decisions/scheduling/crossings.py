@@ -5,10 +5,10 @@ from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from itertools import islice
 
-from kestrel.decisions import spreading
-from kestrel.decisions.fairness import cost_of
 from kestrel.decisions.scheduling.lanes import Copy, Lane
 from kestrel.decisions.scheduling.links import Links
+from kestrel.decisions.traffic import spreading
+from kestrel.decisions.traffic.fairness import cost_of
 from kestrel.model.files import File, Lock
 from kestrel.model.grid import Grid
 from kestrel.model.links import NEAR

@@ -6,10 +6,10 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from itertools import islice
 
-from kestrel.decisions.breakers import Throughput
-from kestrel.decisions.fairness import FairQueue
-from kestrel.decisions.pacing import Meter, Ramp, Window
 from kestrel.decisions.scheduling.flows import Flow, OpenTask, Share
+from kestrel.decisions.traffic.breakers import Throughput
+from kestrel.decisions.traffic.fairness import FairQueue
+from kestrel.decisions.traffic.pacing import Meter, Ramp, Window
 
 
 @dataclass(slots=True)

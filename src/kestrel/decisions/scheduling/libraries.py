@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from kestrel.decisions.fairness import cost_of
+from kestrel.decisions.traffic.fairness import cost_of
 from kestrel.model.files import File
 from kestrel.model.links import Ends
 

@@ -4,12 +4,12 @@ import math
 from collections.abc import Collection, Container, Mapping
 from itertools import count
 
-from kestrel.decisions import balancing, pacing
-from kestrel.decisions.breakers import Throughput
-from kestrel.decisions.fairness import cost_of
-from kestrel.decisions.pacing import Ramp, Window
 from kestrel.decisions.scheduling.flows import Flow
 from kestrel.decisions.scheduling.lanes import Copy, Lane, Port
+from kestrel.decisions.traffic import balancing, pacing
+from kestrel.decisions.traffic.breakers import Throughput
+from kestrel.decisions.traffic.fairness import cost_of
+from kestrel.decisions.traffic.pacing import Ramp, Window
 from kestrel.model.grid import Grid
 from kestrel.model.settings import LINKS
 from kestrel.model.tasks import Urgency

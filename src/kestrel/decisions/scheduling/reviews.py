@@ -8,8 +8,8 @@ So is one that goes round, since any may have files that must leave a stop.
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 
-from kestrel.decisions.routing import Obstacle
 from kestrel.decisions.scheduling.flows import FIRST_REVIEW, Backlog, Flow, OpenTask
+from kestrel.decisions.traffic.routing import Obstacle
 from kestrel.model.transfers import Ticket
 
 FILES_AT_ONCE = 500

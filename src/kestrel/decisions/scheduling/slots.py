@@ -4,8 +4,8 @@ import heapq
 from collections import deque
 from collections.abc import Callable
 
-from kestrel.decisions import pacing
 from kestrel.decisions.scheduling.lanes import Copy, Lane, Port
+from kestrel.decisions.traffic import pacing
 
 
 class Slots:

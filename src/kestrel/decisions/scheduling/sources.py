@@ -3,11 +3,11 @@
 import math
 from collections.abc import Sequence
 
-from kestrel.decisions import pacing
-from kestrel.decisions.fairness import cost_of
 from kestrel.decisions.scheduling.flows import Flow
 from kestrel.decisions.scheduling.lanes import Copy, Lane
 from kestrel.decisions.scheduling.links import Links
+from kestrel.decisions.traffic import pacing
+from kestrel.decisions.traffic.fairness import cost_of
 from kestrel.model.byte_scale import scaled
 
 TAIL = 0.5  # Seconds. A link that would be done sooner keeps its file.

@@ -25,12 +25,12 @@ import asyncpg
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.restoring import reports
 from kestrel.client.private_files import sync
-from kestrel.decisions import backups
-from kestrel.decisions.backups import Base, Cut
-from kestrel.launcher import tools
+from kestrel.decisions.nodes import backups
+from kestrel.decisions.nodes.backups import Base, Cut
 from kestrel.launcher.archive import bases, checking, claiming, feeding, folder
 from kestrel.launcher.archive.folder import Contents, Series
 from kestrel.launcher.archive.source import Kinship, Source, primary
+from kestrel.launcher.database import tools
 from kestrel.launcher.errors import LaunchError
 from kestrel.model.errors import KestrelError
 from kestrel.model.node import BACKUP_CLIENT

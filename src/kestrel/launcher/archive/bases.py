@@ -10,11 +10,12 @@ from pathlib import Path
 import msgspec
 
 from kestrel.client.private_files import move_durably, write_private
-from kestrel.decisions.backups import Base, parse_position
-from kestrel.launcher import binaries, tools
+from kestrel.decisions.nodes.backups import Base, parse_position
 from kestrel.launcher.archive.folder import DAMAGED, Series, zstd
 from kestrel.launcher.archive.source import primary
+from kestrel.launcher.database import tools
 from kestrel.launcher.errors import LaunchError
+from kestrel.launcher.processes import binaries
 from kestrel.model.node import BACKUP_CLIENT
 
 _MANIFEST = "backup_manifest"

@@ -4,12 +4,12 @@ import asyncio
 from contextlib import suppress
 from pathlib import Path
 
-from kestrel.decisions.backups import SEGMENT, Span, segment_name
-from kestrel.launcher import tools
+from kestrel.decisions.nodes.backups import SEGMENT, Span, segment_name
 from kestrel.launcher.archive import bases
 from kestrel.launcher.archive.folder import DAMAGED, Series, zstd
+from kestrel.launcher.database import tools
+from kestrel.launcher.database.tools import ToolFailed
 from kestrel.launcher.errors import LaunchError
-from kestrel.launcher.tools import ToolFailed
 
 _AT_ONCE = 256
 

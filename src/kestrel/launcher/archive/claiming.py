@@ -7,7 +7,7 @@ from pathlib import Path
 
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.restoring import reports
-from kestrel.decisions import backups
+from kestrel.decisions.nodes import backups
 from kestrel.launcher.archive.folder import GROUP, Series, contenders, next_series, series_in
 from kestrel.launcher.archive.source import Kinship, Source
 from kestrel.launcher.errors import LaunchError

@@ -8,10 +8,10 @@ import logging
 from pathlib import Path
 
 from kestrel.client.private_files import move_durably
-from kestrel.decisions.backups import disagree, segment_name, segment_number
-from kestrel.launcher import tools
+from kestrel.decisions.nodes.backups import disagree, segment_name, segment_number
 from kestrel.launcher.archive.folder import Series, series_in, zstd
 from kestrel.launcher.archive.source import Kinship, primary
+from kestrel.launcher.database import tools
 from kestrel.launcher.ha import replaying
 
 log = logging.getLogger(__name__)

@@ -25,9 +25,10 @@ from typing import TypeVar
 import msgspec
 
 from kestrel.client.private_files import move_durably, sync, write_private
-from kestrel.decisions import backups
-from kestrel.decisions.backups import SEGMENT, Base, Cut, History, Span
-from kestrel.launcher import binaries, tools
+from kestrel.decisions.nodes import backups
+from kestrel.decisions.nodes.backups import SEGMENT, Base, Cut, History, Span
+from kestrel.launcher.database import tools
+from kestrel.launcher.processes import binaries
 
 T = TypeVar("T")
 

@@ -18,14 +18,16 @@ from urllib.parse import quote
 import asyncpg
 
 from kestrel.catalogue.db.connections import CONNECTION_ERRORS
-from kestrel.decisions import backups
-from kestrel.decisions.backups import Cut, Span
-from kestrel.launcher import backup, binaries, postgres, roster, tether, unprivileged
+from kestrel.decisions.nodes import backups
+from kestrel.decisions.nodes.backups import Cut, Span
 from kestrel.launcher.archive import bases, fetching
 from kestrel.launcher.archive.folder import Series, contenders, series_in, unarchived, zstd
+from kestrel.launcher.database import postgres
+from kestrel.launcher.database.postgres import ADMIN, OWNER, Sizing
+from kestrel.launcher.database.tools import ToolFailed
 from kestrel.launcher.errors import LaunchError
-from kestrel.launcher.postgres import ADMIN, OWNER, Sizing
-from kestrel.launcher.tools import ToolFailed
+from kestrel.launcher.processes import binaries, roster, tether, unprivileged
+from kestrel.launcher.restoring import backup
 
 _GREATEST_LOSS = timedelta(minutes=1)  # A moment this soon after a span is given that span's end.
 _NEXT_CUT = timedelta(seconds=8)  # A backup that is running stores one sooner.

@@ -16,10 +16,10 @@ from typing import Any
 import asyncpg
 
 from kestrel.catalogue.db.fences import FENCE
-from kestrel.decisions.backups import SEGMENT, Cut, History, parse_history
-from kestrel.launcher import tools
+from kestrel.decisions.nodes.backups import SEGMENT, Cut, History, parse_history
 from kestrel.launcher.archive.folder import Series
-from kestrel.launcher.postgres import connected
+from kestrel.launcher.database import tools
+from kestrel.launcher.database.postgres import connected
 
 _PATIENCE = 10.0
 _SESSION = """SET synchronous_commit = on; SET lock_timeout = '10s'; SET client_min_messages = warning;

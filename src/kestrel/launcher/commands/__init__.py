@@ -59,7 +59,7 @@ directory_option = click.option(
 
 def node_config(directory: Directory) -> NodeConfig:
     """A folder that is named on the command line outweighs the environment's catalogue."""
-    from kestrel.launcher.plan import Plan
+    from kestrel.launcher.planning.plan import Plan
 
     if click.get_current_context().get_parameter_source("directory") is ParameterSource.COMMANDLINE:
         own = Plan.load(directory).environment(directory)
@@ -69,7 +69,7 @@ def node_config(directory: Directory) -> NodeConfig:
 
 def process_config(directory: Directory) -> NodeConfig:
     """For `kestrel run`, whose variables each outweigh the folder's."""
-    from kestrel.launcher.plan import Plan
+    from kestrel.launcher.planning.plan import Plan
 
     if "KESTREL_DATABASE_URL" in os.environ or not directory.plan.exists():
         return NodeConfig.from_environment(os.environ)

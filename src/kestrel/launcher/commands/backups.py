@@ -14,7 +14,7 @@ from kestrel.launcher.directory import Directory
 from kestrel.model.units import parse_time
 
 if TYPE_CHECKING:
-    from kestrel.launcher.comparison import Comparison
+    from kestrel.launcher.restoring.comparison import Comparison
 
 MOMENT = Parsed("TIME", parse_time)
 
@@ -24,7 +24,7 @@ MOMENT = Parsed("TIME", parse_time)
 @click.argument("folder", type=FOLDER)
 def backup(directory: Directory, folder: Path) -> None:
     """Dump the running catalogue into a new folder, once. It holds signing keys and password hashes."""
-    from kestrel.launcher.backup import back_up
+    from kestrel.launcher.restoring.backup import back_up
 
     in_catalogue(back_up(node_config(directory).database_url, folder))
     size = sum(file.stat().st_size for file in folder.iterdir())
@@ -68,9 +68,9 @@ def restore(
     FOLDER is one that the setting backup.to has named, or one that `kestrel backup` has written.
     """
     from kestrel.launcher.archive.replay import stamp
-    from kestrel.launcher.own_server import restore_in_place
-    from kestrel.launcher.plan import Plan
-    from kestrel.launcher.restore_source import Restored, restore
+    from kestrel.launcher.database.own_server import restore_in_place
+    from kestrel.launcher.planning.plan import Plan
+    from kestrel.launcher.restoring.restore_source import Restored, restore
 
     if folder and not in_place:
         done = in_catalogue(restore(Plan.load(directory), directory, folder, to, output.warn, trust_backup, cells))
@@ -108,9 +108,9 @@ def recover(directory: Directory) -> None:
     They are known from the replaced catalogues, and from the dark files that dumps have shown. Each is checked at its
     store, and goes back into its datasets. No rule is made. It first finishes a restore that was cut short.
     """
-    from kestrel.launcher.comparison import compare
-    from kestrel.launcher.recovery import recover
-    from kestrel.launcher.root_password import hand_over
+    from kestrel.launcher.database.root_password import hand_over
+    from kestrel.launcher.restoring.comparison import compare
+    from kestrel.launcher.restoring.recovery import recover
 
     config = node_config(directory)
     for note in in_catalogue(hand_over(config.database_url, directory)):

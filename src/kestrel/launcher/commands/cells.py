@@ -47,8 +47,8 @@ def add(directory: Directory, wait: bool) -> None:
     The other cells' PostgreSQL may be restarted, one node at a time. If the command is cut short, a repeat goes on with
     the same cell. On several machines, deploy the cell and start its machines first.
     """
-    from kestrel.launcher import adding
-    from kestrel.launcher.plan import Plan
+    from kestrel.launcher.across_cells import adding
+    from kestrel.launcher.planning.plan import Plan
 
     def announce(number: int, ready: bool) -> None:
         state = "takes new files." if ready else "is being added. To see when it is open: kestrel cell list"

@@ -39,7 +39,7 @@ async def _differences(directory: Directory) -> list[str]:
     from kestrel.launcher.ha import digests, holes
     from kestrel.launcher.ha.health import wait_until_redundant
     from kestrel.launcher.ha.node import NODE_NAMES
-    from kestrel.launcher.plan import Plan
+    from kestrel.launcher.planning.plan import Plan
     from kestrel.model.errors import ServiceUnavailable
 
     if not (groups := [group for group in Plan.load(directory).groups(directory) if group.nodes]):

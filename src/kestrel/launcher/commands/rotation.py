@@ -29,7 +29,7 @@ def rotate() -> None:
 @click.option("--authority", is_flag=True, help="Take the next of the three steps that replace the authority too.")
 def certificates(directory: Directory, authority: bool) -> None:
     """Issue new certificates, in a local cluster's folder or in the one that `kestrel deploy` wrote."""
-    from kestrel.launcher.credentials import issue_certificates, replace_authorities
+    from kestrel.launcher.planning.credentials import issue_certificates, replace_authorities
 
     if not directory.authority(directory.identity).exists():
         raise LaunchError(f"{directory.root} holds no authority. Use the folder that `kestrel deploy` wrote.")
@@ -56,7 +56,7 @@ def keys(directory: Directory, notice: timedelta, leaked: bool) -> None:
     from kestrel.catalogue.db.database import Database
     from kestrel.catalogue.db.transaction import Tx
     from kestrel.catalogue.grid import signing_keys
-    from kestrel.decisions.store_habits import habits_of
+    from kestrel.decisions.stores.store_habits import habits_of
     from kestrel.storage.tokens import new_signing_key
 
     key = new_signing_key()
@@ -100,7 +100,7 @@ def root_password(directory: Directory, password_stdin: bool) -> None:
     Its tokens are revoked. If the user root was removed from that account, it is entered again.
     """
     from kestrel.catalogue.restoring import mending
-    from kestrel.launcher.root_password import replace
+    from kestrel.launcher.database.root_password import replace
 
     url = node_config(directory).database_url
     password = read_password("Password", from_stdin=True) if password_stdin else None

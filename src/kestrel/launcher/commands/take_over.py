@@ -61,10 +61,10 @@ def take_over(
     It serves once the first of their replacements has copied it, and all deletion is paused. They may have worked on
     without it, so it first says what may be missing, and protects the data as a restore does.
     """
-    from kestrel.launcher import take_over as steps
+    from kestrel.launcher.database import take_over as steps
     from kestrel.launcher.ha import eras, words
-    from kestrel.launcher.plan import Plan
-    from kestrel.launcher.roster import Roster
+    from kestrel.launcher.planning.plan import Plan
+    from kestrel.launcher.processes.roster import Roster
 
     plan = Plan.load(directory)
     groups = [group for group in plan.groups(directory) if group.nodes and cell in (None, group.cell)]
@@ -144,10 +144,10 @@ def take_over(
 
 
 def run_interim(directory: Directory, name: str | None, hosts: str) -> None:
+    from kestrel.launcher.database.take_over import protect
     from kestrel.launcher.ha import eras
     from kestrel.launcher.ha.interim import Interim
-    from kestrel.launcher.plan import Plan
-    from kestrel.launcher.take_over import protect
+    from kestrel.launcher.planning.plan import Plan
     from kestrel.runner.logs import start_logging
 
     groups = [group for group in Plan.load(directory).groups(directory) if group.cell == directory.cell]

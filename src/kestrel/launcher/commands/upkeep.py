@@ -6,9 +6,9 @@ from pathlib import Path
 import click
 
 from kestrel.cli import output
-from kestrel.launcher import binaries as programs
 from kestrel.launcher.commands import FILE, FOLDER, ServerCommand, directory_option, in_catalogue, node_config
 from kestrel.launcher.directory import Directory
+from kestrel.launcher.processes import binaries as programs
 
 
 @click.command(cls=ServerCommand)
@@ -16,7 +16,7 @@ from kestrel.launcher.directory import Directory
 @click.option("--to", "home", type=FOLDER, required=True, help="Keep this folder safe: it holds the cluster's secrets.")
 def deploy(cluster_file: Path, home: Path) -> None:
     """Write a folder for each machine of a cluster file."""
-    from kestrel.launcher.deployment import deploy
+    from kestrel.launcher.planning.deployment import deploy
 
     machines = deploy(cluster_file, Directory(home))
     output.show(
@@ -42,7 +42,7 @@ def binaries(folder: Path) -> None:
 @click.argument("which", nargs=-1)
 def restart(directory: Directory, which: tuple[str, ...]) -> None:
     """Restart this machine's processes one at a time: all, or those of the given roles or names."""
-    from kestrel.launcher import restarts
+    from kestrel.launcher.processes import restarts
 
     entries = asyncio.run(restarts.choose(directory, which))
     asyncio.run(restarts.roll(directory, entries, lambda name: output.warn(f"Restarting {name} ...")))
@@ -54,7 +54,7 @@ def restart(directory: Directory, which: tuple[str, ...]) -> None:
 @click.argument("which", nargs=-1, required=True)
 def stop(directory: Directory, which: tuple[str, ...]) -> None:
     """Stop the processes of the given roles or names, until `kestrel start`."""
-    from kestrel.launcher import restarts
+    from kestrel.launcher.processes import restarts
 
     restarts.hold(directory, entries := asyncio.run(restarts.choose(directory, which)))
     output.show(names := [entry.name for entry in entries], f"Stopped {', '.join(names)}.")
@@ -65,7 +65,7 @@ def stop(directory: Directory, which: tuple[str, ...]) -> None:
 @click.argument("which", nargs=-1, required=True)
 def start(directory: Directory, which: tuple[str, ...]) -> None:
     """Start processes again after `kestrel stop`."""
-    from kestrel.launcher import restarts
+    from kestrel.launcher.processes import restarts
 
     restarts.release(directory, entries := asyncio.run(restarts.choose(directory, which)))
     output.show(names := [entry.name for entry in entries], f"Starting {', '.join(names)}.")
@@ -75,9 +75,9 @@ def start(directory: Directory, which: tuple[str, ...]) -> None:
 @directory_option
 def migrate(directory: Directory) -> None:
     """Bring the catalogue's schema up to this version of Kestrel. `kestrel up` does so too."""
-    from kestrel.launcher import unmarked_stores
-    from kestrel.launcher.cells import migrate_all
-    from kestrel.launcher.own_server import prepare
+    from kestrel.launcher.across_cells.cells import migrate_all
+    from kestrel.launcher.database import unmarked_stores
+    from kestrel.launcher.database.own_server import prepare
 
     applied = in_catalogue(migrate_all(url := node_config(directory).database_url))
     for note in in_catalogue(prepare(url)):

@@ -20,10 +20,11 @@ import psutil
 from psycopg.conninfo import make_conninfo
 
 from kestrel.client.private_files import move_durably
-from kestrel.launcher import binaries, data_folder, tether
+from kestrel.launcher.database import data_folder
 from kestrel.launcher.ha import half_rewound
 from kestrel.launcher.ha.copying import DRAFT, draft_prefix, watchful
 from kestrel.launcher.ha.node import LEAST_ROOM
+from kestrel.launcher.processes import binaries, tether
 
 _PATIENCE = 20
 _ABOUT = """SELECT json_build_object('size', pg_tablespace_size('pg_default'),

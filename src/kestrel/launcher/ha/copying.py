@@ -8,7 +8,7 @@ import psutil
 import psycopg
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
-from kestrel.launcher.data_folder import namesake
+from kestrel.launcher.database.data_folder import namesake
 
 DRAFT = ".new-"
 _PROGRAMS = ("pg_basebackup", "pg_rewind")

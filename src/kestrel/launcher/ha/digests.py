@@ -7,8 +7,8 @@ from contextlib import AsyncExitStack, suppress
 import asyncpg
 
 from kestrel.catalogue.db.database import side_by_side
+from kestrel.launcher.database.postgres import OWNER, with_database
 from kestrel.launcher.ha.node import Address, Node
-from kestrel.launcher.postgres import OWNER, with_database
 from kestrel.model.errors import ServiceUnavailable
 
 TABLES = """SELECT oid::regclass::text FROM pg_class

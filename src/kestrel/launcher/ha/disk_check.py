@@ -5,8 +5,8 @@ import asyncio
 import logging
 from contextlib import suppress
 
-from kestrel.launcher import belonging, data_folder
-from kestrel.launcher.data_folder import Control, WalEnd
+from kestrel.launcher.database import belonging, data_folder
+from kestrel.launcher.database.data_folder import Control, WalEnd
 from kestrel.launcher.ha import giving_up, half_rewound, holders, lending, words
 from kestrel.launcher.ha.consensus import Consensus, Unanswered, View
 from kestrel.launcher.ha.node import Node

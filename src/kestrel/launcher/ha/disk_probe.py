@@ -7,7 +7,7 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from kestrel.decisions.fitness import BEAT, DiskSample
+from kestrel.decisions.nodes.fitness import BEAT, DiskSample
 
 _SYNCS_A_FILE = 40  # Then it is made anew, in case the folder has been replaced.
 _SECTOR = 512

@@ -11,7 +11,7 @@ import msgspec
 
 from kestrel.client.private_files import write_private
 from kestrel.launcher.ha.node import Node
-from kestrel.launcher.locks import locked
+from kestrel.launcher.processes.locks import locked
 
 
 class Stage(StrEnum):

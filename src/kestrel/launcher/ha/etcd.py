@@ -9,12 +9,12 @@ from contextlib import nullcontext, suppress
 from typing import Any
 
 from kestrel.client.private_files import write_private
-from kestrel.launcher import binaries
 from kestrel.launcher.ha import eras, etcd_log, words
 from kestrel.launcher.ha.consensus import Consensus, Unanswered
 from kestrel.launcher.ha.eras import Stage
 from kestrel.launcher.ha.node import Address, Node
 from kestrel.launcher.ha.stepping_out import wait_until_in
+from kestrel.launcher.processes import binaries
 
 log = logging.getLogger(__name__)
 

@@ -6,7 +6,7 @@ from contextlib import suppress
 
 import aiohttp
 
-from kestrel.decisions.fitness import is_far_behind
+from kestrel.decisions.nodes.fitness import is_far_behind
 from kestrel.launcher.ha.consensus import Consensus, Unanswered, View
 from kestrel.launcher.ha.node import Address, Node
 from kestrel.launcher.ha.node_reports import NodeReports

@@ -7,7 +7,7 @@ from pathlib import Path
 from kestrel.client.private_files import sync
 from kestrel.launcher.ha import odometer
 from kestrel.launcher.ha.node import Node
-from kestrel.launcher.locks import locked
+from kestrel.launcher.processes.locks import locked
 
 
 def exists(node: Node) -> bool:

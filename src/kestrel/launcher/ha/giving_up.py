@@ -9,7 +9,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from kestrel.client.private_files import write_private
-from kestrel.launcher import data_folder
+from kestrel.launcher.database import data_folder
 from kestrel.launcher.ha import half_rewound
 from kestrel.launcher.ha.consensus import View
 from kestrel.launcher.ha.node import Node

@@ -8,7 +8,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from kestrel.client.private_files import sync
-from kestrel.launcher.data_folder import beside, namesake
+from kestrel.launcher.database.data_folder import beside, namesake
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.ha.copying import draft_prefix
 

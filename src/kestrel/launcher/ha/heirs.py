@@ -1,6 +1,6 @@
 """Whether the heir of a take-over may serve from the disk that it has now. In an interim no etcd can tell."""
 
-from kestrel.launcher import data_folder
+from kestrel.launcher.database import data_folder
 from kestrel.launcher.ha import eras, last_contact, words
 from kestrel.launcher.ha.node import Node
 from kestrel.launcher.ha.words import Word

@@ -12,8 +12,8 @@ from pathlib import Path
 import msgspec
 
 from kestrel.client.private_files import write_private
-from kestrel.launcher import data_folder
-from kestrel.launcher.data_folder import WalEnd
+from kestrel.launcher.database import data_folder
+from kestrel.launcher.database.data_folder import WalEnd
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.ha import giving_up, half_rewound
 from kestrel.launcher.ha.consensus import Consensus, View

@@ -11,10 +11,10 @@ from contextlib import AsyncExitStack, suppress
 import asyncpg
 
 from kestrel.catalogue.db.migrate import settle_crossings
+from kestrel.launcher.database.postgres import OWNER, connected, with_database
 from kestrel.launcher.ha import digests, eras, words
 from kestrel.launcher.ha.health import wait_until_redundant
 from kestrel.launcher.ha.node import NODE_NAMES, Node, ask_patroni
-from kestrel.launcher.postgres import OWNER, connected, with_database
 from kestrel.model.errors import ServiceUnavailable
 
 log = logging.getLogger(__name__)

@@ -19,7 +19,7 @@ import asyncpg
 import msgspec
 
 from kestrel.client.private_files import write_private
-from kestrel.launcher import binaries, data_folder, postgres, roster, tether, unprivileged
+from kestrel.launcher.database import data_folder, postgres
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.ha import (
     clone,
@@ -38,7 +38,8 @@ from kestrel.launcher.ha.consensus import Consensus, Unanswered
 from kestrel.launcher.ha.eras import Stage
 from kestrel.launcher.ha.node import Address, Node
 from kestrel.launcher.ha.words import Word
-from kestrel.launcher.ports import free_ports
+from kestrel.launcher.processes import binaries, roster, tether, unprivileged
+from kestrel.launcher.processes.ports import free_ports
 
 log = logging.getLogger(__name__)
 

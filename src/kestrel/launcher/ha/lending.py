@@ -12,8 +12,8 @@ from pathlib import Path
 import msgspec
 
 from kestrel.client.private_files import move_durably
-from kestrel.decisions.backups import SEGMENT, segment_name
-from kestrel.launcher.data_folder import WalEnd
+from kestrel.decisions.nodes.backups import SEGMENT, segment_name
+from kestrel.launcher.database.data_folder import WalEnd
 from kestrel.launcher.ha import holders
 from kestrel.launcher.ha.consensus import Consensus, View
 from kestrel.launcher.ha.node import Node

@@ -14,8 +14,8 @@ from typing import Any, NamedTuple
 import msgspec
 
 from kestrel.client.private_files import write_private
-from kestrel.decisions.standbys import Chooser, Follower
-from kestrel.launcher import data_folder
+from kestrel.decisions.nodes.standbys import Chooser, Follower
+from kestrel.launcher.database import data_folder
 from kestrel.launcher.ha import wishes
 from kestrel.launcher.ha.node import NODE_NAMES
 

@@ -12,10 +12,10 @@ from urllib.parse import quote
 import aiohttp
 import msgspec
 
-from kestrel.launcher import data_folder
+from kestrel.launcher.database import data_folder
+from kestrel.launcher.database.postgres import ADMIN
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.ha.odometer import Odometer
-from kestrel.launcher.postgres import ADMIN
 
 NODE_NAMES = ("catalogue-1", "catalogue-2", "catalogue-3")
 LEAST_ROOM = 128 * 2**20  # Etcd takes its room in steps of half of this.

@@ -8,9 +8,9 @@ from contextlib import suppress
 
 import asyncpg
 
-from kestrel.decisions.fitness import NodeReport, count_unfed
+from kestrel.decisions.nodes.fitness import NodeReport, count_unfed
 from kestrel.launcher.ha.node import Address, Node
-from kestrel.launcher.swap import DOORKEEPER
+from kestrel.launcher.restoring.swap import DOORKEEPER
 from kestrel.model.node import ALL_ROLES
 
 SAMPLES = 40  # Of a round trip. The least counts, since load only adds to it.

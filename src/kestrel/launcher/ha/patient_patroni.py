@@ -11,7 +11,7 @@ from patroni.ha import Ha  # type: ignore[import-untyped]
 from patroni.postgresql.postmaster import PostmasterProcess  # type: ignore[import-untyped]
 
 from kestrel.launcher.ha import confirming, holders, wishes
-from kestrel.launcher.roster import find_postmaster
+from kestrel.launcher.processes.roster import find_postmaster
 
 A_ROUND = 3.0  # Seconds, for three members.
 # A standby's timeline is read from its sender's query, and its place in a replay from its processes' titles.

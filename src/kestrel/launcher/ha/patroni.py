@@ -10,12 +10,13 @@ from typing import Any
 import msgspec
 
 from kestrel.client.private_files import write_private
-from kestrel.launcher import binaries, postgres, unprivileged
+from kestrel.launcher.database import postgres
 from kestrel.launcher.ha import catch_up, clone, disk_check, eras, etcd, rewind, words
 from kestrel.launcher.ha.consensus import SCOPE
 from kestrel.launcher.ha.node import Node, ask_patroni
 from kestrel.launcher.ha.stepping_out import wait_until_in
-from kestrel.launcher.roster import clear_remains, find_postmaster
+from kestrel.launcher.processes import binaries, unprivileged
+from kestrel.launcher.processes.roster import clear_remains, find_postmaster
 
 _REPLICATION = {
     "synchronous_commit": "on",

@@ -16,13 +16,13 @@ from urllib.parse import urlsplit
 import aiohttp
 import msgspec
 
-from kestrel.decisions import roles
-from kestrel.decisions.roles import Place, Roles
+from kestrel.decisions.nodes import roles
+from kestrel.decisions.nodes.roles import Place, Roles
 from kestrel.launcher.ha import wishes
 from kestrel.launcher.ha.consensus import Consensus, Unanswered, View
 from kestrel.launcher.ha.node import Node, ask_patroni
 from kestrel.launcher.ha.node_reports import SAMPLES, NodeReports
-from kestrel.launcher.roster import Roster
+from kestrel.launcher.processes.roster import Roster
 
 log = logging.getLogger(__name__)
 

@@ -8,7 +8,7 @@ import asyncio
 from collections.abc import Callable
 from contextlib import suppress
 
-from kestrel.decisions.fitness import BEAT, Relay
+from kestrel.decisions.nodes.fitness import BEAT, Relay
 from kestrel.launcher.ha import wishes
 from kestrel.launcher.ha.consensus import View
 from kestrel.launcher.ha.node import Node

@@ -6,9 +6,9 @@ from pathlib import Path
 
 import psutil
 
-from kestrel.decisions.backups import segment_name, segment_number
-from kestrel.launcher.data_folder import holds_segment
-from kestrel.launcher.roster import find_postmaster, glimpse_family
+from kestrel.decisions.nodes.backups import segment_name, segment_number
+from kestrel.launcher.database.data_folder import holds_segment
+from kestrel.launcher.processes.roster import find_postmaster, glimpse_family
 
 
 def unfed_segment(data: Path) -> str | None:

@@ -15,8 +15,8 @@ from contextlib import suppress
 from pathlib import Path
 
 from kestrel.client.private_files import sync
-from kestrel.decisions.backups import SEGMENT, parse_position, segment_name
-from kestrel.launcher.data_folder import SEGMENT_NAMES, beside
+from kestrel.decisions.nodes.backups import SEGMENT, parse_position, segment_name
+from kestrel.launcher.database.data_folder import SEGMENT_NAMES, beside
 from kestrel.launcher.ha import half_rewound
 from kestrel.launcher.ha.copying import watchful
 

@@ -15,7 +15,7 @@ from functools import partial
 
 import psutil
 
-from kestrel.decisions.fitness import (
+from kestrel.decisions.nodes.fitness import (
     BEAT,
     FEEDS_NOBODY,
     OUT_OF_REACH,
@@ -26,12 +26,12 @@ from kestrel.decisions.fitness import (
     has_cause_to_complain,
     is_far_behind,
 )
-from kestrel.launcher import roster
 from kestrel.launcher.ha.consensus import Consensus, Unanswered, View
 from kestrel.launcher.ha.disk_probe import DiskProbe
 from kestrel.launcher.ha.node import Node
 from kestrel.launcher.ha.node_reports import NodeReports
 from kestrel.launcher.ha.succession import successor_of_unfollowed
+from kestrel.launcher.processes import roster
 
 log = logging.getLogger(__name__)
 

@@ -9,10 +9,11 @@ from datetime import datetime
 import asyncpg
 import psutil
 
-from kestrel.launcher import roster, stalls
+from kestrel.launcher.database import stalls
+from kestrel.launcher.database.stalls import Stillness
 from kestrel.launcher.ha.copying import Copy, copies_into
 from kestrel.launcher.ha.node import Address, Node
-from kestrel.launcher.stalls import Stillness
+from kestrel.launcher.processes import roster
 from kestrel.model.node import ALL_ROLES
 
 log = logging.getLogger(__name__)

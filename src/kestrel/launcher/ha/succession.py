@@ -13,12 +13,12 @@ from contextlib import suppress
 import aiohttp
 import asyncpg
 
-from kestrel.decisions.backups import parse_history
-from kestrel.launcher import belonging, data_folder
+from kestrel.decisions.nodes.backups import parse_history
+from kestrel.launcher.database import belonging, data_folder
 from kestrel.launcher.ha import giving_up, holders
 from kestrel.launcher.ha.consensus import Consensus, View
 from kestrel.launcher.ha.node import Address, Node, ask_patroni
-from kestrel.launcher.roster import find_postmaster
+from kestrel.launcher.processes.roster import find_postmaster
 
 log = logging.getLogger(__name__)
 

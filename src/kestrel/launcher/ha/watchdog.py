@@ -18,8 +18,8 @@ from typing import Any
 import aiohttp
 import asyncpg
 
-from kestrel.decisions.fitness import BEAT
-from kestrel.launcher import belonging, data_folder, roster
+from kestrel.decisions.nodes.fitness import BEAT
+from kestrel.launcher.database import belonging, data_folder
 from kestrel.launcher.ha import (
     eras,
     etcd_lead,
@@ -39,6 +39,7 @@ from kestrel.launcher.ha.node_reports import NodeReports
 from kestrel.launcher.ha.placing import Placing
 from kestrel.launcher.ha.stepping_out import SteppingOut
 from kestrel.launcher.ha.succession import name_successor_if_due
+from kestrel.launcher.processes import roster
 
 log = logging.getLogger(__name__)
 

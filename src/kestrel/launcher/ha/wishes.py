@@ -6,7 +6,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from kestrel.client.private_files import write_private
-from kestrel.launcher import data_folder
+from kestrel.launcher.database import data_folder
 
 STANDBY = "wanted-standby"  # For a primary.
 SOURCE = "wanted-source"  # For the third node.

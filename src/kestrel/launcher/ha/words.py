@@ -15,12 +15,13 @@ import msgspec
 from aiohttp import web
 
 from kestrel.catalogue.db.primary import ERA, MANAGED
-from kestrel.launcher import belonging, data_folder, roster
-from kestrel.launcher.data_folder import WalEnd
+from kestrel.launcher.database import belonging, data_folder
+from kestrel.launcher.database.data_folder import WalEnd
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.ha import eras, etcd_log, half_rewound
 from kestrel.launcher.ha.eras import Era, Stage
 from kestrel.launcher.ha.node import Address, Node, ask_patroni
+from kestrel.launcher.processes import roster
 
 log = logging.getLogger(__name__)
 

@@ -6,7 +6,7 @@ from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Awaita
 from contextlib import aclosing, asynccontextmanager, nullcontext
 from math import inf
 
-from kestrel.decisions.store_habits import is_s3, part_sizes
+from kestrel.decisions.stores.store_habits import is_s3, part_sizes
 from kestrel.model.markers import Roll, what_to_make
 from kestrel.model.stores import Abilities, Seal, Store
 from kestrel.net.clock import clock

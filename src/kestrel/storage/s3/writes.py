@@ -8,7 +8,7 @@ from datetime import datetime
 from typing import NamedTuple
 from xml.sax.saxutils import escape
 
-from kestrel.decisions.store_habits import part_sizes
+from kestrel.decisions.stores.store_habits import part_sizes
 from kestrel.model.stores import Store
 from kestrel.storage.driver import Sums
 from kestrel.storage.errors import Failure, StorageError

@@ -10,7 +10,7 @@ from collections.abc import AsyncIterator
 from contextlib import suppress
 from typing import TYPE_CHECKING
 
-from kestrel.decisions.store_habits import is_redirector
+from kestrel.decisions.stores.store_habits import is_redirector
 from kestrel.model.stores import Abilities, Store
 from kestrel.net.clock import clock
 from kestrel.storage.driver import UNSUMMED, Checked, Facts

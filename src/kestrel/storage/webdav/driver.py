@@ -14,8 +14,8 @@ from math import inf
 from urllib.parse import unquote, urlsplit
 from xml.etree import ElementTree
 
-from kestrel.decisions.store_habits import habits_of, is_redirector, is_s3, may_go_plain, may_move_at
-from kestrel.decisions.store_kinds import trust_in
+from kestrel.decisions.stores.store_habits import habits_of, is_redirector, is_s3, may_go_plain, may_move_at
+from kestrel.decisions.stores.store_kinds import trust_in
 from kestrel.model.markers import Roll, what_to_make
 from kestrel.model.stores import Abilities, FreeSpace, Seal, Store
 from kestrel.net.clock import clock

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from math import inf
 
-from kestrel.decisions.store_kinds import trust_in
+from kestrel.decisions.stores.store_kinds import trust_in
 from kestrel.model.markers import SEEN_FOR
 from kestrel.model.stores import Store
 from kestrel.net.client import LINE

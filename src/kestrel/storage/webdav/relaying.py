@@ -2,7 +2,7 @@
 
 from collections.abc import AsyncGenerator, Mapping
 
-from kestrel.decisions.store_habits import may_go_plain
+from kestrel.decisions.stores.store_habits import may_go_plain
 from kestrel.model.stores import Store
 from kestrel.net.wire import HttpError
 from kestrel.storage.driver import Served

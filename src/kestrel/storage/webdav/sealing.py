@@ -7,7 +7,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import TYPE_CHECKING
 
-from kestrel.decisions.store_habits import habits_of
+from kestrel.decisions.stores.store_habits import habits_of
 from kestrel.model.stores import Store
 from kestrel.storage.driver import UNSUMMED, Checked, Facts
 from kestrel.storage.errors import Failure, StillOpen, StorageError

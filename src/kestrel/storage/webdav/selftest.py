@@ -6,7 +6,7 @@ from datetime import timedelta
 from functools import partial
 from typing import TYPE_CHECKING
 
-from kestrel.decisions.store_kinds import trust_in
+from kestrel.decisions.stores.store_kinds import trust_in
 from kestrel.model.stores import Store
 from kestrel.model.throttling import TOO_MANY
 from kestrel.model.units import format_duration

@@ -10,7 +10,7 @@ from contextlib import suppress
 from typing import TypeVar
 from urllib.parse import urlsplit
 
-from kestrel.decisions.store_habits import is_redirector
+from kestrel.decisions.stores.store_habits import is_redirector
 from kestrel.model.markers import Roll
 from kestrel.model.names import incarnation_of
 from kestrel.model.stores import Store

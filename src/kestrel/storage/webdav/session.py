@@ -9,8 +9,8 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from kestrel.decisions.store_habits import habits_of, may_go_plain
-from kestrel.decisions.transitions import COPY_TOKEN_LIFE
+from kestrel.decisions.files.transitions import COPY_TOKEN_LIFE
+from kestrel.decisions.stores.store_habits import habits_of, may_go_plain
 from kestrel.model.stores import Store
 from kestrel.model.throttling import TOO_MANY, UNAVAILABLE, says_busy
 from kestrel.net.client import LINE, Body, Http, Reply

@@ -6,7 +6,7 @@ from urllib.parse import quote, unquote, urljoin, urlsplit
 
 import msgspec
 
-from kestrel.decisions.store_habits import habits_of
+from kestrel.decisions.stores.store_habits import habits_of
 from kestrel.model.stores import Store
 from kestrel.storage.errors import Failure, StorageError, without_secrets
 from kestrel.storage.tape import DISCOVERY, Locality, Recall

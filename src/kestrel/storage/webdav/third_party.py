@@ -6,7 +6,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from kestrel.decisions.store_habits import habits_of, is_s3
+from kestrel.decisions.stores.store_habits import habits_of, is_s3
 from kestrel.model.stores import Store
 from kestrel.model.throttling import TOO_MANY
 from kestrel.net.client import Reply

@@ -8,7 +8,7 @@ import zlib
 from contextlib import suppress
 from typing import TYPE_CHECKING, NamedTuple
 
-from kestrel.decisions.store_habits import habits_of, needs_preparing
+from kestrel.decisions.stores.store_habits import habits_of, needs_preparing
 from kestrel.model.stores import Store
 from kestrel.net.clock import clock
 from kestrel.storage.driver import Facts

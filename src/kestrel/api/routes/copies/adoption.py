@@ -8,12 +8,12 @@ from uuid import UUID
 
 import msgspec
 
+from kestrel.api.batching.merging import attempt
 from kestrel.api.call import Call
-from kestrel.api.merging import attempt
-from kestrel.api.registering import registrar_at
 from kestrel.api.replies import Failure
 from kestrel.api.routes.copies.uploads import Md5, Size
 from kestrel.api.table import Input, Who, route
+from kestrel.api.uploads.registering import registrar_at
 from kestrel.catalogue.audit import findings
 from kestrel.catalogue.copies.files import MOST_HELD
 from kestrel.catalogue.db.transaction import Tx
@@ -21,7 +21,7 @@ from kestrel.catalogue.lifecycle.adoption import Existing
 from kestrel.catalogue.lifecycle.uploads import Upload
 from kestrel.catalogue.names import dids, homes, md5s
 from kestrel.catalogue.people import accounts
-from kestrel.decisions.store_kinds import trust_in
+from kestrel.decisions.stores.store_kinds import trust_in
 from kestrel.model.audit import DarkState, did_in_path
 from kestrel.model.errors import AccountNotFound, KestrelError, ServiceUnavailable
 from kestrel.model.names import Did, parse_adler32, parse_did

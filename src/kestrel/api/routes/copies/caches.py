@@ -9,11 +9,11 @@ from functools import partial
 from itertools import chain, starmap
 from typing import TypeVar
 
-from kestrel.api import name_cells
 from kestrel.api.call import Call
+from kestrel.api.cells import name_cells
 from kestrel.catalogue.copies import space
 from kestrel.catalogue.db.database import side_by_side
-from kestrel.decisions.payers import CacheFull
+from kestrel.decisions.quota.payers import CacheFull
 from kestrel.model.errors import KestrelError, ServiceUnavailable, UnsupportedOperation
 
 PATIENCE, LOOK_EVERY = 5.0, 0.5  # Seconds.

@@ -9,14 +9,14 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 
-from kestrel.api import name_cells
+from kestrel.api.batching.merging import Merged, attempt, for_each, refusal_or_result, without_refusals
 from kestrel.api.call import Call
+from kestrel.api.cells import name_cells
 from kestrel.api.inputs import MANY
-from kestrel.api.merging import Merged, attempt, for_each, refusal_or_result, without_refusals
+from kestrel.api.reads.urls import replica_at
 from kestrel.api.replies import Failure
 from kestrel.api.rucio_forms import Named, rucio_date
 from kestrel.api.table import Input, Who, nothing, route
-from kestrel.api.urls import replica_at
 from kestrel.catalogue.db import tries
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.lifecycle import reports

@@ -2,7 +2,7 @@
 
 from kestrel.api.call import Call
 from kestrel.api.table import Who, route
-from kestrel.decisions.store_habits import is_s3
+from kestrel.decisions.stores.store_habits import is_s3
 from kestrel.model.errors import AccessDenied, ServiceUnavailable
 from kestrel.model.stores import Store
 from kestrel.net.server import Response

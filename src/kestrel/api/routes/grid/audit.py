@@ -9,8 +9,8 @@ from uuid import UUID
 import msgspec
 from msgspec import Meta
 
-from kestrel.api import name_cells
 from kestrel.api.call import Call
+from kestrel.api.cells import name_cells
 from kestrel.api.replies import Failure
 from kestrel.api.table import Input, Who, nothing, route
 from kestrel.catalogue.audit import dark, findings

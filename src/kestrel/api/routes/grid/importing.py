@@ -8,12 +8,12 @@ from uuid import UUID
 
 import msgspec
 
-from kestrel.api import name_cells
+from kestrel.api.batching.merging import attempt, without_refusals
 from kestrel.api.call import Call
-from kestrel.api.dry_runs import write_or_try
-from kestrel.api.merging import attempt, without_refusals
+from kestrel.api.cells import name_cells
 from kestrel.api.replies import Failure
 from kestrel.api.routes.copies.adoption import Adopted
+from kestrel.api.rules.dry_runs import write_or_try
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.admin import imported
 from kestrel.catalogue.copies.files import MOST_HELD
@@ -23,7 +23,7 @@ from kestrel.catalogue.lifecycle import collections
 from kestrel.catalogue.names import claims, dids, homes
 from kestrel.catalogue.people import accounts
 from kestrel.catalogue.restoring import refilling
-from kestrel.decisions.births import Birth
+from kestrel.decisions.files.births import Birth
 from kestrel.model.errors import DataIdentifierAlreadyExists, KestrelError
 from kestrel.model.files import DidKind
 from kestrel.model.names import Did, parse_did

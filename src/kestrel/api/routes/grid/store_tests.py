@@ -7,7 +7,7 @@ import msgspec
 from kestrel.api.call import Call
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.grid import stores
-from kestrel.decisions.store_habits import needs_trial
+from kestrel.decisions.stores.store_habits import needs_trial
 from kestrel.model.errors import Conflict
 from kestrel.model.stores import Store
 from kestrel.storage.errors import Failure, OffMarker, StorageError

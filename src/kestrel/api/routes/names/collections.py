@@ -2,14 +2,14 @@
 
 from functools import partial
 
-from kestrel.api import name_cells
+from kestrel.api.batching.subjects import ENTRIES
 from kestrel.api.call import Call
-from kestrel.api.subjects import ENTRIES
+from kestrel.api.cells import name_cells
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.lifecycle import collections, spread_collections
 from kestrel.catalogue.names import completeness
 from kestrel.catalogue.names.completeness import Holding
-from kestrel.decisions.births import Birth
+from kestrel.decisions.files.births import Birth
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.files import DidKind
 from kestrel.model.names import Did, checked_did

@@ -8,12 +8,12 @@ from uuid import UUID
 
 import msgspec
 
-from kestrel.api import sources
+from kestrel.api.batching.merging import MOST_MERGED, Merged, without_refusals
+from kestrel.api.batching.subjects import DESCRIPTIONS, ENTRIES, date_made
 from kestrel.api.call import Call
-from kestrel.api.merging import MOST_MERGED, Merged, without_refusals
+from kestrel.api.reads import sources
 from kestrel.api.replies import lines_reply
 from kestrel.api.rucio_forms import Named, Names, rucio_adler32, rucio_date, rucio_id
-from kestrel.api.subjects import DESCRIPTIONS, ENTRIES, date_made
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.copies import lookups
 from kestrel.catalogue.db.transaction import Tx

@@ -6,14 +6,14 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 
-from kestrel.api import name_cells
+from kestrel.api.batching.merging import Merged, without_refusals
+from kestrel.api.batching.subjects import DESCRIPTIONS, date_made
 from kestrel.api.call import Call
+from kestrel.api.cells import name_cells
 from kestrel.api.inputs import refuse_options
-from kestrel.api.merging import Merged, without_refusals
 from kestrel.api.rucio_forms import Names, rucio_adler32, rucio_date
-from kestrel.api.rucio_repeats import hide_unfinished
-from kestrel.api.subjects import DESCRIPTIONS, date_made
 from kestrel.api.table import Input, Who, nothing, route
+from kestrel.api.uploads.rucio_repeats import hide_unfinished
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import erasures
 from kestrel.catalogue.names import dids, homes, listings, metadata, reads

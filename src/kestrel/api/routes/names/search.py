@@ -5,8 +5,8 @@ from collections.abc import AsyncIterator
 
 import msgspec
 
-from kestrel.api import name_cells
 from kestrel.api.call import Call
+from kestrel.api.cells import name_cells
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.names import metadata, search
 from kestrel.model.errors import InvalidObject, KeyNotFound, UnsupportedOperation

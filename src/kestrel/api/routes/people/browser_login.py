@@ -9,9 +9,9 @@ from urllib.parse import unquote
 import msgspec
 from cryptography.fernet import Fernet, InvalidToken, MultiFernet
 
-from kestrel.api.authentication import Authenticator
+from kestrel.api.access.authentication import Authenticator
+from kestrel.api.access.device_flow import DeviceCode, DeviceFlow, Granted, clients_of, issuer_named
 from kestrel.api.call import Call
-from kestrel.api.device_flow import DeviceCode, DeviceFlow, Granted, clients_of, issuer_named
 from kestrel.api.rucio_forms import rucio_wall_date
 from kestrel.api.table import Input, Who, route
 from kestrel.model.errors import CannotAuthenticate

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import AsyncIterator
 
-from kestrel.api.authentication import TRUSTED_FOR
+from kestrel.api.access.authentication import TRUSTED_FOR
 from kestrel.api.call import Call
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.admin import handover

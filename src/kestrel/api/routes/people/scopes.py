@@ -5,8 +5,8 @@ from typing import Annotated
 import msgspec
 
 from kestrel.api.call import Call
-from kestrel.api.rucio_repeats import note_scope_listing
 from kestrel.api.table import Input, Who, route
+from kestrel.api.uploads.rucio_repeats import note_scope_listing
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.people import accounts, registrars, scopes
 

@@ -5,10 +5,10 @@ from typing import Annotated
 
 import msgspec
 
-from kestrel.api.authentication import token_of
+from kestrel.api.access.authentication import token_of
+from kestrel.api.access.passwords import check_password
 from kestrel.api.call import Call
 from kestrel.api.inputs import MOST_ITEMS
-from kestrel.api.passwords import check_password
 from kestrel.api.rucio_forms import rucio_wall_date
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.db.transaction import Tx

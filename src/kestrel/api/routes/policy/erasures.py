@@ -7,8 +7,9 @@ from uuid import UUID
 
 from msgspec import Meta
 
-from kestrel.api import dates, rule_cells
+from kestrel.api import dates
 from kestrel.api.call import Call
+from kestrel.api.cells import rule_cells
 from kestrel.api.table import Input, Who, nothing, route
 from kestrel.catalogue.db import tries
 from kestrel.catalogue.db.database import Database

@@ -8,19 +8,21 @@ from uuid import UUID
 
 import msgspec
 
-from kestrel.api import rule_cells, rule_views, sources
+from kestrel.api.batching.merging import Merged
+from kestrel.api.batching.subjects import ENTRIES
 from kestrel.api.call import Call
-from kestrel.api.merging import Merged
-from kestrel.api.rule_views import RuleInfo, Seen, completed, describe, see
-from kestrel.api.subjects import ENTRIES
+from kestrel.api.cells import rule_cells
+from kestrel.api.reads import sources
+from kestrel.api.rules import rule_views
+from kestrel.api.rules.rule_views import RuleInfo, Seen, completed, describe, see
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.copies import lookups
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import homes
 from kestrel.catalogue.people import accounts
 from kestrel.catalogue.policy import rule_listings, rules
-from kestrel.decisions import lock_states
-from kestrel.decisions.lock_states import LockView
+from kestrel.decisions.files import lock_states
+from kestrel.decisions.files.lock_states import LockView
 from kestrel.model.cells import home_of
 from kestrel.model.errors import InvalidObject
 from kestrel.model.names import Did

@@ -5,11 +5,11 @@ from typing import Any, Literal
 
 import msgspec
 
-from kestrel.api import rule_views
 from kestrel.api.call import Call
 from kestrel.api.inputs import refuse_options
 from kestrel.api.rucio_forms import rucio_date, rucio_id
-from kestrel.api.rule_views import RuleInfo
+from kestrel.api.rules import rule_views
+from kestrel.api.rules.rule_views import RuleInfo
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.db import tries
 from kestrel.catalogue.db.database import Database

@@ -7,8 +7,8 @@ from uuid import UUID
 
 import msgspec
 
-from kestrel.api import rule_cells
 from kestrel.api.call import Call
+from kestrel.api.cells import rule_cells
 from kestrel.api.rucio_forms import rucio_adler32, rucio_date
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.db.database import Database
@@ -17,8 +17,8 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.policy import explanation, progress
 from kestrel.catalogue.policy.explanation import Request
-from kestrel.decisions.closures import closures
-from kestrel.decisions.explaining import Explanation
+from kestrel.decisions.reports.explaining import Explanation
+from kestrel.decisions.traffic.closures import closures
 from kestrel.model.errors import InvalidObject, RequestNotFound
 from kestrel.model.grid import Grid
 from kestrel.model.names import Did

@@ -8,10 +8,10 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from kestrel.api.accounting import days_up_to_today
+from kestrel.api.batching.subjects import ENTRIES
 from kestrel.api.call import Call
+from kestrel.api.monitoring.accounting import days_up_to_today
 from kestrel.api.rucio_forms import rucio_id, rucio_wall_date
-from kestrel.api.subjects import ENTRIES
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.accounting import reports
 from kestrel.catalogue.names import reads

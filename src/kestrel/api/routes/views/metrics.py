@@ -5,10 +5,10 @@ import time
 
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
-from kestrel.api import accounting
 from kestrel.api.call import Call
-from kestrel.api.gauges import Gauges
-from kestrel.api.measuring import Measurer
+from kestrel.api.monitoring import accounting
+from kestrel.api.monitoring.gauges import Gauges
+from kestrel.api.monitoring.measuring import Measurer
 from kestrel.api.table import Who, route
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.measures import Measures

@@ -7,9 +7,9 @@ from uuid import UUID
 
 import msgspec
 
-from kestrel.api import rule_cells
+from kestrel.api.batching.subjects import ENTRIES
 from kestrel.api.call import Call
-from kestrel.api.subjects import ENTRIES
+from kestrel.api.cells import rule_cells
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.db.database import side_by_side
 from kestrel.catalogue.db.transaction import Tx

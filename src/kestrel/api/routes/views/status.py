@@ -8,13 +8,13 @@ import msgspec
 
 import kestrel
 from kestrel.api.call import Call
-from kestrel.api.measuring import Measurer
+from kestrel.api.monitoring.measuring import Measurer
 from kestrel.api.table import Who, route
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.views import measures, summing
-from kestrel.decisions.problems import Problem, problems
-from kestrel.decisions.store_habits import move_problem, seal_of
+from kestrel.decisions.reports.problems import Problem, problems
+from kestrel.decisions.stores.store_habits import move_problem, seal_of
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.grid import Grid
 from kestrel.model.measures import Contents, Measures, Queue, Worker

@@ -8,8 +8,8 @@ from kestrel.catalogue.admin.rebalancing.survey import FILES_A_READ, Survey
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.policy import quotas, room
-from kestrel.decisions.budget import Budget
-from kestrel.decisions.rebalancing import Bundle, Destinations, Stays, View
+from kestrel.decisions.placing.rebalancing import Bundle, Destinations, Stays, View
+from kestrel.decisions.quota.budget import Budget
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.stores import Store
 from kestrel.model.units import exact_size

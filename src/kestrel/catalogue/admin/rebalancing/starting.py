@@ -14,9 +14,9 @@ from kestrel.catalogue.db.database import Work
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import parts
 from kestrel.catalogue.policy import moves, pending, placements, planning, quotas, revision
-from kestrel.decisions import moving, plans
-from kestrel.decisions.plans import Plan
-from kestrel.decisions.rebalancing import Choice
+from kestrel.decisions.placing import moving, plans
+from kestrel.decisions.placing.plans import Plan
+from kestrel.decisions.placing.rebalancing import Choice
 from kestrel.model.errors import InsufficientAccountLimit, UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.rules import Reason, Rule

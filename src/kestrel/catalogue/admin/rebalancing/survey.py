@@ -14,7 +14,7 @@ from kestrel.catalogue.db.database import Database, Work
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.policy import moves, planning, progress
-from kestrel.decisions.rebalancing import Bundle, Choice, Stays, hindrance
+from kestrel.decisions.placing.rebalancing import Bundle, Choice, Stays, hindrance
 from kestrel.model.cells import home_of
 from kestrel.model.files import Lock
 from kestrel.model.rules import Progress, Rule, RuleState

@@ -1,0 +1,1 @@
+"""Calls that arrive together share their work, in one process or across a machine."""

@@ -1,0 +1,1 @@
+"""Takes calls to their cells."""

@@ -1,0 +1,1 @@
+"""Which calls are let in, in what order, and how the others are refused."""

@@ -1,0 +1,1 @@
+"""The cluster's measures, for the status, the dashboard and the metrics."""

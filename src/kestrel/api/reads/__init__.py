@@ -1,0 +1,1 @@
+"""What the routes that offer files to readers share."""

@@ -1,0 +1,1 @@
+"""Rules as callers state them, and as they are said back."""

@@ -1,0 +1,1 @@
+"""What the routes for uploads and registrations share."""

@@ -1,0 +1,1 @@
+"""What may be deleted or ended, and in what order."""

@@ -1,0 +1,1 @@
+"""What becomes of a held file, its replicas and its locks."""

@@ -1,0 +1,1 @@
+"""At which stores a rule's copies belong, and when they move."""

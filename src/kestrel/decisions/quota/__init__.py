@@ -1,0 +1,1 @@
+"""Who pays for which bytes, and how much an account may ask."""

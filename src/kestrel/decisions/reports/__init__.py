@@ -1,0 +1,1 @@
+"""What people are told of the cluster and of their rules."""

@@ -1,0 +1,1 @@
+"""Which way bytes travel, and how much each link and store is given."""

@@ -1,0 +1,1 @@
+"""The steps of an upload, until it is safe."""

@@ -1,0 +1,1 @@
+"""A machine's part in a catalogue of several cells."""

@@ -1,0 +1,1 @@
+"""One catalogue's PostgreSQL servers, and what the launcher puts into them."""

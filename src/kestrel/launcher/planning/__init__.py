@@ -1,0 +1,1 @@
+"""What each machine is to run, with its settings and secrets."""

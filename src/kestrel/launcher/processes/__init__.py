@@ -1,0 +1,1 @@
+"""Runs programs on one machine, and keeps them running."""

@@ -1,0 +1,75 @@
+"""Stopping, starting and restarting single programs of a running machine."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+
+from kestrel.launcher.database.founding import wait_until_founded
+from kestrel.launcher.directory import Directory
+from kestrel.launcher.errors import LaunchError
+from kestrel.launcher.ha import eras
+from kestrel.launcher.ha.health import wait_until_redundant
+from kestrel.launcher.ha.node import NODE_NAMES
+from kestrel.launcher.planning.plan import Plan
+from kestrel.launcher.processes.listing import list_processes
+from kestrel.launcher.processes.readiness import wait_until_serving
+from kestrel.launcher.processes.relief import relieved
+from kestrel.launcher.processes.roster import Entry, Roster
+from kestrel.model.spelling import suggestion
+
+
+async def choose(directory: Directory, words: Sequence[str]) -> list[Entry]:
+    """The programs that these roles or names mean, or all. The catalogue's primary comes after its standbys."""
+    rows = await list_processes(directory)
+    running = Roster.load(directory)
+    if not running.find_supervisor():
+        raise LaunchError(f"The cluster in {directory.root} is not running. Start it with: kestrel up")
+    known = {row[key] for row in rows for key in ("role", "name")}
+    if unknown := [word for word in words if word not in known]:
+        raise LaunchError(f"There is no role or process {unknown[0]!r} here.{suggestion(unknown[0], known)}")
+    primary = {row["program"] for row in rows if row.get("primary")}
+    names = dict.fromkeys(row["program"] for row in rows if not words or {row["role"], row["name"]} & set(words))
+    return [running.entries[name] for name in sorted(names, key=lambda name: name in primary)]
+
+
+def hold(directory: Directory, entries: Sequence[Entry]) -> None:
+    """Stops them, and keeps them stopped until they are released or the next `kestrel up`."""
+    directory.holds.mkdir(exist_ok=True)
+    for entry in entries:
+        (directory.holds / entry.name).touch()
+        entry.stop()
+
+
+def release(directory: Directory, entries: Sequence[Entry]) -> None:
+    for entry in entries:
+        (directory.holds / entry.name).unlink(missing_ok=True)
+
+
+async def roll(directory: Directory, entries: Sequence[Entry], report: Callable[[str], None]) -> None:
+    """Restarts one program at a time, and a catalogue node's only while the other two can stand in for it."""
+    plan = Plan.load(directory)
+    for name in (entry.name for entry in entries if not (directory.holds / entry.name).exists()):
+        entry = Roster.load(directory).entries[name]
+        if entry.role == "etcd" and not entry.running and _in_interim(plan, directory):
+            continue
+        report(name)
+        await _wait_for_catalogue(plan, directory, entry, but_own=entry.role == "etcd")  # It may be the one that hangs.
+        async with relieved(plan, directory, entry):
+            await asyncio.to_thread(entry.stop)
+            await wait_until_serving(plan, directory, [name])
+        await _wait_for_catalogue(plan, directory, entry)
+
+
+def _in_interim(plan: Plan, directory: Directory) -> bool:
+    return not all(eras.is_whole(node) for group in plan.groups(directory) for node in group.nodes.values())
+
+
+async def _wait_for_catalogue(plan: Plan, directory: Directory, entry: Entry, *, but_own: bool = False) -> None:
+    for group in plan.groups(directory):
+        named = group.directory.program
+        for node in group.nodes.values():
+            if entry.name in (named(node.name, "etcd"), named(node.name, "patroni")):
+                if not eras.is_whole(node):
+                    return await wait_until_founded(group.url)
+                await wait_until_redundant(node, [other.name for other in node.others] if but_own else NODE_NAMES)
+        if entry.name == named("catalogue"):
+            await wait_until_founded(group.url)

@@ -1,0 +1,1 @@
+"""Backups, and putting them in the catalogue's place."""
