@@ -10,6 +10,7 @@ from kestrel.catalogue.lifecycle import reports
 from kestrel.daemons import reaper
 from kestrel.daemons.auditor.cleaning import Cleaner
 from kestrel.standin.faults import set_fault
+from kestrel.verification import proofs
 from tests.support.rig import did
 from tests.support.trust import Doubts
 
@@ -71,13 +72,13 @@ async def test_the_reaper_leaves_what_has_taken_an_adopted_files_place(rig, audi
     path = await adopted_at_a(rig, audit)
     await rig.upload("f", "B", DATA)
     if when == "beside the witness":
-        after(monkeypatch, reaper.Reaper, "_prove", lambda: CHANGES[change](path))
+        after(monkeypatch, proofs.Proofs, "prove", lambda: CHANGES[change](path))
     else:
         CHANGES[change](path)
     if when == "behind an absent server":
         await Doubts(rig).state_kind("A", "other")
         set_fault(rig.sites["A"].state, "server-away")
-        after(monkeypatch, reaper.Reaper, "_prove", lambda: set_fault(rig.sites["A"].state, "ok"))
+        after(monkeypatch, proofs.Proofs, "prove", lambda: set_fault(rig.sites["A"].state, "ok"))
     await reap_from_a(rig)
     assert path.exists()
 

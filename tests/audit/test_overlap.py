@@ -18,7 +18,7 @@ from kestrel.model.rules import Grouping
 from kestrel.model.tasks import Later, Task
 from kestrel.standin.faults import set_fault
 from kestrel.storage.errors import Failure, StorageError
-from kestrel.verification import markers, nesting, overlaps
+from kestrel.verification import markers, nesting, overlaps, proofs
 from tests.support.rig import eventually
 from tests.support.rule_steps import change_store, locked_at, sql
 
@@ -121,7 +121,7 @@ async def test_two_deletions_that_vouch_for_each_other_through_a_second_name_lea
     rig, three_listed, monkeypatch
 ):
     alias(rig, "B", rig.sites["A"].root)
-    fault_of = reaper.Reaper._fault_of
+    fault_of = proofs.Proofs._fault_of
 
     async def with_b_reaped_meanwhile(*arguments, **options):
         monkeypatch.undo()
@@ -129,7 +129,7 @@ async def test_two_deletions_that_vouch_for_each_other_through_a_second_name_lea
         await reap(rig, "B")
         return fault
 
-    monkeypatch.setattr(reaper.Reaper, "_fault_of", with_b_reaped_meanwhile)
+    monkeypatch.setattr(proofs.Proofs, "_fault_of", with_b_reaped_meanwhile)
     await reap(rig, "C")
     assert [store for store in "AC" if (rig.sites[store].root / "old/f").exists()] == ["A"]
 

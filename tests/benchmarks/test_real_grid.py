@@ -39,7 +39,7 @@ def test_a_run_has_the_specified_times_names_and_stores():
 
 
 def test_the_scale_divides_the_built_in_sizes():
-    code = "from kestrel.daemons import reaper; print(reaper.LARGEST_UPLOAD_READ)"
+    code = "from kestrel.verification import proofs; print(proofs.LARGEST_UPLOAD_READ)"
     said = subprocess.run([sys.executable, "-c", code], env={byte_scale.VARIABLE: "1000"}, capture_output=True)
     assert said.stdout == b"100000\n"
 

@@ -334,7 +334,7 @@ MUTATIONS = {
         "catalogue/test_pausing.py::test_no_deletion_can_land_after_the_time_that_a_pause_names",
     ),
     "settling": Mutation(
-        "daemons/reaper.py",
+        "verification/proofs.py",
         "self._age(file, witness)) > 0:",
         "self._age(file, witness)) > 1e9:",
         "catalogue/test_settling.py::test_a_spare_copy_goes_once_its_witness_has_settled",
@@ -352,7 +352,7 @@ MUTATIONS = {
         "audit/test_lone_witness.py::test_one_copy_within_the_store_proves_it_and_goes_with_the_spare_one",
     ),
     "reading-after-dispute": Mutation(
-        "daemons/reaper.py",
+        "verification/proofs.py",
         "self._read_despite(witness, fault)",
         "True",
         "audit/test_lone_witness.py::test_a_reading_does_not_excuse_a_checksum_that_went_wrong_after_it",

@@ -16,6 +16,7 @@ from kestrel.model.files import ReplicaState
 from kestrel.model.tasks import Later
 from kestrel.standin.power import LOSSES
 from kestrel.standin.spec import TapeSpec
+from kestrel.verification import proofs
 from tests.audit.test_lone_witness import rot
 from tests.support.rig import eventually
 from tests.support.trust import Doubts
@@ -111,7 +112,7 @@ async def test_a_reading_that_is_recorded_late_lets_no_good_copy_go(grid, monkey
     reaping = reaper.Reaper(rig.context)
     if reader == "reaper":
         await rig.advance(SETTLING)
-        monkeypatch.setattr(reaper, "LARGEST_UPLOAD_READ", 0)
+        monkeypatch.setattr(proofs, "LARGEST_UPLOAD_READ", 0)
         commit = reaping._commit
         reaping._commit = lambda intent: (late(commit) if intent.scratch else commit)(intent)
     with suppress(Later):

@@ -19,6 +19,7 @@ from kestrel.decisions.traffic import detours
 from kestrel.model.files import NOBODY, Lock, ReplicaState
 from kestrel.model.links import Stall
 from kestrel.model.tasks import Later, Task
+from kestrel.verification import proofs
 from tests.support.rule_steps import sql
 
 STOPS = "SELECT count(*) FROM locks WHERE account = 0"
@@ -226,7 +227,7 @@ async def test_it_goes_on_a_witness_for_each_rule_if_their_sources_differ(start,
 
 
 async def test_slow_witnesses_of_two_such_rules_are_not_read_again_and_again(start, monkeypatch):
-    async def in_a_minute(readings, file, witness, on_disk=reaper.Readings.on_disk):
+    async def in_a_minute(readings, file, witness, on_disk=proofs.Readings.on_disk):
         read.append(witness.store)
         await rig.advance(timedelta(minutes=1))
         return await on_disk(readings, file, witness)
@@ -236,8 +237,8 @@ async def test_slow_witnesses_of_two_such_rules_are_not_read_again_and_again(sta
     await rig.set("verify.read_directly", "1B")
     for name in "AD":  # With so few slots they make no scratch copies, and the reaper reads them.
         await rig.change(name, max_outbound=8)
-    monkeypatch.setattr(reaper.Readings, "on_disk", in_a_minute)
-    monkeypatch.setattr(reaper, "time", SimpleNamespace(monotonic=lambda: time.monotonic() + 60 * len(read)))
+    monkeypatch.setattr(proofs.Readings, "on_disk", in_a_minute)
+    monkeypatch.setattr(proofs, "time", SimpleNamespace(monotonic=lambda: time.monotonic() + 60 * len(read)))
     task = Task(1, "reap", rig.store("B").id, 1, None, None, [file.id], file.bytes, file.seen_at, 0)
     for _ in range(3):
         with suppress(Later):

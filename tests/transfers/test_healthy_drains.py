@@ -30,7 +30,7 @@ async def test_a_witness_that_kestrel_deletes_during_its_check_is_no_failure(sta
     file = await doubts.leave_spare("f", "A", keep="C")
     await rig.db.run(lambda tx: tx.execute("UPDATE stores SET settling = '10min' WHERE name = 'C'"))
     await rig.db.refresh_grid()
-    check = reaper.readings.check
+    check = reaper.proofs.readings.check
 
     async def overtaken(*arguments, **options):
         await rig.advance(timedelta(days=30))
@@ -38,7 +38,7 @@ async def test_a_witness_that_kestrel_deletes_during_its_check_is_no_failure(sta
         assert "B" not in rig.on_disk("f")
         return await check(*arguments, **options)
 
-    monkeypatch.setattr(reaper.readings, "check", overtaken)
+    monkeypatch.setattr(reaper.proofs.readings, "check", overtaken)
     await put_off(rig, await outcome_of(reaper.reap(doubts.task("reap", "A", file), file.id)))
     assert not await obstacle(rig)
 

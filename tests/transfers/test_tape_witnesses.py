@@ -70,7 +70,7 @@ async def test_a_recall_ends_when_another_reaper_has_used_it(start):
         return not any(await one_try(rig, other, files))
 
     await eventually(deleted)
-    await asker.readings.recalls.end_needless()
+    await asker.proofs.readings.recalls.end_needless()
     assert not rig.files_at("A") and await rig.value("SELECT count(*) FROM stage_requests") == 0
 
 

@@ -36,12 +36,12 @@ def reused_path():
 
 def no_witness():
     """The reaper believes the catalogue that another copy is good."""
-    from kestrel.daemons import reaper
+    from kestrel.verification import proofs
 
     async def no_fault(*_, **__):
         return None
 
-    reaper.Reaper._fault_of = no_fault
+    proofs.Proofs._fault_of = no_fault
 
 
 def ok_too_early():
