@@ -2,9 +2,9 @@
 
 import pytest
 
-from kestrel.catalogue.copies import files
 from kestrel.catalogue.erasure import held
-from kestrel.catalogue.policy import keepers, recounting
+from kestrel.catalogue.filling import backfills, fills
+from kestrel.catalogue.policy import keepers
 from kestrel.daemons import expirer
 from kestrel.model.errors import InsufficientAccountLimit
 from tests.catalogue.test_payers import TEN, bill
@@ -90,21 +90,22 @@ async def test_what_05_kept_for_free_is_charged_once_by_a_change_or_by_the_walk(
     for as_05_left_it in (
         "UPDATE file_states SET counted = false",
         "DELETE FROM counters WHERE kind = 'held' OR (kind = 'charged' AND part = 1)",
-        "INSERT INTO recounting VALUES (0)",
+        "SELECT fill_later('charges for waiting copies', 'file_states')",
     ):
         await sql(rig, as_05_left_it)
     assert not await rig.breaches()
     await rig.upload("met", "C", TEN)
     await remove(rig, [waiting["released"]])
     assert (await bill(rig), await rig.breaches()) == ((50, 10), [])
-    monkeypatch.setattr(files, "MOST_HELD", 2)
+    name = "charges for waiting copies"
+    monkeypatch.setitem(backfills.ALL, name, backfills.ALL[name]._replace(rows=2))
     for _ in range(2):
-        assert await rig.db.run(recounting.advance)
+        assert await fills.advance(rig.db)
     await rig.db.run(keepers.review)
     assert (await bill(rig), await rig.breaches()) == ((50, 30), [])
 
     async def walked():
-        return not await sql(rig, "SELECT FROM recounting UNION ALL SELECT FROM keeper_doubts")
+        return not await sql(rig, "SELECT FROM fills UNION ALL SELECT FROM keeper_doubts")
 
     async with rig.running(expirer):
         await eventually(walked)

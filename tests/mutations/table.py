@@ -333,6 +333,11 @@ MUTATIONS = {
         "tx.grid[DELETION_PAUSED]",
         "catalogue/test_pausing.py::test_no_deletion_can_land_after_the_time_that_a_pause_names",
     ),
+    "fill-protects": skipping(
+        "catalogue/lifecycle/deletion.py",
+        "tx.grid.protected",
+        "catalogue/test_fills.py::test_nothing_is_deleted_or_expires_while_a_fill_protects_data",
+    ),
     "settling": Mutation(
         "verification/proofs.py",
         "self._age(file, witness)) > 0:",

@@ -1,6 +1,7 @@
 """The expirer: ends the rules whose time has come, carries out erasures and drains, and trims history.
 
-It also folds the stores' lists of files, keeps the accounts, and sends the cell's events to the webhooks.
+It also folds the stores' lists of files, keeps the accounts, fills in after migrations, and sends the cell's events
+to the webhooks.
 """
 
 import asyncio
@@ -16,10 +17,11 @@ from kestrel.catalogue.db import tries
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import erasing
+from kestrel.catalogue.filling import fills
 from kestrel.catalogue.grid import hearing
 from kestrel.catalogue.lifecycle import write_offs
 from kestrel.catalogue.names import reads
-from kestrel.catalogue.policy import former_locks, keepers, recounting, revision, rules, subscriptions
+from kestrel.catalogue.policy import former_locks, keepers, revision, rules, subscriptions
 from kestrel.catalogue.queues import steps
 from kestrel.catalogue.queues.aside import WHOLE, Kind, Share
 from kestrel.catalogue.queues.steps import Step
@@ -36,7 +38,7 @@ DATASETS_A_SECOND, LONGEST_GATHERING = 20, 120.0
 
 def unless_paused(name: str, kind: Kind, work: Callable[[Tx, Share], Awaitable[bool]]) -> Step:
     async def step(tx: Tx, share: Share) -> bool:
-        return not tx.grid[DELETION_PAUSED] and await work(tx, share)
+        return not (tx.grid[DELETION_PAUSED] or tx.grid.protected) and await work(tx, share)
 
     return steps.in_transaction(name, kind, step)
 
@@ -116,7 +118,7 @@ async def main(context: Context) -> None:
         poll(partial(fold_reads, context.db), every=2),
         *(poll(partial(counting.count_if_due, context.db, kind), every=5) for kind in get_args(Holder)),
         poll(partial(context.db.run, counting.trim, long=True), every=6 * 3600),
-        poll(partial(context.db.run, recounting.advance), every=60),
+        poll(partial(fills.advance_gently, context.db), every=10),
         poll(partial(trim_tries, context.db), every=3600),
         poll(partial(trim_findings, context.db), every=3600),
     )

@@ -43,7 +43,10 @@ class Grid:
         dead: Iterable[int] = (),
         broken: Iterable[Break] = (),
         stalled: Iterable[tuple[int, int, int]] = (),
+        filling: Mapping[str, bool] = {},
     ) -> None:
+        self.filling = frozenset(filling)  # The backfills and indexes that this cell has yet to finish.
+        self.protected = any(filling.values())  # Deletion waits for one of them.
         self.cell = cell  # The one that this was read from.
         self.cells = {each.id: each for each in cells}  # Empty while there is only one.
         self.revision = revision  # Of what all cells share. `version` also changes with what is a cell's own.

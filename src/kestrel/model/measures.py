@@ -226,6 +226,17 @@ class Delivery:
     error: str | None  # Of its last try.
 
 
+@dataclass(frozen=True, slots=True)
+class Fill:
+    """What an upgrade has left for a cell to do while it serves."""
+
+    cell: int
+    name: str
+    index: bool
+    protects: bool  # Deletion waits for it.
+    done: float  # A rough share.
+
+
 def worst_deliveries(of_cells: Iterable[Iterable[Delivery]]) -> list[Delivery]:
     all_ = sorted(
         (one for own in of_cells for one in own), key=lambda one: (one.id, bool(one.error), one.behind_seconds)
@@ -254,6 +265,7 @@ class Measures:
     recalls: Mapping[int, Recalling] = field(default_factory=dict)
     broken_links: Sequence[Break] = ()
     webhooks: Sequence[Delivery] = ()
+    fills: Sequence[Fill] = ()
     inflows: Mapping[int, Inflow] = field(default_factory=dict)
     survey: Survey = field(default_factory=Survey)
     crossings: Crossings = field(default_factory=Crossings)

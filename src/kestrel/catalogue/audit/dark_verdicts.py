@@ -127,7 +127,7 @@ def _short_of_a_claim(
             return None
         state = DarkState.CONFIRMED if file.second_dump else DarkState.SUSPECTED
         return Change(file, state, one.bytes, modified=one.modified)
-    if grid[DELETION_PAUSED] or not grid.stores[store].open_for_deletion(now):
+    if grid[DELETION_PAUSED] or grid.protected or not grid.stores[store].open_for_deletion(now):
         return Change(file, file.state)
     # The grace period allows for the store's clock, and for uploads that were under way.
     if file.state is DarkState.CONDEMNED and _predates(one, unsure, grid[AUDIT_GRACE], grid):

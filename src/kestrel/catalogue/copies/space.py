@@ -133,7 +133,7 @@ async def make_room(tx: Tx, store: int, sizes: Collection[int], *, refused: bool
             going += await _put_off(await tx.at(cell), store, put_off, short, on_disk=refused)
     if sum(sizes) <= (room := free + going):
         return set(sizes)
-    if tx.grid[DELETION_PAUSED] or not cache.can_delete:
+    if tx.grid[DELETION_PAUSED] or tx.grid.protected or not cache.can_delete:
         return set()
     if max(sizes) > room and not refused:  # Nothing is given up for a file that would not fit even then.
         reach = room + await _cached_bytes(tx, store, max(sizes) - room, closed)

@@ -555,6 +555,7 @@ async def _read_grid(connection: asyncpg.Connection, version: int, last: Grid, i
     stalled = await connection.fetch("SELECT source, destination, stall FROM stalled_links")
     drains = await connection.fetch("SELECT store, started_at, dead FROM drains")
     settings = await connection.fetch("SELECT key, value FROM settings")
+    fills = await connection.fetch("SELECT name, protects FROM fills")
     keys = await connection.fetch(
         "SELECT id, private_pem, extract(epoch FROM signs_from)::float8 FROM signing_keys ORDER BY signs_from"
     )
@@ -574,4 +575,5 @@ async def _read_grid(connection: asyncpg.Connection, version: int, last: Grid, i
         dead=[store for store, _, dead in drains if dead],
         broken=[Break(*row) for row in broken],
         stalled=map(tuple, stalled),
+        filling=dict(map(tuple, fills)),
     )

@@ -1,6 +1,8 @@
 -- name: older_transactions
 SELECT EXISTS (SELECT FROM pg_stat_activity
-               WHERE datname = current_database() AND usename = current_user AND xact_start < $1)
+               WHERE datname = current_database() AND usename = current_user AND xact_start < $1
+                   AND pid NOT IN (SELECT pid FROM pg_stat_progress_create_index WHERE command LIKE '%CONCURRENTLY')
+                   AND backend_type <> 'parallel worker')
     OR EXISTS (SELECT FROM pg_prepared_xacts WHERE database = current_database());  -- These do not say when they began.
 
 -- name: rules_using

@@ -48,6 +48,8 @@ async def sources_instead(tx: Tx, file: File, stop: int) -> frozenset[int]:
 async def _doom(tx: Tx, held: files.Held, intents: list[Intent]) -> list[Warrant | Later | None]:
     if tx.grid[DELETION_PAUSED]:
         return [Later("Deletion is paused.", delay=5)] * len(intents)
+    if tx.grid.protected:
+        return [Later("Deletion waits until the upgrade has filled in.", delay=5)] * len(intents)
     if not await hearing.is_current(tx):
         return [Later("This cell must first hear whether deletion is paused.", delay=1)] * len(intents)
     awaited = await pending.could_lock(tx, {file.id: file.datasets for file in held.values()})

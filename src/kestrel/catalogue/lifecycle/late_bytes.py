@@ -38,7 +38,8 @@ async def hand_over(
 
 
 def may_delete(grid: Grid, store: int, now: datetime) -> bool:
-    return not grid[DELETION_PAUSED] and store in grid.stores and grid.stores[store].open_for_deletion(now)
+    waits = grid[DELETION_PAUSED] or grid.protected
+    return not waits and store in grid.stores and grid.stores[store].open_for_deletion(now)
 
 
 def token_end(grid: Grid, now: datetime) -> WallTime:

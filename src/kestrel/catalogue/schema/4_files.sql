@@ -56,9 +56,6 @@ CREATE TABLE file_states (
 ) WITH (fillfactor = 85);
 CREATE INDEX file_states_shared ON file_states (file) WHERE length(datasets) > 8;
 
--- One row, while `policy.recounting` has files to go through.
-CREATE TABLE recounting (after_file bigint NOT NULL);
-
 -- A total is the sum of its shards. `model.counts` says what subject and part are for each kind.
 CREATE TYPE counter_kind AS ENUM ('content', 'present', 'rule', 'usage', 'held', 'charged', 'lost', 'stored', 'fresh',
     'spare');

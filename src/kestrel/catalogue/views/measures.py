@@ -10,6 +10,7 @@ from kestrel.catalogue.audit import findings
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.filling import fills
 from kestrel.catalogue.policy import quotas, subscriptions
 from kestrel.catalogue.queues import recalls
 from kestrel.catalogue.queues.workers import SILENCE
@@ -73,6 +74,7 @@ async def take(tx: Tx, survey: Survey) -> Measures:
         recalls=await recalls.totals(tx),
         broken_links=list(tx.grid.network.broken.values()),
         webhooks=await webhooks.standing(tx),
+        fills=await fills.left(tx) if tx.grid.filling else (),
         inflows={store: Inflow(*rates) for store, *rates in await tx.rows(SQL.copies)},
         survey=survey,
     )

@@ -36,6 +36,7 @@ def measures(first: Measures, others: Mapping[int, Measures | None], joint: Surv
         recalls=added_by_key(one.recalls for one in all_),
         broken_links=list({link[:2]: link for one in all_ for link in one.broken_links}.values()),
         webhooks=worst_deliveries(one.webhooks for one in all_),
+        fills=[fill for one in all_ for fill in one.fills],
         inflows=added_by_key(one.inflows for one in all_),
         survey=_survey([one.survey for one in all_], joint),
     )

@@ -25,6 +25,7 @@ def _describe(now: dict[str, Any]) -> None:
         output.say("All is well.")
     if now.get("backed_up") is False:
         output.say("Kestrel makes no backup of the catalogue. To begin one: kestrel up --set backup.to=FOLDER")
+    _describe_fills(now.get("filling", []))
     stores = sorted(now["stores"], key=lambda store: (store["state"] == "ok", store["name"]))
     output.say()
     output.table(STORE_HEADINGS, map(store_row, stores[:STORES_SHOWN]), empty="No stores.")
@@ -48,6 +49,14 @@ def _describe(now: dict[str, Any]) -> None:
     if now.get("cells"):
         _describe_cells(now["cells"], now["workers"])
     output.say(f"\nRunning: {', '.join(f'{count} {role}' for role, count in sorted(running.items())) or 'nothing'}")
+
+
+def _describe_fills(fills: list[dict[str, Any]]) -> None:
+    for name in dict.fromkeys(one["name"] for one in fills):
+        slowest = min((one for one in fills if one["name"] == name), key=lambda one: one["done"])
+        what, where = "the index " * slowest["index"] + name, f" in cell {slowest['cell']}" * bool(slowest["cell"])
+        waits = " Deletion waits for it." * slowest["protects"]
+        output.say(f"Filling in after an upgrade: {what}, {slowest['done']:.0%}{where}.{waits}")
 
 
 def _describe_cells(cells: list[dict[str, Any]], workers: list[dict[str, Any]]) -> None:

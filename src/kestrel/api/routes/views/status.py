@@ -17,7 +17,7 @@ from kestrel.decisions.reports.problems import Problem, problems
 from kestrel.decisions.stores.store_habits import move_problem, seal_of
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.grid import Grid
-from kestrel.model.measures import Contents, Measures, Queue, Worker
+from kestrel.model.measures import Contents, Fill, Measures, Queue, Worker
 from kestrel.model.stores import Seal, Store, StoreKind
 from kestrel.model.sums import added_by_key
 
@@ -77,6 +77,7 @@ class Status(msgspec.Struct):
     stuck_rules: int | None
     cells: list[CellInfo]  # Empty if there is only one.
     backed_up: bool  # Whether Kestrel has been told to back the catalogue up continuously.
+    filling: Sequence[Fill]  # What an upgrade has left to do, in the cells that answer.
 
 
 def _state(store: Store, time: datetime) -> tuple[StoreState, str | None]:
@@ -151,6 +152,7 @@ async def show_status(call: Call) -> Status:
         None if now.silent else now.stuck_rules,
         [_cell(cell, own) for cell, own in now.cells.items()],
         bool(now.backups),
+        now.fills,
     )
 
 

@@ -1,0 +1,20 @@
+"""Every backfill that a migration may have asked for with `fill_later`. None may go while its migration is there."""
+
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple
+
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.policy import recounting
+
+
+class Backfill(NamedTuple):
+    """`work(tx, after, last)` converts the rows with `after < key <= last`. Its new place commits with it."""
+
+    key: str  # A column of whole numbers from 0 up, with which an index of the table begins.
+    work: Callable[[Tx, int, int], Awaitable[object]]
+    rows: int = 2000  # In a transaction. Those that share the last key come on top.
+
+
+ALL = {
+    "charges for waiting copies": Backfill("file", recounting.queue_uncounted),
+}
