@@ -9,6 +9,7 @@ import pytest
 
 from kestrel.catalogue.policy import planning, revision, rules
 from kestrel.catalogue.policy.limits import set_limits
+from kestrel.catalogue.policy.stating import writing
 from kestrel.decisions.files import locking
 from kestrel.decisions.placing import planner
 from kestrel.model.errors import InsufficientAccountLimit
@@ -222,7 +223,7 @@ async def test_a_first_limit_waits_for_a_rule_that_is_being_accepted_without_one
 
 async def test_a_rule_that_was_planned_before_a_first_limit_does_not_pass_it(rig, monkeypatch):
     await container_of(rig, one="f", two="g")
-    store = rules._store
+    store = writing._store
 
     async def limit_and_fill_first(tx, planned):
         monkeypatch.undo()
@@ -230,6 +231,6 @@ async def test_a_rule_that_was_planned_before_a_first_limit_does_not_pass_it(rig
         await rig.add_rule("two", "B")
         await store(tx, planned)
 
-    monkeypatch.setattr(rules, "_store", limit_and_fill_first)
+    monkeypatch.setattr(writing, "_store", limit_and_fill_first)
     with pytest.raises(InsufficientAccountLimit):
         await rig.add_rule("one", "B")

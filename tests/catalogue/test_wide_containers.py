@@ -9,6 +9,7 @@ from kestrel.catalogue.admin import draining
 from kestrel.catalogue.db import questions, transaction
 from kestrel.catalogue.names import metadata, search
 from kestrel.catalogue.policy import evaluation, matching, moves, pending, planning, progress, rules, subscriptions
+from kestrel.catalogue.policy.stating import reading
 from kestrel.catalogue.queues import steps
 from kestrel.daemons import evaluator
 from kestrel.model.errors import RequestTooLarge
@@ -129,7 +130,7 @@ async def test_a_large_rule_goes_to_heirs_only_as_far_as_its_quota_allows(
 async def test_the_units_of_containers_are_read_by_themselves_and_only_so_many(rig, wide, monkeypatch):
     together, as_columns = [], questions._as_columns
     monkeypatch.setattr(questions, "_as_columns", lambda queries: together.extend(queries) or as_columns(queries))
-    monkeypatch.setattr(rules, "MOST_IN_ALL", 10)
+    monkeypatch.setattr(reading, "MOST_IN_ALL", 10)
     requests = [rig.request(name, "A") for name in ("left", "right", "all")]
     outcomes = await rig.db.run(lambda tx: rules.add(tx, requests))
     assert planning.SQL.units not in together

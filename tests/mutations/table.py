@@ -1581,7 +1581,7 @@ MUTATIONS = {
     ),
     "dry-run-fits-its-allowance": Mutation(
         "catalogue/policy/rules.py",
-        "await quotas.confirm_tried(tx, ((request.account, plan) for request, _, plan in accepted))",
+        "await quotas.confirm_tried(tx, ((request.account, plan) for request, _, plan in judge.accepted))",
         "pass",
         "cells/test_rule_routes.py::test_a_dry_run_needs_a_silent_cell_only_beyond_its_own_allowance",
     ),

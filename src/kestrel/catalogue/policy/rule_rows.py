@@ -1,9 +1,16 @@
 """A rule as its row has it."""
 
+from collections.abc import Collection
+from uuid import UUID
+
 import asyncpg
 import msgspec
 
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Tx
 from kestrel.model.rules import OPTIONS, Clause, Grouping, Moves, Rule, Terms
+
+SQL = statements_beside(__file__)
 
 _SAME = (
     *("id", "uuid", "did", "account", "expires_at", "created_at", "updated_at", "subscription", "shortfall"),
@@ -23,3 +30,19 @@ def from_row(row: asyncpg.Record) -> Rule:
 
 def moves_of(stored: object) -> Moves:
     return msgspec.convert(stored, Moves) if stored else ()
+
+
+def columns_of(terms: Terms) -> tuple[object, ...]:
+    """The values of the columns from `clauses` to `meta`."""
+    clauses = msgspec.to_builtins(terms.clauses)
+    for clause in clauses:
+        if clause["apart_by"] == "site":  # Duplicates are told by this text, and older rules do not have the key.
+            del clause["apart_by"]
+    return (
+        msgspec.json.encode(clauses).decode(), terms.grouping, terms.weight, terms.source_expression,
+        terms.activity, terms.priority, terms.locked, terms.purge, terms.comment, terms.notify, terms.meta,
+    )  # fmt: skip
+
+
+async def get(tx: Tx, uuids: Collection[UUID]) -> dict[UUID, Rule]:
+    return {row["uuid"]: from_row(row) for row in await tx.rows(SQL.get, list(uuids))}

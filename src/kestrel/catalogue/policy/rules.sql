@@ -1,58 +1,3 @@
--- name: earlier
--- For each request, the rule that it repeats or duplicates. The sum keeps the plan off the index of accounts, with
--- which each request would read all the rules of its account.
-SELECT found.uuid, (SELECT (did, digest) FROM stated_rules WHERE uuid = found.uuid),
-    (SELECT by_upload FROM rules WHERE uuid = found.uuid), (SELECT moves IS NOT NULL FROM rules WHERE uuid = found.uuid)
-FROM unnest($1::uuid[], $2::bigint[], $3::int[], $4::text[]) WITH ORDINALITY new (uuid, did, account, clauses, n),
-    LATERAL (SELECT coalesce(
-        (SELECT uuid FROM stated_rules WHERE uuid = new.uuid),
-        (SELECT uuid FROM rules WHERE uuid = new.uuid),
-        (SELECT uuid FROM rules WHERE NOT ended
-            AND (did, account + 0, md5(clauses::text)) = (new.did, new.account, md5(new.clauses::jsonb::text)))) AS uuid
-        OFFSET 0) found
-ORDER BY n;
-
--- name: twin
--- The sum keeps the plan off the index of accounts.
-SELECT uuid FROM rules WHERE NOT ended AND id <> $1
-    AND (did, account + 0, md5(clauses::text)) = ($2, $3, md5($4::text::jsonb::text));
-
--- name: reword
-UPDATE rules SET clauses = $2::text::jsonb WHERE id = $1;
-
--- name: add
-WITH stated AS (
-    INSERT INTO stated_rules SELECT * FROM unnest($1::uuid[], $2::bigint[], $20::bigint[]) ON CONFLICT DO NOTHING RETURNING uuid)
-INSERT INTO rules (uuid, did, account, clauses, grouping, weight, source_expression, activity, priority, locked, purge,
-                   comment, notify, meta, stores, subscription, expires_at, erases, by_upload,
-                   awaits_upload, order_giver, order_person, order_serial, tapes)
-SELECT uuid, did, account, clauses::jsonb, grouping, weight, source_expression, activity, priority, locked, purge,
-    comment, notify, meta, stores::int[], subscription, catalogue_now() + lifetime, erases, by_upload, awaits_upload,
-    giver, person, CASE WHEN erases THEN next_serial() END, tapes
-FROM unnest($1::uuid[], $2::bigint[], $3::int[], $4::text[], $5::text[], $6::text[], $7::text[], $8::text[],
-            $9::smallint[], $10::boolean[], $11::boolean[], $12::text[], $13::text[], $14::text[], $15::text[],
-            $16::bigint[], $17::interval[], $18::boolean[], $19::boolean[], $21::int[], $22::text[], $23::boolean[],
-            $24::smallint[])
-    new (uuid, did, account, clauses, grouping, weight, source_expression, activity, priority, locked, purge,
-         comment, notify, meta, stores, subscription, lifetime, erases, by_upload, giver, person, awaits_upload, tapes)
-WHERE uuid = ANY(ARRAY(SELECT uuid FROM stated))
-ON CONFLICT DO NOTHING RETURNING id, uuid;
-
--- name: note_shortfall
-UPDATE rules r SET shortfall = new.shortfall FROM unnest($1::bigint[], $2::text[]) new (id, shortfall)
-WHERE r.id = new.id AND r.id = ANY($1);
-
--- name: note_past
-UPDATE rules r SET moves = new.moves::jsonb, worded_at = new.worded_at
-FROM unnest($1::bigint[], $2::text[], $3::timestamptz[]) new (id, moves, worded_at)
-WHERE r.id = new.id AND r.id = ANY($1);
-
--- name: note_completed
-UPDATE rules SET completed = true WHERE id = ANY($1::bigint[]);
-
--- name: note_paused
-UPDATE rules SET paused = true WHERE id = ANY($1::bigint[]);
-
 -- name: unchanged
 SELECT FROM rules JOIN unnest($1::bigint[], $2::timestamptz[]) seen (id, updated_at) USING (id, updated_at)
 ORDER BY id FOR NO KEY UPDATE OF rules;
@@ -70,9 +15,6 @@ WHERE joined.file IS NULL OR r.created_at <= (SELECT created_at FROM dids WHERE 
 -- name: note_upload
 UPDATE rules SET awaits_upload = false WHERE id = ANY($1::bigint[]) AND awaits_upload;
 
--- name: get
-SELECT * FROM rules WHERE uuid = ANY($1::uuid[]) AND ended IS NOT TRUE;
-
 -- name: take
 SELECT * FROM rules WHERE uuid = $1 AND ended IS NOT TRUE FOR NO KEY UPDATE;
 
@@ -88,11 +30,6 @@ UPDATE rules SET expires_at = catalogue_now() + $2::interval, updated_at = catal
     order_serial = CASE WHEN $3 THEN next_serial() ELSE order_serial END
 WHERE id = $1 RETURNING expires_at;
 
--- name: set_clause_ends
-UPDATE rules SET clause_ends = (
-    SELECT array_agg(catalogue_now() + lifetime ORDER BY n) FROM unnest($2::interval[]) WITH ORDINALITY given (lifetime, n))
-WHERE id = $1;
-
 -- name: renew
 UPDATE rules SET updated_at = catalogue_now(),
     expires_at = expires_at + greatest('0', catalogue_now() + $2::interval - expires_at),
@@ -100,9 +37,6 @@ UPDATE rules SET updated_at = catalogue_now(),
         SELECT array_agg(due + greatest('0', catalogue_now() + coalesce(($3::interval[])[n], $2) - due) ORDER BY n)
         FROM unnest(clause_ends) WITH ORDINALITY ends (due, n))
 WHERE id = $1;
-
--- name: note_dates
-UPDATE rules r SET wall_ahead = new.ahead FROM unnest($1::bigint[], $2::interval[]) new (id, ahead) WHERE r.id = new.id;
 
 -- name: due
 SELECT id, did FROM rules WHERE expires_at <= catalogue_now() AND coalesce(expires_at + wall_ahead <= wall_now(), true)

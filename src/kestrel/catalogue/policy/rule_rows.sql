@@ -1,0 +1,2 @@
+-- name: get
+SELECT * FROM rules WHERE uuid = ANY($1::uuid[]) AND ended IS NOT TRUE;
