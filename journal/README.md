@@ -183,6 +183,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Thirty cells: bulletins, connections and spread rules](many-cells.md)
 - [Checking cells against the directory](checking-cells.md)
 - [900 million files, on separate machines](nine-hundred-million.md)
+- [Where the time goes](where-the-time-goes.md)
 - [Sixteen cells](sixteen-cells.md)
 - [Earlier figures from separate machines](earlier-scale.md)
 - [Slow starts on many cells](slow-starts.md)

@@ -13,6 +13,7 @@ import psycopg
 from msgspec import Struct, field
 
 from benchmarks.mix.machine import OTHERS, cpu_by_role
+from benchmarks.scale.spending import Spending
 from kestrel.catalogue.db.fences import FENCE
 from kestrel.launcher.processes.roster import Roster
 
@@ -37,6 +38,7 @@ class Digest(Struct):
     cores: dict[str, float] = {}  # Likewise.
     stolen: float = 0  # Cores for which the machine waited for its host.
     logs: dict[str, int] = field(default_factory=Counter)
+    spent: Spending = field(default_factory=Spending)
 
     def time_idleness(self, cluster, seconds):
         supervisor = {"role": "launcher", "pid": Roster.load(cluster.directory).supervisor.pid}

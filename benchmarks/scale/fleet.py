@@ -11,7 +11,7 @@ import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from functools import partial
 from itertools import chain
 from pathlib import Path
@@ -25,7 +25,7 @@ from benchmarks import background
 from benchmarks.mix import clusters, machine, programs, records, staging, trace
 from benchmarks.mix.__main__ import EXISTING, FOLDER, judge_run
 from benchmarks.mix.scenario import PARTS, SCOPE, Archive, Shape
-from benchmarks.scale import digest, exchange, outage
+from benchmarks.scale import digest, exchange, outage, spending, tails
 from benchmarks.scale.storm import Storm
 from kestrel.cli.arguments import PAIR
 from kestrel.launcher.directory import Directory
@@ -59,6 +59,7 @@ class Fleet(msgspec.Struct):
     rate: str | None = None
     settings: dict[str, str] = {}  # Those that the catalogue keeps. It takes the cluster file's only when it is new.
     daemons: list[str] | None = None  # Cell 0's, if they are not on `services`.
+    directories: int = 0  # The last cells hold the directory.
 
     @property
     def catalogues(self):
@@ -75,6 +76,18 @@ class Fleet(msgspec.Struct):
                 [*self.catalogue, *of_cells, *self.services, *(self.daemons or ()), *self.loads, *self.stores]
             )
         )
+
+    def part_of(self, host):
+        """What it runs, in a word."""
+        directories = self.catalogues[len(self.catalogues) - self.directories :]
+        parts = {
+            "load": self.loads,
+            "stores": self.stores,
+            "API": self.services,
+            "cell 0": self.catalogue,
+            "directory": list(chain(*directories)),
+        }
+        return next((part for part, hosts in parts.items() if host in hosts), "cells")
 
     @property
     def exchange(self):
@@ -129,6 +142,7 @@ def describe(site, sizes, without, settings, own, store_processes, in_flight, **
     fleet = Fleet(
         msgspec.convert(dict(sizes, without=without), Shape, strict=False),
         settings=sort_settings(dict(settings))[1],
+        directories=int(dict(settings).get("cells.directories", 0)),
         **given,
     )
     if fleet.failover and [len(nodes) for nodes in fleet.catalogues[fleet.failing_cell :][:1]] != [3]:
@@ -144,7 +158,7 @@ def describe(site, sizes, without, settings, own, store_processes, in_flight, **
     (site / "grid.toml").write_text("".join(tables))
     shared = {"standin.sync": "false", "standin.synthetic": "true", "backup.to": ""} | dict(settings)
     (site / "cluster.toml").write_text(
-        f'grid = "grid.toml"\ncells = {len(fleet.catalogues) - int(shared.get("cells.directories", 0))}\n[settings]\n'
+        f'grid = "grid.toml"\ncells = {len(fleet.catalogues) - fleet.directories}\n[settings]\n'
         + "".join(f'{key} = "{value}"\n' for key, value in shared.items())
         + "".join(_machine_table(fleet, host, own) for host in fleet.hosts if host not in fleet.loads + fleet.stores)
         + f'[[machines]]\nhosts = {fleet.stores}\nruns = ["stores"]\n'
@@ -189,8 +203,10 @@ def join(site, host, folder):
 
 def _follow(fleet, host, cluster):
     try:
-        _get_ready(fleet, host, cluster)
-        _play(fleet, host, cluster)
+        with (own := digest.Digest()).spent.sampled():
+            _get_ready(fleet, host, cluster, own.spent)
+            played = _play(fleet, host, cluster, own)
+        _hand_in(fleet, host, cluster, own, played)
     except Exception as error:
         exchange.call(fleet.exchange, f"{host}.failed", repr(error).encode(), patience=10)
         raise
@@ -199,17 +215,19 @@ def _follow(fleet, host, cluster):
             cluster.stop()
 
 
-def _get_ready(fleet, host, cluster):
+def _get_ready(fleet, host, cluster, spent):
     hosting = host not in fleet.loads
     if host in fleet.stores and not fleet.rate:
         os.environ[programs.HOOK] = str(programs.program("store"))
     if hosting:
-        cluster.start()
+        with spent.phase("Starting"):
+            cluster.start()
     exchange.call(fleet.exchange, f"{host}.up", b"up")
     if first_of := [cell for cell, nodes in enumerate(fleet.catalogues) if nodes[0] == host]:
         exchange.call(fleet.exchange, "accounts")
-        for cell in first_of:
-            staging.fill(cluster, fleet.shape, cell, jobs=len(os.sched_getaffinity(0)))
+        with spent.phase("Loading the archive") if fleet.part_of(host) != "directory" else nullcontext():
+            for cell in first_of:
+                staging.fill(cluster, fleet.shape, cell, jobs=len(os.sched_getaffinity(0)))
         exchange.call(fleet.exchange, f"{host}.filled", b"filled")
     told = exchange.call(fleet.exchange, "outline" if hosting else "run", patience=LONGEST_LOADING)
     (cluster.dir / "run").write_bytes(told)
@@ -218,17 +236,18 @@ def _get_ready(fleet, host, cluster):
     exchange.call(fleet.exchange, f"{host}.ready", b"ready")
 
 
-def _play(fleet, host, cluster):
-    own, told, hosting, window = digest.Digest(), cluster.dir / "run", host not in fleet.loads, fleet.shape.window
+def _play(fleet, host, cluster, own):
+    told, hosting, window = cluster.dir / "run", host not in fleet.loads, fleet.shape.window
     start = float(exchange.call(fleet.exchange, "start")) + exchange.ahead_of(fleet.exchange)
     if hosting and fleet.idle:
         time.sleep(CALM_AFTER)
         own.time_idleness(cluster, fleet.idle)
     all_parts = range(len(fleet.loads) * fleet.load_processes)
     parts = () if hosting else all_parts[fleet.loads.index(host) :: len(fleet.loads)]
-    with ThreadPoolExecutor(2) as threads:
+    with ThreadPoolExecutor(3) as threads:
         weigh = partial(own.weigh, seconds=len(window))
         sidelines = [threads.submit(_at, start + window.start, weigh, cluster)] if hosting else []
+        sidelines.append(threads.submit(_mark_phases, own.spent, start, window))
         if fleet.failover and fleet.failing_cell in fleet.cells_on(host):
             kill = partial(_kill_if_primary, fleet.failing_cell)
             sidelines.append(threads.submit(_at, start + fleet.failover, kill, cluster))
@@ -236,11 +255,22 @@ def _play(fleet, host, cluster):
         played = machine.play(told, start, cluster.directory if hosting else None, parts, len(all_parts), await_loads)
         for each in sidelines:
             each.result()
+    return played
+
+
+def _mark_phases(spent, start, window):
+    time.sleep(max(0, start - time.time()))
+    for name, end in (("The warm-up", window.start), ("The measured time", window.stop)):
+        with spent.phase(name):
+            time.sleep(max(0, start + end - time.time()))
+
+
+def _hand_in(fleet, host, cluster, own, played):
     own.read_logs(cluster)
     records.save(played, cluster.dir / "record")
     exchange.call(fleet.exchange, f"{host}.digest", msgspec.json.encode(own))
     exchange.call(fleet.exchange, f"{host}.machine", (cluster.dir / "record").read_bytes())
-    if hosting:
+    if host not in fleet.loads:
         exchange.call(fleet.exchange, "judged", patience=LONGEST_LOADING)
 
 
@@ -288,6 +318,7 @@ def _lead(fleet, cluster):
         trace.install(cluster)
     scenario, window = run.scenario, fleet.shape.window
     storm = fleet.storm and Storm(cluster, scenario)
+    at_rest = tails.targets(cluster, scenario.archive)
     bare = replace(scenario, archive=Archive("", 0, []), popular=[], rules=[], streams=[])
     outline = replace(run, tokens={}, scenario=bare)
     for name, record in (("run", run), ("outline", outline)):
@@ -298,7 +329,8 @@ def _lead(fleet, cluster):
     start = time.time() + (fleet.idle and fleet.idle + CALM_AFTER) + 15 + len(fleet.hosts) / 40
     exchange.publish(shared / "start", str(start).encode())
     print(f"K = {fleet.shape.k:g} on {len(fleet.hosts):,} machines starts at {time.ctime(start)}.", flush=True)
-    with ThreadPoolExecutor(5) as threads:
+    with ThreadPoolExecutor(6) as threads:
+        probes = threads.submit(tails.probe, cluster.profile, at_rest, start + window.start, start + window.stop)
         raging = storm and threads.submit(storm.rage, start, fleet.storm)
         gap = fleet.failover and threads.submit(
             outage.gap, cluster, scenario, fleet.failing_cell, start + fleet.failover
@@ -311,8 +343,14 @@ def _lead(fleet, cluster):
     hosts = dict.fromkeys([*fleet.loads, *fleet.hosts])  # The judge goes by the first one's clock.
     machines = {host: records.read(records.Machine, shared / f"{host}.machine") for host in hosts}
     try:
-        digests = [msgspec.json.decode(file.read_bytes(), type=digest.Digest) for file in shared.glob("*.digest")]
-        print(*_busiest(machines, fleet.shape), *chain(*waits), *digest.together(digests), "", sep="\n", flush=True)
+        digests = {
+            host: msgspec.json.decode((shared / f"{host}.digest").read_bytes(), type=digest.Digest) for host in hosts
+        }
+        print(*_busiest(machines, fleet.shape), *chain(*waits), *digest.together(digests.values()), sep="\n")
+        spent = {host: each.spent for host, each in digests.items()}
+        print(*spending.table(spent, {host: fleet.part_of(host) for host in hosts}), sep="\n")
+        firsts = [nodes[0] for nodes in fleet.catalogues]
+        print(*tails.report(probes.result(), spent, firsts, fleet.loads[0]), "", sep="\n", flush=True)
         if gap:
             print(gap.result(), end="\n\n")
         met = judge_run(cluster, scenario, list(machines.values()), timeline=True)
