@@ -173,6 +173,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [What the fixes after version 0.4 cost](timing-0.5.md)
 - [A tenth less CPU, and why not half](cheaper-mix.md)
 - [Files go through their stages in waves](waves.md)
+- [An optimised interpreter, and huge pages](interpreter.md)
 - [A mark for links that stand still](stalled-links.md)
 - [Switches in expressions](switches.md)
 - [Accounting beside the main job](accounting.md)

@@ -13,6 +13,8 @@ import pytest
 pytestmark = [pytest.mark.slow, pytest.mark.timeout(900)]
 CHECKOUT = Path(__file__).parents[2]
 NOBODY = 65534
+MAKE_VENV = "source/deploy/make_venv.py"
+AUTHORITIES = "-c 'import os, ssl; print(*map(os.path.realpath, ssl.get_default_verify_paths()[3::2]))'"
 
 
 class User:
@@ -36,15 +38,16 @@ class User:
         assert (result.returncode == 0) == succeeds, f"{line}\n{result.stdout}{result.stderr}"
         return result.stdout + result.stderr
 
-    def install(self, venv, requirement):
-        self.run(f"{self.python} -m venv {venv} && {venv}/bin/pip install --quiet {requirement}")
+    def install(self, venv, requirement, maker="-m venv"):
+        self.run(f"{self.python} {maker} {venv} && {venv}/bin/pip install --quiet {requirement}")
 
 
 @pytest.fixture(scope="module")
 def user():
     with tempfile.TemporaryDirectory(prefix="kestrel-user-") as name:
         user, source = User(Path(name)), Path(name) / "source"
-        shutil.copytree(CHECKOUT / "src", source / "src", ignore=shutil.ignore_patterns("__pycache__"))
+        for folder in "src", "deploy", "requirements":
+            shutil.copytree(CHECKOUT / folder, source / folder, ignore=shutil.ignore_patterns("__pycache__"))
         for file in CHECKOUT.glob("*"):
             if file.is_file() and file.name != ".git":  # In a linked work tree it would lead git to the real one.
                 shutil.copy(file, source)
@@ -62,7 +65,10 @@ def test_the_main_job_works_and_a_bare_client_can_use_it(user, origin):
     requirement = (
         f"{wheel}[server]" if origin == "wheel" else f"kestrel-dm[server] @ git+file://localhost{user.home}/source"
     )
-    user.install(origin, f"'{requirement}'")
+    user.install(origin, f"'{requirement}'", MAKE_VENV if origin == "wheel" else "-m venv")
+    if origin == "wheel":
+        assert "Python 3.15." in user.run("wheel/bin/python --version")
+        assert user.run(f"wheel/bin/python {AUTHORITIES}") == user.run(f"{user.python} {AUTHORITIES}")
     kestrel = f"KESTREL_DIR={origin}.cluster {origin}/bin/kestrel"
     user.run(f"{kestrel} up --detach --until-exit-of={os.getpid()}")
     try:
@@ -85,3 +91,9 @@ def test_the_client_alone_is_small_and_says_what_the_server_needs(user):
     assert installed == {"kestrel-dm", "click", "msgspec", "pycurl"}
     assert "upload" in user.run("client/bin/kestrel --help")
     assert "[server]" in user.run("client/bin/kestrel up", succeeds=False)
+
+
+def test_with_no_network_an_environment_gets_the_machines_own_python(user):
+    assert "be slower" in user.run(f"PIP_NO_INDEX=1 {user.python} {MAKE_VENV} offline")
+    assert user.run("offline/bin/python --version") == user.run(f"{user.python} --version")
+    assert "already" in user.run(f"{user.python} {MAKE_VENV} offline", succeeds=False)

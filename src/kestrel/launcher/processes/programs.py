@@ -1,5 +1,8 @@
 """The API's, the daemons' and the stores' programs on one machine."""
 
+import os
+import sysconfig
+
 import msgspec
 
 from kestrel.client.private_files import write_private
@@ -12,6 +15,14 @@ from kestrel.model.node import API_ROLES
 from kestrel.standin.spec import StandinSpec
 
 URGENT_ROLES = (*API_ROLES, "evaluator", "mover")  # Somebody is waiting for these.
+# Python's objects then lie on huge pages. That saves 5% of the CPU, for 10 to 110 MB in each process of a busy role.
+HUGE_PAGES = {"PYTHONMALLOC": "mimalloc", "MIMALLOC_ALLOW_LARGE_OS_PAGES": "1"}
+BUSY_ROLES = (*URGENT_ROLES, "reaper")
+
+
+def _heap(role: str) -> dict[str, str]:
+    able = sysconfig.get_config_var("WITH_MIMALLOC") and "PYTHONMALLOC" not in os.environ
+    return HUGE_PAGES if able and role in BUSY_ROLES else {}
 
 
 def services(plan: Plan, directory: Directory) -> list[Program]:
@@ -21,7 +32,7 @@ def services(plan: Plan, directory: Directory) -> list[Program]:
             role,
             directory.program(role, str(number)),
             kestrel_run(role),
-            plan.environment(directory) | {byte_scale.VARIABLE: str(plan.options["model.byte_scale"])},
+            _heap(role) | plan.environment(directory) | {byte_scale.VARIABLE: str(plan.options["model.byte_scale"])},
             background=role not in URGENT_ROLES,
             outlasts_failures=plan.deployed and directory.cell > 0,
             cell=directory.cell,
