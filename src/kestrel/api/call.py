@@ -231,14 +231,19 @@ class Call:
         await grid_changes.spread(self.context.db)
         return result
 
+    @property
+    def may_have_rivals(self) -> bool:
+        """Whether an earlier try of it might yet commit."""
+        if self.committed and not self.grid.cells:
+            return False
+        return bool(self.signed_in and self.request.awaited and (this_try := self.numbered_try) and this_try.number)
+
     async def shut_out_earlier_tries(self) -> None:
         """Call it before a final answer leaves. A refusal takes the number that its transaction entered with it.
 
         What was refused before its cell was known, an earlier try might yet do in any.
         """
-        if self.committed and not self.grid.cells:
-            return
-        if not (self.signed_in and self.request.awaited and (this_try := self.numbered_try) and this_try.number):
+        if not (self.may_have_rivals and (this_try := self.numbered_try)):
             return
 
         async def enter(db: Database) -> None:

@@ -5,13 +5,18 @@ import os
 import socket
 import struct
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import Any
 
 _LENGTH = struct.Struct("!I")
 _CREDENTIALS = struct.Struct("iII")
 _READS_A_TURN = 200
+MOST_SOCKETS = 200  # Of one offer.
 _BUFFER = 1 << 22  # Bytes, or as many as the kernel allows.
 _TRUNCATED = int(socket.MSG_CTRUNC)  # The flag itself is slow to compare.
+# Told what it is, it asks the kernel three questions fewer. Its family is never looked at.
+_socket_of: Callable[[int], Any] = partial(socket.SocketType, int(socket.AF_INET), int(socket.SOCK_STREAM), 0)
 
 
 def is_of_our_user(connection: socket.socket) -> bool:
@@ -35,13 +40,20 @@ class Channel:
             self._outgoing += _LENGTH.pack(len(message)) + message
             self._write()
 
-    def offer(self, message: bytes, descriptor: int) -> bool:
-        """False if nothing was sent, since the peer is behind or gone."""
+    def send_soon(self, message: bytes) -> None:
+        """With the others of this turn of the loop."""
+        if self.open:
+            if not self._outgoing:
+                self._loop.call_soon(self._write)
+            self._outgoing += _LENGTH.pack(len(message)) + message
+
+    def offer(self, messages: Sequence[bytes], descriptors: Sequence[int]) -> bool:
+        """Each message has a socket. False if nothing was sent, since the peer is behind or gone."""
         if self._outgoing or not self.open:
             return False
-        framed = _LENGTH.pack(len(message)) + message
+        framed = b"".join([_LENGTH.pack(len(message)) + message for message in messages])
         try:
-            self._outgoing += framed[socket.send_fds(self._connection, [framed], [descriptor]) :]
+            self._outgoing += framed[socket.send_fds(self._connection, [framed], descriptors) :]
         except OSError:
             return False
         if self._outgoing:
@@ -50,6 +62,7 @@ class Channel:
 
     def close(self) -> None:
         if self.open:
+            self._write()
             self.open = False
             self._loop.remove_reader(self._connection.fileno())
             self._loop.remove_writer(self._connection.fileno())
@@ -58,6 +71,8 @@ class Channel:
             self._on_end()
 
     def _write(self) -> None:
+        if not (self.open and self._outgoing):
+            return
         try:
             del self._outgoing[: self._connection.send(self._outgoing)]
         except BlockingIOError:
@@ -73,12 +88,12 @@ class Channel:
     def _read(self) -> None:
         for _ in range(_READS_A_TURN):
             try:
-                data, descriptors, flags, _ = socket.recv_fds(self._connection, 1 << 16, 1)
+                data, descriptors, flags, _ = socket.recv_fds(self._connection, 1 << 16, MOST_SOCKETS)
             except BlockingIOError:
                 return None
             except OSError:
                 return self.close()
-            self.sockets.extend(socket.socket(fileno=descriptor) for descriptor in descriptors)
+            self.sockets.extend(map(_socket_of, descriptors))
             if not data or flags & _TRUNCATED:
                 return self.close()
             self._incoming += data

@@ -22,6 +22,7 @@ from contextlib import suppress
 from operator import itemgetter
 
 from kestrel.net import kept_port
+from kestrel.net.ticks import Ticker
 
 BACKLOG = 4096
 _IDLE_TURN = 0.0001  # Seconds. A turn of the loop that is this short had next to nothing to do.
@@ -91,9 +92,16 @@ def _listening(host: str, port: int, shared: bool) -> list[socket.socket]:
 
 class Listener:
     def __init__(
-        self, protocol: Callable[[], asyncio.Protocol], host: str, port: int, tls: ssl.SSLContext | None, shared: bool
+        self,
+        protocol: Callable[[], asyncio.Protocol],
+        host: str,
+        port: int,
+        tls: ssl.SSLContext | None,
+        shared: bool,
+        tick: Callable[[], float] | None = None,
     ) -> None:
         self._protocol, self._tls = protocol, tls
+        self._ticker = Ticker(tls, tick) if tick else None
         self._loop = asyncio.get_running_loop()
         self._waiting = _Backlog()
         self._greetings: set[asyncio.Task[None]] = set()
@@ -169,4 +177,6 @@ class Listener:
     async def _greet(self, connection: socket.socket) -> None:
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         with suppress(OSError):  # The loop closes the connection of a failed handshake.
+            if self._ticker:
+                return await self._ticker.greet(connection, self._protocol)
             await self._loop.connect_accepted_socket(self._protocol, connection, ssl=self._tls)

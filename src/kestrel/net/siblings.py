@@ -12,7 +12,7 @@ import logging
 import math
 import socket
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from hashlib import blake2b
@@ -21,10 +21,11 @@ from typing import cast
 
 from msgspec import Struct, msgpack
 
-from kestrel.net.channel import Channel, is_of_our_user
+from kestrel.net.channel import MOST_SOCKETS, Channel, is_of_our_user
 from kestrel.net.errands import Answering, Asking, Begin
 from kestrel.net.listener import is_established
 from kestrel.net.server import IDLE_LIFE, Request, Response
+from kestrel.net.server import Handler as OwnHandler
 from kestrel.net.wire import HttpError, Unreachable, Wire
 
 log = logging.getLogger(__name__)
@@ -36,6 +37,8 @@ AWAKE_FOR = 2.0  # Seconds. What a process reads sooner after a pause may be sta
 STALE_AFTER = 30.0
 
 Handler = Callable[[Request, float], Awaitable[Response]]  # It is also told when the request was read.
+Take = Callable[[Request, float], bool]  # Into a list.
+Done = Callable[[Response | None], None]  # None if no answer will come.
 
 
 class _Message(Struct, tag=True, array_like=True):
@@ -57,6 +60,7 @@ class _Ask(_Message, kw_only=True):
     follows: tuple[str, dict[bytes, bytes]]
     body: bytes
     remote: str | None
+    id: str
     read_at: float
 
 
@@ -83,8 +87,10 @@ _FROM_HELPER = msgpack.Decoder(_Beat | _Working | _Aside | _Answer | _Errands)
 
 
 class Siblings:
-    def __init__(self, name: str, handler: Handler, begin: Begin, *, registrar: bool = False) -> None:
-        self._begin, self.registrar = begin, registrar
+    def __init__(
+        self, name: str, handler: Handler, begin: Begin, *, registrar: bool = False, take: Take = lambda *_: False
+    ) -> None:
+        self._begin, self._take, self.registrar = begin, take, registrar
         self.has_registrars = False
         self._name, self._handler = blake2b(name.encode(), digest_size=12).hexdigest(), handler
         self._own: int | None = None  # Each has a number, and listens under it.
@@ -133,8 +139,9 @@ class Siblings:
                     asker.send(_Beat(willing=False))
 
     async def close(self, grace: float) -> None:
-        if working := [task for asker in self._askers for task in asker.tasks]:
-            await asyncio.wait(working, timeout=grace)
+        give_up = time.monotonic() + grace
+        while any(asker.requests for asker in self._askers) and time.monotonic() < give_up:
+            await asyncio.sleep(0.01)
         for channel in [one.channel for one in self._helpers.values()] + [one.channel for one in self._askers]:
             channel.close()
 
@@ -145,7 +152,7 @@ class Siblings:
         with suppress(OSError):
             while True:
                 if is_of_our_user(connection := listener.accept()[0]):
-                    self._askers.append(_Asker(connection, self._handler, self._begin))
+                    self._askers.append(_Asker(connection, self._handler, self._begin, self._take))
                 else:
                     connection.close()
 
@@ -160,11 +167,12 @@ class Siblings:
         if (now := time.monotonic()) > self._beaten_at + AWAKE_FOR:
             self._woken_at = now
         self._beaten_at = now
-        self._askers = [asker for asker in self._askers if asker.channel.open or asker.tasks]
+        self._askers = [asker for asker in self._askers if asker.channel.open or asker.requests]
         for asker in self._askers:
             asker.send(_Beat(registrar=self.registrar))
         for helper in self._helpers.values():
             helper.silent_for += 1
+            helper.drop_forsaken()
             if helper.silent_for > SHUNNED_AFTER:
                 helper.shun()
             if helper.silent_for > GIVEN_UP_AFTER:
@@ -182,6 +190,7 @@ class _Asked:
     request: Request
     aside: Callable[[], object]
     answer: _Answer | None = None
+    done: Done | None = None  # For one in a list, which no task awaits.
 
 
 class Helper:
@@ -201,22 +210,40 @@ class Helper:
 
         `aside` is called, perhaps often, once the request waits for something that is no overload.
         """
-        if not request.awaited or request.wire.transport.is_closing():
-            return None
-        number, line = next(self._numbers), (request.method, request.raw_path, request.query)
-        ask = _Ask(
-            number,
-            line=line,
-            headers=request.headers,
-            follows=request.follows,
-            body=body,
-            remote=request.remote,
-            read_at=read_at,
-        )
-        if not self.channel.offer(msgpack.encode(ask), _descriptor_of(request)):
+        number = next(self._numbers)
+        if not (
+            _is_there(request)
+            and self.channel.offer([_asking(number, request, body, read_at)], [_descriptor_of(request)])
+        ):
             return None
         self._asked[number] = _Asked(request, aside)
         return self._answer(number)
+
+    def ask_all(self, listed: Sequence[tuple[Request, float, Callable[[], object], Done]]) -> list[Request]:
+        """Like `ask`, for requests in a list. Returns those that it has been asked about."""
+        numbered, sent = [(next(self._numbers), *one) for one in listed if _is_there(one[0])], []
+        for start in range(0, len(numbered), MOST_SOCKETS):
+            some = numbered[start : start + MOST_SOCKETS]
+            messages = [_asking(number, request, request.pieces[0], read_at) for number, request, read_at, _, _ in some]
+            if not self.channel.offer(messages, [_descriptor_of(one[1]) for one in some]):
+                break
+            for number, request, _, aside, done in some:
+                self._asked[number] = _Asked(request, aside, None, done)
+                sent.append(request)
+        return sent
+
+    def drop_forsaken(self) -> None:
+        for number in [number for number, one in self._asked.items() if one.done and not one.request.wire.open]:
+            self.channel.send(msgpack.encode(_Gone(number)))
+            self._settle(number, _Answer())
+
+    def _settle(self, number: int, answer: _Answer) -> None:
+        if done := (asked := self._asked[number]).done:
+            del self._asked[number]
+            done(Response(answer.status, answer.body, answer.headers) if answer.status else None)
+        else:
+            asked.answer = answer
+            asked.request.wire.wake()
 
     def shun(self) -> None:
         self.errands.give_up()
@@ -226,14 +253,13 @@ class Helper:
     def give_up(self) -> None:
         """Its clients' connections are cut, as if it had died with them. So it commits nothing more if it wakes."""
         self.errands.give_up()
-        for asked in self._asked.values():
+        for number, asked in list(self._asked.items()):
             if not asked.answer:
-                asked.answer = _Answer()
                 if not asked.request.hung_up:
                     descriptor = _descriptor_of(asked.request)
                     with suppress(OSError), socket.fromfd(descriptor, socket.AF_INET, socket.SOCK_STREAM) as client:
                         client.shutdown(socket.SHUT_RDWR)
-                asked.request.wire.wake()
+                self._settle(number, _Answer())
         self.channel.close()
 
     def _send_errands(self, data: bytes) -> None:
@@ -267,8 +293,26 @@ class Helper:
             elif isinstance(message, _Aside):
                 asked.aside()
             else:
-                asked.answer = message
-                asked.request.wire.wake()
+                self._settle(message.number, message)
+
+
+def _is_there(request: Request) -> bool:
+    return request.awaited and not request.wire.transport.is_closing()
+
+
+def _asking(number: int, request: Request, body: bytes, read_at: float) -> bytes:
+    line, headers = (request.method, request.raw_path, request.query), request.headers
+    ask = _Ask(
+        number,
+        line=line,
+        headers=headers,
+        follows=request.follows,
+        body=body,
+        remote=request.remote,
+        id=request.id,
+        read_at=read_at,
+    )
+    return msgpack.encode(ask)
 
 
 def _descriptor_of(request: Request) -> int:
@@ -278,41 +322,47 @@ def _descriptor_of(request: Request) -> int:
 class _Asker:
     """A sibling, as seen by one that helps it."""
 
-    def __init__(self, connection: socket.socket, handler: Handler, begin: Begin) -> None:
+    def __init__(self, connection: socket.socket, handler: Handler, begin: Begin, take: Take) -> None:
+        self._take = take
         self._errands = Answering(lambda data: self.send(_Errands(data=data)), begin)
         self.channel, self._handler = Channel(connection, self._hear, self._end), handler
-        self.tasks: set[asyncio.Task[None]] = set()
-        self._requests: dict[int, Relayed] = {}
+        self._tasks: set[asyncio.Task[None]] = set()
+        self.requests: dict[int, Relayed] = {}
 
     def send(self, message: _Message) -> None:
         self.channel.send(msgpack.encode(message))
 
     def _hear(self, data: bytes) -> None:
         if isinstance(message := _FROM_ASKER.decode(data), _Ask):
-            self._requests[message.number] = request = Relayed(message, self.channel.sockets.popleft(), self.send)
-            self.tasks.add(task := asyncio.create_task(self._answer(message, request), context=contextvars.Context()))
-            task.add_done_callback(self.tasks.discard)
+            self.requests[message.number] = request = Relayed(message, self.channel.sockets.popleft(), self)
+            if time.monotonic() - message.read_at >= STALE_AFTER:
+                request.answer(Response(0))
+            elif not self._take(request, message.read_at):
+                request.go_alone(lambda it: self._handler(it, message.read_at))
         elif isinstance(message, _Errands):
             self._errands.hear(message.data)
-        elif message.number in self._requests:
-            self._requests[message.number].let_go()
+        elif message.number in self.requests:
+            self.requests[message.number].let_go()
 
-    async def _answer(self, ask: _Ask, request: "Relayed") -> None:
+    def begin(self, request: "Relayed", handler: OwnHandler) -> None:
+        self._tasks.add(task := asyncio.create_task(self._answer(request, handler), context=contextvars.Context()))
+        task.add_done_callback(self._tasks.discard)
+
+    async def _answer(self, request: "Relayed", handler: OwnHandler) -> None:
         try:
-            if time.monotonic() - ask.read_at < STALE_AFTER:
-                request.dismiss(await self._handler(request, ask.read_at))
+            request.dismiss(await handler(request))
         except Exception as error:
             if not isinstance(error, HttpError):
                 log.exception("a sibling's request got no answer")
         finally:
-            self._requests.pop(ask.number).let_go()
-            request.dismiss(Response(0))
+            request.let_go()
+            request.answer(Response(0))
             if done := request.when_done:
                 request.when_done = None
                 done()
 
     def _end(self) -> None:
-        for request in self._requests.values():
+        for request in self.requests.values():
             request.let_go()
 
 
@@ -324,9 +374,9 @@ class _FarWire:
 class Relayed(Request):
     aside = False
 
-    def __init__(self, ask: _Ask, client: socket.socket, send: Callable[[_Message], None]) -> None:
+    def __init__(self, ask: _Ask, client: socket.socket, asker: _Asker) -> None:
         super().__init__(cast(Wire, _FarWire()), 0)
-        self._ask, self._client, self._send = ask, client, send
+        self._ask, self._client, self._asker = ask, client, asker
         self.method, self.raw_path, self.query = ask.line
         self.headers, self.follows = ask.headers, ask.follows
         self.pieces, self.length, self.complete = [ask.body], len(ask.body), True
@@ -336,24 +386,38 @@ class Relayed(Request):
         return self._ask.remote
 
     @property
+    def id(self) -> str:
+        return self._ask.id
+
+    @property
     def hung_up(self) -> bool:
-        if self.wire.open and not is_established(self._client):
+        if self.awaited and not is_established(self._client):
             self.let_go()
         return not self.awaited
 
     def reassure(self) -> None:
         if self.awaited:
-            self._send(_Working(self._ask.number))
+            self._asker.send(_Working(self._ask.number))
 
     def stand_aside(self) -> None:
         if not self.aside:
             self.aside = True
-            self._send(_Aside(self._ask.number))
+            self._asker.send(_Aside(self._ask.number))
 
     def dismiss(self, response: Response) -> None:
         if not self.dismissed:
-            self._send(_Answer(self._ask.number, response.status, cast(bytes, response.body), dict(response.headers)))
+            answer = _Answer(self._ask.number, response.status, cast(bytes, response.body), dict(response.headers))
+            self._asker.channel.send_soon(msgpack.encode(answer))
             self.dismissed = True
+
+    def answer(self, response: Response) -> None:
+        self._asker.requests.pop(self._ask.number, None)
+        self._client.close()
+        self.dismiss(response)
+
+    def go_alone(self, handler: OwnHandler) -> bool:
+        self._asker.begin(self, handler)
+        return True
 
     def let_go(self) -> None:
         self.wire.open = False

@@ -181,6 +181,10 @@ class Wire(asyncio.Protocol):
         self.wake()
 
     def data_received(self, data: bytes) -> None:
+        self.parse(data)
+        self.wake()
+
+    def parse(self, data: bytes) -> None:
         try:
             self._head_bytes += len(data)
             self.feed(data)
@@ -189,7 +193,6 @@ class Wire(asyncio.Protocol):
         except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:
             cause = error.__context__ or error  # The parser wraps what its callbacks raise.
             self.refuse(cause if isinstance(cause, Malformed) else Malformed(str(cause)))
-        self.wake()
 
     def feed(self, data: bytes) -> None:
         self._parser.feed_data(data)

@@ -68,9 +68,12 @@ class Authenticator:
         """False after a pause, an outage or a spell without calls."""
         return now - self._polled_at < TRUSTED_FOR
 
-    async def identify(self, request: Request) -> SignIn:
+    async def catch_up(self) -> None:
         if not self.up_to_date(time.monotonic()):
             await self._polls(None)
+
+    async def identify(self, request: Request) -> SignIn:
+        await self.catch_up()
         return await self.recall(request)
 
     def remembered(self, request: Request, now: float) -> SignIn | None:

@@ -21,7 +21,7 @@ from kestrel.model.errors import Conflict, KestrelError, Lengthy, Overran, Servi
 from kestrel.net.pacing import paced
 from kestrel.runner.batcher import Batcher, BatchWork, batched_reads, batched_writes
 from kestrel.runner.context import Context
-from kestrel.runner.pace import PROMPT, Patience
+from kestrel.runner.pace import PROMPT, Patience, pressure
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
@@ -104,6 +104,13 @@ class Merged(Generic[Item, Result]):
         if self._queue or (at and not call.reaches(at)):
             return self._unless_overrun(call, item, at)
         return self._read(call, at, item)
+
+    def for_list(self, call: Call, item: Item, at: int) -> Awaitable[Result]:
+        """A read whose one item stands for a whole list of calls. A tick has given it all the company that it needs."""
+        reading = self._read(call, at, item)
+        if pressure.tick() and not call.grid.cells:
+            call.shared(self._reader).hurry()
+        return reading
 
     async def _unless_overrun(self, call: Call, item: Item, at: int) -> Result:
         try:

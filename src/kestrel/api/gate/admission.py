@@ -36,7 +36,7 @@ BURST = 10  # Seconds' worth of calls.
 BODY_A_CALL = 100_000  # Bytes.
 SIGN_IN = 10
 # Bodies are weighed by their JSON values, before they are decoded. A party gets a third of each queue.
-FEW_VALUES, MANY_VALUES = 16, 1000
+FEW_VALUES, MANY_VALUES = 24, 1000  # Rucio's client needs about twenty to ask for one file.
 MEDIUM_VALUES_AT_ONCE, LARGE_VALUES_AT_ONCE = 15_000, 60_000
 LISTINGS_AT_ONCE = 192  # Each keeps a few megabytes for as long as its reader takes.
 LONGEST_WAIT_TO_LIST = 30.0
@@ -145,7 +145,7 @@ class Admission:
         while True:
             waits = from_stock_client(call.request) and time.monotonic() < call.read_at + LONGEST_HOLD
             if not (waits and call.request.awaited and self._held < HELD_SHARE * call.grid[API_CALLS_AT_ONCE]):
-                raise busy(why=f", so {call.caller.account} must add work more slowly")
+                raise slowed(call)
             self._held += 1
             try:
                 await asyncio.sleep(STEP / 2)
@@ -198,6 +198,10 @@ class Admission:
         if call.unread:
             self._unread -= Counter({call.party: call.unread})
             call.unread = 0
+
+
+def slowed(call: Call) -> ServiceUnavailable:
+    return busy(why=f", so {call.caller.account} must add work more slowly")
 
 
 def _listing(call: Call) -> Turn:

@@ -68,13 +68,16 @@ class Intake:
         call.place, call.lined_up = place, (*call.lined_up, cell)
         return True
 
-    async def wait(self, call: "Call", cell: int) -> None:
-        """All that a call does in that cell shares one verdict. Its work in others may go on beside this."""
-        begun = call.route.writes and bool(call.lined_up)
+    def verdict(self, call: "Call", cell: int) -> asyncio.Future[bool]:
+        """Whether it is let in. All that a call does in that cell shares one. Work in others may go on meanwhile."""
         call.verdicts = call.verdicts or {}
         if cell not in call.verdicts:
             call.verdicts[cell] = self._join(call, cell)
-        if not await (asyncio.shield(call.verdicts[cell]) if cell else call.verdicts[cell]):
+        return call.verdicts[cell]
+
+    async def wait(self, call: "Call", cell: int) -> None:
+        begun, verdict = call.route.writes and bool(call.lined_up), self.verdict(call, cell)
+        if not await (asyncio.shield(verdict) if cell else verdict):
             raise busy(cell, begun=begun)
         if not call.request.awaited:
             call.stand_aside(timed=False)

@@ -1,15 +1,18 @@
 """Where a reader can get a file, best first."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from contextlib import suppress
 from functools import lru_cache, partial
 from operator import attrgetter
 from random import random
+from typing import TypeVar
 
 from msgspec import Struct
 
 from kestrel.api.batching.merging import Merged
+from kestrel.api.batching.sheaves import Sheaf
 from kestrel.api.call import Call
 from kestrel.api.cells import name_cells
 from kestrel.api.cells.families import Families
@@ -23,16 +26,18 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import dids, homes, parts
 from kestrel.decisions.traffic.reading import Viewpoints
 from kestrel.model.cells import home_of
-from kestrel.model.errors import ServiceUnavailable
+from kestrel.model.errors import KestrelError, ServiceUnavailable
 from kestrel.model.expressions import of_fair_length
 from kestrel.model.grid import Grid
 from kestrel.model.names import Did, path_stem
 from kestrel.model.settings import API_URL_LIFE
 from kestrel.model.stores import Store
 from kestrel.net.clock import clock
+from kestrel.net.server import Response
 from kestrel.storage.signposts import signpost
 from kestrel.storage.tokens import can_be_lent, url_of
 
+Body = TypeVar("Body")
 AVAILABLE = "available"
 # Files worked on before other calls get a turn: about a millisecond's worth.
 FILES_A_TURN = 125
@@ -69,6 +74,55 @@ async def find(call: Call, names: Iterable[Did]) -> lookups.Found:
     if wanted and not (found.files or found.collections):
         raise dids.missing(wanted[0])
     return found
+
+
+async def answer_each(
+    sheaf: Sheaf[Body], name_in: Callable[[Body], Did | None], reply: Callable[[Call, Body, Grid, Listed], Response]
+) -> None:
+    """Answers the calls that name one file, if that is in the first cell where `find` would seek it."""
+    named = {call: name for call, body in sheaf.bodies.items() if (name := name_in(body))}
+    if len(named) < len(sheaf.bodies):
+        sheaf.hand_back(sheaf.bodies.keys() - named)
+    if not (first := next(iter(named), None)):
+        return
+    db, families = first.context.db, first.shared(Families)
+
+    async def in_cell(asked: dict[Call, Did], cell: int) -> None:
+        files, _ = await _BY_NAME.for_list(first, list(set(asked.values())), cell)
+        grid, found = db.cell(cell).grid, {(file.scope, file.name): file for file in files}
+        if grid.cells:
+            db.directory.note({name: cell for name in asked.values() if name in found})
+        for call, name in asked.items():
+            if file := found.get(name):
+                with suppress(KestrelError):
+                    sheaf.answer(call, reply(call, sheaf.bodies[call], grid, file))
+
+    async def on_a_guess(asked: dict[Call, Did], cell: int | None) -> None:
+        with suppress(ServiceUnavailable, TimeoutError):
+            async with asyncio.timeout(GUESS_PATIENCE):
+                if cell is not None:
+                    await in_cell(asked, cell)
+                else:
+                    located = await name_cells.locate(first, asked.values())
+            if cell is None:
+                for name, home in located.items():
+                    families.note(name, home)
+                await in_cells({call: located[name] for call, name in asked.items() if name in located})
+        sheaf.hand_back(asked)
+
+    async def in_cells(cells: dict[Call, int | None]) -> None:
+        groups: dict[int | None, dict[Call, Did]] = defaultdict(dict)
+        for call, cell in cells.items():
+            if cell is None or (cell in db.grid.cells and call.reaches(cell)):
+                groups[cell][call] = named[call]
+            else:
+                sheaf.hand_back([call])
+        await side_by_side(on_a_guess(asked, cell) for cell, asked in groups.items())
+
+    if not db.grid.cells:
+        return await in_cell(named, 0)
+    hint = db.directory.hint
+    await in_cells({call: families.cell_of(name) if (at := hint(name)) is None else at for call, name in named.items()})
 
 
 async def _in_cell(call: Call, names: list[Did], cell: int) -> lookups.Found:

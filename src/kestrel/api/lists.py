@@ -1,0 +1,233 @@
+"""The path of the small calls that arrive together: the steps of `dispatch`, each for all of them in turn.
+
+They pass the same gate as any call, and stand in the same lines. One that must wait for anything but its place in line
+leaves its list, with all that the gate has given it, and `dispatch` takes it on from there.
+"""
+
+import asyncio
+import logging
+import time
+from collections import defaultdict
+from collections.abc import Awaitable, Callable
+from contextvars import Context as Variables
+from functools import partial
+from random import random
+from typing import Any, Protocol
+
+from kestrel.api import inputs, replies
+from kestrel.api.access import old_clients
+from kestrel.api.access.authentication import Authenticator
+from kestrel.api.batching import relaying
+from kestrel.api.batching.sheaves import LISTERS, Sheaf, Work
+from kestrel.api.call import CONFIRMED_FOR, Call
+from kestrel.api.gate.admission import FEW_VALUES, Admission, slowed
+from kestrel.api.gate.outages import from_stock_client, would_rather_wait
+from kestrel.api.gate.refusals import USUAL, Refusals, usual_reply
+from kestrel.api.table import Route, Who, all_routes
+from kestrel.model.errors import KestrelError, ServiceUnavailable
+from kestrel.net.server import Request, Response
+from kestrel.net.siblings import Relayed
+from kestrel.runner.context import Context
+from kestrel.runner.pace import pressure
+
+log = logging.getLogger(__name__)
+
+
+class Alone(Protocol):
+    """The path of a single call, by the stage at which it is joined."""
+
+    async def answer(self, request: Request, read_at: float = 0) -> Response: ...
+    async def see_through(self, call: Call, work: Callable[[], Awaitable[Response]]) -> Response: ...
+    async def after_line(self, call: Call, path_values: list[str], raw: bytes) -> Response: ...
+    async def respond(self, call: Call, arguments: dict[str, Any], work: Work | None = None) -> Response: ...
+
+
+class Lists:
+    def __init__(
+        self, context: Context, shared: dict[Any, Any], admission: Admission, refusals: Refusals, alone: Alone
+    ) -> None:
+        self._context, self._shared, self._alone = context, shared, alone
+        self._admission, self._refusals = admission, refusals
+        self._authenticator: Authenticator = shared[Authenticator]
+        self._routes = {
+            (route.method, route.path): route
+            for route in all_routes()
+            if (route.handler in LISTERS or route.cell)
+            and route.body
+            and not (route.parameters or route.query or route.hashes or route.who in (Who.PUBLIC, Who.ADMIN))
+        }
+        self._arrived: list[tuple[Route, Request, float]] = []
+        self._let_in: dict[str, list[Call]] = defaultdict(list)  # By path.
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    def take(self, request: Request, read_at: float = 0) -> bool:
+        """For a request that has come whole. False if it is none for a list."""
+        route = self._routes.get((request.method, request.raw_path))
+        if not route or request.query or not inputs.small_body(request, route, FEW_VALUES):
+            return False
+        if not self._arrived:
+            asyncio.get_running_loop().call_soon(self._admit_all, context=Variables())
+        self._arrived.append((route, request, read_at))
+        return True
+
+    def _admit_all(self) -> None:
+        arrived, self._arrived, now = self._arrived, [], time.monotonic()
+        for route, request, read_at in arrived:
+            try:
+                self._admit(route, request, read_at, now)
+            except Exception:
+                log.exception("call %s was not let in", request.id)
+                request.answer(replies.error_reply(KestrelError(replies.OWN_ERROR)))
+
+    def _admit(self, route: Route, request: Request, read_at: float, now: float) -> None:
+        admission, intake = self._admission, self._admission.intake
+        if not (known := self._authenticator.remembered(request, now)) or old_clients.is_too_old(request):
+            request.go_alone(partial(self._alone.answer, read_at=read_at))
+            return
+        if intake.swamped and not would_rather_wait(request) and intake.turns_away(route, known.caller.id, now):
+            return self._refusals.in_list(USUAL, request.answer)
+        if admission.impatience.turns_away(request):
+            return request.answer(usual_reply(1))
+        call = Call(self._context, self._shared, request, route)
+        call.act_as(known)
+        call.read_at, call.light = read_at or now, route.looks_up
+        try:
+            admission.arrive(call)
+            admission.enter(call)
+        except KestrelError as refusal:
+            return self._refuse(call, refusal)
+        if intake.enter(call, 0):
+            self._gather(call)
+        else:
+            intake.verdict(call, 0).add_done_callback(partial(self._called_up, call))
+
+    def _called_up(self, call: Call, verdict: asyncio.Future[bool]) -> None:
+        if not verdict.result():
+            self._refuse(call, USUAL)
+        elif call.request.awaited:
+            self._gather(call)
+        else:
+            call.stand_aside(timed=False)
+            self._drop(call)
+
+    def _gather(self, call: Call) -> None:
+        if not (calls := self._let_in[call.route.path]):
+            # A message to a registrar, and its waking, cost as much as several calls.
+            pause = pressure.gathering() if call.route.cell and relaying.may_relay(call) else 0
+            asyncio.get_running_loop().call_later(pause, self._begin, call.route, context=Variables())
+        calls.append(call)
+
+    def _begin(self, route: Route) -> None:
+        self._tasks.add(task := asyncio.create_task(self._work_on(route, self._let_in.pop(route.path))))
+        task.add_done_callback(self._tasks.discard)
+
+    async def _work_on(self, route: Route, calls: list[Call]) -> None:
+        sheaf = Sheaf[Any](self, {})
+        for call in await self._still_allowed(calls):
+            try:
+                sheaf.bodies[call] = inputs.arguments(route, call.request, [], call.request.pieces[0])["body"]
+            except Exception:  # It meets that again, and is told why.
+                self._leave_list(call)
+        try:
+            if route.cell and sheaf.bodies:
+                self._relay(sheaf)
+            if route.adds:
+                self._slow_down(sheaf, route.adds)
+            if sheaf.bodies and (handler := LISTERS.get(route.handler)):
+                await handler(sheaf)
+        except Exception as error:
+            if not isinstance(error, KestrelError):
+                log.exception("a list of %s failed, and its calls go on by themselves", route.path)
+            for call in list(sheaf.bodies) if isinstance(error, ServiceUnavailable) else ():
+                sheaf.fail(call, error)
+        sheaf.hand_back(sheaf.bodies)
+
+    async def _still_allowed(self, calls: list[Call]) -> list[Call]:
+        """A token may have been revoked while its call waited, or while this process did not ask."""
+        authenticator, now = self._authenticator, time.monotonic()
+        if authenticator.up_to_date(now) and all(now - call.read_at < CONFIRMED_FOR for call in calls):
+            return calls
+        try:
+            await authenticator.catch_up()
+        except Exception as error:
+            failed = Sheaf[Any](self, dict.fromkeys(calls, True))
+            for call in calls:
+                failed.fail(call, error)
+            return []
+        allowed = []
+        for call in calls:
+            if call.signed_in and authenticator.vouches_for(call.request, call.signed_in):
+                allowed.append(call)
+            else:  # From the start, since it may now be somebody with other rights.
+                self._let_go(call)
+                call.request.go_alone(partial(self._alone.answer, read_at=call.read_at))
+        return allowed
+
+    def _relay(self, sheaf: Sheaf[Any]) -> None:
+        """Takes the calls that another process will answer out of the sheaf."""
+        calls = [call for call in sheaf.bodies if not isinstance(call.request, Relayed)]
+        if not (calls and relaying.may_relay(calls[0])):
+            return
+        if calls[0].grid.cells:  # Each must find its cell, and joins a list at that cell's registrar.
+            for call in calls:
+                del sheaf.bodies[call]
+                self._leave_list(call)
+        elif helper := calls[0].siblings.at(random(), min(call.read_at for call in calls)):
+            by_request = {call.request: call for call in calls}
+            asked = [(call.request, call.read_at, call.leave_line, partial(self._relayed, call)) for call in calls]
+            for request in helper.ask_all(asked):
+                del sheaf.bodies[call := by_request[request]]
+                self._admission.hand_over(call)
+
+    def _relayed(self, call: Call, response: Response | None) -> None:
+        if response:
+            self.answer(call, response)
+        else:
+            call.request.wire.abort()
+            self._drop(call)
+
+    def _slow_down(self, sheaf: Sheaf[Any], adds: Callable[[Any], int]) -> None:
+        for call, body in list(sheaf.bodies.items()):
+            if (files := adds(body)) and not self._admission.may_add(call, files):
+                del sheaf.bodies[call]
+                if from_stock_client(call.request):
+                    self._leave_list(call)
+                else:
+                    call.stand_aside(timed=False)
+                    self._refuse(call, slowed(call))
+
+    def answer(self, call: Call, response: Response) -> None:
+        if call.tried_to_write and call.may_have_rivals:
+
+            async def ready() -> Response:
+                return response
+
+            return self._go_alone(call, ready)
+        call.request.answer(response)
+        self._let_go(call)
+
+    def hand_back(self, call: Call, body: Any, work: Work | None) -> None:
+        self._go_alone(call, partial(self._alone.respond, call, {"body": body}, work))
+
+    def _leave_list(self, call: Call) -> None:
+        self._go_alone(call, partial(self._alone.after_line, call, [], call.request.pieces[0]))
+
+    def _go_alone(self, call: Call, work: Callable[[], Awaitable[Response]]) -> None:
+        if not call.request.go_alone(lambda _: self._alone.see_through(call, work)):
+            self._drop(call)
+
+    def _refuse(self, call: Call, refusal: KestrelError) -> None:
+        self._let_go(call)
+        if refusal.status == 503 and "busy" in refusal.details:
+            self._refusals.in_list(refusal, call.request.answer)
+        else:
+            call.request.answer(replies.error_reply(refusal))
+
+    def _drop(self, call: Call) -> None:
+        """Nobody awaits it any more."""
+        self._let_go(call)
+        call.request.answer(Response(0))
+
+    def _let_go(self, call: Call) -> None:
+        self._admission.answered(call, 0)
+        self._admission.leave(call)
