@@ -42,11 +42,11 @@ async def handle(request):
     return Response(200, b"<" + body + b">")
 
 
-@pytest.fixture
-async def server():
+@pytest.fixture(params=[None, lambda: 0.002], ids=["loop", "ticks"])
+async def server(request):
     server = Server(handle, patience=0.5)
     (server.port,) = free_ports(1)
-    await server.listen("127.0.0.1", server.port, None, shared=False)
+    await server.listen("127.0.0.1", server.port, None, shared=False, tick=request.param)
     yield server
     await server.close()
 

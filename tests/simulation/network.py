@@ -95,7 +95,7 @@ class _Pipe(Transport):
 class Listener:
     """In the place of `kestrel.net.listener.Listener`."""
 
-    def __init__(self, protocol, host, port, tls, shared):
+    def __init__(self, protocol, host, port, tls, shared, tick):
         self._protocol, self._port, self._context = protocol, port, contextvars.copy_context()
         self._servers = asyncio.get_running_loop().servers
         self._servers[port] = self._connect

@@ -114,13 +114,14 @@ class Link:
 
     def _say_farewell(self) -> None:
         """What the peer still sends is read and dropped for a while, or the reset would lose the last answer."""
-        try:
-            if isinstance(self.socket, ssl.SSLSocket):
-                self.socket.unwrap()
-        except OSError:
-            self._ticker.loop.call_later(_FAREWELL, self.abort, context=Context())
-        else:
-            self.abort()
+        if not isinstance(self.socket, ssl.SSLSocket):
+            return self.abort()
+        with suppress(OSError, ValueError):
+            self.socket.unwrap()
+        with suppress(OSError):
+            self.socket.shutdown(socket.SHUT_WR)  # That also ends its TLS, so that any bytes can be read.
+        self.read = self.socket.recv
+        self._ticker.loop.call_later(_FAREWELL, self.abort, context=Context())
 
     def abort(self) -> None:
         if self._ticker.forget(self):
