@@ -39,3 +39,20 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations: {summary: More files have no good copy., runbook: files-are-lost}
+      - alert: CallsFail
+        expr: >
+          sum(max by (route, status) (rate(kestrel_api_calls_total{status=~"5..|499"}[5m])))
+          > 0.01 * sum(max by (route, status) (rate(kestrel_api_calls_total[5m])))
+        for: 10m
+        labels: {severity: page}
+        annotations: {summary: Over 1% of calls are refused as busy or given up or fail., runbook: calls-fail-or-are-slow}
+      - alert: OwnErrors
+        expr: max by (route) (increase(kestrel_api_calls_total{status="500"}[1h])) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.route }} meets errors of Kestrel's own.", runbook: calls-fail-or-are-slow}
+      - alert: SlowLookUps
+        expr: >
+          histogram_quantile(0.99, max by (le) (rate(kestrel_api_call_seconds_bucket{route="POST /replicas/list"}[5m]))) > 0.5
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: Over 1% of look-ups take half a second., runbook: calls-fail-or-are-slow}

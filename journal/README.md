@@ -189,5 +189,6 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Earlier figures from separate machines](earlier-scale.md)
 - [Slow starts on many cells](slow-starts.md)
 - [Full batches: registrars and pooled reads](full-batches.md)
+- [Calls in lists](lists.md)
 - [A thousand stores, and separate machines](thousand-stores.md)
 - [A catalogue larger than its memory](larger-than-memory.md)

@@ -133,7 +133,8 @@ def test_metrics_follow_the_cluster(site, upload):
 
 
 def test_alerts_and_the_manual_name_real_metrics_and_runbooks(site):
-    served = {family.name for family in scrape(site)}
+    endings = {"counter": ["_total"], "histogram": ["_bucket", "_count", "_sum"]}
+    served = {family.name + ending for family in scrape(site) for ending in endings.get(family.type, [""])}
     assert all(name.startswith("kestrel_") for name in served)
     assert set(re.findall(r"kestrel_\w+", (ROOT / "docs/monitoring.md").read_text())) == served
     headings = re.findall(r"^## (.+)", (ROOT / "docs/runbooks.md").read_text(), re.MULTILINE)

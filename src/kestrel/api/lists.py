@@ -67,6 +67,7 @@ class Lists:
             return False
         if not self._arrived:
             asyncio.get_running_loop().call_soon(self._admit_all, context=Variables())
+        request.label = route.label
         self._arrived.append((route, request, read_at))
         return True
 

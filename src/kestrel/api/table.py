@@ -6,7 +6,7 @@ import pkgutil
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from enum import StrEnum
-from functools import cache
+from functools import cache, cached_property
 from typing import Any, TypeVar, get_type_hints
 
 import msgspec
@@ -60,6 +60,10 @@ class Route:
     def writes(self) -> bool:
         """Whether it may. A route that any account may call streams only what it reads."""
         return self.method != "GET" and self.who is not Who.USER
+
+    @cached_property
+    def label(self) -> str:
+        return f"{self.method} {self.path}"
 
     @property
     def segments(self) -> list[str]:

@@ -6,7 +6,7 @@ A head is recognised only by bytes that the parser has accepted before, and only
 from typing import NamedTuple
 
 _LONGEST, _MOST_BYTES = 4096, 1 << 24
-_EVER_NEW = frozenset([b"x-kestrel-try", b"x-request-id", b"traceparent"])
+_EVER_NEW = frozenset([b"x-kestrel-try", b"x-kestrel-call", b"x-request-id", b"traceparent"])
 _GAP = b"\r\n\r\n"
 
 

@@ -23,9 +23,9 @@ _NO_TOTALS = {
 
 
 class Gauges(Collector):
-    def __init__(self, measures: Measures | None, totals: Sequence[Metric] = ()) -> None:
+    def __init__(self, measures: Measures | None, totals: Sequence[Metric] = (), calls: Sequence[Metric] = ()) -> None:
         """None if the catalogue did not answer."""
-        self._measures, self._totals = measures, totals
+        self._measures, self._totals, self._calls = measures, totals, calls
 
     def collect(self) -> Iterator[Metric]:
         yield _by("version", "build_info", "The version of the API process that answered.", {kestrel.__version__: 1})
@@ -36,6 +36,7 @@ class Gauges(Collector):
                     if not self._measures.silent or group is _cells or metric.name in _NO_TOTALS:
                         yield metric
             yield from () if self._measures.silent else self._totals
+            yield from self._calls
 
 
 def _gauge(name: str, meaning: str, value: float) -> Metric:

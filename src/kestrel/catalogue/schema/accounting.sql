@@ -62,3 +62,14 @@ CREATE TABLE read_batches (
 
 -- The last batch of figures that each sender has added.
 CREATE TABLE receipts (sender bigint PRIMARY KEY, batch bigint NOT NULL, at timestamptz NOT NULL) WITH (fillfactor = 50);
+
+-- The API's calls since the catalogue was made, for the metrics.
+CREATE TABLE call_counts (
+    route   text NOT NULL,
+    status  smallint NOT NULL,
+    listed  boolean NOT NULL,  -- It was answered in a list.
+    within  double precision NOT NULL,  -- The least bound of the histogram that its time is within.
+    calls   bigint NOT NULL,
+    seconds double precision NOT NULL,
+    PRIMARY KEY (route, status, listed, within)
+) WITH (fillfactor = 50);

@@ -6,7 +6,7 @@ import time
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
 from kestrel.api.call import Call
-from kestrel.api.monitoring import accounting
+from kestrel.api.monitoring import accounting, calls
 from kestrel.api.monitoring.gauges import Gauges
 from kestrel.api.monitoring.measuring import Measurer
 from kestrel.api.table import Who, route
@@ -31,7 +31,9 @@ class Exposition:
     async def text(self, measurer: Measurer) -> bytes:
         async with self._making:
             if (started := time.monotonic()) >= self._stale_at:
-                gauges = Gauges(*await asyncio.gather(_measure(measurer), accounting.gauges(self._db)))
+                gauges = Gauges(
+                    *await asyncio.gather(_measure(measurer), accounting.gauges(self._db), calls.metrics(self._db))
+                )
                 self._text = await asyncio.to_thread(generate_latest, gauges)
                 now = time.monotonic()
                 self._stale_at = now + min(max(FRESH, 10 * (now - started)), LONGEST_REUSE)

@@ -1,0 +1,150 @@
+"""Calls that are answered a list at a time must not be told from those that go by themselves."""
+
+import json
+import re
+import socket
+import ssl
+import zlib
+from collections import Counter
+from http.client import HTTPResponse
+from itertools import count
+from urllib.parse import urlsplit
+
+import pytest
+import requests
+from prometheus_client.parser import text_string_to_metric_families
+
+from tests.support.cluster import Cluster, wait_until
+
+NUMBERS = count()
+BYTES = b"Some bytes."
+METALINK = "Accept: application/metalink4+xml"
+# As Rucio's client sends them for `rucio download`.
+STOCK = {"domain": None, "schemes": ["https", "davs", "root", "srm", "gsiftp"], "ignore_availability": False}
+STOCK |= {"client_location": dict.fromkeys(["ip", "fqdn", "site", "latitude", "longitude"]), "sort": None}
+STOCK |= {"all_states": False, "resolve_archives": True, "resolve_parents": True, "nrandom": None}
+
+
+@pytest.fixture(scope="module", params=[0, 1], ids=["alone", "with a registrar"])
+def cluster(request, tmp_path_factory):
+    settings = {"processes.api": 1, "processes.registrar": request.param}
+    with Cluster(tmp_path_factory.mktemp("lists"), settings, grid="[stores.A]\n[stores.B]") as cluster:
+        cluster.cli("scope", "add", "demo")
+        cluster.cli("quota", "set", "root", "*", "1TB")
+        yield cluster
+
+
+class Connection:
+    """It writes each request whole, so each that can be is answered in a list."""
+
+    def __init__(self, cluster, token=None):
+        address, self._token = urlsplit(cluster.url), token or cluster.client.token()
+        plain = socket.create_connection((address.hostname, address.port), timeout=60)
+        tls = ssl.create_default_context(cafile=cluster.ca_file)
+        self.socket = tls.wrap_socket(plain, server_hostname=address.hostname)
+        self.call("/replicas/list", {"dids": []})  # Lists take only tokens that are known.
+
+    def text(self, path, body, *headers, alone=False):
+        raw = json.dumps(body)
+        framing = ["Transfer-Encoding: chunked", "", f"{len(raw):x}", raw, "0", "", ""]
+        framing = framing if alone else [f"Content-Length: {len(raw)}", "", raw]
+        lines = f"POST {path} HTTP/1.1", "Host: x", f"X-Rucio-Auth-Token: {self._token}", *headers, *framing
+        return "\r\n".join(lines).encode()
+
+    def makefile(self, _):
+        return self.socket.makefile("rb", buffering=1)
+
+    def answer(self):
+        (reply := HTTPResponse(self)).begin()
+        self.id = reply.getheader("X-Request-Id")
+        return reply.status, reply.getheader("Content-Type"), reply.read()
+
+    def call(self, path, body, *headers, alone=False):
+        self.socket.sendall(self.text(path, body, *headers, alone=alone))
+        return self.answer()
+
+    def one(self, path, body, *headers, alone=False):
+        status, _, answer = self.call(path, body, *headers, alone=alone)
+        assert status == 200, answer
+        return json.loads(answer)[0]
+
+
+@pytest.fixture
+def api(cluster):
+    with (connection := Connection(cluster)).socket:
+        yield connection
+
+
+def starting(name, **more):
+    file = {"did": f"demo:{name}", "bytes": len(BYTES), "adler32": f"{zlib.adler32(BYTES):x}"}
+    return {"store": "A", "files": [file], **more}
+
+
+def upload(cluster, api, sent=BYTES, *, alone=False, **more):
+    ticket = api.one("/v1/uploads", starting(name := f"file{next(NUMBERS)}", **more), alone=alone)
+    if sent is not None:
+        requests.put(ticket["url"], sent, verify=cluster.ca_file).raise_for_status()
+    return name, api.one("/v1/uploads/finish", {"attempts": [ticket["attempt"]]}, alone=alone)
+
+
+def named(name, **options):
+    return {"dids": [{"scope": "demo", "name": name}], **options}
+
+
+def counted(cluster):
+    families = text_string_to_metric_families(requests.get(f"{cluster.url}/metrics", verify=cluster.ca_file).text)
+    return Counter({(one.name, *one.labels.values()): one.value for family in families for one in family.samples})
+
+
+def unsigned(answer):
+    return *answer[:2], re.sub(rb"authz=[^\"<]+", b"", answer[2])
+
+
+def test_a_look_up_gets_the_same_answer_either_way(cluster, api):
+    api.call("/dids/demo/set", {"type": "DATASET"})
+    name, _ = upload(cluster, api, dataset="demo:set")
+    options = {}, {"rse_expression": "B"}, {"rse_expression": "(("}, {"all_states": True}, {"signature_lifetime": 60}
+    asked = [
+        ("/replicas/list", named(each, **chosen), *headers)
+        for each in (name, "unknown", "set")
+        for chosen in (*options, {"updated_after": "x"}, {"sort": 1}, STOCK)
+        for headers in ([], [METALINK])
+    ]
+    asked += [("/v1/downloads", {"dids": [did]}) for did in (f"demo:{name}", "demo:unknown", "demo:set", "no scope")]
+    for one in asked:
+        assert unsigned(api.call(*one)) == unsigned(api.call(*one, alone=True)), one
+    assert b"<url location" in api.call("/replicas/list", named(name, **STOCK), METALINK)[2]
+
+
+def test_pipelined_calls_keep_their_order_and_each_has_its_id(cluster, api):
+    names, ids = [upload(cluster, api)[0], "unknown", upload(cluster, api)[0]] * 3, set()
+    for name in names:
+        api.socket.sendall(api.text("/replicas/list", named(name)))
+    for name in names:
+        assert name.encode() in api.answer()[2]
+        ids.add(api.id)
+    assert len(ids - {None}) == len(names)
+
+
+def test_a_token_that_is_signed_out_gets_no_more_answers(cluster, api):
+    name, token = upload(cluster, api)[0], cluster.client.post("/v1/tokens", {"accounts": ["root"]})["tokens"]["root"]
+    with (own := Connection(cluster, token)).socket:
+        assert own.call("/replicas/list", named(name))[0] == 200
+        own.call("/v1/logout", {})
+        wait_until(lambda: own.call("/replicas/list", named(name))[0] == 401)
+
+
+def test_the_usual_calls_are_answered_in_lists_and_all_are_counted(cluster, api):
+    name, route = upload(cluster, api)[0], "POST /v1/downloads"
+    api.call("/v1/rules/progress", {"ids": "first"})
+    wait_until(lambda: counted(cluster)["kestrel_api_calls_total", "POST /v1/rules/progress", "400"] == 1)
+    before = counted(cluster)
+    for _ in range(3):
+        api.call("/v1/downloads", {"dids": [f"demo:{name}"]})
+        api.call("/replicas/list", named(name, **STOCK), METALINK, "X-Rucio-Script: rucio::download")
+    api.call("/v1/downloads", {"dids": ["demo:unknown"]})
+    wait_until(lambda: (counted(cluster) - before)["kestrel_api_calls_total", route, "404"] == 1)
+    more = counted(cluster) - before
+    assert more["kestrel_api_calls_total", route, "200"] == more["kestrel_api_listed_calls_total", route] == 3
+    assert more["kestrel_api_call_seconds_count", route] == more["kestrel_api_call_seconds_bucket", "+Inf", route] == 4
+    assert more["kestrel_api_listed_calls_total", "POST /replicas/list"] == 3
