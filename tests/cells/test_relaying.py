@@ -17,15 +17,13 @@ from tests.support.cluster import Cluster, wait_until
 # Each answer says which process gave it, and whether for a sibling.
 SIGNED = """
 import os
-from kestrel.api.dispatch import Api
 from kestrel.catalogue.names import homes
+from kestrel.net.siblings import Relayed, Response
 async def in_use(db):
     return [1, 2]
-async def signed(self, request, read_at=0, answer=Api.answer):
-    response = await answer(self, request, read_at)
-    response.headers = {**response.headers, **({"Helper": str(os.getpid())} if read_at else {})}
-    return response
-Api.answer, homes.in_use = signed, in_use
+def signed(self, response, send=Relayed.dismiss):
+    send(self, Response(response.status, response.body, {**response.headers, "Helper": str(os.getpid())}))
+Relayed.dismiss, homes.in_use = signed, in_use
 """
 
 
