@@ -2035,8 +2035,8 @@ MUTATIONS = {
     ),
     "stale-relayed-call": Mutation(
         "net/siblings.py",
-        "time.monotonic() - ask.read_at < STALE_AFTER",
-        "True",
+        "time.monotonic() - message.read_at >= STALE_AFTER",
+        "False",
         "unit/test_siblings.py::test_a_request_that_was_read_long_ago_is_not_begun",
     ),
     "complete-in-one-part": Mutation(
