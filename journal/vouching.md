@@ -54,7 +54,7 @@ New names paused for 1.9 to 3.8 s, and a bare commit for 1.7 to 3.2 s.
 ## What it cannot see
 
 A snapshot that includes the server's memory goes on with the same start. And a cell that goes back loses its own newer files, as one cell alone does: a claim may have come to nothing, so the directory is no witness against it.
-Nor does it see a setback that loses only the move of a path's claim between two cells, or one that [a later change to the grid hides](bugs/change-hides-put-back-cell-0.md).
+Nor does it see a setback that loses only the move of a path's claim between two cells.
 If cell 0's whole machine goes back to before the others joined, a process with no folder and no `KESTREL_JOINED_CELLS` trusts it until its machine hears from another cell. All that either can see is the same as before an addition.
 
 ## Tests

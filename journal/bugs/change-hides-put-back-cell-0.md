@@ -1,15 +1,18 @@
-# A change to the grid hides that cell 0 has gone back
+# A change to the grid hid that cell 0 had gone back
 
-**Known issue (wrong answer).** If cell 0's disks are put back, and stores, accounts or settings are changed before any cell that has the lost changes answers, cell 0 is closed only if it lacks a name too. The cells then differ, so a pause or a suspension holds in only some. `kestrel check` lists the differences. Restore cell 0 alone.
-
-**Narrowed.** `kestrel up` with `--set` or `--grid` made its change before the comparison, and so did this with all cells there. It now compares first.
+**Symptom.** Cell 0's disks were put back, and stores, accounts or settings were changed before any cell that had the lost changes answered. Cell 0 was then closed only if it lacked a name too.
+The cells differed, so a pause or a suspension held in only some.
 
 **Found by** a model that tested [vouching](../vouching.md), on real processes. The order in 0.5 is the same.
 
-**Cause.** Revisions are compared by number, and a cell 0 that has gone back gives the lost numbers out again.
+**Cause.** Revisions were compared by number, and a cell 0 that has gone back gives the lost numbers out again.
+
+**Fix.** Each revision has a random mark, and names the mark before it. A cell follows only what comes after its own mark, and vouching closes a cell 0 whose revision of that number has another.
+A restore of cell 0 from a backup that has the second revision takes the other cells' grid: their change was acknowledged, and its own never was.
 
 **Weighed.** An unvouched cell 0 could refuse to change the grid. But then nobody could pause deletion or suspend an account while a cell is away.
-A random id for each revision would do, if a cell checked its last one before it followed. Joining, leaping, crossings and restores would all have to carry it. Not built.
 
-**Test.** `test_a_start_that_changes_a_setting_does_not_hide_that_cell_0_has_lost_one` in `tests/launcher/test_vouched_starts.py`.
-`test_a_cell_0_that_has_lost_a_change_to_the_grid_shows_though_it_has_made_another` in `tests/known/test_several_cells.py` is expected to fail.
+**Cost.** One more read of cell 0 when a change finds that a cell has it already. Revisions from before the upgrade all have the mark 0.
+
+**Tests.** `test_a_cell_0_that_has_lost_a_change_to_the_grid_shows_though_it_has_made_others` in `tests/cells/test_mending.py`, and
+`test_a_start_that_changes_a_setting_does_not_hide_that_cell_0_has_lost_one` in `tests/launcher/test_vouched_starts.py`.

@@ -13,7 +13,7 @@ from urllib.parse import urlsplit
 import pytest
 
 from kestrel.catalogue.admin import handover
-from kestrel.catalogue.cells import comparison, grid_changes, lending, setbacks
+from kestrel.catalogue.cells import comparison, following, grid_changes, lending, setbacks
 from kestrel.catalogue.db.across import Crossing
 from kestrel.catalogue.db.database import Database, not_answering
 from kestrel.catalogue.db.transaction import Tx
@@ -784,3 +784,23 @@ async def test_a_healthy_cell_stays_open_while_a_torn_crossing_is_mended(cells, 
     monkeypatch.setattr(lending, "anew", looking)
     await test_a_crossing_that_one_cell_had_committed_when_its_leader_was_lost_is_in_all(cells, backups, first=0)
     assert closed == [None]
+
+
+@pytest.mark.parametrize("others", [1, 3])
+async def test_a_cell_0_that_has_lost_a_change_to_the_grid_shows_though_it_has_made_others(cells, backups, others):
+    await change_grid(cells, "UPDATE accounts SET email = 'kept'")
+    await backups.take(world := World(cells), 0)
+    before = await setbacks.traces(cells[1].db, OF_CELL_0)
+    await change_grid(cells, "UPDATE accounts SET email = 'lost'")
+    theirs = await setbacks.traces(cells[1].db, OF_CELL_0)
+    with mending.opened(backups._taken[0][0]) as first:
+        for number in range(others):
+            change = partial(Tx.execute, statement=f"UPDATE accounts SET email = 'new {number}'")
+            await first.run(partial(grid_changes.whole, work=change))
+        assert await first.read(partial(setbacks.lacks, theirs=theirs))
+        assert not await first.read(partial(setbacks.lacks, theirs=before))
+        with pytest.raises(Conflict, match="cell 0 has lost"):
+            await following.catch_up(cells[1].db, first, await first.read(following.revision))
+    world = await backups.restore(world)
+    assert await world.sql("SELECT DISTINCT email FROM accounts") == [["lost"]] * 3
+    assert not await comparison.differences(world.db)

@@ -1,34 +1,20 @@
 """Open bugs that show on three cells."""
 
 import asyncio
-from functools import partial
 
 import pytest
 
-from kestrel.catalogue.cells import grid_changes, lending, setbacks
+from kestrel.catalogue.cells import lending
 from kestrel.catalogue.db import database
 from kestrel.catalogue.names import dids, metadata
-from kestrel.catalogue.restoring import mending
 from tests.cells import conftest, test_mending
 from tests.cells.test_quota import standing, take
 from tests.cells.test_stranded_branches import stranded
-from tests.support.cells import change_grid
 from tests.support.rig import did
 from tests.support.world import World
 
 cells, world, spread = conftest.cells, conftest.world, conftest.spread
 backups = test_mending.backups
-
-
-@pytest.mark.known
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="change-hides-put-back-cell-0")
-async def test_a_cell_0_that_has_lost_a_change_to_the_grid_shows_though_it_has_made_another(cells, backups):
-    await backups.take(World(cells), 0)
-    await change_grid(cells, "UPDATE accounts SET email = 'lost'")
-    theirs = await setbacks.traces(cells[1].db, test_mending.OF_CELL_0)
-    with mending.opened(backups._taken[0][0]) as first:
-        await first.run(partial(grid_changes.whole, work=lambda tx: tx.execute("UPDATE accounts SET email = 'new'")))
-        assert await first.read(partial(setbacks.lacks, theirs=theirs))
 
 
 @pytest.mark.known

@@ -333,6 +333,11 @@ MUTATIONS = {
         "tx.grid[DELETION_PAUSED]",
         "catalogue/test_pausing.py::test_no_deletion_can_land_after_the_time_that_a_pause_names",
     ),
+    "parted-grids": skipping(
+        "catalogue/cells/following.py",
+        "ours.mark != page[0].follows",
+        "cells/test_mending.py::test_a_cell_0_that_has_lost_a_change_to_the_grid_shows_though_it_has_made_others",
+    ),
     "fill-protects": skipping(
         "catalogue/lifecycle/deletion.py",
         "tx.grid.protected",
@@ -1060,7 +1065,7 @@ MUTATIONS = {
     ),
     "followers-take-turns": Mutation(
         FOLLOWER,
-        "not await revision(tx) == tx.grid.revision == page[0].revision - 1",
+        "not ours.revision == tx.grid.revision == page[0].revision - 1",
         "False",
         f"{OF_FOLLOWING}a_follower_with_an_old_page_changes_nothing",
     ),

@@ -23,14 +23,15 @@ class Export(NamedTuple):
     tables: dict[str, list[Change]]
     rights: list[tuple[Any, ...]]
     clock: timekeeping.Reading
+    mark: int
 
 
 async def export(tx: Tx) -> Export:
     """From one snapshot."""
-    revision = await tx.value("SELECT revision FROM this_cell")
+    [(revision, mark)] = await tx.rows("SELECT revision, mark FROM this_cell")
     tables = {name: [Change.of(revision, name, row) for row in await tx.column(t.export)] for name, t in COPIED.items()}
     rights = [tuple(row) for row in await tx.rows("SELECT account, kind, serial FROM rights_given")]
-    return Export(revision, tables, rights, await timekeeping.read(tx.connection))
+    return Export(revision, tables, rights, await timekeeping.read(tx.connection), mark)
 
 
 def changes(ours: Export, wanted: Export) -> list[Change]:

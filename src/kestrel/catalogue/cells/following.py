@@ -8,6 +8,7 @@ from datetime import datetime, timedelta
 from functools import partial
 from itertools import groupby
 from operator import attrgetter
+from typing import NamedTuple
 
 from kestrel.catalogue.admin import draining
 from kestrel.catalogue.cells import copying
@@ -25,6 +26,27 @@ SQL = statements_beside(__file__)
 ROWS_AT_ONCE = 500  # Unless one revision has more.
 KEPT_FOR = timedelta(days=7)  # Even if every cell has them, for one that is joining.
 _REPORT_SOURCE = ("url", "kind", "tape", "space_report")
+
+
+class Place(NamedTuple):
+    revision: int
+    mark: int
+
+
+async def place(tx: Tx) -> Place:
+    return Place(*(await tx.rows(SQL.place))[0])
+
+
+async def has_parted_from(tx: Tx, theirs: Place) -> bool:
+    """In cell 0: whether it has made another revision of that number, as it can only after it has gone back."""
+    return bool(await tx.value(SQL.parted_from, *theirs))
+
+
+def _parted(cell: int) -> Conflict:
+    return Conflict(
+        f"Cell {cell} has a change to the grid that cell 0 has lost, and takes no other. "
+        "Restore cell 0 with: kestrel restore FOLDER --cell 0"
+    )
 
 
 async def revision(tx: Tx) -> int:
@@ -49,7 +71,10 @@ async def keep_up(db: Database) -> None:
 
 async def catch_up(db: Database, first: Database, wanted: int) -> None:
     """Returns once the cell has that revision for good. It holds nothing while it reads cell 0."""
-    while (ours := await db.read(revision)) < wanted:
+    reached = await db.read(place)
+    if reached.revision >= wanted and await first.read(partial(has_parted_from, theirs=reached)):
+        raise _parted(db.grid.cell)
+    while (ours := reached.revision) < wanted:
         page = await first.read(partial(changes, start=ours + 1))
         if page and page[0].revision == ours + 1:
             await db.run(partial(_unless_overtaken, page=page))
@@ -57,6 +82,7 @@ async def catch_up(db: Database, first: Database, wanted: int) -> None:
             async with first.snapshot() as tx:
                 whole = await copying.export(tx)
             await db.run(partial(leap_to, wanted=whole), long=True)
+        reached = await db.read(place)
 
 
 async def leap_to(tx: Tx, wanted: Export, kept_stores: Container[int] = ()) -> None:
@@ -68,6 +94,7 @@ async def leap_to(tx: Tx, wanted: Export, kept_stores: Container[int] = ()) -> N
     await tx.execute(SQL.begin)
     if (ours := await copying.export(tx)).revision < wanted.revision:
         await tx.execute(SQL.enter, wanted.revision)
+        await tx.execute(SQL.mark, wanted.mark)
         for run in _runs(filter(applies, copying.changes(ours, wanted))):
             for store in (one.was["id"] for one in run if one.table == "stores" and not one.becomes):
                 await store_removal.clear(tx, tx.grid.stores[store])
@@ -85,8 +112,12 @@ async def apply(tx: Tx, page: list[Change]) -> None:
     """The whole revisions that come next after the transaction's grid."""
     async with tx.impatient():
         await tx.execute(SQL.begin)
-        if not await revision(tx) == tx.grid.revision == page[0].revision - 1:
+        ours = await place(tx)
+        if not ours.revision == tx.grid.revision == page[0].revision - 1:
             raise Retry("the grid has changed meanwhile")
+        if ours.mark != page[0].follows:
+            raise _parted(tx.grid.cell)
+        await tx.execute(SQL.mark, page[-1].mark)
         for number, together in groupby(page, attrgetter("revision")):
             await tx.execute(SQL.enter, number)
             for run in _runs(together):

@@ -1,6 +1,13 @@
 -- name: revision
 SELECT revision FROM this_cell;
 
+-- name: place
+SELECT revision, mark FROM this_cell;
+
+-- name: parted_from
+SELECT $2 <> CASE WHEN revision = $1 THEN mark ELSE (SELECT follows FROM grid_changes WHERE revision = $1 + 1 LIMIT 1) END
+FROM this_cell;
+
 -- name: changes
 -- Whole revisions, from that one on, up to the one in which the changes reach the number $2.
 SELECT revision, relation, to_jsonb(c)::text FROM grid_changes c
@@ -17,6 +24,9 @@ SELECT set_config('kestrel.following', '', true);
 
 -- name: enter
 SELECT enter_revision($1);
+
+-- name: mark
+UPDATE this_cell SET mark = $1;
 
 -- name: trim
 DELETE FROM grid_changes WHERE revision <= $1 AND at < catalogue_now() - $2::interval;

@@ -108,6 +108,7 @@ async def _fill(tx: Tx, first: Cell, new: Cell, export: Export) -> None:
     await become(tx, new.id)
     await vouching.begin(tx)
     await tx.execute(following.SQL.enter, export.revision)
+    await tx.execute(following.SQL.mark, export.mark)
     await tx.execute("DELETE FROM settings")
     await tx.execute("DELETE FROM signing_keys")
     for rows in filter(None, export.tables.values()):

@@ -40,7 +40,7 @@ class Traces(NamedTuple):
 
     cell: int
     restored_at: datetime | None
-    revision: int
+    place: following.Place
     claims: list[int]
     rule_ids: list[UUID]
     paths: list[Key]
@@ -52,8 +52,8 @@ async def share_of(first: Database, cell: int) -> Share:
 
 
 async def traces(db: Database, share: Share) -> Traces:
-    revision, cell = await db.read(following.revision), db.grid.cell
-    found = Traces(cell, db.grid[RESTORED_AT], revision, [], [], [])
+    place, cell = await db.read(following.place), db.grid.cell
+    found = Traces(cell, db.grid[RESTORED_AT], place, [], [], [])
     if share.cell not in share.holders:
         return found
 
@@ -88,7 +88,8 @@ async def lacks(tx: Tx, theirs: Traces) -> bool:
     return bool(
         await tx.column(strays.SQL.not_led_to, theirs.claims, theirs.cell)
         or await tx.for_all(SQL.unclaimed_rule_ids, [(key_of(id_), str(id_)) for id_ in theirs.rule_ids])
-        or (not tx.grid.cell and await following.revision(tx) < theirs.revision)
+        or (not tx.grid.cell and await following.revision(tx) < theirs.place.revision)
+        or (not tx.grid.cell and await following.has_parted_from(tx, theirs.place))
         or await _lacks_paths(tx, theirs.paths)
     )
 

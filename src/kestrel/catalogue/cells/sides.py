@@ -17,11 +17,14 @@ class Change(NamedTuple):
     text: str  # Its row of `grid_changes`, as JSON. The cell gets this, so that no number is rounded on the way.
     was: dict[str, Any]  # Empty for a new row.
     becomes: dict[str, Any]  # Empty for one that is deleted.
+    mark: int = 0  # Its revision's, and that of the one before.
+    follows: int = 0
 
     @classmethod
     def of(cls, revision: int, table: str, text: str) -> "Change":
         row = json.loads(text)
-        return cls(revision, table, text, row.get("was") or {}, row["becomes"] or {})
+        marks = row.get("mark", 0), row.get("follows", 0)
+        return cls(revision, table, text, row.get("was") or {}, row["becomes"] or {}, *marks)
 
     @property
     def row(self) -> dict[str, Any]:

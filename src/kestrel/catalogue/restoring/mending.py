@@ -61,15 +61,23 @@ async def take_latest_grid(db: Database, others: Iterable[Cell]) -> list[str]:
     Returns notes for the operator.
     """
     exports: list[copying.Export] = []
+    parted: set[following.Place] = set()  # These have what cell 0 lost. What it made instead was never acknowledged.
+    await db.refresh_grid()
     for cell in others:
         with closing((other := db.beside(cell)).pool):
             async with other.snapshot() as tx:
-                exports = [max([*exports, await copying.export(tx)], key=lambda one: one.revision)]
+                found = await copying.export(tx)
+        theirs = following.Place(found.revision, found.mark)
+        if not db.grid.cell and await db.read(partial(following.has_parted_from, theirs=theirs)):
+            parted.add(theirs)
+        exports = [max([*exports, found], key=lambda one: ((one.revision, one.mark) in parted, one.revision))]
 
     async def work(tx: Tx) -> list[str]:
         kept: dict[int, str] = {}
         for latest in exports:
             _require_one_history(ours := await copying.export(tx), latest, tx.grid.cell)
+            if parted:
+                latest = latest._replace(revision=max(latest.revision, ours.revision + 1))
             if not tx.grid.cell and ours.revision < latest.revision:
                 kept = await removed_stores.keep(tx, latest)
             tables = {name: rows for name, rows in latest.tables.items() if name != "cells"}

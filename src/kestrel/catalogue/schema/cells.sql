@@ -22,7 +22,10 @@ CREATE TABLE this_cell (
     -- Until it has been mended after a restore: the cells that go back together, and the time of day that it reached.
     restored_with integer[],
     restored_to   timestamptz,
-    readdressed   bigint NOT NULL DEFAULT 0  -- `Plan.readdressed` of the plan that last set `cells.servers` here.
+    readdressed   bigint NOT NULL DEFAULT 0,  -- `Plan.readdressed` of the plan that last set `cells.servers` here.
+    -- Random for each revision, since a cell 0 that has gone back gives their numbers out again.
+    mark    bigint NOT NULL DEFAULT 0,
+    follows bigint NOT NULL DEFAULT 0  -- In cell 0, the mark before.
 );
 CREATE TRIGGER changed BEFORE UPDATE OF id, revision ON this_cell EXECUTE FUNCTION raise_grid_version();
 

@@ -8,6 +8,8 @@ CREATE TABLE grid_changes (
     relation text NOT NULL,
     was      jsonb,  -- NULL for a new row.
     becomes  jsonb,  -- NULL for one that is deleted.
+    mark     bigint NOT NULL DEFAULT 0,  -- The revision's, and that of the one before. See `this_cell`.
+    follows  bigint NOT NULL DEFAULT 0,
     PRIMARY KEY (revision, step)
 );
 
@@ -37,8 +39,10 @@ BEGIN
         PERFORM set_config('kestrel.revising', 'on', true) FROM grid_version FOR UPDATE;
         -- The first comes after every serial of the time when there was one cell.
         PERFORM enter_revision(coalesce(nullif(revision, 0), nextval('orders_and_rights') >> 32) + 1) FROM this_cell;
+        UPDATE this_cell SET follows = mark, mark = uuid_hash_extended(gen_random_uuid(), 0);
     END IF;
-    INSERT INTO grid_changes (revision, relation, was, becomes) SELECT revision, TG_TABLE_NAME, was, becomes FROM this_cell;
+    INSERT INTO grid_changes (revision, relation, was, becomes, mark, follows)
+    SELECT revision, TG_TABLE_NAME, was, becomes, mark, follows FROM this_cell;
     RETURN NULL;
 END $$;
 
