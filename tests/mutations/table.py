@@ -1034,7 +1034,7 @@ MUTATIONS = {
     ),
     # Setting work aside.
     "grid-copied-elsewhere": Mutation(
-        GRID_CHANGES,
+        "catalogue/migrations/4500_marks_of_revisions.sql",
         "ELSIF (SELECT id FROM this_cell) <> 0",
         "ELSIF false",
         f"{OF_FOLLOWING}only_cell_0_writes_what_is_copied",
