@@ -49,6 +49,7 @@ WITHOUT_ITEMS = {
     "empty_folders.remove_empty_folders": "taking a folder puts off its next turn",
     "strays.assist": "whoever asked for the check does what is left undone",
     "scrubbing.step": "it only queues tasks",
+    "metadata_blocks.pack_due": "it only saves room",
     "fills.advance_gently": "its rows must go in order, and none may be left out",
     "early_bytes.measure": "each path is put off before it is looked at",
     "evaluator.count_buffered": "it only counts, a page at a time",

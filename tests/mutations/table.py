@@ -338,6 +338,11 @@ MUTATIONS = {
         "ours.mark != page[0].follows",
         "cells/test_mending.py::test_a_cell_0_that_has_lost_a_change_to_the_grid_shows_though_it_has_made_others",
     ),
+    "packed-key-stays": skipping(
+        "catalogue/names/metadata.py",
+        "entry.kind is DidKind.FILE",
+        "catalogue/test_packed_metadata.py::test_files_answer_as_their_twins_after_any_history",
+    ),
     "fill-protects": skipping(
         "catalogue/lifecycle/deletion.py",
         "tx.grid.protected",
@@ -1046,7 +1051,7 @@ MUTATIONS = {
         f"{OF_FOLLOWING}an_order_and_a_right_compare_alike_however_many_serials_each_cell_has_drawn",
     ),
     "revision-after-old-serials": Mutation(
-        GRID_CHANGES,
+        "catalogue/migrations/4500_marks_of_revisions.sql",
         "nextval('orders_and_rights') >> 32",
         "0",
         f"{OF_JOINING}a_catalogue_with_data_gains_a_cell_and_its_serials_still_compare",

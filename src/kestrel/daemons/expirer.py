@@ -20,7 +20,7 @@ from kestrel.catalogue.erasure import erasing
 from kestrel.catalogue.filling import fills
 from kestrel.catalogue.grid import hearing
 from kestrel.catalogue.lifecycle import write_offs
-from kestrel.catalogue.names import reads
+from kestrel.catalogue.names import metadata_blocks, reads
 from kestrel.catalogue.policy import former_locks, keepers, revision, rules, subscriptions
 from kestrel.catalogue.queues import steps
 from kestrel.catalogue.queues.aside import WHOLE, Kind, Share
@@ -119,6 +119,7 @@ async def main(context: Context) -> None:
         *(poll(partial(counting.count_if_due, context.db, kind), every=5) for kind in get_args(Holder)),
         poll(partial(context.db.run, counting.trim, long=True), every=6 * 3600),
         poll(partial(fills.advance_gently, context.db), every=10),
+        poll(partial(context.db.run, metadata_blocks.pack_due), every=15),
         poll(partial(trim_tries, context.db), every=3600),
         poll(partial(trim_findings, context.db), every=3600),
     )

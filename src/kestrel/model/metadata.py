@@ -11,6 +11,7 @@ from kestrel.model.errors import InvalidObject, UnsupportedOperation
 LARGEST_VALUE = 2000  # Bytes of JSON. More would not fit in an index.
 MOST_KEYS = 200
 MOST_CONDITIONS = 100
+NUMBER = re.compile(r"[-+]?([0-9]+\.?[0-9]*|\.[0-9]+)([eE][-+]?[0-9]{1,3})?")
 _KEY = re.compile(r"[A-Za-z0-9_][A-Za-z0-9_-]{0,99}")
 _RELATIONS = {"": "=", "ne": "<>", "gt": ">", "gte": ">=", "lt": "<", "lte": "<="}
 _SYNONYMS = {"did_type": "type", "created_after": "created_at.gte", "created_before": "created_at.lte"}

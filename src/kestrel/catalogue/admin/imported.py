@@ -7,9 +7,11 @@ from uuid import UUID
 import msgspec
 
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.names import dids, metadata
+from kestrel.catalogue.names import dids, metadata, metadata_blocks
 from kestrel.catalogue.names.dids import Author
+from kestrel.catalogue.names.metadata_blocks import Record
 from kestrel.model.errors import KestrelError, UnsupportedOperation
+from kestrel.model.files import DidKind
 from kestrel.model.metadata import as_text, encoded
 from kestrel.model.names import Did
 from kestrel.model.timeline import WallTime
@@ -17,7 +19,6 @@ from kestrel.model.timeline import WallTime
 PAGE = "SELECT thing, value FROM imported_values WHERE thing > $1 ORDER BY thing LIMIT 1000"
 NOTE = """INSERT INTO imported_values SELECT * FROM unnest($1::text[], $2::text[])
     ON CONFLICT (thing) DO UPDATE SET value = excluded.value"""
-TAKEN = "SELECT did, metadata FROM imported_dids WHERE did = ANY($1::bigint[])"
 NOTE_DIDS = """INSERT INTO imported_dids AS old
     SELECT did, at, taken::jsonb FROM unnest($1::bigint[], $2::timestamptz[], $3::text[]) new (did, at, taken)
     ON CONFLICT (did) DO UPDATE SET metadata = excluded.metadata"""
@@ -49,9 +50,10 @@ async def describe(tx: Tx, theirs: Mapping[Did, Description], author: Author) ->
     """Takes a key only if its value here is still what an import last took. Names that are not here are passed over."""
     found = await dids.find_part(tx, theirs)
     ids = [entry.id for entry in found.values()]
-    ours, taken = await metadata.of(tx, ids), {row[0]: row[1] for row in await tx.rows(TAKEN, ids)}
+    await metadata_blocks.hold(tx, files := {entry.id for entry in found.values() if entry.kind is DidKind.FILE})
+    ours, taken = await metadata.of(tx, ids), await metadata_blocks.taken(tx, ids)
     changes: dict[int, dict[str, str]] = {id_: {} for id_ in ids}
-    refusals, notes = [], []
+    refusals, notes, records = [], [], {}
     async for did, entry in tx.paced(found.items()):
         own, last = ours[entry.id], dict(taken.get(entry.id, {}))
         for key, value in theirs[did].metadata.items():
@@ -63,9 +65,13 @@ async def describe(tx: Tx, theirs: Mapping[Did, Description], author: Author) ->
                 last[key] = value
             except KestrelError as refusal:
                 refusals.append(Refusal(str(did), key, refusal.message))
-        if last != taken.get(entry.id):
+        if entry.id in files:
+            records[entry.id] = Record(theirs[did].created_at, last)
+        elif last != taken.get(entry.id):
             notes.append((entry.id, theirs[did].created_at, msgspec.json.encode(last).decode()))
-    await metadata.put_unseen(tx, changes, author)
+    await metadata.put_unseen(tx, {id_: own for id_, own in changes.items() if id_ not in files}, author)
+    await metadata_blocks.pack(tx, files, of_files := {id_: changes[id_] for id_ in files}, records)
+    metadata.note_changes(tx, of_files, author)
     await tx.for_all(NOTE_DIDS, sorted(notes))
     await tx.for_all(GIVE_GUIDS, sorted((entry.id, guid) for did, entry in found.items() if (guid := theirs[did].guid)))
     return refusals

@@ -27,8 +27,8 @@ WHERE (SELECT child FROM links WHERE parent = top LIMIT 1) IS NULL;
 -- name: page
 -- With each file's count of events, if $2 asks for that and any DID has one.
 SELECT id, scope, name, bytes, adler32, md5, guid,
-    CASE WHEN $2 AND (SELECT true FROM metadata WHERE key = 'events' ORDER BY text LIMIT 1)
-        THEN (SELECT number FROM metadata WHERE did = id AND key || '' = 'events') END
+    CASE WHEN $2 AND (SELECT key_in_use('events'))
+        THEN (SELECT number FROM metadata_at(id, 'events') LIMIT 1) END
 FROM dids
 WHERE id = ANY($1::bigint[]) AND state::text IN ('provisional', 'registered') ORDER BY id;
 

@@ -74,6 +74,7 @@ class Gate(IntEnum):
     CHECK = 63
     WEBHOOKS = 86
     METADATA = 140
+    METADATA_BLOCK = 141
 
 
 def _keys(ids: Iterable[int]) -> list[int]:

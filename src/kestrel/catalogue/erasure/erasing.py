@@ -13,14 +13,14 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Retry, Tx
 from kestrel.catalogue.erasure import delete_after, erasures, orders, recording, subjects
 from kestrel.catalogue.grid import hearing
-from kestrel.catalogue.names import parts
+from kestrel.catalogue.names import metadata_blocks, parts
 from kestrel.catalogue.policy import pending, rules, windows
 from kestrel.catalogue.queues.aside import WHOLE, Share
 from kestrel.decisions.deletion import ending
 from kestrel.decisions.deletion.ending import Order, Subject
 from kestrel.model.erasure import Stage
 from kestrel.model.events import Event
-from kestrel.model.files import DidKind, File
+from kestrel.model.files import DidKind, DidState, File
 from kestrel.model.settings import ERASURE_WINDOW
 
 SQL = statements_beside(__file__)
@@ -126,6 +126,7 @@ async def make_final(tx: Tx, share: Share = WHOLE) -> bool:
                 _end(tx, held[row["did"]], subject, order, row["person"])
             elif row["did"] in clear and row["did"] in collections:
                 tx.events.append(Event(f"{row['kind']}.erased", row["did"], actor=row["person"]))
+    await metadata_blocks.forget(tx, clear - collections.keys())
     await tx.execute(SQL.finish, list(clear - collections.keys()))
     await erase_collections(tx, list(clear & collections.keys()))
     return len(due) == BATCH
@@ -185,6 +186,7 @@ async def empty_datasets(tx: Tx, share: Share = WHOLE) -> bool:
                 own_windows.append(recording.Record(file.id, takers[0], None, None, now, now + window))
             elif verdict.void:
                 windows.note_release(tx, [file.id])  # This window was no warning to its owner.
+    await metadata_blocks.forget(tx, [file.id for file in held.values() if file.state is DidState.ERASED])
     tx.events += [
         Event("erasure.due", id_, detail=f"can be undone until {tx.grid.timeline.to_wall(until):%F %T} UTC")
         for id_, until in (await recording.give(tx, own_windows)).items()

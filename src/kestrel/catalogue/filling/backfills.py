@@ -4,6 +4,7 @@ from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.names import metadata_blocks
 from kestrel.catalogue.policy import recounting
 
 
@@ -17,4 +18,6 @@ class Backfill(NamedTuple):
 
 ALL = {
     "charges for waiting copies": Backfill("file", recounting.queue_uncounted),
+    "packing metadata": Backfill("did", metadata_blocks.pack_between, rows=8000),
+    "packing the records of imports": Backfill("did", metadata_blocks.pack_between, rows=1000),
 }

@@ -1,6 +1,6 @@
 -- name: describe
 SELECT d.id, d.scope, d.name, upper(d.kind::text), a.name,
-    d.created_at, (SELECT created_at FROM imported_dids WHERE did = d.id), c.open, c.monotonic, d.adler32, d.md5, d.guid,
+    d.created_at, (SELECT created_at FROM made_in_rucio(d.id)), c.open, c.monotonic, d.adler32, d.md5, d.guid,
     CASE d.kind WHEN 'file' THEN 1 ELSE coalesce(total.files, 0) END, coalesce(d.bytes, total.bytes, 0)
 FROM dids d JOIN accounts a ON a.id = d.owner LEFT JOIN collections c ON c.id = d.id,
     LATERAL (SELECT sum(files)::bigint AS files, sum(bytes)::bigint AS bytes

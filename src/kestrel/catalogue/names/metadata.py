@@ -10,22 +10,23 @@ from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.catalogue.grid import hearing
-from kestrel.catalogue.names import parts
+from kestrel.catalogue.names import metadata_blocks, parts
 from kestrel.catalogue.names.dids import Author, Entry
 from kestrel.model.errors import KeyNotFound, RequestTooLarge
 from kestrel.model.events import Event
+from kestrel.model.files import DidKind
 from kestrel.model.metadata import MOST_KEYS, encoded
 
 SQL = statements_beside(__file__)
 
 MOST_ADDED_UP = 250_000  # Files whose events are added up for an answer. That takes about two seconds.
 # Of the DID `d`: its own count, or else the sum over the files beneath it, each once.
-EVENTS = """coalesce((SELECT number FROM metadata WHERE did = d.id AND key || '' = 'events'), (
+EVENTS = """coalesce((SELECT number FROM metadata_at(d.id, 'events') LIMIT 1), (
     SELECT sum(number) FROM (
         SELECT DISTINCT file FROM beneath(d.id) b,
             LATERAL (SELECT file FROM contents WHERE dataset = b.did OFFSET 0) c) f,
-        LATERAL (SELECT number FROM metadata WHERE did = f.file AND key || '' = 'events' OFFSET 0) m
-    WHERE d.kind <> 'file' AND (SELECT true FROM metadata WHERE key = 'events' ORDER BY text LIMIT 1)))"""
+        LATERAL (SELECT number FROM metadata_at(f.file, 'events') LIMIT 1) m
+    WHERE d.kind <> 'file' AND (SELECT key_in_use('events'))))"""
 
 
 async def of(tx: Tx, ids: Collection[int], keys: Collection[str] | None = None) -> dict[int, dict[str, Any]]:
@@ -76,6 +77,8 @@ async def put(tx: Tx, entry: Entry, values: Mapping[str, object], author: Author
     rows = [(entry.id, key, encoded(key, values[key])) for key in sorted(values)]
     await tx.lock(Gate.METADATA, [entry.id])
     before = await tx.value(SQL.count, entry.id)
+    if entry.kind is DidKind.FILE:
+        await metadata_blocks.loosen(tx, {entry.id: values})
     await tx.for_all(SQL.put, (row for row in rows if row[2] != "null"))
     if removed := [key for key, value in values.items() if value is None]:
         await tx.execute(SQL.remove, entry.id, removed)
@@ -87,7 +90,12 @@ async def put(tx: Tx, entry: Entry, values: Mapping[str, object], author: Author
 
 async def put_unseen(tx: Tx, values: Mapping[int, Mapping[str, str]], author: Author) -> None:
     """Sets values that `encoded` has passed, on many DIDs. Subscriptions are not told."""
+    await metadata_blocks.loosen(tx, values)
     await tx.for_all(SQL.put, sorted((id_, *pair) for id_, own in values.items() for pair in own.items()))
+    note_changes(tx, values, author)
+
+
+def note_changes(tx: Tx, values: Mapping[int, Mapping[str, str]], author: Author) -> None:
     tx.events += [_change(id_, own, author) for id_, own in values.items() if own]
 
 

@@ -1,8 +1,8 @@
 -- name: of
-SELECT did, key, value FROM metadata WHERE did = ANY($1::bigint[]);
+SELECT did, m.* FROM unnest($1::bigint[]) did, metadata_of(did) m;
 
 -- name: of_keys
-SELECT did, key, value FROM metadata WHERE did = ANY($1::bigint[]) AND key || '' IN (SELECT unnest($2::text[]));
+SELECT did, m.* FROM unnest($1::bigint[]) did, metadata_of(did) m WHERE key || '' IN (SELECT unnest($2::text[]));
 
 -- name: put
 INSERT INTO metadata (did, key, value)
@@ -13,7 +13,7 @@ ON CONFLICT (did, key) DO UPDATE SET value = excluded.value;
 DELETE FROM metadata WHERE did = $1 AND key = ANY($2::text[]);
 
 -- name: count
-SELECT count(*) FROM metadata WHERE did = $1;
+SELECT count(*) FROM metadata_of($1);
 
 -- name: offer
 INSERT INTO unmatched (did, anew, metadata)
@@ -21,11 +21,12 @@ SELECT id, $2, (SELECT coalesce(jsonb_object_agg(key, value), '{}') FROM metadat
 RETURNING true;
 
 -- name: in_use
-SELECT wanted FROM unnest($1::text[]) wanted, LATERAL (SELECT FROM metadata WHERE key = wanted ORDER BY text LIMIT 1) m;
+SELECT wanted FROM unnest($1::text[]) wanted WHERE key_in_use(wanted);
 
 -- name: some_keys
 -- Steps through the index from one key to the next.
 WITH RECURSIVE keys (key) AS (
-    SELECT min(key) FROM metadata
-    UNION ALL SELECT (SELECT min(key) FROM metadata WHERE key > keys.key) FROM keys WHERE key IS NOT NULL)
-SELECT key FROM keys WHERE key IS NOT NULL LIMIT $1;
+    SELECT '' UNION ALL SELECT least((SELECT min(key) FROM metadata WHERE key > keys.key),
+        (SELECT min(key) FROM metadata_blocks WHERE key > keys.key AND least_text IS NOT NULL))
+    FROM keys WHERE key IS NOT NULL)
+SELECT key FROM keys WHERE key <> '' LIMIT $1;

@@ -1,7 +1,7 @@
 """Finds DIDs by name and metadata. Users' text reaches the statement only as parameters."""
 
-import re
 from collections.abc import AsyncIterator, Callable, Collection, Iterable, Mapping, Sequence
+from contextlib import suppress
 from datetime import UTC, datetime
 from decimal import Decimal
 from email.utils import parsedate_to_datetime
@@ -18,11 +18,12 @@ from kestrel.catalogue.db.interleaving import interleaved
 from kestrel.catalogue.db.read_ahead import read_ahead
 from kestrel.catalogue.db.statements import like_pattern
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.names import homes, listings, metadata
+from kestrel.catalogue.names import homes, listings, metadata, packed_search
+from kestrel.catalogue.names.packed_search import Given
 from kestrel.model.cells import ID_BITS, home_of
 from kestrel.model.errors import InvalidObject, RequestTooLarge
 from kestrel.model.grid import Grid
-from kestrel.model.metadata import FALSE_UNLESS_SET, MOST_CONDITIONS, Condition
+from kestrel.model.metadata import BUILT_IN, FALSE_UNLESS_SET, MOST_CONDITIONS, NUMBER, Condition
 from kestrel.model.names import Did, parse_adler32
 from kestrel.model.timeline import WallTime
 from kestrel.model.units import parse_flag
@@ -30,7 +31,6 @@ from kestrel.model.units import parse_flag
 PAGE = 2000
 PATIENCE = 20  # Seconds for one page.
 
-_NUMBER = re.compile(r"[-+]?([0-9]+\.?[0-9]*|\.[0-9]+)([eE][-+]?[0-9]{1,3})?")
 _KINDS = {
     "all": "true",
     "collection": "d.kind <> 'file'",
@@ -51,7 +51,7 @@ _RELATIONS = {"=": eq, "<>": ne, "<": lt, "<=": le, ">": gt, ">=": ge}
 
 
 def _number(text: str) -> Decimal:
-    if not _NUMBER.fullmatch(text):
+    if not NUMBER.fullmatch(text):
         raise ValueError(text)
     return Decimal(text)
 
@@ -106,12 +106,20 @@ class Hit(Struct, gc=False):
 
 
 class _Statement:
-    """$1 and $2 are the scope and name to start after."""
+    """$1 and $2 are the scope and name to start after. Packed keys are probed, but for the `leading` conditions."""
 
-    def __init__(self, search: Search, grid: Grid) -> None:
+    def __init__(
+        self,
+        search: Search,
+        grid: Grid,
+        packed: Collection[str] | None = None,
+        leading: Sequence[Condition | None] = (),
+    ) -> None:
         if sum(len(conditions) + 1 for conditions in search.alternatives) > MOST_CONDITIONS:
             raise RequestTooLarge(f"A search may have {MOST_CONDITIONS} conditions.")
         self._search, self._grid = search, grid
+        self._packed, self._leading = packed, leading  # Any key may be packed if that is not known.
+        self.probed: list[list[Condition]] = []  # For each alternative, those that could lead.
         self.arguments: list[object] = []
         order, columns = f"ORDER BY scope, name LIMIT {PAGE}", "id, scope, name, bytes"
         tests = list(map(self._all, search.alternatives or [()]))
@@ -131,13 +139,17 @@ class _Statement:
         kinds = [self._kind(one) for one in conditions if one.key == "type"]
         kinds = kinds or [self._kind(Condition("type", "=", self._search.kind))]
         only_files = _KINDS["file"] in kinds
+        files = not any(kind.startswith(_KINDS["collection"]) for kind in kinds)
+        self._has_files = files
+        self.probed.append([])
         tests = [self._here(one, only_files) for one in conditions if one.key not in ("type", "name")]
         if self._grid.cells and not only_files:  # No part is listed. Put so, the planner expects nearly all to pass.
             tests.append(f"sign(abs((d.id >> {ID_BITS}) - {self._grid.cell:d})) <> 1")
         top = "top" if self._search.recursive else "d"
-        named = " AND ".join([self._text(f"{top}.name", one) for one in conditions if one.key == "name"] or ["true"])
+        named = " AND ".join(
+            [_text(f"{top}.name", one, self._given) for one in conditions if one.key == "name"] or ["true"]
+        )
         if self._search.recursive:
-            files = not any(kind.startswith(_KINDS["collection"]) for kind in kinds)
             beneath = _BENEATH.format(scope=self._given(self._search.scope), named=named, files=files)
             # By the scope's statistics no name would be left, and each would then be sought among all the members.
             return " AND ".join([beneath, "(d.scope || '', d.name) > ($1, $2)", *kinds, *tests])
@@ -154,10 +166,10 @@ class _Statement:
         return f"({_SPREAD} OR {test})" if self._grid.cells and not only_files and _is_on_totals(one) else test
 
     def _test(self, one: Condition, only_files: bool) -> str:
-        if one.key == "events" and not only_files and _NUMBER.fullmatch(one.value):
+        if one.key == "events" and not only_files and NUMBER.fullmatch(one.value):
             return f"{metadata.EVENTS} {one.relation} {self._given(_number(one.value))}"
         if one.key == "account":
-            return f"d.owner IN (SELECT id FROM accounts a WHERE {self._text('a.name', one)})"
+            return f"d.owner IN (SELECT id FROM accounts a WHERE {_text('a.name', one, self._given)})"
         if one.key in _COLUMNS:
             column, parse = _COLUMNS[one.key]
             value, given = self._parsed(one, parse)
@@ -165,22 +177,35 @@ class _Statement:
             if one.key != "created_at":
                 return test
             in_rucio = f"created_at {one.relation} {self._given(value)}"
-            return f"coalesce((SELECT {in_rucio} FROM imported_dids WHERE did = d.id), {test})"
+            return f"coalesce((SELECT {in_rucio} FROM made_in_rucio(d.id)), {test})"
         if one.key in self._search.keys_of_reads:
             column, parse = _OF_READS[one.key]
-            own = (
-                f"SELECT ({self._value(one)}) IS TRUE FROM metadata m WHERE did = d.id AND key = {self._given(one.key)}"
-            )
+            own = packed_search.probe(one, f"({_value(one, self._given)}) IS TRUE", self._given)
             test = f"{column} {one.relation} {self._parsed(one, parse)[1]}"
             if one.key == "accessed_at" and one.relation in ("<", "<="):  # What was never read is the coldest.
                 test = f"coalesce({test}, {self._test(one._replace(key='created_at'), only_files)})"
-            return f"coalesce(({own}), d.kind = 'dataset' AND {test})"
+            return f"coalesce({own}, d.kind = 'dataset' AND {test})"
         if one.key in FALSE_UNLESS_SET and one.value.lower() in _FLAGS and one.relation in ("=", "<>"):
             off = self._given([text for text, on in _FLAGS.items() if not on])
-            is_on = f"""EXISTS (SELECT FROM metadata m
-                WHERE m.did = d.id AND m.key = {self._given(one.key)} AND lower(m.text) <> ALL({off}::text[]))"""
-            return is_on if _FLAGS[one.value.lower()] == (one.relation == "=") else f"NOT {is_on}"
-        return f"d.id IN (SELECT did FROM metadata m WHERE m.key = {self._given(one.key)} AND {self._value(one)})"
+            is_on = f"lower(m.text) <> ALL({off}::text[])"
+            if _FLAGS[one.value.lower()] == (one.relation == "="):
+                return self._has(one._replace(relation="<>", value="0"), is_on)
+            if self._is_packed(one.key):
+                return f"{packed_search.probe(one, is_on, self._given)} IS NOT TRUE"
+            return f"NOT EXISTS (SELECT FROM metadata m WHERE did = d.id AND key = {self._given(one.key)} AND {is_on})"
+        return self._has(one, _value(one, self._given))
+
+    def _is_packed(self, key: str) -> bool:
+        return self._has_files and (self._packed is None or key in self._packed)
+
+    def _has(self, one: Condition, test: str) -> str:
+        """`test` is of the value `m`, and is true only where the condition is."""
+        if not self._is_packed(one.key):
+            return f"d.id IN (SELECT did FROM metadata m WHERE m.key = {self._given(one.key)} AND {test})"
+        if self._leading and self._leading[len(self.probed) - 1] == one:
+            return f"d.id = ANY({packed_search.matches(one, test, self._given)})"
+        self.probed[-1].append(one)
+        return packed_search.probe(one, test, self._given)
 
     def _parsed(self, one: Condition, parse: Callable[[str], object]) -> tuple[object, str]:
         """The value, and its parameter."""
@@ -190,24 +215,26 @@ class _Statement:
         except (ValueError, ArithmeticError):
             raise InvalidObject(f"{one.value[:100]!r} cannot be a value of {one.key}.") from None
 
-    def _value(self, one: Condition) -> str:
-        """Order is by number wherever both sides read as one. But text equals only itself: version 1.1 is not 1.10."""
-        if one.value in ("True", "False"):  # A command line may have set it in either spelling.
-            return self._text("lower(m.text)", one._replace(value=one.value.lower()))
-        if not _NUMBER.fullmatch(one.value):
-            return self._text("m.text", one)
-        number = self._given(_number(one.value))
-        if one.relation not in ("=", "<>"):
-            return f"m.number {one.relation} {number}"
-        same = f"(m.number = {number})"
-        if not one.is_number:
-            same = f"(m.text = {self._given(one.value)} OR {same} AND jsonb_typeof(m.value) = 'number')"
-        return same if one.relation == "=" else f"{same} IS NOT TRUE"
 
-    def _text(self, column: str, one: Condition) -> str:
-        if "*" not in one.value or one.relation not in ("=", "<>"):
-            return f"{column} {one.relation} {self._given(one.value)}"
-        return f"{column} {'NOT ' * (one.relation == '<>')}LIKE {self._given(like_pattern(one.value))}"
+def _value(one: Condition, given: Given) -> str:
+    """Order is by number wherever both sides read as one. But text equals only itself: version 1.1 is not 1.10."""
+    if one.value in ("True", "False"):  # A command line may have set it in either spelling.
+        return _text("lower(m.text)", one._replace(value=one.value.lower()), given)
+    if not NUMBER.fullmatch(one.value):
+        return _text("m.text", one, given)
+    number = given(_number(one.value))
+    if one.relation not in ("=", "<>"):
+        return f"m.number {one.relation} {number}"
+    same = f"(m.number = {number})"
+    if not one.is_number:
+        same = f"(m.text = {given(one.value)} OR {same} AND jsonb_typeof(m.value) = 'number')"
+    return same if one.relation == "=" else f"{same} IS NOT TRUE"
+
+
+def _text(column: str, one: Condition, given: Given) -> str:
+    if "*" not in one.value or one.relation not in ("=", "<>"):
+        return f"{column} {one.relation} {given(one.value)}"
+    return f"{column} {'NOT ' * (one.relation == '<>')}LIKE {given(like_pattern(one.value))}"
 
 
 async def pages(db: Database, search: Search, cells: Collection[int] | None = None) -> AsyncIterator[list[Hit]]:
@@ -261,23 +288,45 @@ async def _born_at(db: Database, search: Search) -> AsyncIterator[list[asyncpg.R
     """Each page is a read of its own."""
     after = ("" if search.recursive else search.scope, "")
 
-    async def page(tx: Tx, *, pinned: bool = True) -> list[asyncpg.Record]:
-        statement = _Statement(search, tx.grid)
-        # Where most links have one parent, it would read them all for each member.
-        if not pinned and "beneath(" in statement.text:
+    keys = {one.key for conditions in search.alternatives for one in conditions} - {*BUILT_IN}
+    leading: list[Condition | None] = []
+    probing_for = 0.0  # Seconds.
+
+    async def rows(tx: Tx, statement: _Statement) -> list[asyncpg.Record]:
+        return await tx.rows(statement.text, *after, *statement.arguments)
+
+    async def page(tx: Tx) -> list[asyncpg.Record]:
+        nonlocal leading, probing_for
+        statement = _Statement(search, tx.grid, packed := await packed_search.packed_keys(tx, keys))
+        # Where most links have one parent, it would read them all for each member. Nor is a block's test cheap.
+        if "beneath(" in statement.text or any(statement.probed):
             await tx.execute("SET LOCAL enable_seqscan = off")
-        try:
-            return await tx.rows(statement.text, *after, *statement.arguments)
-        except asyncpg.QueryCanceledError:
-            raise RequestTooLarge(f"The search took over {PATIENCE} s. Narrow it by the start of the name.") from None
+        if not any(statement.probed):
+            return await rows(tx, statement)
+        if not leading:
+            leading, probing_for = await packed_search.rarest(tx, statement.probed, _value)
+        if probing_for:
+            await tx.connection.execute(f"SAVEPOINT probing; SET LOCAL statement_timeout = {1000 * probing_for:.0f}")
+            with suppress(asyncpg.QueryCanceledError):
+                found = await rows(tx, statement)
+                await tx.connection.execute("ROLLBACK TO probing")
+                return found
+            probing_for = 0
+            await tx.connection.execute("ROLLBACK TO probing")
+        return await rows(tx, _Statement(search, tx.grid, packed, leading))
 
     if search.only_names:
-        yield await db.read(page)
+        yield await db.read(lambda tx: rows(tx, _Statement(search, tx.grid)))
         return
     while True:
         async with db.snapshot() as tx:  # Only the planner can tell which index suits these values.
             await tx.execute(f"SET LOCAL statement_timeout = '{PATIENCE}s'")
-            found = await page(tx, pinned=False)
+            try:
+                found = await page(tx)
+            except asyncpg.QueryCanceledError:
+                raise RequestTooLarge(
+                    f"The search took over {PATIENCE} s. Narrow it by the start of the name."
+                ) from None
         yield found
         if len(found) < PAGE:
             return
@@ -289,4 +338,4 @@ def _is_a_name(one: Condition) -> bool:
 
 
 def _is_on_totals(one: Condition) -> bool:
-    return one.key in ("bytes", "length") or (one.key == "events" and bool(_NUMBER.fullmatch(one.value)))
+    return one.key in ("bytes", "length") or (one.key == "events" and bool(NUMBER.fullmatch(one.value)))

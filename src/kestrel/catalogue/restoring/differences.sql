@@ -95,13 +95,13 @@ UPDATE collections c SET monotonic = true FROM unnest($1::text[], $2::text[]) w 
 WHERE c.id = d.id AND NOT c.monotonic AND c.id >> 48 = (SELECT id FROM this_cell) RETURNING c.id;
 
 -- name: metadata
-SELECT m.did, m.key, d.scope, d.name, m.key, m.value::text FROM metadata m JOIN names d ON d.id = m.did
-WHERE (m.did, m.key) > ($1, $2) ORDER BY m.did, m.key LIMIT $3;
+SELECT d.id, m.key, d.scope, d.name, m.key, m.value::text FROM names d, metadata_of(d.id) m
+WHERE d.id >= $1 AND (d.id, m.key) > ($1, $2) ORDER BY d.id, m.key LIMIT $3;
 
 -- name: other_metadata
 SELECT d.scope || ':' || d.name, (SELECT name FROM accounts WHERE id = d.owner), w.key || ' = ' || w.value, m.value IS NULL
 FROM unnest($1::text[], $2::text[], $3::text[], $4::text[]) w (scope, name, key, value)
-JOIN dids d USING (scope, name) LEFT JOIN metadata m ON (m.did, m.key) = (d.id, w.key)
+JOIN dids d USING (scope, name) LEFT JOIN LATERAL metadata_at(d.id, w.key) m ON true
 WHERE d.state <> 'abandoned' AND d.state <> 'erased' AND m.value IS DISTINCT FROM w.value::jsonb;
 
 -- name: contents

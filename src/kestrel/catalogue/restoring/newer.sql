@@ -1,7 +1,7 @@
 -- name: names
 -- With what `kestrel recover` does not bring back.
 SELECT d.id, d.kind::text, d.scope, d.name, a.name, d.bytes,
-    ARRAY(SELECT ARRAY['metadata', key || ' = ' || value::text] FROM metadata WHERE did = d.id
+    ARRAY(SELECT ARRAY['metadata', key || ' = ' || value::text] FROM metadata_of(d.id)
           UNION ALL SELECT ARRAY['closing', ''] FROM collections WHERE id = d.id AND NOT open
           UNION ALL SELECT ARRAY['attachment', m.scope || ':' || m.name] FROM links JOIN names m ON m.id = child WHERE parent = d.id)
 FROM dids d JOIN accounts a ON a.id = d.owner

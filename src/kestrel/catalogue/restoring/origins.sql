@@ -10,7 +10,7 @@ INSERT INTO origin_facts
 SELECT dataset, file >> 14, array_agg(file) FROM contents GROUP BY 1, 2
 UNION ALL SELECT parent, child >> 14, array_agg(child) FROM links GROUP BY 1, 2
 UNION ALL SELECT did, -1, array_agg(hashtextextended(key || ' = ' || value::text, 0)) || array_agg(hashtextextended(split_part(key, ' = ', 1), 0))
-    FROM metadata GROUP BY 1
+    FROM metadata_between(0, 9223372036854775807) GROUP BY 1
 UNION ALL SELECT did, -2, array_agg(hashtextextended(replace(uuid::text, '-', ''), 0)) FROM rules WHERE NOT ended GROUP BY 1
 UNION ALL SELECT id, -3, ARRAY[hashtextextended('', 0)] FROM collections WHERE NOT open;
 

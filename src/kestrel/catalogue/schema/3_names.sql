@@ -51,6 +51,7 @@ CREATE TABLE links (
 );
 CREATE INDEX links_child ON links (child);
 
+-- Collections' keys, and those of files until they are packed. `metadata_of` and `metadata_at` read both.
 CREATE TABLE metadata (
     did    bigint NOT NULL,
     key    text NOT NULL,
@@ -80,6 +81,7 @@ CREATE TABLE recovered_members (file bigint NOT NULL, dataset bigint NOT NULL, P
 -- The ids that earlier catalogues had for a dataset that a recovery has made again. They are kept at its home.
 CREATE TABLE recovered_datasets (id bigint PRIMARY KEY, was bigint[] NOT NULL);
 
+-- Of a file it keeps only the keys that have since been changed here. The rest is packed.
 CREATE TABLE imported_dids (
     did        bigint PRIMARY KEY,
     created_at timestamptz,  -- The time of day in Rucio, which users see. A restore goes by `dids.created_at`.
