@@ -1,11 +1,14 @@
-# A store beneath a folder that is denied counts as a second place
+# A store beneath a folder that is denied counted as a second place
 
-**Known issue (wrong answer).** If a store lies within another, beneath a folder that Kestrel may not list there, [the search](../../docs/storage.md) ends without finding it. A rule for two copies can then have both on one storage.
+**Fixed.** If a store lay within another, beneath a folder that Kestrel may not list there, [the search](../../docs/storage.md#markers) ended without finding it. A rule for two copies could then have both on one storage.
 
 **Found by** a model that tried to refute the proof of [k30](k30-deeply-nested-store-counts-twice.md).
 
-**Cause.** The search passes over a folder that is denied, and still counts as ended. By reading, it also passes over folders that are named as Kestrel's own are.
+**Cause.** The search passed over a folder that was denied, and still counted as ended. It also passed over a site's folder that was named as Kestrel's are, such as `data/2024` where `data` is a scope.
 
-**Weighed, and not built.** Keeping the doubt would hold apart for good any two stores that name no sites, if one has a private folder such as `lost+found`.
+**Fix.** A walk that is to end a doubt passes over neither. A denied folder is asked for again each minute, and named in the verifier's log.
+Only `lost+found` is excused, since every ext4 mount has one that only root can enter.
 
-**Test.** `tests/audit/test_overlap.py`, `test_a_new_store_beneath_a_folder_that_is_denied_is_no_second_place`, is expected to fail.
+**Cost.** Two stores that may be at one site, are not exclusive, and have a private folder stay one place until the operator says otherwise. Their search also lists Kestrel's own folders once, at 100,000 entries a minute.
+
+**Test.** `tests/audit/test_overlap.py`: `test_a_new_store_beneath_a_folder_that_is_denied_is_no_second_place`, which was an expected failure, and the two after it.

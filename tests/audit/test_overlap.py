@@ -472,7 +472,6 @@ async def test_a_search_that_was_hindered_tells_nothing_apart(rig, monkeypatch, 
         assert not await take_two_copies(rig)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="denied-folder-hides-a-nested-store")
 async def test_a_new_store_beneath_a_folder_that_is_denied_is_no_second_place(rig, monkeypatch):
     async def denying(store, folder, list_folder=rig.context.driver.list_folder):
         if folder == "groups/":
@@ -487,6 +486,31 @@ async def test_a_new_store_beneath_a_folder_that_is_denied_is_no_second_place(ri
     for _ in range(3):
         await search.step()
         assert not await take_two_copies(rig)
+
+
+async def test_a_new_store_in_a_folder_that_is_named_as_kestrels_are_is_no_second_place(rig):
+    await add_b_afresh(rig)
+    alias(rig, "B", rig.sites["A"].root / (await rig.file("f")).scope / "2024/disk")
+    await nesting.Search(rig.context).step()
+    assert not await take_two_copies(rig) and rig.store("A").overlaps(rig.store("B"))
+
+
+@pytest.mark.parametrize("private", ["lost+found", "groups"])
+async def test_a_denied_folder_keeps_the_doubt_only_while_it_could_hold_a_store(rig, monkeypatch, private):
+    async def denying(store, folder, list_folder=rig.context.driver.list_folder):
+        if folder == f"{private}/":
+            raise StorageError("it is private", store=store.id, kind=Failure.DENIED)
+        return await list_folder(store, folder)
+
+    monkeypatch.setattr(overlaps, "RETRY", 0)
+    await add_b_afresh(rig)
+    (rig.sites["A"].root / private).mkdir()
+    with monkeypatch.context() as patch:
+        patch.setattr(rig.context.driver, "list_folder", denying)
+        await (search := nesting.Search(rig.context)).step()
+    assert await take_two_copies(rig) == (private == "lost+found")
+    await search.step()
+    assert await take_two_copies(rig)
 
 
 @pytest.mark.parametrize("word", [{"exclusive": True}, "site"])

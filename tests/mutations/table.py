@@ -1723,9 +1723,15 @@ MUTATIONS = {
     ),
     "hindered-search": Mutation(
         "verification/nesting.py",
-        "or walk.unread or walk.failed:",
-        "or walk.unread:",
+        "or walk.unread or walk.failed or",
+        "or walk.unread or",
         "audit/test_overlap.py::test_a_search_that_was_hindered_tells_nothing_apart",
+    ),
+    "denied-folder": Mutation(
+        "verification/nesting.py",
+        "elif thorough and not",
+        "elif False and not",
+        "audit/test_overlap.py::test_a_new_store_beneath_a_folder_that_is_denied_is_no_second_place",
     ),
     "unsaved-find": Mutation(
         "verification/nesting.py",

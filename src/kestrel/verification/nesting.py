@@ -1,6 +1,7 @@
 """Finds a store that is a folder of another, where nothing in its URL leads to that folder."""
 
 import asyncio
+import logging
 import re
 import time
 from collections import deque
@@ -20,12 +21,15 @@ from kestrel.runner.context import Context
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.verification.overlaps import Survey
 
+log = logging.getLogger(__name__)
+
 # What one minute's search of a store may cost, in listings. A site's own tree can have millions of folders.
 BUDGET = 500
 AT_A_CLUSTER, OF_A_FAILURE, ENTRIES_A_LISTING = 5, 100, 200
 WIDEST = 10_000  # With more folders in hand, it goes down first.
 SUSPECT_DEPTH = 16  # From here on, a folder that lists the same as one above it is taken for a loop of links.
 WHOLE_EVERY = 86400.0  # Seconds from one walk's end to the next. A folder may have been unmounted, or failing.
+_OF_THE_FILE_SYSTEM = "/lost+found/"  # At each mount point, and closed to all but root, so no store serves from it.
 _OURS = re.compile(r"(.*\.)?[0-9a-f]+")  # The folders that `replica_path` and `dataset_folder` make in a scope's.
 
 
@@ -37,6 +41,7 @@ class _Folder(NamedTuple):
 @dataclass
 class _Walk:
     sought: set[str]  # The store's URL, and the markers.
+    thorough: bool  # It is to end a doubt, and so passes over no folder that could be a site's.
     unread: deque[_Folder] = field(default_factory=lambda: deque([_Folder("")]))
     failed: list[_Folder] = field(default_factory=list)
     missed: set[int] = field(default_factory=set)  # Stores that did not show their own markers while it went on.
@@ -50,6 +55,7 @@ class Search(Survey):
     It goes through the whole tree for each new marker, for each that was away meanwhile, and once a day.
     Otherwise it looks only near the top, and at the folders that have failed.
     A new store is one place with each that it may lie within or hold, until the walks of both have ended.
+    Those also go into folders that are only named as Kestrel's are, and do not end while one is denied.
     """
 
     def __init__(self, context: Context) -> None:
@@ -84,10 +90,14 @@ class Search(Survey):
         """Whether the one lies within the other. A find counts once it is on record."""
         if outer.overlaps(inner) or not may_hold(outer, inner):
             return True
-        if not (walk := self._walks.get(outer.id)) or walk.unread or walk.failed:
+        if not (walk := self._walks.get(outer.id)) or walk.unread or walk.failed or not walk.thorough:
             return False
         sought = walk.sought >= {outer.url, outer.marker, inner.marker} and not walk.missed & {outer.id, inner.id}
         return sought and inner.marker not in walk.found
+
+    def _may_hold_a_new_store(self, store: Store) -> bool:
+        others = (one for one in self._context.db.grid.stores.values() if one.in_use and not store.overlaps(one))
+        return any(store.may_overlap(one) and may_hold(store, one) for one in others)
 
     async def _away(self, asked: Sequence[Store]) -> dict[int, Store]:
         async def shows(store: Store) -> bool:
@@ -102,8 +112,11 @@ class Search(Survey):
     async def _markers_at(self, store: Store, wanted: Collection[str], folders: set[str]) -> set[str] | None:
         known = await self._context.db.read(scopes.everything)
         walk, sought = self._walks.get(store.id), {store.url, *wanted}
-        if not (walk and walk.sought >= sought and (walk.unread or time.monotonic() - walk.at < WHOLE_EVERY)):
-            walk = self._walks[store.id] = _Walk(sought)
+        doubted = self._may_hold_a_new_store(store)
+        serves = walk and walk.sought >= sought and walk.thorough >= doubted
+        if not (walk and serves and (walk.unread or time.monotonic() - walk.at < WHOLE_EVERY)):
+            walk = self._walks[store.id] = _Walk(sought, doubted)
+        walk.thorough = doubted
         if not walk.unread and walk.failed:
             unread, walk.failed = deque(walk.failed), []
             shown = await self._walk(store, wanted, known, unread, walk.failed)
@@ -121,7 +134,7 @@ class Search(Survey):
         unread: deque[_Folder],
         failed: list[_Folder],
     ) -> set[str] | None:
-        shown, left = set(), float(BUDGET)
+        shown, left, thorough = set(), float(BUDGET), self._walks[store.id].thorough
         async with self._turns:
             while unread and left > 0:
                 path, above = folder = unread.pop() if len(unread) > WIDEST else unread.popleft()
@@ -135,6 +148,9 @@ class Search(Survey):
                     if error.kind is not Failure.DENIED:
                         left -= OF_A_FAILURE
                         failed.append(folder)
+                    elif thorough and not f"/{path}".endswith(_OF_THE_FILE_SYSTEM):
+                        log.warning("%s denies the listing of %s, where another store may lie", store.name, path)
+                        failed.append(folder)
                     continue
                 left -= len(entries) / ENTRIES_A_LISTING
                 listing = hash(frozenset(entries))
@@ -143,8 +159,8 @@ class Search(Survey):
                     if name in wanted:
                         shown.add(path + name)
                         self._walks[store.id].found.add(name)
-                    elif not (
-                        looping or name.startswith(".kestrel-") or (path[:-1] in known and _OURS.fullmatch(name))
-                    ):
+                    elif looping or name.startswith(".kestrel-"):
+                        continue
+                    elif thorough or not (path[:-1] in known and _OURS.fullmatch(name)):
                         unread.append(_Folder(f"{path}{name}/", (*above, listing)))
         return shown

@@ -303,7 +303,8 @@ def store_unsearched(now: Measures) -> Iterator[Case]:
             named = others[0].name + f" and {len(others) - 1:,} more" * (len(others) > 1)
             detail = (
                 f"It counts as one place with {named}, until their folders have been searched. "
-                "That ends at once if both are marked exclusive, or name different sites: "
+                "One that Kestrel may not list prevents that. "
+                "The doubt ends at once if both are marked exclusive, or name different sites: "
                 "`kestrel store set STORE --attribute site=NAME`."
             )
             yield Case(store.name, detail, store=store.name)
