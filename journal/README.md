@@ -66,6 +66,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [A store gets no trust that its operator has not stated](exclusive-stores.md)
 - [Keeping a bad replica until it is replaced](bad-replicas.md)
 - [Reading the last other copy before a good one goes](rotten-witness.md)
+- [An adaptive limit for readings](reading-limit.md)
 - [Sealing an upload by a move, behind one driver interface](sealing.md)
 - [The CPU of a deletion and of a call to a store](deleting.md)
 - [How far a store is believed](believing-stores.md)

@@ -77,6 +77,7 @@ The price is a recall for each such deletion, and its bytes through a reaper: a 
    Take two such stores that differ only in the bytes on tape. They answer every request alike. A deletion that waited for the difference would never happen at the sound one.
 
 ## Slots for copies within a store
+This was until 0.5. Readings now have [a limit of their own](reading-limit.md).
 Movers, verifiers and reapers each kept to a store's limits, and together passed them. Lending the movers' slots on demand needs every mover to confirm that its long copies have ended, since all of them share a source's.
 So the movers leave a fixed tenth, and verifiers and reapers borrow that from the catalogue, twice a second while they want any. A slot for each copy would have cost two more transactions for each.
 The price is a tenth of the movers' slots, and 20 such copies at once by default where a reaper had 100. A store that sums afresh gives up none. Nor does one with a limit under 10, whose files Kestrel reads itself.

@@ -9,6 +9,8 @@ import pytest
 
 from kestrel.catalogue.lifecycle import replicas, reports
 from kestrel.daemons import evaluator, mover, reaper, verifier
+from kestrel.decisions.deletion import sparing
+from kestrel.decisions.files import transitions
 from kestrel.model.files import ReplicaState
 from kestrel.model.tasks import Later
 from kestrel.standin.faults import set_fault
@@ -135,7 +137,7 @@ async def test_a_witness_at_a_store_that_never_deletes_is_read_without_a_copy(ri
 
 
 async def test_readings_at_a_hung_store_are_bounded_and_hold_up_no_others(rig, doubts, monkeypatch):
-    monkeypatch.setattr(scratch, "FILES_IN_HAND", 1)
+    monkeypatch.setattr(scratch, "IN_HAND_A_READING", 1 / 200)
     first, second = [await doubts.leave_spare(name, "A", keep="B", data=LARGE) for name in "fg"]
     other = await doubts.leave_spare("h", "A", keep="C", data=LARGE)
     set_fault(rig.sites["B"].state, "hang")
@@ -157,7 +159,7 @@ async def test_readings_at_a_hung_store_are_bounded_and_hold_up_no_others(rig, d
 
 async def test_a_copy_that_must_stay_keeps_no_other_of_its_task_from_being_read(rig, doubts, monkeypatch):
     """A task's files begin together, and in the same order at each try."""
-    monkeypatch.setattr(scratch, "BYTES_IN_HAND", len(LARGE))
+    monkeypatch.setattr(scratch, "IN_HAND_A_READING", 1 / 200)
     for name in "fg":
         for store in "AB":
             await rig.upload(name, store, LARGE)
@@ -236,3 +238,15 @@ async def test_a_deletion_that_keeps_being_refused_is_tried_ever_less_often(rig,
     with pytest.raises(Later, match="403") as put_off:
         await reaper.Reaper(rig.context).reap(task, file.id)
     assert put_off.value.delay == 3600
+
+
+@pytest.mark.parametrize(("lasted", "counts"), [(5, False), (100, True)])
+async def test_a_reading_from_before_a_deletion_counts_only_if_it_went_on_long_after(rig, doubts, lasted, counts):
+    file = await doubts.leave_spare("f", "A", keep="B", data=LARGE)
+    doomed, witness = (file.at(rig.store(name).id, ReplicaState.AVAILABLE)[0] for name in "AB")
+    began = file.seen_at + timedelta(hours=1)
+    file.seen_at = began + timedelta(seconds=lasted)
+    file.bytes = 10**10
+    transitions.note_reading(file, witness, rig.store("B"), began)
+    queued = began + timedelta(seconds=1)
+    assert sparing.read_lately(file, file.still(witness), doomed, queued, rig.db.grid) == counts

@@ -14,7 +14,7 @@ from kestrel.catalogue.grid import markers, settings
 from kestrel.catalogue.lifecycle import reports
 from kestrel.model.errors import NotFound, ServiceUnavailable
 from kestrel.verification.markers import mark_new_stores
-from kestrel.verification.scratch_slots import ScratchSlots
+from kestrel.verification.reading_slots import ReadingSlots
 from tests.cells.audits import silent
 from tests.cells.spread import FILES, events
 from tests.support.cells import change_grid
@@ -38,15 +38,16 @@ async def test_each_cell_scrubs_its_own_files_with_its_part_of_the_stores_budget
     assert (list(map(len, queued)), budgets) == ([0, 1, 3], [25, 75])
 
 
-async def test_the_cells_share_a_stores_slots_for_copies_within_it(world):
+async def test_the_cells_share_a_stores_slots_for_copies_within_it(world, monkeypatch):
+    monkeypatch.setattr("kestrel.runner.shares.LINGERS", 1)
     store = world.rig(0).store("A")
-    first, second = (ScratchSlots(world.rig(cell).context) for cell in (1, 2))
-    async with first.turn(store.id), second.turn(store.id):
-        lent = await world.sql("SELECT slots FROM scratch_loans")
-    assert 0 < sum(map(sum, lent)) <= store.scratch_slots
+    first, second = (ReadingSlots(world.rig(cell).db) for cell in (1, 2))
+    async with first.turn(store, 1), second.turn(store, 1):
+        lent = await world.sql(f"SELECT (granted->>'readings {store.id}')::int FROM shares")
+    assert 0 < sum(map(sum, lent)) <= store.max_readings
 
     async def repaid():
-        return not any(await world.sql("SELECT 1 FROM scratch_loans"))
+        return not any(await world.sql("SELECT 1 FROM shares"))
 
     await eventually(repaid)
 

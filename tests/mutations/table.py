@@ -443,10 +443,10 @@ MUTATIONS = {
         "transfers/test_witnesses.py::test_checks_at_a_store_with_several_doors_share_their_looks",
     ),
     "scratch-slots-shared": Mutation(
-        "catalogue/queues/scratch_loans.py",
-        "pool - sum(theirs)",
-        "pool",
-        "transfers/test_witnesses.py::test_the_copies_that_read_replicas_keep_to_the_slots_that_the_movers_leave",
+        "runner/shares.py",
+        "min(granted, self.own()) if",
+        "self.own() if",
+        "transfers/test_witnesses.py::test_the_copies_that_read_replicas_keep_to_one_limit_together",
     ),
     "move-only-if-open-files-are-held": Mutation(
         "storage/webdav/abilities.py",

@@ -2,24 +2,23 @@
 
 import asyncio
 import os
-from functools import partial
 from itertools import cycle
 
 import pytest
 
 from kestrel.catalogue.copies import files
-from kestrel.catalogue.queues import scratch_loans
 from kestrel.daemons import evaluator, mover, reaper, verifier
 from kestrel.decisions.deletion import dooming
 from kestrel.decisions.files import transitions
 from kestrel.decisions.scheduling.links import Links
-from kestrel.decisions.traffic import pacing
+from kestrel.decisions.traffic import pacing, reading_limit
 from kestrel.model.files import ReplicaState
 from kestrel.model.grid import Grid
 from kestrel.model.stores import Store
 from kestrel.model.tasks import Later
 from kestrel.standin.spec import TapeSpec
 from kestrel.storage.webdav.driver import WebDav
+from kestrel.verification.reading_slots import ReadingSlots
 from kestrel.verification.scratch import Scratches
 from tests.audit.test_lone_witness import rot
 from tests.support.standins import speaking
@@ -190,10 +189,10 @@ async def test_the_scrubber_has_such_a_store_read_only_what_is_in_its_budget(sta
 
 
 @pytest.mark.parametrize("processes", [1, 4, 6])
-async def test_the_copies_that_read_replicas_keep_to_the_slots_that_the_movers_leave(start, monkeypatch, processes):
+async def test_the_copies_that_read_replicas_keep_to_one_limit_together(start, monkeypatch, processes):
     rig, copy, flying, most = await start(), WebDav.copy, set(), []
-    await rig.change("A", max_inbound=40)
-    files, scratches = await rig.fill("set", "A", 12), cycle([Scratches(rig.context) for _ in range(processes)])
+    await rig.change("A", max_inbound=10)
+    files, scratches = await rig.fill("set", "A", 30), cycle([Scratches(rig.context) for _ in range(processes)])
 
     async def counted(*arguments):
         flying.add(arguments[4])
@@ -204,7 +203,7 @@ async def test_the_copies_that_read_replicas_keep_to_the_slots_that_the_movers_l
 
     monkeypatch.setattr(WebDav, "copy", counted)
     assert all(await asyncio.gather(*(next(scratches).proof_of(file, *file.available) for file in files)))
-    assert 1 < max(most) <= 40 - rig.store("A").inbound_slots
+    assert 1 < max(most) <= 10
 
 
 async def test_no_witness_is_copied_for_a_deletion_that_must_wait_anyway(start, monkeypatch):
@@ -222,39 +221,30 @@ async def test_no_witness_is_copied_for_a_deletion_that_must_wait_anyway(start, 
     assert sent.count("COPY") == 1
 
 
-async def test_one_renewal_divides_the_slots_of_each_store_by_itself(start):
-    rig = await start()
-    a, b = rig.store("A").id, rig.store("B").id
-    slots = rig.store("A").scratch_slots
+async def test_all_free_slots_are_handed_out_in_one_turn_of_the_loop(start):
+    rig, began, end = await start(), [], asyncio.Event()
+    slots, store = ReadingSlots(rig.db), rig.store("A")
 
-    async def renew(*arguments):
-        return await rig.db.run(lambda tx: scratch_loans.renew(tx, *arguments))
+    async def read():
+        async with slots.turn(store, 1):
+            began.append(1)
+            await end.wait()
 
-    assert await renew(1, {a: 0}) == {a: slots}
-    assert await renew(2, {a: 0, b: 0}) == {a: 0, b: slots}
-    assert await renew(1, {a: slots, b: 0}) == {a: slots // 2, b: 0}
-    assert await renew(2, {a: 0}, [b]) == {a: 0}  # The first may not have heard yet.
-    assert await renew(1, {a: slots // 2, b: 0}) == {a: slots // 2, b: slots}
-    assert await renew(2, {a: 0}) == {a: slots // 2}
-
-
-@pytest.mark.parametrize(("slots", "holders"), [(1, 2), (1, 3), (2, 5), (20, 6)])
-async def test_every_process_that_keeps_asking_gets_slots_in_turn(start, slots, holders):
-    rig, held, served = await start(), dict.fromkeys(range(holders), 0), set()
-    await rig.change("A", max_inbound=10 * slots)
-    store = rig.store("A").id
-    for holder in [*held] * 3 * holders:
-        granted = await rig.db.run(partial(scratch_loans.renew, holder=holder, held={store: held[holder]}))
-        held[holder] = granted[store]
-        served |= {holder} if held[holder] else set()
-        assert sum(held.values()) <= slots
-    assert served == held.keys()
+    readings = [asyncio.create_task(read()) for _ in range(100)]
+    while not began:
+        await asyncio.sleep(0)
+    await asyncio.sleep(0)
+    assert len(began) == reading_limit.FIRST
+    for reading in readings[20:60]:  # Some that have a slot, and some that wait.
+        reading.cancel()
+    end.set()
+    await asyncio.wait(readings)
+    assert len(began) == reading_limit.FIRST + 40
 
 
-@pytest.mark.parametrize(("fields", "slots"), [({}, (36, 196)), ({"fresh_sums": True}, (40, 200))])
-def test_the_movers_leave_those_slots_free(fields, slots):
-    links = Links(Grid([Store(1, "A", "https://a/", max_inbound=40, **fields)]), ())
-    assert tuple(port.allowed for port in links.ports(1)) == slots
+def test_the_movers_have_all_of_a_stores_slots():
+    links = Links(Grid([Store(1, "A", "https://a/", max_inbound=40)]), ())
+    assert tuple(port.allowed for port in links.ports(1)) == (40, 200)
 
 
 async def test_the_copies_in_flight_fill_the_movers_slots_and_no_more(start, monkeypatch):
@@ -267,7 +257,7 @@ async def test_the_copies_in_flight_fill_the_movers_slots_and_no_more(start, mon
     async def counted(*arguments, **options):
         flying.add(arguments[4])
         most.append(len(flying))
-        if len(flying) == 9:
+        if len(flying) == 10:
             full.set()
         try:
             await full.wait()
@@ -282,7 +272,7 @@ async def test_the_copies_in_flight_fill_the_movers_slots_and_no_more(start, mon
     async with rig.running():
         for rule in rules:
             await rig.until_state(rule)
-    assert max(most) == 9
+    assert max(most) == 10
 
 
 async def test_a_store_with_few_slots_has_its_witnesses_read_by_kestrel(start, monkeypatch):

@@ -228,19 +228,14 @@ class Store:
         return bool(self.shows or self.unsearched)
 
     @property
-    def scratch_slots(self) -> int:
-        """Of both its limits on copies, those that the movers leave to copies within it. With none, Kestrel reads."""
-        needless = self.sums_afresh or self.kind is StoreKind.S3  # That may copy an object without reading it.
-        return 0 if needless else min(self.max_inbound, self.max_outbound) // 10
+    def max_readings(self) -> int:
+        """Of large files at once, beside its copies in flight."""
+        return min(self.max_inbound, self.max_outbound)
 
     @property
-    def inbound_slots(self) -> int:
-        """For the movers."""
-        return self.max_inbound - self.scratch_slots
-
-    @property
-    def outbound_slots(self) -> int:
-        return self.max_outbound - self.scratch_slots
+    def reads_by_copy(self) -> bool:
+        """Whether a copy within it is a way to read a large file. S3 may copy an object without reading it."""
+        return not self.sums_afresh and self.kind is not StoreKind.S3 and self.max_readings >= 10
 
     @property
     def lost_markers(self) -> set[str]:
@@ -306,7 +301,7 @@ class Store:
 
     def takes_scratch(self, now: datetime) -> bool:
         """A copy that is made only to read another can be written, and will go again."""
-        return self.writable(now) and self.can_delete and self.scratch_slots > 0
+        return self.writable(now) and self.can_delete and self.reads_by_copy
 
     def open_for_deletion(self, now: datetime) -> bool:
         return self.can_delete and not self.in_downtime(now)

@@ -4,7 +4,8 @@ import asyncio
 import contextvars
 import secrets
 import time
-from collections.abc import AsyncIterator, Mapping
+from collections import deque
+from collections.abc import AsyncIterator, Callable, Mapping
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
 
@@ -57,10 +58,22 @@ class Shares:
 @dataclass(slots=True)
 class _Line:
     whole: int = 0
+    own: Callable[[], int] | None = None
     wanted: int = 0
     running: int = 0
-    queue: asyncio.Lock = field(default_factory=asyncio.Lock)
-    changed: asyncio.Event = field(default_factory=asyncio.Event)
+    waiting: deque[asyncio.Future[None]] = field(default_factory=deque)
+
+    @property
+    def need(self) -> Need:
+        return Need(self.whole, min(self.wanted, self.own()) if self.own else self.wanted, self.running)
+
+    def hand_out(self, granted: int) -> None:
+        """All that is free at once. A lock would pass on one in each turn of the loop, and a busy loop has few."""
+        most = min(granted, self.own()) if self.own else granted
+        while self.waiting and self.running < most:
+            if not (turn := self.waiting.popleft()).done():
+                self.running += 1
+                turn.set_result(None)
 
 
 class Turns:
@@ -71,25 +84,27 @@ class Turns:
         self._lines: dict[str, _Line] = {}
         self._renewing: asyncio.Task[None] | None = None
 
+    def wanted(self, key: str) -> int:
+        """Those that have their turns, and those that wait."""
+        return self._lines[key].wanted if key in self._lines else 0
+
     @asynccontextmanager
-    async def turn(self, key: str, whole: int) -> AsyncIterator[None]:
+    async def turn(self, key: str, whole: int, *, own: Callable[[], int] | None = None) -> AsyncIterator[None]:
+        """`own` is a further limit, for this process."""
         line = self._lines.get(key) or self._lines.setdefault(key, _Line())
-        line.whole, line.wanted = whole, line.wanted + 1
+        line.whole, line.own, line.wanted = whole, own, line.wanted + 1
         if not self._renewing or self._renewing.done():
             self._renewing = asyncio.create_task(self._keep(), context=contextvars.Context())
+        line.waiting.append(turn := asyncio.get_running_loop().create_future())
         try:
-            async with line.queue:
-                while line.running >= self._shares[key]:
-                    line.changed.clear()
-                    await line.changed.wait()
-                line.running += 1
-            try:
-                yield
-            finally:
-                line.running -= 1
-                line.changed.set()
+            line.hand_out(self._shares[key])
+            await turn
+            yield
         finally:
             line.wanted -= 1
+            if not (turn.cancel() or turn.cancelled()):
+                line.running -= 1
+                line.hand_out(self._shares[key])
             if not line.wanted:
                 del self._lines[key]
 
@@ -98,9 +113,8 @@ class Turns:
         while self._lines or leaving:
             leaving = False
             with suppress(KestrelError):  # The shares then lapse, and no further turn begins.
-                lines = self._lines.items()
-                await self._shares.renew({key: Need(line.whole, line.wanted, line.running) for key, line in lines})
+                await self._shares.renew({key: line.need for key, line in self._lines.items()})
                 leaving = self._shares.listed
-            for line in self._lines.values():
-                line.changed.set()
+            for key, line in self._lines.items():
+                line.hand_out(self._shares[key])
             await asyncio.sleep(LOOK_EVERY)

@@ -187,7 +187,7 @@ class Proofs:
         """And not by a copy within its store. An upload is to be written there only once, if it is not huge."""
         store = self._context.db.grid.stores[witness.store]
         guarded = witness.verified_at == doomed.verified_at  # It was listed with the copy that saved it.
-        return not store.scratch_slots or (
+        return not store.reads_by_copy or (
             (guarded or witness.keep_until is not None) and file.bytes <= LARGEST_UPLOAD_READ
         )
 

@@ -69,7 +69,6 @@ class Gate(IntEnum):
     REGROUPING = 290  # This and the next two: see `regrouping`.
     TOTALLING = 291
     TURNSTILE = 292
-    SCRATCH_LOANS = 53
     STORE_FILES = 62
     CHECK = 63
     WEBHOOKS = 86

@@ -68,7 +68,7 @@ async def borrow(tx: Tx, mover: int, movers: Collection[int], wishes: Mapping[in
         others[store].append(Loan(*loan))
     granted, rows = {}, []
     for store, wish in wishes.items():
-        cap = tx.grid.stores[store].outbound_slots if store in tx.grid.stores else 0
+        cap = tx.grid.stores[store].max_outbound if store in tx.grid.stores else 0
         pool = balancing.loan_pool(cap, len(movers))
         granted[store], record = balancing.renew_loan(pool, wish, earlier.get(store), others[store])
         rows.append((store, mover, *record))

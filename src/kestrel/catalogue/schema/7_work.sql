@@ -158,15 +158,6 @@ CREATE TABLE try_files (
 );
 CREATE INDEX ON try_files (call);
 
--- How many copies within a store each verifier and reaper may be making. Together they keep within the store's share.
-CREATE TABLE scratch_loans (
-    store  integer NOT NULL,
-    holder bigint NOT NULL,
-    slots  integer NOT NULL,
-    until  timestamptz NOT NULL,
-    PRIMARY KEY (store, holder)
-);
-
 -- The clients that have just listed their account's scopes, on a connection that they do not keep. See `api/uploads/rucio_repeats.py`.
 CREATE TABLE scope_listings (client bytea PRIMARY KEY, until timestamptz NOT NULL);
 

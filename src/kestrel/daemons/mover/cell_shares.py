@@ -35,8 +35,8 @@ class CellShares:
         links = self._scheduler.links
         for id_, inlet in links.inlets.items():
             if store := self._db.grid.stores.get(id_):
-                yield f"in {id_}", id_, inlet, store.inbound_slots
-                yield f"out {id_}", id_, links.outlets[id_], store.outbound_slots
+                yield f"in {id_}", id_, inlet, store.max_inbound
+                yield f"out {id_}", id_, links.outlets[id_], store.max_outbound
 
     async def keep(self) -> None:
         await self._several.wait()

@@ -127,7 +127,7 @@ class StoreLeases:
         for lease in (lease for lease in rows if lease.store in stores):
             if lease.mover == self._me and (lease.helpers or lease.load > balancing.HELP_ABOVE):
                 able = {mover for mover in self._movers if lease.store not in self._sightings.blind.get(mover, ())}
-                slots = stores[lease.store].inbound_slots
+                slots = stores[lease.store].max_inbound
                 helpers = balancing.helpers_for(lease, rows, able, slots)
                 if lease.helpers and (len(lease.helpers) >= slots or not able.issuperset(lease.helpers)):
                     changes[lease.store] = helpers

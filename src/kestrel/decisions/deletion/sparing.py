@@ -189,12 +189,11 @@ def read_lately(file: File, witness: Replica, doomed: Replica, queued_at: dateti
 
     Its writing counts only against a failed write, and only on a disk that needs no settling.
     """
-    since, store, good = file.seen_at - grid[WITNESS_FRESHNESS], grid.stores[witness.store], was_good(file, doomed)
-    if good:
-        since = max(since, queued_at, file.seen_at - LATELY)
+    oldest, store, good = grid[WITNESS_FRESHNESS], grid.stores[witness.store], was_good(file, doomed)
     if witness.read_at is None or ((good or store.tape or store.settling) and not was_read(witness, store)):
         return False
-    return timedelta() <= grid.timeline.age(witness.read_at, file.seen_at) <= file.seen_at - since
+    age = grid.timeline.age(witness.read_at, file.seen_at)
+    return timedelta() <= age <= oldest and (not good or (witness.read_at >= queued_at and age <= LATELY))
 
 
 def needs_no_recall(file: File, witness: Replica, doomed: Replica, store: Store) -> bool:

@@ -16,6 +16,7 @@ COPY_TOKEN_LIFE = timedelta(hours=1)  # A request to copy that is held up for lo
 SENT_WITHIN = timedelta(minutes=10)  # From when a copy's path was last known to be on record. After that, none is sent.
 FREE_TRIES, REST_GROWTH, LONGEST_REST = 3, 4, timedelta(hours=1)
 TRIES_AFTER_OUTAGES = 8
+LONG_READING = timedelta(seconds=90)  # Dated by its beginning, a longer one would be too old before it could be used.
 SLOW_START = timedelta(minutes=1)  # For which a reading is taken to have waited for its first byte, at most.
 
 
@@ -107,11 +108,12 @@ def note_reading(file: File, replica: Replica, store: Store, began: datetime | N
     """For a listed replica whose bytes were found sound by a reading that `began` then, or later.
 
     Invariant: however late this is recorded, the reading passes neither for a settled one nor for a recent one.
+    It is dated by its beginning, so that none from before a deletion counts for it. Only a long one is dated later.
     """
     if began:
         latest = began + SLOW_START + time_to_write(file)
-        ended = min(file.seen_at, latest) if had_settled(replica, store, began) else began
-        file.change(replica, read_at=max(ended, replica.read_at or ended))
+        dated = max(began, min(file.seen_at, latest) - LONG_READING) if had_settled(replica, store, began) else began
+        file.change(replica, read_at=max(dated, replica.read_at or dated))
 
 
 def left_to_settle(file: File, copy: Replica, store: Store) -> timedelta:

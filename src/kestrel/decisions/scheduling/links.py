@@ -64,12 +64,12 @@ class Links:
         inlet, outlet = self.inlets[id_], self.outlets[id_]
         inlet.allowed = outlet.allowed = 0
         if store := self._grid.stores.get(id_):
-            ours = balancing.free_share(store.outbound_slots, self.movers, self._lent.get(id_, 0)) + outlet.borrowed
-            inlet.allowed = self._portions.get(id_, WHOLE).slots(store.inbound_slots)
-            outlet.allowed = min(ours, store.outbound_slots)
+            ours = balancing.free_share(store.max_outbound, self.movers, self._lent.get(id_, 0)) + outlet.borrowed
+            inlet.allowed = self._portions.get(id_, WHOLE).slots(store.max_inbound)
+            outlet.allowed = min(ours, store.max_outbound)
             if self._grid.cells:
-                inlet.allowed = min(inlet.shared, store.inbound_slots)
-                outlet.allowed = min(outlet.shared, store.outbound_slots)
+                inlet.allowed = min(inlet.shared, store.max_inbound)
+                outlet.allowed = min(outlet.shared, store.max_outbound)
             inlet.sick, outlet.sick = bool(store.sick_writing_since), bool(store.sick_reading_since)
         for port in (inlet, outlet):
             port.cap = min(port.allowed, int(port.ramp.limit))
@@ -208,7 +208,7 @@ class Links:
         wishes, stores = {}, self._grid.stores
         for id_, port in self.outlets.items():
             if id_ in stores and self.movers > 1 and (port.peak or port.waiting or port.borrowed):
-                standing, peak = balancing.standing_share(stores[id_].outbound_slots, self.movers), math.ceil(port.peak)
+                standing, peak = balancing.standing_share(stores[id_].max_outbound, self.movers), math.ceil(port.peak)
                 use = 2 * peak + 4 if port.waiting else peak * 5 // 4
                 wanted = max(use - standing, int(port.borrowed * LOAN_MEMORY))
                 if (wish := Wish(wanted, max(port.borrowed, int(port.running.total) - standing))) != (0, 0):
