@@ -43,6 +43,7 @@ def _size(name, least, meaning, most=None):
 @_size("seed", 0, "Of the traffic. Names are new in every run.")
 @click.option("--real", is_flag=True, help="The model of a real grid: real sizes, rates, systems and default limits.")
 @click.option("--tenfold", is_flag=True, help="With --real, a grid of ten times today's.")
+@click.option("--readers", is_flag=True, help="With --real, a reader at each site.")
 @click.option("--large", is_flag=True, help="K for large files: every file is over verify.read_directly.")
 @click.option("--fresh-sums", is_flag=True, help="Declare that the stores do not cache their checksums.")
 @click.option("--settling", is_flag=True, help="Stores settle for ten minutes, so a second site must save each upload.")
@@ -71,9 +72,9 @@ def main(
     if context.invoked_subcommand:
         return
     habits = shape.large or shape.fresh_sums or shape.settling
-    if (shape.real and (habits or existing)) or (shape.tenfold and not shape.real):
+    if (shape.real and (habits or existing)) or ((shape.tenfold or shape.readers) and not shape.real):
         raise click.UsageError(
-            "--tenfold needs --real, which takes none of --large, --fresh-sums, --settling and --dir."
+            "--tenfold and --readers need --real, which takes none of --large, --fresh-sums, --settling and --dir."
         )
     if existing and (settings or habits or cores or ha or cells > 1 or folder or stores_folder or search):
         raise click.UsageError(

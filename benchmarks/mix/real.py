@@ -41,6 +41,7 @@ def store_table(shape, rank, continent):
         "processes": math.ceil(link / (2 * LINK)),
     }
     limits = f"max_inbound = {TENFOLD_IN_FLIGHT}\nmax_outbound = {TENFOLD_IN_FLIGHT}\n" * shape.tenfold
+    limits += 'readers = ["local"]\n' * shape.readers
     return (
         f'[stores.S{rank:04d}]\nsite = "site{rank}"\ncontinent = "{continent}"\nsettling = "{SETTLING}s"\n{limits}'
         f"standin = {{ {', '.join(f'{key} = {value}' for key, value in standin.items())} }}\n"

@@ -50,6 +50,7 @@ class Shape(Struct, frozen=True):
     fresh_sums: bool = False  # The stores are declared to read a file for each checksum that they give.
     real: bool = False  # The model of a real grid. See real.py.
     tenfold: bool = False  # With wider links, and more copies in flight.
+    readers: bool = False  # With a reader at each site.
     encore: int = 0  # Seconds more of the same load, for a fault. They are reported apart.
     without: tuple[str, ...] = ()
 

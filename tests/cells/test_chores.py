@@ -13,8 +13,8 @@ from kestrel.catalogue.cells import tallies
 from kestrel.catalogue.grid import markers, settings
 from kestrel.catalogue.lifecycle import reports
 from kestrel.model.errors import NotFound, ServiceUnavailable
+from kestrel.runner.reading_slots import ReadingSlots
 from kestrel.verification.markers import mark_new_stores
-from kestrel.verification.reading_slots import ReadingSlots
 from tests.cells.audits import silent
 from tests.cells.spread import FILES, events
 from tests.support.cells import change_grid

@@ -14,6 +14,7 @@ from kestrel.launcher.ha.node import NODE_NAMES
 from kestrel.launcher.planning.certificates import hosts_of
 from kestrel.launcher.planning.deployment import deploy
 from kestrel.launcher.planning.plan import Plan
+from kestrel.launcher.processes import programs
 from kestrel.launcher.processes.ports import free_ports
 from kestrel.launcher.processes.roster import Roster, wait_until_gone
 from kestrel.model.errors import InvalidObject
@@ -35,6 +36,7 @@ runs = ["api", "daemons"]
 hosts = ["127.0.0.31", "127.0.0.32"]
 runs = ["stores"]
 """
+READER = '[[machines]]\nhosts = ["127.0.0.41"]\nruns = ["reader"]\nreads = ["A"]\n'
 
 
 def write(folder, machines=MACHINES, grid=GRID):
@@ -65,6 +67,16 @@ def test_a_machine_gets_only_the_secrets_that_it_needs(tmp_path):
     for machine, expected in [(api, {"owner"}), (store, set())]:
         assert {name for name, secret in secrets.items() if secret in "".join(contents(machine).values())} == expected
         assert not machine.consensus_identity.folder.exists()
+
+
+def test_a_readers_machine_is_entered_at_its_stores_and_has_no_way_into_the_catalogue(tmp_path):
+    home = write(tmp_path, MACHINES + READER)
+    founding, plan = Plan.load(home.machine("127.0.0.11")).founding, Plan.load(machine := home.machine("127.0.0.41"))
+    entry = founding.contents.grid.stores["A"]
+    [program] = programs.stores(plan, machine)[:1]
+    assert entry.readers == ["https://127.0.0.41:8444"] and "127.0.0.41" in hosts_of(machine.identity)
+    assert (program.role, program.environment["KESTREL_STORE_URLS"]) == ("reader", entry.url)
+    assert plan.catalogue is None and founding.root_password not in "".join(contents(machine).values())
 
 
 def test_an_api_name_that_is_added_later_is_in_the_certificates_of_the_api(tmp_path):
@@ -170,6 +182,8 @@ def test_a_file_saved_on_windows_gives_the_same_machines(tmp_path):
     ("machines", "message"),
     [
         (MACHINES.replace('backup.to = ""', ""), "does not say where 127.0.0.11 backs the catalogue up"),
+        (MACHINES + READER.replace('"A"', '"Z"'), "no store 'Z'"),
+        (MACHINES + READER.replace('"A"', ""), "needs both"),
         (MACHINES.encode("utf-16"), "not UTF-8"),
         (MACHINES.replace(', "127.0.0.13"', ""), "on 2 hosts. It needs exactly 3"),
         (MACHINES.replace("0.22", "0.21"), "127.0.0.21 2 times"),

@@ -1783,9 +1783,33 @@ MUTATIONS = {
     ),
     "reading-of-minutes": Mutation(
         "decisions/deletion/sparing.py",
-        "queued_at, file.seen_at - LATELY)",
-        "queued_at)",
+        " and age <= LATELY",
+        "",
         "audit/test_lone_witness.py::test_a_good_copy_does_not_go_on_a_reading_of_an_hour_ago",
+    ),
+    "reader-is-tried": Mutation(
+        "model/stores.py",
+        'if self.reader_tests.get(url) == ""',
+        "",
+        "transfers/test_readers.py::test_a_reader_is_used_only_while_it_passes_its_trial",
+    ),
+    "readers-nonce": Mutation(
+        "runner/readers.py",
+        "found.nonce != order.nonce",
+        "False",
+        "transfers/test_readers.py::test_an_answer_to_another_order_proves_nothing",
+    ),
+    "readers-callers": Mutation(
+        "daemons/reader.py",
+        "ssl.CERT_REQUIRED",
+        "ssl.CERT_NONE",
+        "transfers/test_readers.py::test_a_reader_obeys_only_its_cluster_and_reads_only_its_stores",
+    ),
+    "readers-marker": Mutation(
+        "daemons/reader.py",
+        "reply.status != 207",
+        "False",
+        "transfers/test_readers.py::test_a_sites_file_on_a_bare_mount_point_is_no_witness",
     ),
     "access-after-turn": Mutation(
         "api/gate/loans.py",

@@ -16,9 +16,9 @@ from kestrel.model.files import ReplicaState
 from kestrel.model.grid import Grid
 from kestrel.model.stores import Store
 from kestrel.model.tasks import Later
+from kestrel.runner.reading_slots import ReadingSlots
 from kestrel.standin.spec import TapeSpec
 from kestrel.storage.webdav.driver import WebDav
-from kestrel.verification.reading_slots import ReadingSlots
 from kestrel.verification.scratch import Scratches
 from tests.audit.test_lone_witness import rot
 from tests.support.standins import speaking

@@ -133,6 +133,7 @@ WRONG = [
             "stored": {1: Contents(), 2: Contents()},
         },
     ),
+    ("reader_unused", {"grid": grid(readers=["https://r"], reader_tests={"https://r": "it took too long"})}),
     ("store_not_exclusive", {"grid": grid(adopts=True)}),
     ("dark_files", {"survey": audited(dark={DarkState.SUSPECTED: 1})}),
     ("quota_tight", {"survey": Survey(quotas=[QuotaUse("mei", "*", 5, 0)])}),

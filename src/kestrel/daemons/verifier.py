@@ -25,11 +25,12 @@ from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.tape import Locality
 from kestrel.verification import early_bytes, plain_redirects, unseen_cuts
 from kestrel.verification.abilities import Trials
-from kestrel.verification.checks import MISSING, fault_in, fault_of, size_of, worth_reading
+from kestrel.verification.checks import MISSING, fault_in, fault_of, size_of, vouched, worth_reading
 from kestrel.verification.looks import Looks
 from kestrel.verification.markers import Renewal, RollCall, mark_new_stores
 from kestrel.verification.nesting import Search
 from kestrel.verification.overlaps import Survey
+from kestrel.verification.reader_trials import ReaderTrials
 from kestrel.verification.remains import Sifter
 from kestrel.verification.returns import Returns
 from kestrel.verification.scratch import Scratches
@@ -121,6 +122,8 @@ class Verifier:
     async def _passes_reading(self, file: File, replica: Replica) -> bool:
         """In one request, and with no scratch copy. Whatever else it shows is for `looks` to judge."""
         store = self._context.db.grid.stores[replica.store]
+        if not store.sums_afresh and (sound := await self._by_reader(file, replica)) is not None:
+            return sound
         if (whole := not store.sums_afresh) and file.bytes > LARGEST_CARRIED:
             return False
         try:
@@ -166,7 +169,7 @@ class Verifier:
             if not (wait.blamed and (fault := await self._never_recalled(file, replica, wait))):
                 raise
         else:
-            fault = await self._looks.reading(file, replica)
+            fault = None if await self._by_reader(file, replica) else await self._looks.reading(file, replica)
         await self.recalls.end(replica)
         return fault
 
@@ -338,8 +341,16 @@ class Verifier:
         finally:
             self._unhurried[replica.store] -= unhurried
 
+    async def _by_reader(self, file: File, replica: Replica) -> bool | None:
+        try:
+            return await vouched(self._context, file, replica)
+        except StorageError as error:
+            if error.kind is Failure.BUSY:
+                raise
+            return None  # What else ails the store is for `looks` to judge.
+
     async def _fault_in_bytes(self, file: File, replica: Replica) -> str | None:
-        """A large file is copied within its store, which then sums it afresh, so that its bytes need not come here."""
+        """A large file is read at its site, by a reader or by a copy within its store. Only a reading here condemns."""
         grid = self._context.db.grid
         if grid.stores[replica.store].sums_afresh:
             with suppress(StorageError):
@@ -348,6 +359,8 @@ class Verifier:
                 )
                 if checked and checked.read and not fault_in(file, checked.facts):
                     return None
+        if (sound := await self._by_reader(file, replica)) is not None:
+            return None if sound else await self._looks.reading(file, replica)
         by_copy = file.bytes > grid[READ_DIRECTLY] and grid.stores[replica.store].takes_scratch(file.seen_at)
         undeleted = [one for one in file.replicas if one.store == replica.store and one.state in DISCARDED]
         if by_copy and len(undeleted) < MOST_UNDELETED and (scratch := await self._scratches.proof_of(file, replica)):
@@ -383,6 +396,7 @@ async def _look_after_stores(context: Context) -> None:
         context.repeat(Survey(context).step, every=1),
         context.repeat(Search(context).step, every=1),
         context.repeat(Trials(context).step, every=1),
+        context.repeat(ReaderTrials(context).step, every=1),
     )
 
 

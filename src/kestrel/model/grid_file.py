@@ -34,6 +34,7 @@ _CHOICES = {
 class StoreEntry(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
     url: str | None = None  # Without one, the store is a stand-in, and the launcher fills it in.
     read_urls: list[str] | None = None
+    readers: list[str] | None = None
     type: Literal["disk", "tape"] | None = None
     kind: StoreKind | None = None
     token_base: str | None = None  # An empty one is removed.
@@ -64,6 +65,7 @@ class StoreEntry(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True)
         fields = {
             "url": self.url,
             "read_urls": self.read_urls,
+            "readers": self.readers,
             "space_report": self.space_report,
             "tape": self.type and self.type == "tape",
             "attributes": self._attributes(old.attributes if old else {}),

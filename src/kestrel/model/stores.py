@@ -134,12 +134,16 @@ class Store:
     # Earlier stores from which it has yet to be told apart. It only ever shrinks, so it moves no rule.
     unsearched: tuple[int, ...] = ()
     redirects_plain: bool = False  # It has sent a reader to plain http, though its operator has not allowed that.
+    readers: tuple[str, ...] = ()  # The URLs of the processes that sum its files at its site.
+    reader_tests: Mapping[str, str] = field(default_factory=dict)  # By reader: what its last trial found wrong, or "".
     closed_since: datetime | None = field(default=None, compare=False)  # For writing, as far as this cell knows.
     timeline: Timeline = field(default=LEVEL, compare=False, repr=False)  # Downtimes are by the time of day.
 
     def __post_init__(self) -> None:
         """The catalogue gives plain lists and text."""
         object.__setattr__(self, "read_urls", tuple(self.read_urls))
+        object.__setattr__(self, "readers", tuple(self.readers or ()))
+        object.__setattr__(self, "reader_tests", self.reader_tests or {})
         object.__setattr__(self, "marked_at", tuple(self.marked_at))
         object.__setattr__(self, "moving_servers", tuple(self.moving_servers))
         object.__setattr__(self, "former_markers", tuple(self.former_markers))
@@ -231,6 +235,10 @@ class Store:
     def max_readings(self) -> int:
         """Of large files at once, beside its copies in flight."""
         return min(self.max_inbound, self.max_outbound)
+
+    @property
+    def sound_readers(self) -> list[str]:
+        return [url for url in self.readers if self.reader_tests.get(url) == ""]
 
     @property
     def reads_by_copy(self) -> bool:

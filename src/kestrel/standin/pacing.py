@@ -7,6 +7,7 @@ from pathlib import Path
 
 import msgspec
 
+from kestrel.model.readers import HEADER as READER_HEADER
 from kestrel.net.server import Request
 from kestrel.standin.spec import StoreSpec
 
@@ -44,6 +45,10 @@ class Pacing:
     def peer_of(self, request: Request) -> str:
         """The name of the store that asks, if it has said."""
         return request.header(PLACE.lower()).partition(" ")[0] if self._spec.region else ""
+
+    def is_at_site(self, request: Request) -> bool:
+        """Then its bytes cross no link."""
+        return self.peer_of(request) == self._spec.name or bool(request.header(READER_HEADER.lower()))
 
     def delay_for(self, request: Request) -> float:
         spec = self._spec

@@ -93,7 +93,7 @@ class WebDav:
         headers = await self._headers(request, path, found)
         if self._dialect.stray_digest:
             headers.setdefault("Digest", "adler32=0badc0de")
-        within = self._within if self._disk.pacing.peer_of(request) == self._disk.spec.name else None
+        within = self._within if self._disk.pacing.is_at_site(request) else None
         stream, began = self._stream(within or self._outbound), time.time()
         if wanted := _RANGE.fullmatch(request.header("range")):
             return await self._part(stream, path, found, headers, int(wanted[1]), min(int(wanted[2]), found.size - 1))

@@ -29,7 +29,7 @@ from kestrel.model.errors import (
 from kestrel.model.names import Did, is_within_clients_path
 from kestrel.model.stores import Store
 from kestrel.runner.context import Context
-from kestrel.storage.driver import Facts
+from kestrel.storage.driver import Facts, Sums
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.verification.checks import MISSING, difference
 from kestrel.verification.overlaps import Place, one_copy
@@ -137,6 +137,13 @@ async def note_refusal(context: Context, store: Store) -> None:
     await context.db.run(lambda tx: dark.note_refusal(tx, store.id))
 
 
+async def _has_md5(context: Context, store: Store, path: str, wanted: Sums) -> bool:
+    if await context.readers.vouch(store, path, wanted):
+        return True
+    read = await context.driver.check(store, path, wanted.size, md5=True)
+    return bool(read and read.md5 == wanted.md5)
+
+
 async def _fault_of(context: Context, store: Store, one: Existing, others: list[Place]) -> KestrelError | None:
     upload, path = one
     if not is_data_path(path):
@@ -151,8 +158,8 @@ async def _fault_of(context: Context, store: Store, one: Existing, others: list[
         if facts:
             await context.driver.require_own_mount(store, path)
         if facts == (upload.bytes, upload.adler32) and one.checks_md5(store, context.db.grid):
-            read = await context.driver.check(store, path, upload.bytes, md5=True)
-            if not read or read.md5 != upload.md5:
+            wanted = Sums(upload.bytes, upload.adler32, upload.md5)
+            if not await _has_md5(context, store, path, wanted):
                 return FileConsistencyMismatch(f"{upload.did} is not at {store.url}{path}: that has another MD5.")
     except StorageError as error:
         return _unchecked(upload.did, error)

@@ -3,9 +3,10 @@
 So what passes here is good. A fault is only the store's word, and `looks` says whether to believe it.
 """
 
+from kestrel.decisions.deletion.sparing import listed_on_mount
 from kestrel.model.files import File, Replica
 from kestrel.runner.context import Context
-from kestrel.storage.driver import UNSUMMED, Facts
+from kestrel.storage.driver import UNSUMMED, Facts, Sums
 
 MISSING = "the store does not have it"
 
@@ -18,6 +19,15 @@ async def fault_of(context: Context, file: File, replica: Replica, *, read: bool
     if not (fault := fault_in(file, facts)):
         await driver.require_own_mount(store, path)
     return fault
+
+
+async def vouched(context: Context, file: File, replica: Replica, md5: bytes | None = None) -> bool | None:
+    """Whether a reader at its site finds its bytes sound, or None if none says. Only a yes may be believed."""
+    store = context.db.grid.stores[replica.store]
+    if not store.readers:
+        return None
+    wanted, listed = Sums(file.bytes, file.adler32, md5), listed_on_mount(file, replica, store)
+    return await context.readers.vouch(store, file.path(replica), wanted, listed=listed)
 
 
 async def facts_of(context: Context, file: File, replica: Replica, *, from_disk: bool) -> Facts | None:

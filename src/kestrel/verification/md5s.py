@@ -10,6 +10,7 @@ from kestrel.runner.batcher import batched_reads
 from kestrel.runner.context import Context
 from kestrel.runner.pace import PROMPT
 from kestrel.storage.driver import Sums
+from kestrel.verification.checks import vouched
 
 OTHER_MD5 = "its bytes have another MD5 than the file's"
 
@@ -24,7 +25,7 @@ class Md5s:
         return Sums(file.bytes, file.adler32, await self.wanted(file.id)) if is_s3(store) else None
 
     async def fault(self, file: File, replica: Replica) -> str | None:
-        if not (wanted := await self.wanted(file.id)):
+        if not (wanted := await self.wanted(file.id)) or await vouched(self._context, file, replica, wanted):
             return None
         md5 = hashlib.md5(usedforsecurity=False)
         async for chunk in self._context.driver.get(self._context.db.grid.stores[replica.store], file.path(replica)):

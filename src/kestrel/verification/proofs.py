@@ -22,6 +22,7 @@ from kestrel.model.tasks import STUCK_AFTER, Kept, Later, Task
 from kestrel.runner.batcher import batched_writes, on_free_files
 from kestrel.runner.context import Context
 from kestrel.runner.pace import IN_WAVES
+from kestrel.runner.readers import NoAnswer
 from kestrel.runner.worker import BUSY_REST, looker
 from kestrel.storage.busy import waiting_at_most
 from kestrel.storage.errors import Failure, StorageError
@@ -33,6 +34,8 @@ from kestrel.verification.witnesses import Readings
 LARGEST_UPLOAD_READ = scaled(100_000_000)  # Bytes.
 BRIEFLY, PASSED_OVER = 3.0, 30.0  # Seconds for which a busy witness is waited for if there is another, and then left.
 MOST_TIMED = 200_000  # Witnesses. Forgetting them only makes their deletions wait longer.
+
+Reading = Callable[[File, Replica], Awaitable[str | None]]
 
 
 class Proofs:
@@ -118,7 +121,10 @@ class Proofs:
             read = not store.tape and file.bytes <= grid[READ_DIRECTLY]  # As cheap as asking, and it finds rot.
             sound = read or (fresh and not store.sums_afresh) or sparing.needs_no_recall(file, witness, stake, store)
             if not sound and (
-                store.tape or self._is_read_here(file, witness, doomed) or self._can_be_copied(task, file, witness)
+                store.tape
+                or self._has_reader(file, witness)
+                or self._is_read_here(file, witness, doomed)
+                or self._can_be_copied(task, file, witness)
             ):
                 unread.append(witness)
                 continue
@@ -152,8 +158,14 @@ class Proofs:
     async def _by_reading(self, task: Task, file: File, doomed: Replica, unread: list[Replica]) -> Intent | None:
         """The cheapest witness first, and each in turn if that keeps failing."""
         stores, stalled = self._context.db.grid.stores, self.readings.recalls.stalled
+        unread.sort(key=lambda one: not self._has_reader(file, one))
         unread.sort(key=lambda one: (stores[one.store].tape, one.store in stalled, not stores[one.store].sums_afresh))
         witness = unread[task.attempts // STUCK_AFTER % len(unread)]
+        if self._has_reader(file, witness):
+            if not await self._lacks_only_a_witness(file, doomed):
+                return None
+            with suppress(NoAnswer):
+                return await self._read(file, doomed, witness, self.readings.by_reader)
         here = stores[witness.store].tape or self._is_read_here(file, witness, doomed)
         if not here and (copiable := [one for one in unread if self._can_be_copied(task, file, one)]):
             return Intent(file, doomed, (copiable[0],), await self._read_by_copy(task, file, doomed, copiable[0]))
@@ -167,21 +179,28 @@ class Proofs:
         await self._suspect((file.id, witness.store))
         raise Later(dooming.READ_FIRST)
 
-    async def _read(self, file: File, doomed: Replica, witness: Replica) -> Intent | None:
+    def _has_reader(self, file: File, witness: Replica) -> bool:
+        store = self._context.db.grid.stores[witness.store]
+        if not store.readers or store.tape or store.sums_afresh:
+            return False
+        return self._context.readers.serve(store, file.path(witness), file.bytes)
+
+    async def _read(self, file: File, doomed: Replica, witness: Replica, how: Reading | None = None) -> Intent | None:
         store, began = self._context.db.grid.stores[witness.store], time.monotonic()
         try:
-            if fault := await (self.readings.on_tape if store.tape else self.readings.on_disk)(file, witness):
+            if fault := await (how or (self.readings.on_tape if store.tape else self.readings.on_disk))(file, witness):
                 raise await self._failed(file, witness, fault)
             if store.tape:  # So that one recall serves all of the file's spare copies.
                 await self._record(Observation(file.id, witness, Verdict.READ, began=file.seen_at))
             if time.monotonic() - began < dooming.WITNESS_VALIDITY.total_seconds() / 3:
-                return Intent(file, doomed, (witness,))
+                return Intent(file, doomed, (witness,), read_from=file.seen_at)
             # A long reading is stale by its end. So the witness must show again, after a new look at the file.
             later = await self._look(file.id)
             shown = await self._context.driver.describe(store, file.path(witness))
         except StorageError as error:
             raise await self._unchecked(file, witness, error) from None
-        return Intent(later, doomed, (witness,)) if later and shown and shown.bytes == file.bytes else None
+        there = shown and shown.bytes == file.bytes
+        return Intent(later, doomed, (witness,), read_from=file.seen_at) if later and there else None
 
     def _is_read_here(self, file: File, witness: Replica, doomed: Replica) -> bool:
         """And not by a copy within its store. An upload is to be written there only once, if it is not huge."""

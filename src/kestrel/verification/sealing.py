@@ -29,7 +29,7 @@ from kestrel.runner.worker import looker
 from kestrel.storage.driver import Checked
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.tape import Locality
-from kestrel.verification.checks import MISSING, fault_in, fault_of, worth_reading
+from kestrel.verification.checks import MISSING, fault_in, fault_of, vouched, worth_reading
 from kestrel.verification.md5s import OTHER_MD5, Md5s
 from kestrel.verification.refuges import Refuges
 from kestrel.verification.tape import Localities, SingleRecalls
@@ -106,9 +106,16 @@ class Sealer:
             await driver.require_closed(store, file.path(upload), server)
         small = file.bytes <= self._context.db.grid[READ_DIRECTLY] and not store.tape
         read = small or (bool(md5) and not store.tape and (by_verifier or file.bytes <= LARGEST_CARRIED))
+        by_reader = bool(md5) and not store.tape and self._context.readers.serve(store, file.path(final), file.bytes)
+        read = read and not by_reader  # The store's checksum comes first, since it shows that the file is closed.
         if not (checked := await self._check(file, final, whole=read, md5=read and bool(md5))):
             return None
-        wrong = fault_in(file, checked.facts)
+        if (
+            not (wrong := fault_in(file, checked.facts))
+            and by_reader
+            and await vouched(self._context, file, final, md5)
+        ):
+            checked = checked._replace(read=True, md5=md5)
         doubted = wrong and worth_reading(file, checked.facts) and not (checked.read or store.tape)
         unproven = (md5 and not checked.md5) or (is_s3(store) and not checked.read)  # Its label is the client's word.
         if doubted or (unproven and not wrong):  # A disk's cached checksum convicts nothing unread.

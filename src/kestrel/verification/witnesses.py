@@ -5,9 +5,10 @@ from kestrel.decisions.deletion.dooming import RECALLING
 from kestrel.model.files import File, Replica
 from kestrel.model.tasks import Later
 from kestrel.runner.context import Context
+from kestrel.runner.readers import NoAnswer
 from kestrel.storage.driver import Checked
 from kestrel.storage.tape import Locality
-from kestrel.verification.checks import fault_in
+from kestrel.verification.checks import fault_in, vouched
 from kestrel.verification.tape import Localities, SingleRecalls
 
 
@@ -39,6 +40,12 @@ class Readings:
             checked = await self.check(file, witness, whole=True)
         return fault_in(file, checked and checked.facts)
 
+    async def by_reader(self, file: File, witness: Replica) -> str | None:
+        """Raises NoAnswer if no reader says. What one finds wrong is only a reason for the verifier to look."""
+        if (sound := await vouched(self._context, file, witness)) is None:
+            raise NoAnswer
+        return None if sound else "its reader has found other bytes"
+
     async def on_tape(self, file: File, witness: Replica) -> str | None:
         """Raises Later while it is being recalled. A wrong one stays pinned, for the verifier to read too."""
         locality = await self._locality(file, witness)
@@ -54,7 +61,10 @@ class Readings:
         if locality is not Locality.DISK_AND_TAPE:
             await self.recalls.end(witness)
             return "it is not on tape" if locality.readable else f"the store reports it as {locality}"
-        checked = await self.check(file, witness, whole=True)
-        if not (fault := fault_in(file, checked and checked.facts)):
+        fault = None
+        if not await vouched(self._context, file, witness):
+            checked = await self.check(file, witness, whole=True)
+            fault = fault_in(file, checked and checked.facts)
+        if not fault:
             await self.recalls.end(witness)
         return fault

@@ -15,7 +15,7 @@ from kestrel.catalogue.grid import differences
 from kestrel.decisions.stores import downtimes
 from kestrel.decisions.stores.store_habits import is_known_to_move, is_s3, may_go_plain
 from kestrel.decisions.stores.store_kinds import may_hold
-from kestrel.model import read_urls
+from kestrel.model import read_urls, readers
 from kestrel.model.audit import DUMPS_FOLDER, is_data_path
 from kestrel.model.errors import InvalidObject, UnsupportedOperation
 from kestrel.model.events import Event
@@ -106,6 +106,11 @@ async def note_abilities(tx: Tx, tried: Store, found: Abilities) -> None:
         await save(tx, {tried.name: found._asdict()})
 
 
+async def note_reader(tx: Tx, tried: Store, url: str, problem: str) -> None:
+    if (now := (await hold(tx)).get(tried.name)) and now.dialect == tried.dialect:
+        await save(tx, {tried.name: {"reader_tests": {**now.reader_tests, url: problem}}})
+
+
 async def contents(tx: Tx, ids: Iterable[int]) -> dict[int, tuple[int, int]]:
     """The number and bytes of each store's replicas, in any state."""
     return {store: (files, size) for store, files, size in await tx.rows(SQL.contents, list(ids))}
@@ -141,6 +146,7 @@ async def save(tx: Tx, changes: Mapping[str, Mapping[str, Any]]) -> dict[str, St
     await tx.for_all(SQL.save_read_urls, [(store.id, " ".join(store.read_urls)) for store in changed])
     await tx.for_all(SQL.save, map(_columns, changed))
     await tx.for_all(SQL.save_dialect, [(store.id, store.token_base, store.failed_test) for store in changed])
+    await tx.for_all(SQL.save_readers, [(s.id, " ".join(s.readers), json.dumps(s.reader_tests)) for s in changed])
     await tx.for_all(SQL.save_keys, [(store.id, store.keys and store.keys.packed()) for store in changed])
     await tx.for_all(SQL.save_sealing, map(_sealing, changed))
     mended = (one for one in changed if one.redirects_plain and (may_go_plain(one) or _is_another(old[one.name], one)))
@@ -213,6 +219,7 @@ def _is_another(old: Store | None, new: Store) -> bool:
 
 
 def _untried(store: Store) -> Store:
+    store = replace(store, reader_tests={})
     return replace(store, moves_safely=is_known_to_move(store), moving_servers=(), move_problem=None, syncs=False)
 
 
@@ -240,6 +247,9 @@ def _checked(store: Store) -> Store:
     if computed := [key for key in COMPUTED_ATTRIBUTES if key in store.attributes]:
         raise InvalidObject(f"Store {store.name}: the attribute {computed[0]!r} follows from its name or its type.")
     store = replace(store, read_urls=read_urls.checked(store.name, store.read_urls))
+    urls = readers.checked_urls(store.name, store.readers)
+    tests = {url: found for url, found in store.reader_tests.items() if url in urls}
+    store = replace(store, readers=urls, reader_tests=tests)
     store = replace(store, space_report=_checked_report(store))
     if not store.url and not (store.can_read or store.can_write or store.can_delete):
         return store  # Rucio's client adds a store first and its address afterwards.

@@ -81,7 +81,9 @@ CREATE TABLE stores (
     adopts             boolean DEFAULT false,  -- Set before any cell registers a site's path there. NULL if unknown.
     exclusive          boolean,  -- The operator's word that only Kestrel writes there. NULL if not asked for this URL.
     unsearched         integer[],  -- Earlier stores that may lie within it, or it within them, until the search has ended.
-    redirects_plain    boolean  -- It has sent a reader to plain http.
+    redirects_plain    boolean,  -- It has sent a reader to plain http.
+    readers            text[],  -- The URLs of the readers at its site.
+    reader_tests       jsonb  -- By reader: what its last trial found wrong, or '' if it passed.
 );
 
 CREATE TABLE restores (

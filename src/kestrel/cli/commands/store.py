@@ -13,7 +13,7 @@ from kestrel.model.stores import StoreKind
 
 STORE_HEADINGS = ["store", "type", "site", "files", "size", "full", "state", "why"]
 GRID_KEYS = (
-    *("kind", "keys", "token_base", "read_urls", "capacity", "space_report"),
+    *("kind", "keys", "token_base", "read_urls", "readers", "capacity", "space_report"),
     *("cache", "settling", "max_inbound", "max_outbound", "seal", "fresh_sums", "exclusive"),
 )
 SWITCHES = ("read", "write", "delete")
@@ -27,6 +27,14 @@ READ_URLS = click.option(
     multiple=True,
     callback=lambda _, __, urls: [url for url in urls if url] if urls else None,
     help="The same folder for jobs, as root://HOST:PORT//PATH/. Give all that it has, or '' for none.",
+)
+READERS = click.option(
+    "--reader",
+    "readers",
+    metavar="URL",
+    multiple=True,
+    callback=lambda _, __, urls: [url for url in urls if url] if urls else None,
+    help="A `kestrel run reader` at its site, on whose word other copies are deleted. Give all, or '' for none.",
 )
 KIND = click.option(
     "--kind",
@@ -94,6 +102,7 @@ def show(name: str) -> None:
         "Token base": one.get("token_base"),
         "Uploads": uploads_at(one),
         "Checksums": "read afresh each time" if one["fresh_sums"] else None,
+        "Readers": "; ".join(map(_reader, one.get("readers", {}).items())) or None,
         "Exclusive": "yes" if one.get("exclusive") else "no, so Kestrel deletes only paths that it named",
         "State": one["state"],
         "Why": one["reason"],
@@ -111,6 +120,11 @@ def uploads_at(one: dict[str, Any]) -> str:
         return "sealed by completing them."
     synced = " and synced" if one["syncs"] else ""
     return f"sealed by a {one['seal']}{synced}. {one['move_problem'] or ''}".strip()
+
+
+def _reader(found: tuple[str, str | None]) -> str:
+    url, problem = found
+    return f"{url}, not used: {problem}" if problem else url
 
 
 def _space_report(one: dict[str, Any]) -> str | None:
@@ -131,6 +145,7 @@ def _space_report(one: dict[str, Any]) -> str | None:
 @click.option("--capacity", metavar="SIZE")
 @SPACE_REPORT
 @READ_URLS
+@READERS
 @EXCLUSIVE
 def add(name: str, **entry: object) -> None:
     """Add a store. For many, use a grid file and `kestrel apply`."""
@@ -160,6 +175,7 @@ def add(name: str, **entry: object) -> None:
 @click.option("--max-inbound", type=int, help="Copies in flight to it.")
 @click.option("--max-outbound", type=int, help="Copies in flight from it.")
 @READ_URLS
+@READERS
 @click.option("--read/--no-read", default=None)
 @click.option("--write/--no-write", default=None)
 @click.option("--delete/--no-delete", default=None)

@@ -31,6 +31,7 @@ class Intent(NamedTuple):
     replica: Replica
     witnesses: tuple[Replica, ...]  # Those that passed. The deletion rests on them all.
     scratch: Replica | None = None  # A copy that was made to read the one witness, and is to go as well.
+    read_from: datetime | None = None  # When a reading of the one witness began that needed no copy.
 
 
 class Warrant(NamedTuple):
@@ -63,6 +64,8 @@ def doom(
         outcome = None
         if file := files.get(intent.file.id):
             outcome = _decide(grid, file, intent, wants[file.id], witnessing)
+            if intent.read_from and (read := file.still(intent.witnesses[0])):  # The scrubber can pass it over.
+                note_reading(file, read, grid.stores[read.store], intent.read_from)
             if intent.scratch:
                 scratch = _end_reading(grid, file, intent, intent.scratch, isinstance(outcome, Warrant))
                 outcome = outcome._replace(scratch=scratch) if isinstance(outcome, Warrant) else outcome

@@ -310,6 +310,15 @@ def store_unsearched(now: Measures) -> Iterator[Case]:
             yield Case(store.name, detail, store=store.name)
 
 
+@_kind("warning", "{n} reader{s} out of use", "kestrel store show STORE", "a-reader-is-out-of-use")
+def reader_unused(now: Measures) -> Iterator[Case]:
+    for store in now.grid.stores.values():
+        for url, problem in store.reader_tests.items() if store.in_use else ():
+            if problem:
+                detail = f"The reader {url} is not used: {problem.rstrip('.')}."
+                yield Case(f"{store.name} {url}", detail, store=store.name)
+
+
 @_kind("warning", "{n} store{s} redirecting to plain http", "kestrel store test STORE", "a-store-is-sick")
 def store_without_tls(now: Measures) -> Iterator[Case]:
     for store in now.grid.stores.values():

@@ -23,14 +23,16 @@ class Ports(msgspec.Struct, forbid_unknown_fields=True):
     patroni: Port = 8008
     etcd: Port = 2379
     etcd_peer: Port = 2380
+    reader: Port = 8444
     stores: Port = 9000  # The first of each machine's stand-ins.
 
 
 class Group(msgspec.Struct, forbid_unknown_fields=True):
     hosts: Annotated[list[Host], msgspec.Meta(min_length=1)]
-    runs: Annotated[list[Literal["catalogue", "api", "daemons", "stores"]], msgspec.Meta(min_length=1)]
+    runs: Annotated[list[Literal["catalogue", "api", "daemons", "stores", "reader"]], msgspec.Meta(min_length=1)]
     cells: list[Annotated[int, msgspec.Meta(ge=0)]] = []  # Whose catalogue and daemons. Default: those left over.
     stores: list[str] = []  # Stand-ins that must be on these hosts. The others are dealt to groups that name none.
+    reads: list[str] = []  # The stores that the reader on each of these hosts serves.
     settings: dict[str, Any] = {}  # The launcher's, for these hosts alone.
 
     @property
@@ -77,6 +79,8 @@ def read_cluster_file(path: Path) -> ClusterFile:
     for part in ("api", "daemons"):
         if not cluster.hosts(part):
             raise InvalidObject(f"{path} has no machine that runs {part!r}.")
+    if unpaired := [group for group in cluster.machines if ("reader" in group.runs) != bool(group.reads)]:
+        raise InvalidObject(f'In {path}, {unpaired[0].hosts[0]} needs both "reader" in `runs` and `reads`, or neither.')
     _check_cells(cluster, path)
     return cluster
 

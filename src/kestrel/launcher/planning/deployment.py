@@ -18,10 +18,12 @@ from kestrel.launcher.planning.cluster_file import ClusterFile, Group, read_clus
 from kestrel.launcher.planning.credentials import issue_certificates, new_password, write_client_config
 from kestrel.launcher.planning.options import sort_settings
 from kestrel.launcher.planning.plan import Plan
+from kestrel.launcher.processes.readers import Reader
 from kestrel.model.cells import Cell
 from kestrel.model.errors import InvalidObject
 from kestrel.model.grid_file import GridFile, flattened, parse_grid_file
 from kestrel.model.node import API_ROLES
+from kestrel.model.readers import checked_urls
 from kestrel.model.settings import GUARD_STORES, TOKEN_ISSUER
 from kestrel.model.spelling import suggestion
 
@@ -46,6 +48,7 @@ def deploy(cluster_file: Path, home: Directory) -> list[Directory]:
     nodes = [_name_nodes(cluster, cell, earlier) for cell in cluster.cell_numbers]
     plans = {host: _plan(cluster, group, host, nodes, passwords) for group in cluster.machines for host in group.hosts}
     _place_standins(cluster, grid, plans, home)
+    _place_readers(cluster, grid, plans)
     api_urls = _issuer_first(next(iter(plans.values())).api_urls, cluster, earlier)
     settings = {TOKEN_ISSUER.key: api_urls[0]} | sort_settings(dict(flattened(cluster.settings)))[1]
     for host in cluster.hosts_in(0, "catalogue"):
@@ -216,3 +219,16 @@ def _place_standins(cluster: ClusterFile, grid: GridFile, plans: dict[str, Plan]
         plan = min((plans[host] for host in hosts), key=lambda each: len(each.standins))
         plan.host_standin(name, entry, cluster.ports.stores + len(plan.standins))
         entry.kind = entry.kind or plan.standins[name].kind  # Only a new catalogue takes this grid.
+
+
+def _place_readers(cluster: ClusterFile, grid: GridFile, plans: dict[str, Plan]) -> None:
+    """Only a new catalogue takes the grid in which they are entered."""
+    for group in (group for group in cluster.machines if group.reads):
+        if unknown := set(group.reads) - grid.stores.keys():
+            raise InvalidObject(f"The grid has no store {min(unknown)!r}.{suggestion(min(unknown), grid.stores)}")
+        reader = Reader(cluster.ports.reader, {name: str(grid.stores[name].url) for name in group.reads})
+        for host in group.hosts:
+            plans[host].readers = {"site": reader}
+        for name in reader.stores:
+            stated = grid.stores[name].readers or ()
+            grid.stores[name].readers = [*checked_urls(name, (*stated, *map(reader.url, group.hosts)))]

@@ -2,6 +2,7 @@
 
 import copy
 import os
+import re
 from dataclasses import dataclass, field
 from pathlib import Path
 from urllib.parse import parse_qs, quote, urlsplit
@@ -17,9 +18,12 @@ from kestrel.launcher.planning.credentials import new_password
 from kestrel.launcher.planning.options import sort_settings
 from kestrel.launcher.planning.plan import Plan
 from kestrel.launcher.processes.ports import free_ports
-from kestrel.model.grid_file import GridFile, parse_grid_file
+from kestrel.launcher.processes.readers import Reader
+from kestrel.model.grid_file import GridFile, StoreEntry, parse_grid_file
 from kestrel.model.node import ROLES
+from kestrel.model.readers import LOCAL
 from kestrel.model.settings import TOKEN_ISSUER
+from kestrel.model.stores import as_place
 
 DEFAULT_GRID = Path(__file__).with_name("default_grid.toml")
 
@@ -152,4 +156,22 @@ def _place_standins(plan: Plan, grid_file: Path) -> GridFile:
     for name, entry in grid.stores.items():
         if entry.url is None:
             plan.host_standin(name, entry, free_ports(1)[0])
+        _place_reader(plan, name, entry)
     return grid
+
+
+def _place_reader(plan: Plan, name: str, entry: StoreEntry) -> None:
+    """The stores of one site share one. A store that names no readers keeps what it has."""
+    earlier = {key: one for key, one in plan.readers.items() if name in one.stores}
+    if entry.readers is None:
+        for one in earlier.values():
+            one.stores[name] = str(entry.url)
+        return
+    for one in earlier.values():
+        del one.stores[name]
+    if LOCAL in entry.readers:
+        site = re.sub(r"[^\w-]", "_", as_place(entry.site or name), flags=re.ASCII)[:100]
+        reader = plan.readers.get(site) or plan.readers.setdefault(site, Reader(free_ports(1)[0]))
+        reader.stores[name] = str(entry.url)
+        entry.readers = [reader.url(plan.host) if url == LOCAL else url for url in entry.readers]
+    plan.readers = {key: one for key, one in plan.readers.items() if one.stores}

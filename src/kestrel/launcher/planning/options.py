@@ -103,6 +103,7 @@ def _kept_wal(text: str) -> int:
 KEYS: dict[str, tuple[Callable[[str], Any], str]] = {
     "machine.cores": _or_auto(_count(1, 512)),
     **{f"processes.{role}": _or_auto(_count(1 if role in ("api", STEWARD) else 0, 256)) for role in LAUNCHED_ROLES},
+    "processes.reader": _or_auto(_count(1, 256)),
     "catalogue.memory": _or_auto(_memory),
     "catalogue.spare_connections": (_count(10, 5000), "100"),
     "catalogue.failover_after": (_silence, "3s"),

@@ -16,6 +16,7 @@ from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.planning import fitting
 from kestrel.launcher.planning.options import Options
+from kestrel.launcher.processes.readers import Reader
 from kestrel.launcher.processes.standins import Standin
 from kestrel.model.grid_file import StoreEntry
 from kestrel.model.node import API_ROLES, REGISTRAR, STEWARD
@@ -36,6 +37,7 @@ class Plan(msgspec.Struct, kw_only=True):
     roles: list[str]
     daemon_cells: list[int] | None = None  # The cells whose daemons run here, if not all.
     standins: dict[str, Standin] = {}
+    readers: dict[str, Reader] = {}
     given_options: dict[str, str] = {}
     # The keys whose values are from `--set`, and not from the cluster file. A deployment leaves it out.
     overridden: list[str] | msgspec.UnsetType = msgspec.UNSET
@@ -142,6 +144,12 @@ class Plan(msgspec.Struct, kw_only=True):
         if not known or known.kind != self.standins[name].kind:  # Otherwise an operator's choice stays.
             entry.kind = entry.kind or self.standins[name].kind
 
+    @property
+    def reader_processes(self) -> int:
+        """For each reader. One that has its machine to itself takes all the cores."""
+        alone = self.deployed and not (self.catalogue or self.standins)
+        return int(self.options["processes.reader"] or (fitting.cores_here() if alone else 1))
+
     def standin_kinds(self) -> dict[str, StoreKind]:
         """By URL. A catalogue or a backup from before stores had kinds lacks them."""
         return {standin.url(self.host): standin.kind for standin in self.standins.values()}
@@ -149,7 +157,7 @@ class Plan(msgspec.Struct, kw_only=True):
     def ports(self) -> list[int]:
         api = [self.api_port] if "api" in self.roles else []
         catalogues = [port for each in (self.catalogue, *self.cells) if each for port in each.ports()]
-        return [*api, *catalogues, *(s.port for s in self.standins.values())]
+        return [*api, *catalogues, *(s.port for s in self.standins.values()), *(r.port for r in self.readers.values())]
 
     def groups(self, directory: Directory) -> list[Group]:
         """By cell."""

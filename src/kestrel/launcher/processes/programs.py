@@ -8,7 +8,7 @@ import msgspec
 from kestrel.client.private_files import write_private
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.planning.plan import Plan
-from kestrel.launcher.processes import standins
+from kestrel.launcher.processes import readers, standins
 from kestrel.launcher.processes.supervisor import Program, kestrel_run
 from kestrel.model import byte_scale
 from kestrel.model.node import API_ROLES
@@ -59,4 +59,4 @@ def stores(plan: Plan, directory: Directory) -> list[Program]:
         path = directory.root / "specs" / f"{name}.json"
         write_private(path, msgspec.json.encode(spec), durable=False)
         programs.append(Program("store", name, kestrel_run("store", f"--spec={path}"), background=True))
-    return programs
+    return programs + readers.programs(plan.readers, plan.reader_processes, plan.bind, directory)

@@ -12,7 +12,7 @@ from kestrel.catalogue.db.connections import CONNECTION_ERRORS
 from kestrel.launcher.database.postgres import connected
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.planning.plan import Plan
-from kestrel.launcher.processes import standins
+from kestrel.launcher.processes import readers, standins
 from kestrel.launcher.processes.roster import Roster
 from kestrel.model.node import LAUNCHED_ROLES
 
@@ -20,12 +20,14 @@ from kestrel.model.node import LAUNCHED_ROLES
 async def wait_until_serving(plan: Plan, directory: Directory, names: Collection[str]) -> None:
     waiting = set(names)
     stores = standins.by_process(plan.standins, plan.options)
+    read_at = {name: one.port for name, one in readers.by_process(plan.readers, plan.reader_processes).items()}
     while True:
         entries = [entry for entry in Roster.load(directory).entries.values() if entry.name in waiting]
         cells = {entry.cell for entry in entries if entry.role in LAUNCHED_ROLES}
         working = set[int]().union(*await asyncio.gather(*(_working(plan, directory.at(cell)) for cell in cells)))
         for entry in entries:
             ports = {plan.api_port} if entry.role == "api" else {store.port for store in stores.get(entry.name, [])}
+            ports |= {read_at[entry.name]} if entry.name in read_at else set()
             process = entry.find()
             if (
                 process

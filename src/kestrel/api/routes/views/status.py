@@ -52,6 +52,7 @@ class StoreInfo(msgspec.Struct):
     fresh_sums: bool
     syncs: bool
     exclusive: bool
+    readers: Mapping[str, str | None]  # By URL: why it is not used, or null if it is.
     silent_cells: Sequence[int]  # For want of which its totals are null.
 
 
@@ -111,6 +112,7 @@ def _stores(grid: Grid, contents: Mapping[int, Contents], silent: Sequence[int],
             store.sums_afresh,
             store.syncs,
             bool(store.exclusive),
+            {url: store.reader_tests.get(url, "it has not been tried yet") or None for url in store.readers},
             silent,
         )
         for store in sorted(grid.stores.values(), key=lambda store: store.name)

@@ -18,10 +18,14 @@ class ReadingSlots:
         self._turns = Turns(db)
         self._limits: dict[int, ReadingLimit] = {}
 
+    def is_crowded(self, store: Store) -> bool:
+        """More should wait in their queue, where they hold up no work at other stores."""
+        return self._turns.wanted(_key(store)) >= 2 * store.max_readings
+
     @asynccontextmanager
     async def turn(self, store: Store, size: int) -> AsyncIterator[None]:
         """Only the reading belongs inside, since it is timed."""
-        key, limit = f"readings {store.id}", self._limits.setdefault(store.id, ReadingLimit(store.max_readings))
+        key, limit = _key(store), self._limits.setdefault(store.id, ReadingLimit(store.max_readings))
         limit.most = store.max_readings
         async with self._turns.turn(key, store.max_readings, own=lambda: limit.limit):
             began = time.monotonic()
@@ -32,3 +36,7 @@ class ReadingSlots:
                     limit.overwhelmed()
                 raise
             limit.ended(size, time.monotonic() - began, pressed=self._turns.wanted(key) > limit.limit)
+
+
+def _key(store: Store) -> str:
+    return f"readings {store.id}"
