@@ -59,6 +59,7 @@ WITHOUT_ITEMS = {
     "markers.mark_new_stores": "stores, side by side",
     "markers.step": "stores, side by side",
     "abilities.step": "stores, side by side",
+    "reader_trials.step": "stores, side by side",
     "overlaps.step": "stores",
     "plain_redirects.step": "stores, side by side",
     "era_signs.leave": "stores, side by side",

@@ -242,7 +242,7 @@ MUTATIONS = {
     ),
     "manifest-md5-checked": Mutation(
         "verification/adoption.py",
-        "not read or read.md5 != upload.md5",
+        "not await _has_md5(context, store, path, wanted)",
         "False",
         "audit/test_adoption.py::test_a_wrong_md5_is_refused_where_it_can_be_checked_and_else_spoils_no_download",
     ),
