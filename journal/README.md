@@ -107,6 +107,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Only an administrator gives access back](giving-access-back.md)
 - [An upload is saved in seconds, on one record](upload-attempts.md)
 - [Only a sync or a settled reading saves a file](saved-uploads.md)
+- [Stock XRootD syncs an upload](synced-uploads.md)
 - [A claim by name is judged by the paths that its account was given](claims-by-name.md)
 - [What a client wrote is only ever a source](writes-are-sources.md)
 - [A repeat waits for a job that is alive, and replaces one that is not](held-attempts.md)

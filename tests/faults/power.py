@@ -28,8 +28,8 @@ def available():
 
 
 class Disk:
-    def __init__(self, root):
-        self._root = root
+    def __init__(self, root, system="ext4"):
+        self._root, self._system = root, system
         self._as_deployed = root.parents[1] / "disks" / root.name
         self._image = root.parents[1] / "disks" / f"{root.name}.img"
 
@@ -38,15 +38,30 @@ class Disk:
         if not self._as_deployed.exists():
             shutil.copytree(self._root, self._as_deployed, symlinks=True)
         self._image.unlink(missing_ok=True)
-        subprocess.run(["mkfs.ext4", "-q", "-d", self._as_deployed, self._image, "8G"], check=True)
+        if self._system == "xfs":  # It begins empty.
+            subprocess.run(["mkfs.xfs", "-q", "-d", f"file,name={self._image},size=1g"], check=True)
+        else:
+            subprocess.run(["mkfs.ext4", "-q", "-d", self._as_deployed, self._image, "8G"], check=True)
         self.mount()
         shutil.copystat(self._as_deployed, self._root)
 
     def mount(self):
-        subprocess.run(["mount", "-o", "loop,discard,noinit_itable", self._image, self._root], check=True)
+        options = "loop,discard" + ",noinit_itable" * (self._system == "ext4")
+        subprocess.run(["mount", "-o", options, self._image, self._root], check=True)
+
+    def flush(self):
+        subprocess.run(["sync", "--file-system", self._root], check=True)
+
+    def unmount(self):
+        subprocess.run(["umount", self._root], check=True)
 
     def cut_power(self):
         """Whatever was not synced is lost, and the processes that work in the folder are killed."""
+        self.shut_down()
+        wait_until(self._kill_and_unmount)
+
+    def shut_down(self):
+        """From now on nothing reaches the disk."""
         descriptor = os.open(self._root, os.O_RDONLY)
         try:
             device = os.fstat(descriptor).st_dev
@@ -56,7 +71,6 @@ class Disk:
             fcntl.ioctl(descriptor, _SHUT_DOWN, struct.pack("I", _FLUSHING_NOTHING))
         finally:
             os.close(descriptor)
-        wait_until(self._kill_and_unmount)
 
     def _kill_and_unmount(self):
         for process in psutil.process_iter():

@@ -496,6 +496,36 @@ MUTATIONS = {
         "False",
         "transfers/test_second_sites.py::test_a_reading_from_before_a_witness_had_settled_lets_no_guard_copy_go",
     ),
+    "sync-keeps-the-size": Mutation(
+        "storage/root/syncing.py",
+        "== size and await allowed()",
+        ">= 0 and await allowed()",
+        "drivers/test_syncing.py::test_a_file_of_another_size_or_one_that_is_no_longer_ours_is_not_touched",
+    ),
+    "syncer-makes-sure-of-its-turn": Mutation(
+        "verification/syncing.py",
+        "bool(latest and (now := self._has_turn(latest, upload, begun)) and self._is_wanted(latest, now))",
+        "True",
+        "transfers/test_synced_uploads.py::test_a_syncer_that_wakes_after_another_has_listed_the_file_does_not_touch_it",
+    ),
+    "only-the-syncers-check-counts": Mutation(
+        "decisions/uploads/attempts.py",
+        "tape, attempt.syncer)",
+        "tape, _)",
+        "transfers/test_synced_uploads.py::test_a_check_from_before_another_took_the_turn_lists_nothing",
+    ),
+    "restored-upload-is-not-synced": Mutation(
+        "verification/syncing.py",
+        " and not record_of(upload).restored",
+        "",
+        "transfers/test_synced_uploads.py::test_without_a_sync_it_settles",
+    ),
+    "mover-syncs-only-the-unsaved": Mutation(
+        "daemons/mover/copier.py",
+        "bool(now and now.still(replica) and saving.needs_new_copy(now))",
+        "True",
+        "transfers/test_synced_uploads.py::test_a_mover_that_wakes_after_the_file_was_saved_does_not_touch_its_copy",
+    ),
     "verified-path-is-the-final-one": Mutation(
         "decisions/uploads/attempts.py",
         "Verified(attempt.final,",

@@ -90,7 +90,10 @@ def timed_upload(cluster, rucio, client, path, store, second_rule):
     took, unhindered = stopwatch.read()
     print(f"{client} to {store}, {'with' if second_rule else 'without'} a rule for a second copy: {took:.2f} s")
     assert unhindered < LIMIT
-    assert store in listed(rucio, path) and len(listed(rucio, path)) > 1
+    if store in ("XROOTD", "CLUSTER"):  # They sync, and so need no second copy.
+        assert listed(rucio, path) == {store}
+    else:
+        assert store in listed(rucio, path) and len(listed(rucio, path)) > 1
     assert [one["name"] for one in rucio.list_files("mei", dataset)] == [path.name]
 
 

@@ -77,7 +77,7 @@ class Job:
 
 
 def assert_kept(cluster, rucio, path):
-    assert listed(rucio, path) == {"CLUSTER", "HOME"}
+    assert listed(rucio, path) == {"CLUSTER"}  # Within its settling, so it was synced.
     [row] = rucio.list_replicas([{"scope": "mei", "name": path.name}])
     for store, [url] in row["rses"].items():
         signed = rucio.get_signed_url(store, "https", "read", url)

@@ -114,7 +114,7 @@ def _running(program, folder, port=None):
 
 
 @contextmanager
-def running_xrootd(folder, issuer_url, identity, name="XROOTD", export="", **how):
+def running_xrootd(folder, issuer_url, identity, name="XROOTD", export="", more="", **how):
     """Yields a Site. `identity` is from `Authority.issue`, by the authority that the issuer and the peers use.
 
     `syncing` gives it Kestrel's checksum program, and `persist=False` leaves out a line that the docs ask for.
@@ -122,7 +122,7 @@ def running_xrootd(folder, issuer_url, identity, name="XROOTD", export="", **how
     """
     [port] = free_ports(1)
     url = f"https://127.0.0.1:{port}/data/"
-    _configure(folder, port, url, issuer_url, identity, export and f"all.export /data{export}\n", **how)
+    _configure(folder, port, url, issuer_url, identity, more + (export and f"all.export /data{export}\n"), **how)
     with _running("xrootd", folder, port):
         yield Site(Store(next(store_ids), name, url), folder / "root/data", folder)
 

@@ -47,7 +47,7 @@ PAUSED = {"deletion.paused": "true"}
 
 
 def grid(settings=None, **fields):
-    return Grid([Store(1, "A", "https://a.example.org/", capacity=100, **fields)], settings)
+    return Grid([Store(1, "A", "https://a.example.org/", capacity=100, **{"settling": timedelta()} | fields)], settings)
 
 
 def audited(days_ago=1, dark=None, waiting=()):
@@ -101,6 +101,7 @@ WRONG = [
     ("backup_failing", {"backups": [backup(2, error="Full.")]}),
     ("backup_failing", {"backups": [backup(2, base_at=NOW - timedelta(days=3))]}),
     ("store_sick", {"grid": grid(sick_writing_since=NOW), "failing": FAILING}),
+    ("uploads_wait", {"grid": grid(marker=".kestrel-1", settling=timedelta(minutes=10))}),
     ("store_failed_test", {"grid": grid(failed_test="write: refused")}),
     ("store_unmarked", {"grid": grid(kind="xrootd-cluster", next_marker=".kestrel-1")}),
     ("store_unmarked", {"grid": grid(marker=".kestrel-1", former_markers=[".kestrel-0"])}),
@@ -129,7 +130,9 @@ WRONG = [
     (
         "store_unsearched",
         {
-            "grid": Grid([Store(1, "A", "https://a/"), Store(2, "B", "https://b/", unsearched=(1,))]),
+            "grid": Grid(
+                [Store(1, "A", "https://a/", settling=timedelta()), Store(2, "B", "https://b/", unsearched=(1,))]
+            ),
             "stored": {1: Contents(), 2: Contents()},
         },
     ),

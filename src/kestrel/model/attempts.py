@@ -52,6 +52,8 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
     copier: int | None = None  # Tells the process that has the lease from others that asked for it.
     copying_until: datetime | None = None  # The lease of the try that is under way.
     resting_until: datetime | None = None  # After a try that failed.
+    syncer: int = 0  # Tells the process whose turn it is to sync and check the final path. 0 if none ever asked.
+    syncing_until: datetime | None = None
     guards: tuple[int, ...] = ()  # The stores that are to get a guard copy.
     copied: bool = False  # A mover made it, at the site of its unsaved source.
     stated: bool = False  # It is pending only for a registration, whose figures may be what is wrong.

@@ -47,6 +47,7 @@ class StoreEntry(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True)
     cache: bool | None = None
     settling: str | None = None
     seal: Literal["move", "copy", ""] | None = None  # An empty one is removed.
+    sync: Literal["trusted", "off", ""] | None = None  # So is this.
     fresh_sums: bool | None = None
     exclusive: bool | None = None
     max_inbound: Count | None = None
@@ -80,8 +81,8 @@ class StoreEntry(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True)
         }
         capacity = {} if self.capacity is None else {"capacity": parse_limit(self.capacity)}
         base = {} if self.token_base is None else {"token_base": self.token_base or None}
-        seal = {} if self.seal is None else {"seal": self.seal or None}
-        return {name: value for name, value in fields.items() if value is not None} | capacity | base | seal
+        ways = {name: way or None for name, way in (("seal", self.seal), ("sync", self.sync)) if way is not None}
+        return {name: value for name, value in fields.items() if value is not None} | capacity | base | ways
 
     def _attributes(self, old: Mapping[str, str]) -> dict[str, str]:
         own_keys = {"site": self.site, "continent": self.continent}

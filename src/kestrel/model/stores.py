@@ -32,6 +32,15 @@ class Seal(StrEnum):
     COPY = "copy"
 
 
+class Sync(StrEnum):
+    """The operator's word on a store's syncs. Without one, its trial decides."""
+
+    # dCache syncs each copy that it pulls, and EOS does when asked. Uploads then take seconds at a grid that has no
+    # XRootD. It is off because no trial can see it, and a site can undo it. See journal/synced-uploads.md.
+    TRUSTED = "trusted"
+    OFF = "off"  # Kestrel asks for none.
+
+
 COMPUTED_ATTRIBUTES = ("rse", "type", "rse_type", "istape")  # They follow from a store's name and type.
 NO_REPORT = "none"  # As a store's `space_report`.
 
@@ -56,6 +65,8 @@ class Abilities(NamedTuple):
     moving_servers: tuple[str, ...] = ()  # Behind a redirector: the roots at the data servers where it does.
     move_problem: str | None = None
     syncs: bool = False  # Kestrel's checksum program answers there.
+    syncs_on_request: bool = False  # Over root://.
+    sync_problem: str | None = None
 
     @property
     def tried(self) -> bool:
@@ -124,10 +135,13 @@ class Store:
     # lets Kestrel delete paths that it did not name. It is off because WebDAV cannot delete on condition, so a site's
     # write could go with them. None if nobody has said, since it got its URL. See journal/exclusive-stores.md.
     exclusive: bool | None = False
-    moves_safely: bool = False  # These four are its `abilities`.
+    sync: Sync | None = None
+    moves_safely: bool = False  # These six are its `abilities`.
     moving_servers: tuple[str, ...] = ()
     move_problem: str | None = None
     syncs: bool = False
+    syncs_on_request: bool = False
+    sync_problem: str | None = None
     marker_since: datetime | None = None  # When it got this marker, URL and kind.
     keys: AccessKeys | None = None  # Of an S3 store.
     adopts: bool | None = False  # Some cell may list a path of the site's there. None until they have been asked.
@@ -153,6 +167,7 @@ class Store:
         object.__setattr__(self, "downtimes", tuple(Downtime(*pair) for pair in self.downtimes))
         object.__setattr__(self, "kind", self.kind and StoreKind(self.kind))
         object.__setattr__(self, "seal", self.seal and Seal(self.seal))
+        object.__setattr__(self, "sync", self.sync and Sync(self.sync))
         if isinstance(packed := cast(object, self.keys), str):
             object.__setattr__(self, "keys", AccessKeys(*packed.split()))
 
@@ -178,7 +193,7 @@ class Store:
 
     @property
     def abilities(self) -> Abilities:
-        return Abilities(self.moves_safely, self.moving_servers, self.move_problem, self.syncs)
+        return Abilities(*(getattr(self, name) for name in Abilities._fields))
 
     @property
     def dialect(self) -> tuple[object, ...]:

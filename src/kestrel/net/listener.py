@@ -17,7 +17,7 @@ import termios
 import time
 from bisect import bisect
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from operator import itemgetter
 
@@ -102,6 +102,7 @@ class Listener:
     ) -> None:
         self._protocol, self._tls = protocol, tls
         self._ticker = Ticker(tls, tick) if tick else None
+        self.other_protocol: Callable[[socket.socket], Awaitable[bool]] | None = None  # True if it took the connection.
         self._loop = asyncio.get_running_loop()
         self._waiting = _Backlog()
         self._greetings: set[asyncio.Task[None]] = set()
@@ -177,6 +178,8 @@ class Listener:
     async def _greet(self, connection: socket.socket) -> None:
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         with suppress(OSError):  # The loop closes the connection of a failed handshake.
+            if self.other_protocol and await self.other_protocol(connection):
+                return None
             if self._ticker:
                 return await self._ticker.greet(connection, self._protocol)
             await self._loop.connect_accepted_socket(self._protocol, connection, ssl=self._tls)

@@ -60,6 +60,8 @@ class Dialect(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fi
     heeds_overwrite: bool = True  # Else a MOVE replaces a file whenever its token may.
     read_only_subject: str | None = None
     checksum_program: bool = False  # Reads the file for each checksum, syncs it, and gives it as UNIXcksum too.
+    speaks_root: bool = False  # At the same port, as far as it takes to sync a file.
+    syncs_copies: Literal["never", "if asked", "always"] = "never"  # Those that it pulls. EOS is asked in the URL.
     sums_when_asked: bool = False  # With a `summing_rate`, the first checksum of a file takes a reading.
     least_bytes: int = 0  # Of a file that is written.
 
@@ -79,6 +81,7 @@ DIALECTS = {
         open_files="held",  # This and the next come with `ofs.persist auto hold 0`, as docs/storage.md asks.
         refused_put_deletes=True,
         locks_names=True,
+        speaks_root=True,
         sums_when_asked=True,
         heeds_overwrite=False,
     ),
@@ -96,6 +99,7 @@ DIALECTS = {
         creates_beneath=True,
         digest_with_range=False,
         open_files="served",
+        speaks_root=True,
         sums_when_asked=True,
         heeds_overwrite=False,
     ),
@@ -117,6 +121,7 @@ DIALECTS = {
         bad_logins=100_000,  # As docs/storage-systems.md asks of the site.
         copies_at_once=100,
         open_recalls=5000,
+        syncs_copies="always",
         creates_beneath=True,
     ),
     "storm": Dialect(
@@ -159,6 +164,7 @@ DIALECTS = {
         plain_data_server=True,
         reports_failed_archival=True,
         moving_right="any",
+        syncs_copies="if asked",
         read_only_subject="kestrel-read-only",
     ),
 }

@@ -20,7 +20,7 @@ from kestrel.standin.spec import StoreSpec
 from kestrel.standin.syncs import Syncs
 
 _ATTRIBUTE = "user.kestrel.adler32"
-SYNCED = "user.kestrel.synced"  # The attribute of a file that the checksum program has seen.
+SYNCED = "user.kestrel.synced"  # The attribute of a file that a power cut spares.
 _CACHED = struct.Struct("<qqI")  # The mtime and size when the checksum was taken, and the checksum.
 UNFINISHED, FINISHED = 0o600, 0o644  # File modes, where a dialect tells the two apart.
 
@@ -42,6 +42,7 @@ class Disk:
         self._syncs = Syncs()
         self._durable_folders: set[str] = set()
         self.stranded: set[str] = set()  # Paths whose archival has failed. A restart has it tried again.
+        self.updating: set[str] = set()  # Paths that are open over root://.
         self._used = 0
         self._counted_at = -1e9
 

@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import re
+import ssl
 from functools import cached_property
 from urllib.parse import parse_qs, unquote
 
@@ -18,6 +19,7 @@ from kestrel.standin.faults import count_unanswered, get_fault, install_switch
 from kestrel.standin.library import Library
 from kestrel.standin.limits import RateLimit, too_many
 from kestrel.standin.paths import inside_root
+from kestrel.standin.root_door import RootDoor
 from kestrel.standin.spec import PREFIX, StoreSpec
 from kestrel.standin.tape_api import API, TapeApi
 from kestrel.standin.webdav import WebDav
@@ -60,6 +62,9 @@ class Front:
         folder = f"{self._spec.state}/bare"
         beneath = replace(self._spec, root=f"{folder}/root", state=folder, tape=None, synthetic=False)
         return WebDav(Disk(beneath), None, self._http, mounted=False)
+
+    def root_door(self, tls: ssl.SSLContext) -> RootDoor:
+        return RootDoor(self._disk, lambda token: self._access.check(token, self._url), tls)
 
     async def handle(self, request: Request) -> Response:
         try:

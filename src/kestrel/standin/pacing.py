@@ -62,12 +62,17 @@ class Pacing:
 
     async def sum_up(self, path: str, size: int) -> None:
         """Takes as long as reading the file for its checksum does."""
-        began, own = time.time(), Throttle()
+        began = time.time()
+        await self.write_out(size)
+        self.note_reading(began, path)
+
+    async def write_out(self, size: int) -> None:
+        """Takes as long as a sync does, which passes over the file as a checksum does."""
+        own = Throttle()
         if rate := self._spec.summing_rate:
             for start in range(0, size, step := max(1, int(rate / 5))):
                 await self.use_disk(piece := min(step, size - start))
                 await own.take(piece, rate)
-        self.note_reading(began, path)
 
     def note_reading(self, began: float, path: str) -> None:
         if self._spec.log_readings:

@@ -14,7 +14,7 @@ WRITE_BACK = 600.0  # Seconds.
 
 
 def cut_power(root: Path, state: Path, loss: str | None = None, within: float = WRITE_BACK) -> list[str]:
-    """Damages each file of the last `within` seconds that no checksum program has synced, and returns their paths.
+    """Damages each file of the last `within` seconds that its store has not synced, and returns their paths.
 
     Each suffers that `loss`, or else the next in turn. A file that is "unmoved" is whole, under its former name.
     """

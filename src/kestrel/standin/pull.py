@@ -103,7 +103,7 @@ class Pull:
                 self._compare_digest(reply, self._write)
                 if self._write.size < self._dialect.least_bytes:
                     raise SourceFailed(too_small(self._dialect))
-                await self._write.finish()
+                await self._write.finish(synced=self._syncs())
         except FileExistsError:
             self._refusal = text(self._dialect.exists_status, "file exists")
             return "failure: file exists"
@@ -116,6 +116,10 @@ class Pull:
                 self._refusal = text(error.status if isinstance(error, SourceFailed) else 500, cause)
             return f"failure: {cause}"
         return "success: Created"
+
+    def _syncs(self) -> bool:
+        asked = "eos.iotype=csync" in self._request.query.split("&")
+        return self._dialect.syncs_copies == "always" or (asked and self._dialect.syncs_copies == "if asked")
 
     async def _ask_source(self, method: str) -> Reply:
         token = self._header("TransferHeaderAuthorization")

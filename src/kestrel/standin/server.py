@@ -43,6 +43,8 @@ async def _serve(spec: StandinSpec) -> None:
             servers.append(front.data_server.server)
         servers.append(server := Server(front.handle, PATIENCE))
         await server.listen(spec.bind or spec.host, store.port, tls, shared=store.processes > 1)
+        if dialect.speaks_root:
+            server.listener.other_protocol = front.root_door(tls).takes
     await stop.wait()
     for server in servers:
         await server.close()

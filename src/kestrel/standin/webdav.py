@@ -78,7 +78,8 @@ class WebDav:
         grant.require(path, "read")
         if path == listings.DUMP_PATH:
             return Response(200, self._dump(), {"Content-Type": "text/plain"})
-        if self._dialect.locks_names and path in self._open_names and not self._disk.find(path):
+        moved_while_open = self._dialect.locks_names and path in self._open_names and not self._disk.find(path)
+        if moved_while_open or path in self._disk.updating:
             return text(500, f"{path} is already opened by 1 writer")
         found = self._find(path)
         if found.folder:

@@ -6,7 +6,7 @@ import zlib
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
-from kestrel.standin.disk import FINISHED, UNFINISHED, Disk, cache_adler32
+from kestrel.standin.disk import FINISHED, SYNCED, UNFINISHED, Disk, cache_adler32
 from kestrel.standin.faults import get_fault
 from kestrel.standin.link import Stream
 
@@ -68,8 +68,11 @@ class Write:
                 self.size += len(piece)
                 self.adler32 = zlib.adler32(piece, self.adler32)
 
-    async def finish(self) -> None:
+    async def finish(self, *, synced: bool = False) -> None:
         descriptor = self._file.fileno()
+        if synced:
+            await self._disk.pacing.write_out(self.size)
+            os.setxattr(descriptor, SYNCED, b"")
         status = os.fstat(descriptor)
         self._disk.log.record(self._op, self._path, "ok" if status.st_nlink else "failed", self.size, self.adler32)
         self._finished = True

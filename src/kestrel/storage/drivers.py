@@ -37,7 +37,7 @@ class _Drivers(_ByStore):
         self._by_kind[StoreKind.S3] = s3
         super().__init__(lambda store: self._by_kind[store.kind])
 
-    def copy(self, source: Store, source_path: str, destination: Store, *rest: Any, **named: Any) -> Awaitable[None]:
+    def copy(self, source: Store, source_path: str, destination: Store, *rest: Any, **named: Any) -> Awaitable[bool]:
         """How bytes get in is the destination's affair."""
         if source.kind is StoreKind.S3 and destination.kind is not StoreKind.S3:
             return self._outbound.copy(source, source_path, destination, *rest, **named)

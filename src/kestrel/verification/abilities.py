@@ -1,4 +1,4 @@
-"""Tries whether each store can seal uploads by a move, so that no operator has to ask for that."""
+"""Tries whether each store can seal uploads by a move and sync them, so that no operator has to ask for that."""
 
 import asyncio
 import logging
@@ -17,7 +17,7 @@ from kestrel.storage.errors import StorageError
 log = logging.getLogger(__name__)
 
 AGAIN_AFTER = 3600.0  # Seconds. A site may change its configuration.
-FIRST_RETRY = 2.0
+FIRST_RETRY, AFTER_LAPSE = 2.0, 60.0
 AT_ONCE = 16
 
 
@@ -51,7 +51,8 @@ class Trials:
         if found != store.abilities:
             await grid_changes.note(self._context.db, partial(stores.note_abilities, tried=store, found=found))
         self._failures.pop(store.id, None)
-        self._note(store, AGAIN_AFTER)
+        lapsed = store.syncs_on_request and not found.syncs_on_request  # It may only have been restarted.
+        self._note(store, AFTER_LAPSE if lapsed else AGAIN_AFTER)
 
     def _note(self, store: Store, rest: float) -> None:
         """A tape store is tried less often, since it may archive what is written."""
@@ -59,4 +60,4 @@ class Trials:
 
 
 def _subject(store: Store) -> object:
-    return store.dialect, frozenset(store.marked_at) - frozenset(store.unmarked)
+    return store.dialect, store.sync, frozenset(store.marked_at) - frozenset(store.unmarked)

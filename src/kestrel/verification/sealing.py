@@ -6,12 +6,13 @@ A client's token outlives the check of its upload, and at real stores it can ren
 import asyncio
 from collections import defaultdict
 from collections.abc import Awaitable
+from functools import partial
 from operator import attrgetter
 
 from kestrel.catalogue.lifecycle import upload_steps
 from kestrel.catalogue.lifecycle.upload_steps import Step
 from kestrel.decisions.files import transitions
-from kestrel.decisions.stores.store_habits import habits_of, is_s3
+from kestrel.decisions.stores.store_habits import habits_of, is_s3, syncs_pulls
 from kestrel.decisions.uploads import attempts, uploading
 from kestrel.decisions.uploads.attempts import Faulty, Unneeded, Verified
 from kestrel.decisions.uploads.uploading import record_of
@@ -32,6 +33,7 @@ from kestrel.storage.tape import Locality
 from kestrel.verification.checks import MISSING, fault_in, fault_of, vouched, worth_reading
 from kestrel.verification.md5s import OTHER_MD5, Md5s
 from kestrel.verification.refuges import Refuges
+from kestrel.verification.syncing import Syncer, Turn
 from kestrel.verification.tape import Localities, SingleRecalls
 
 LOOKS, PAUSE = 15, 0.2  # At an upload that another process is copying.
@@ -65,6 +67,7 @@ class Sealer:
         self._look = looker(context)
         self._md5s = Md5s(context)
         self.advance = batched_writes(context.db, on_free_files(upload_steps.advance, attrgetter("file")), IN_WAVES)
+        self._syncer = Syncer(context, self.advance)
         self._refuges = Refuges(context)
         self._locality = Localities(context)
         self._recalls = recalls or SingleRecalls(context)
@@ -90,12 +93,19 @@ class Sealer:
     async def finish_if_sealed(self, file: File, upload: Replica) -> bool:
         """Whether its final path passes the check and is listed. It neither writes at the store nor condemns."""
         md5 = await self._md5_to_check(file, upload)
-        outcome = await self._check_final(file, upload, md5, by_verifier=not self._store(upload).tape)
+        outcome = await self._check_final(file, upload, md5, by_verifier=not self._store(upload).tape, may_write=False)
         after = await self.advance(Step(file.id, upload, outcome)) if isinstance(outcome, Verified) else None
         return bool(after and file.path(file.sealed(upload)) in map(after.path, after.verified(upload.store)))
 
     async def _check_final(
-        self, file: File, upload: Replica, md5: bytes | None, by_verifier: bool, *, just_moved: bool = False
+        self,
+        file: File,
+        upload: Replica,
+        md5: bytes | None,
+        by_verifier: bool,
+        *,
+        just_moved: bool = False,
+        may_write: bool = True,
     ) -> Outcome | None:
         """For bytes whose way there is not on record, so that they must be taken for the client's own."""
         store, final = self._store(upload), file.sealed(upload)
@@ -104,6 +114,12 @@ class Sealer:
             if not (just_moved or await driver.describe(store, file.path(final), server)):
                 return None
             await driver.require_closed(store, file.path(upload), server)
+        judge = partial(self._judge_final, file, upload, md5, by_verifier)
+        outcome, turn = await self._syncer.before(judge, file, upload, may_write=may_write)
+        return turn.verified(outcome) if isinstance(outcome, Verified) else outcome
+
+    async def _judge_final(self, file: File, upload: Replica, md5: bytes | None, by_verifier: bool) -> Outcome | None:
+        store, final = self._store(upload), file.sealed(upload)
         small = file.bytes <= self._context.db.grid[READ_DIRECTLY] and not store.tape
         read = small or (bool(md5) and not store.tape and (by_verifier or file.bytes <= LARGEST_CARRIED))
         by_reader = bool(md5) and not store.tape and self._context.readers.serve(store, file.path(final), file.bytes)
@@ -258,12 +274,13 @@ class Sealer:
             return None
         final = file.sealed(ours)
         try:
-            checked = await self._while_leased(file, ours, relay, asked)
+            checked, turn = await self._while_leased(file, ours, relay, asked)
         except StorageError:
             await self._give_back(file, ours)
             raise
         if not (wrong := fault_in(file, checked.facts if checked else None)):
-            return Verified(final.incarnation, bool(checked and checked.synced))
+            pulled = not relay and syncs_pulls(self._store(upload))
+            return turn.verified(Verified(final.incarnation, pulled or bool(checked and checked.synced)))
         await self._give_back(file, ours)
         if not by_verifier:
             leave_if_large(file)
@@ -276,19 +293,21 @@ class Sealer:
         failed = attempts.CopyFailed(record_of(upload).final, transitions.new_incarnation(file))
         await self.advance(Step(file.id, upload, failed))
 
-    async def _while_leased(self, file: File, upload: Replica, relay: bool, asked: float) -> Checked | None:
+    async def _while_leased(
+        self, file: File, upload: Replica, relay: bool, asked: float
+    ) -> tuple[Checked | None, Turn]:
         """Writes and checks the copy. The store's sum can take as long as the write. Without its lease the work stops.
 
         `asked` is from before the lease was recorded. A token that is signed much later could outlast the record.
         """
         store, attempt, final = self._store(upload), record_of(upload), file.sealed(upload)
 
-        async def write() -> Checked | None:
+        async def write() -> tuple[Checked | None, Turn]:
             async with self._slots[store.id]:
                 by, size = asked + transitions.SENT_WITHIN.total_seconds(), file.bytes if relay else None
                 paths, sums = (file.path(upload), file.path(final)), await self._md5s.sums_for(file, store)
                 await self._context.driver.seal(store, *paths, Seal.COPY, attempt.server, by, relay=size, sums=sums)
-            return await self._check(file, final)
+            return await self._syncer.before(partial(self._check, file, final), file, upload)
 
         working, every = asyncio.ensure_future(write()), attempts.LEASE.total_seconds() / 3
         try:

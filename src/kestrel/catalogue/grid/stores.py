@@ -13,7 +13,7 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.catalogue.grid import differences
 from kestrel.decisions.stores import downtimes
-from kestrel.decisions.stores.store_habits import is_known_to_move, is_s3, may_go_plain
+from kestrel.decisions.stores.store_habits import habits_of, is_known_to_move, is_s3, may_go_plain
 from kestrel.decisions.stores.store_kinds import may_hold
 from kestrel.model import read_urls, readers
 from kestrel.model.audit import DUMPS_FOLDER, is_data_path
@@ -21,7 +21,7 @@ from kestrel.model.errors import InvalidObject, UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.expressions import SWITCHES, attributes_of
 from kestrel.model.names import check_store_word
-from kestrel.model.stores import COMPUTED_ATTRIBUTES, NO_REPORT, Abilities, Downtime, Seal, Store, StoreKind
+from kestrel.model.stores import COMPUTED_ATTRIBUTES, NO_REPORT, Abilities, Downtime, Seal, Store, StoreKind, Sync
 from kestrel.model.urls import place_of
 from kestrel.net.clock import clock
 
@@ -220,12 +220,12 @@ def _is_another(old: Store | None, new: Store) -> bool:
 
 def _untried(store: Store) -> Store:
     store = replace(store, reader_tests={})
-    return replace(store, moves_safely=is_known_to_move(store), moving_servers=(), move_problem=None, syncs=False)
+    return replace(store, **Abilities(moves_safely=is_known_to_move(store))._asdict())
 
 
 def _sealing(store: Store) -> tuple[object, ...]:
     found = store.moves_safely, " ".join(store.moving_servers), store.move_problem, store.syncs
-    return store.id, store.seal, store.fresh_sums, *found
+    return store.id, store.seal, store.fresh_sums, *found, store.sync, store.syncs_on_request, store.sync_problem
 
 
 def _columns(store: Store) -> tuple[object, ...]:
@@ -261,6 +261,8 @@ def _checked(store: Store) -> Store:
         store = replace(store, token_base=store.token_base.rstrip("/") + "/")
         if not (address[3] + "/").startswith(str(store.token_base)):
             raise InvalidObject(f"The token base of {store.name} must be its URL's path, or a folder above that.")
+    if store.sync is Sync.TRUSTED and habits_of(store).syncing_query is None:
+        raise InvalidObject(f"Store {store.name}: only dCache and EOS can be trusted to sync what they pull.")
     if is_s3(store):
         _check_bucket(store, address[3])
     url = ("http:" if plain else "https:") + store.url.partition(":")[2].rstrip("/") + "/"

@@ -82,6 +82,9 @@ CREATE TABLE stores (
     exclusive          boolean,  -- The operator's word that only Kestrel writes there. NULL if not asked for this URL.
     unsearched         integer[],  -- Earlier stores that may lie within it, or it within them, until the search has ended.
     redirects_plain    boolean,  -- It has sent a reader to plain http.
+    sync               text CHECK (sync IN ('trusted', 'off')),  -- The operator's word. Without one, its trial decides.
+    syncs_on_request   boolean NOT NULL DEFAULT false,  -- Its trial has synced a file over root://, or else says why not.
+    sync_problem       text,
     readers            text[],  -- The URLs of the readers at its site.
     reader_tests       jsonb  -- By reader: what its last trial found wrong, or '' if it passed.
 );

@@ -14,7 +14,7 @@ from kestrel.model.stores import StoreKind
 STORE_HEADINGS = ["store", "type", "site", "files", "size", "full", "state", "why"]
 GRID_KEYS = (
     *("kind", "keys", "token_base", "read_urls", "readers", "capacity", "space_report"),
-    *("cache", "settling", "max_inbound", "max_outbound", "seal", "fresh_sums", "exclusive"),
+    *("cache", "settling", "max_inbound", "max_outbound", "seal", "sync", "fresh_sums", "exclusive"),
 )
 SWITCHES = ("read", "write", "delete")
 SPACE_REPORT = click.option(
@@ -117,9 +117,10 @@ def show(name: str) -> None:
 
 def uploads_at(one: dict[str, Any]) -> str:
     if one["kind"] == StoreKind.S3:
-        return "sealed by completing them."
-    synced = " and synced" if one["syncs"] else ""
-    return f"sealed by a {one['seal']}{synced}. {one['move_problem'] or ''}".strip()
+        return f"sealed by completing them. {one.get('uploads_wait') or ''}".strip()
+    synced = one["syncs"] or one.get("syncs_on_request") or (one.get("syncs_pulls") and one["seal"] == "copy")
+    how = f"sealed by a {one['seal']}{' and synced' if synced else ''}."
+    return " ".join(filter(None, (how, one["move_problem"], one.get("uploads_wait"))))
 
 
 def _reader(found: tuple[str, str | None]) -> str:
@@ -169,6 +170,12 @@ def add(name: str, **entry: object) -> None:
     type=click.Choice(["move", "copy", "auto"]),
     callback=lambda _, __, how: "" if how == "auto" else how,
     help="How uploads are put out of their writers' reach. A store moves only if its kind and its trial allow.",
+)
+@click.option(
+    "--sync",
+    type=click.Choice(["trusted", "off", "auto"]),
+    callback=lambda _, __, how: "" if how == "auto" else how,
+    help="trusted: this dCache or EOS syncs the copies that it pulls. off: this XRootD is not asked to sync uploads.",
 )
 @click.option("--fresh-sums/--no-fresh-sums", default=None, help="It reads the file for each checksum that it gives.")
 @EXCLUSIVE

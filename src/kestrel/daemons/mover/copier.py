@@ -17,6 +17,7 @@ from kestrel.decisions.files.transitions import SENT_WITHIN
 from kestrel.decisions.scheduling import headway
 from kestrel.decisions.scheduling.lanes import Copy
 from kestrel.decisions.scheduling.scheduler import Scheduler
+from kestrel.decisions.stores.store_habits import is_asked_to_sync
 from kestrel.decisions.traffic.routing import Obstacle
 from kestrel.decisions.uploads import saving
 from kestrel.model.files import File, Replica
@@ -25,12 +26,13 @@ from kestrel.model.tasks import LONGEST_RETRY, STUCK_AFTER, UNFIT, Later, Obstru
 from kestrel.net.clock import clock
 from kestrel.runner.batcher import Batcher, batched_writes
 from kestrel.runner.context import Context
-from kestrel.runner.worker import BUSY_REST, outcome_of
+from kestrel.runner.worker import BUSY_REST, looker, outcome_of
 from kestrel.storage.busy import waiting_at_most
 from kestrel.storage.driver import Permit
 from kestrel.storage.errors import Failure, NoServerWithRoom, StorageError, TooSmall
-from kestrel.verification.checks import MISSING, fault_in, fault_of
+from kestrel.verification.checks import MISSING, facts_of, fault_in, fault_of
 from kestrel.verification.md5s import Md5s
+from kestrel.verification.syncing import try_to_sync
 
 SILENT = (Failure.UNREACHABLE, Failure.TIMEOUT)
 SPOILT = "checksum mismatch"  # The words of a destination that has had all the bytes, and checks them itself.
@@ -51,7 +53,7 @@ class Copier:
         )
         self._doubted: dict[tuple[int, int], datetime | None] = {}  # By task and source: its last reading by then.
         self._came_from: dict[int, int] = {}  # For attempts that may have been left open.
-        self._md5s = Md5s(context)
+        self._md5s, self._look = Md5s(context), looker(context)
         self._readings = SourceReadings(context)
         self._tasks: dict[Copy, asyncio.Task[None]] = {}
         self._parked: dict[Copy, asyncio.Future[None]] = {}
@@ -101,7 +103,7 @@ class Copier:
     async def _adopt(self, copy: Copy, file: File, replica: Replica) -> None:
         try:
             # A client may be waiting, and a redirector takes seconds to say that a path is empty.
-            fault = saving.needs_new_copy(file) or await fault_of(self._context, file, replica)
+            fault = saving.needs_new_copy(file) or await self._fault_of_orphan(file, replica)
         except StorageError as error:
             if error.kind is Failure.BUSY:
                 raise
@@ -117,6 +119,12 @@ class Copier:
             rest = min(LONGEST_RETRY, FIRST_REST * 2 ** min(beyond, 20)) * random.uniform(0.5, 1)
             raise Obstructed("Several movers ended while they made this copy.", delay=rest)
 
+    async def _fault_of_orphan(self, file: File, replica: Replica) -> str | None:
+        """Its mover may yet wake, with the file open for a sync. The store then serves no byte, only a checksum."""
+        if is_asked_to_sync(self._context.db.grid.stores[replica.store]):
+            return fault_in(file, await facts_of(self._context, file, replica, from_disk=True))
+        return await fault_of(self._context, file, replica)
+
     async def _copy(self, copy: Copy, file: File, replica: Replica) -> None:
         has_slot = self._scheduler.prepared(copy, file.bytes, file.sources, time.monotonic())
         lane, stores = copy.lane, self._context.db.grid.stores
@@ -131,19 +139,19 @@ class Copier:
             return
         self._talking.add(copy)
         try:
-            mishap = await self._pull(copy, file, source, replica, token)
+            outcome = await self._pull(copy, file, source, replica, token)
         except asyncio.CancelledError:
             if copy in self._talking or self._tasks[copy].uncancel():  # The mover is closing.
                 raise
-            mishap = Mishap("The copy was stopped.", None)
+            outcome = Mishap("The copy was stopped.", None)
         finally:
             self._talking.discard(copy)
-        if mishap:
-            raise await self._give_up(copy, file, source, replica, mishap)
+        if isinstance(outcome, Mishap):
+            raise await self._give_up(copy, file, source, replica, outcome)
         self._scheduler.succeeded(copy, file.bytes, now := time.monotonic())
         self._outcomes.succeeded(copy, now)
         detail = f"from {stores[lane.source].name}"
-        ending = Ending.SYNCED if await self._saves_by_sync(file, replica) else Ending.VERIFIED
+        ending = Ending.SYNCED if await self._saves_by_sync(file, replica) else outcome
         if not await self._record_verified(copy, replica, ending, detail, source, file.seen_at):
             await strays.hand_to_reaper(self._context, file, replica)
             raise Later("Another mover took this copy over.", delay=0.25)
@@ -172,6 +180,11 @@ class Copier:
         if len(self._came_from) > MOST_DOUBTED:
             self._came_from.clear()
         self._came_from[replica.incarnation] = source
+
+    async def _may_sync(self, file: File, replica: Replica) -> bool:
+        """While its file is unsaved, another mover that finds this copy gives it up, and never lists it."""
+        now = await self._look(file.id)
+        return bool(now and now.still(replica) and saving.needs_new_copy(now))
 
     async def _saves_by_sync(self, file: File, replica: Replica) -> bool:
         """The site may have dropped its checksum program since its trial, so only this copy's own answer counts."""
@@ -238,16 +251,19 @@ class Copier:
 
     async def _pull(
         self, copy: Copy, file: File, source: Replica, replica: Replica, token: Permit | None
-    ) -> Mishap | None:
+    ) -> Mishap | Ending:
         """Only our own check decides: a copy that is reported as failed may have landed, and the reverse."""
         stores = self._context.db.grid.stores
         origin, destination = stores[source.store], stores[replica.store]
         driver, path, complaint = self._context.driver, file.path(replica), None
+        synced = False
         sums = await self._md5s.sums_for(file, destination)
         try:
             progress = partial(self._progress, copy)
             with waiting_at_most(self._patience(file)):
-                await driver.copy(origin, file.path(source), destination, path, progress, token, copy.not_after, sums)
+                synced = await driver.copy(
+                    origin, file.path(source), destination, path, progress, token, copy.not_after, sums
+                )
         except StorageError as error:
             if error.kind is Failure.BUSY:
                 return Mishap(
@@ -266,6 +282,8 @@ class Copier:
                 return Mishap(f"{destination.name} is making room. {error}", Side.BUSY)
             complaint = error
         self._scheduler.transferred(copy, unchecked=not complaint)
+        if not complaint and is_asked_to_sync(destination) and destination.settling and saving.needs_new_copy(file):
+            synced = await try_to_sync(self._context, file, replica, partial(self._may_sync, file, replica))
         try:
             fault = await fault_of(self._context, file, replica)
         except StorageError as error:
@@ -273,7 +291,7 @@ class Copier:
             self._scheduler.transferred(copy, unchecked=not complaint and (busy or error.kind in SILENT))
             return Mishap(str(complaint or error), Side.BUSY if busy else Side.DESTINATION)
         if not fault:
-            return None
+            return Ending.SYNCED if synced else Ending.VERIFIED
         self._scheduler.transferred(copy, unchecked=False)
         text = str(complaint or f"The copy from {origin.name} to {destination.name} is wrong: {fault}.")
         if complaint and complaint.store == destination.id:

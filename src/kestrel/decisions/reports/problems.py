@@ -12,6 +12,7 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from kestrel.decisions.quota.throttle import WORTH_SLOWING
+from kestrel.decisions.reports.upload_waits import upload_waits
 from kestrel.model.audit import DarkState
 from kestrel.model.findings import NO_COPY_LEFT
 from kestrel.model.markers import what_to_make, what_to_replace
@@ -269,6 +270,12 @@ def store_failed_test(now: Measures) -> Iterator[Case]:
     for store in now.grid.stores.values():
         if store.failed_test and store.can_write:
             yield Case(store.name, f"It gets no new rules until it passes. {store.failed_test}", store=store.name)
+
+
+@_kind("warning", "Uploads wait for the settling at {n} store{s}", "kestrel store show STORE", "uploads-wait")
+def uploads_wait(now: Measures) -> Iterator[Case]:
+    for id_, why in upload_waits(now.grid, now.time).items():
+        yield Case(name := now.grid.stores[id_].name, why, store=name)
 
 
 @_kind("warning", "{n} store{s} to be marked", "kestrel status", "a-store-awaits-its-marker")

@@ -4,7 +4,7 @@ from collections import defaultdict
 from datetime import timedelta
 from typing import NamedTuple
 
-from kestrel.model.stores import Seal, Store, StoreKind
+from kestrel.model.stores import Seal, Store, StoreKind, Sync
 from kestrel.model.urls import LOOPBACK, place_of
 
 LARGEST_PART = 5 << 30  # Bytes that S3 takes in one request.
@@ -44,13 +44,17 @@ class Habits(NamedTuple):
     locks_names: bool = False
     # The site can have its checksums made by a program, such as Kestrel's.
     runs_programs: bool = False
+    # It syncs a file when it is asked over root://.
+    speaks_root: bool = False
+    # What a COPY's URL must end with, for it to sync the copy before it reports success. None if nothing does that.
+    syncing_query: str | None = None
     # It takes any token for a MOVE, and then goes by the rights of the token's account.
     moves_by_account: bool = False
     # It is known to decode the escapes in a token's scope. XRootD does not.
     decodes_scopes: bool = False
 
 
-_XROOTD = Habits(holds_readers=True, locks_names=True, runs_programs=True)
+_XROOTD = Habits(holds_readers=True, locks_names=True, runs_programs=True, speaks_root=True)
 _HABITS: dict[StoreKind | None, Habits] = defaultdict(
     Habits,
     {
@@ -60,7 +64,11 @@ _HABITS: dict[StoreKind | None, Habits] = defaultdict(
         StoreKind.XROOTD: _XROOTD,
         StoreKind.XROOTD_CLUSTER: _XROOTD._replace(redirects_uploads=True, needs_short_tokens=True),
         StoreKind.DCACHE: Habits(
-            keeps_keys=timedelta(hours=6), plain_data_servers=True, queues_copies=True, decodes_scopes=True
+            keeps_keys=timedelta(hours=6),
+            plain_data_servers=True,
+            queues_copies=True,
+            decodes_scopes=True,
+            syncing_query="",
         ),
         StoreKind.EOS: Habits(
             token_parameter="authz=Bearer%20",
@@ -71,6 +79,7 @@ _HABITS: dict[StoreKind | None, Habits] = defaultdict(
             plain_data_servers=True,
             move_shuts_out=False,
             moves_by_account=True,
+            syncing_query="?eos.iotype=csync",
             moves_by_modifying=True,
         ),
         StoreKind.STORM: Habits(
@@ -138,6 +147,20 @@ def move_problem(store: Store) -> str | None:
 def may_move_at(store: Store, server: str) -> bool:
     """Each data server has a configuration of its own."""
     return not (server and store.moving_servers) or server in store.moving_servers
+
+
+def is_asked_to_sync(store: Store) -> bool:
+    """For each file that it may save. The checksum program needs no asking."""
+    return store.syncs_on_request and not (store.syncs or store.tape or store.sync is Sync.OFF)
+
+
+def syncs_pulls(store: Store) -> bool:
+    return store.sync is Sync.TRUSTED and habits_of(store).syncing_query is not None and not store.tape
+
+
+def saves_copies(store: Store) -> bool:
+    """Whether a copy that is made there now need not settle."""
+    return not store.tape and (store.syncs or not store.settling or is_asked_to_sync(store) or syncs_pulls(store))
 
 
 def is_known_to_move(store: Store) -> bool:

@@ -10,6 +10,7 @@ from kestrel.model.attempts import HOLD, UNSEALED, Attempt, Evidence, Stage
 from kestrel.model.stores import Seal
 
 LEASE = timedelta(seconds=24)  # For which a try at a copy is its maker's alone. Its maker renews that.
+SYNC_LEASE = timedelta(seconds=9)  # The same for a sync and its check.
 
 
 class Event(Struct, frozen=True, gc=False):
@@ -55,15 +56,31 @@ class CopyFailed(Event, frozen=True):
     fresh: int
 
 
+class SyncBegun(Event, frozen=True):
+    final: int
+    syncer: int
+
+
+class SyncGoesOn(Event, frozen=True):
+    syncer: int
+
+
+class SyncEnded(Event, frozen=True):
+    """With no result."""
+
+    syncer: int
+
+
 class Verified(Event, frozen=True):
     """The final path has passed its check."""
 
     final: int
     synced: bool = False
-    # The rest follows from its file and store, under the hold.
+    # The next three follow from its file and store, under the hold.
     wanted: bool = True
     saved: bool = False
     tape: bool = False
+    syncer: int = 0  # The turn in which it was checked.
 
 
 class Unneeded(Event, frozen=True):
@@ -110,7 +127,7 @@ def step(attempt: Attempt, event: Event, now: datetime) -> Attempt:
         case Stage.SETTLING, Guarded(store) if store not in attempt.guards:
             return replace(attempt, guards=(*attempt.guards, store))
         case Stage.SETTLING | Stage.BUFFERED, MoveUndone(fresh) if was_moved(attempt):
-            return replace(attempt, stage=Stage.PENDING, final=fresh, guards=())
+            return replace(attempt, stage=Stage.PENDING, final=fresh, guards=(), syncing_until=None)
     return attempt
 
 
@@ -137,8 +154,14 @@ def _while_unsealed(attempt: Attempt, event: Event, now: datetime) -> Attempt:
             return replace(attempt, copying_until=now + LEASE)
         case CopyFailed(attempt.final, fresh):  # The rest doubles, since nothing of an unlisted file is deleted.
             until = now + timedelta(seconds=2 ** min(attempt.tries - 1, 16))
-            return replace(attempt, final=fresh, copying_until=None, resting_until=until)
-        case Verified(attempt.final, synced, wanted, saved, tape):
+            return replace(attempt, final=fresh, copying_until=None, syncing_until=None, resting_until=until)
+        case SyncBegun(attempt.final, syncer) if not (attempt.syncing_until and now < attempt.syncing_until):
+            return replace(attempt, syncer=syncer, syncing_until=now + SYNC_LEASE)
+        case SyncGoesOn(attempt.syncer) if attempt.syncing_until:
+            return replace(attempt, syncing_until=now + SYNC_LEASE)
+        case SyncEnded(attempt.syncer):
+            return replace(attempt, syncing_until=None)
+        case Verified(attempt.final, synced, wanted, saved, tape, attempt.syncer):
             stage = Stage.BUFFERED if tape else Stage.SAVED if synced or saved else Stage.SETTLING
             return replace(attempt, stage=stage if wanted else Stage.SPARE, evidence=Evidence.SEEN, copying_until=None)
         case Unneeded():

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from kestrel.decisions.files import transitions
 from kestrel.decisions.placing.hindrances import is_sound
+from kestrel.decisions.stores.store_habits import saves_copies
 from kestrel.decisions.uploads import attempts, uploading
 from kestrel.model.attempts import Evidence, Stage
 from kestrel.model.events import Event
@@ -101,7 +102,7 @@ def arrival(copied: bool) -> str:
 def in_reach(file: File, replica: Replica, grid: Grid) -> bool:
     """Whether a copy at another store may save it before it has settled."""
     wanted = (grid.stores[id_] for id_ in _wanted_at(file, grid))
-    return any(_worth(file, replica, store, grid) is Worth.SAVES for store in chain(wanted, _fit(grid)))
+    return any(_worth(file, replica, store, grid) is Worth.SAVES for store in chain(wanted, fit_to_guard(grid)))
 
 
 def lacks_guard(file: File, replica: Replica, grid: Grid) -> bool:
@@ -140,7 +141,7 @@ def choose_guard(file: File, replica: Replica, grid: Grid, free: Mapping[int, in
 
 def refuges(file: File, upload: Replica, grid: Grid) -> list[Store]:
     """For an upload that cannot be sealed at its own store. The least tried come first."""
-    sound = (one for one in _fit(grid) if one.id != upload.store and is_sound(one, file.seen_at))
+    sound = (one for one in fit_to_guard(grid) if one.id != upload.store and is_sound(one, file.seen_at))
     return sorted(sound, key=lambda one: len(file.at(one.id, ReplicaState.LEFTOVER)))
 
 
@@ -161,7 +162,7 @@ def _worth(file: File, replica: Replica, store: Store, grid: Grid) -> Worth:
         return Worth.NONE
     if grid.network.has_cuts and all(grid.network[id_, store.id].off for id_ in file.sources):
         return Worth.NONE
-    if not store.tape and (store.syncs or not store.settling):
+    if saves_copies(store):
         return Worth.SAVES
     return Worth.NONE if not apart(store, home) else Worth.SAVES if grid[TRUST_TWO_SITES] else Worth.SHELTERS
 
@@ -184,7 +185,7 @@ def _expected(file: File, replica: Replica, grid: Grid) -> Iterator[Worth]:
             yield _worth(file, replica, grid.stores[id_], grid)
 
 
-def _fit(grid: Grid) -> Iterator[Store]:
+def fit_to_guard(grid: Grid) -> Iterator[Store]:
     """The stores that may take a guard copy: disks from which it will go again, and that evict nothing for it."""
     for id_ in grid.index.at_present(expression) if (expression := grid[GUARD_STORES]) else ():
         store = grid.stores[id_]
@@ -194,5 +195,5 @@ def _fit(grid: Grid) -> Iterator[Store]:
 
 def _untried(file: File, replica: Replica, grid: Grid) -> Iterator[Store]:
     wanted, best = _wanted_at(file, grid), max([_secured(file, grid), *_expected(file, replica, grid)])
-    others = (store for store in (_fit(grid) if best < Worth.SAVES else ()) if store.id not in wanted)
+    others = (store for store in (fit_to_guard(grid) if best < Worth.SAVES else ()) if store.id not in wanted)
     return (store for store in others if _worth(file, replica, store, grid) > best)

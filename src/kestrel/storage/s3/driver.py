@@ -175,7 +175,7 @@ class S3:
         token: Permit | None = None,
         not_after: float | None = None,
         sums: Sums | None = None,
-    ) -> None:
+    ) -> bool:
         """The source pushes, and the store checks the MD5. Where that cannot be, the bytes pass through us."""
         await self._require_free(store := await self._marked(destination), path, not_after)
         if not sums:
@@ -184,7 +184,8 @@ class S3:
             sums = Sums(*facts)
         if sums.md5 and not is_s3(source) and len(part_sizes(store, sums.size)) == 1:
             try:
-                return await self.push(source, source_path, store, path, sums, progress)
+                await self.push(source, source_path, store, path, sums, progress)
+                return False
             except StorageError as error:
                 if error.store == store.id:
                     raise
@@ -193,6 +194,7 @@ class S3:
             aclosing(self.driver_of(source).get(source, source_path, store)) as chunks,
         ):
             await self.writes.carry(store, write, sums, chunks, progress)
+        return False
 
     async def push(
         self,
@@ -377,6 +379,11 @@ class S3:
 
     async def test(self, store: Store, peer: Store | None = None, drivers: Driver | None = None) -> list[Check]:
         return await check_store(self, store, peer, drivers or self)
+
+    async def sync(
+        self, store: Store, path: str, size: int, allowed: Callable[[], Awaitable[bool]], server: str = ""
+    ) -> bool:
+        return False
 
     async def abilities(self, store: Store) -> Abilities:
         return Abilities(moves_safely=True)

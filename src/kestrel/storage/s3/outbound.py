@@ -36,22 +36,22 @@ class Outbound:
         token: Permit | None = None,
         not_after: float | None = None,
         sums: Sums | None = None,
-    ) -> None:
+    ) -> bool:
         if self._missed_at is not None and time.monotonic() - self._missed_at >= ASK_EVERY:
             self._missed_at = time.monotonic()  # So that only this copy waits for the answer.
             await self._api_answers(source, source_path)
         ends = source.id, destination.id
         if self._missed_at is not None or not self._may_pull(ends):
-            return await self._webdav.carry(
-                self._s3, source, source_path, destination, path, progress, not_after or inf
-            )
+            await self._webdav.carry(self._s3, source, source_path, destination, path, progress, not_after or inf)
+            return False
         try:
-            await self._webdav.copy(source, source_path, destination, path, progress, token, not_after, sums)
+            synced = await self._webdav.copy(source, source_path, destination, path, progress, token, not_after, sums)
         except StorageError as error:
             # The pull may have left bytes, so the next try needs a new path.
             raise await self._judged(error, source, source_path, destination) from None
         self._failed.pop(ends, None)
         self._carried_until.pop(ends, None)
+        return synced
 
     def _may_pull(self, ends: Ends) -> bool:
         if ends in self._carried_until:

@@ -1,4 +1,4 @@
-"""Finds out whether a move shuts an upload's writer out at a store, and whether the store syncs what it sums."""
+"""Finds out whether a move shuts an upload's writer out at a store, and whether the store can be made to sync."""
 
 import asyncio
 import os
@@ -10,8 +10,8 @@ from collections.abc import AsyncIterator
 from contextlib import suppress
 from typing import TYPE_CHECKING
 
-from kestrel.decisions.stores.store_habits import is_redirector
-from kestrel.model.stores import Abilities, Store
+from kestrel.decisions.stores.store_habits import habits_of, is_redirector
+from kestrel.model.stores import Abilities, Store, Sync
 from kestrel.net.clock import clock
 from kestrel.storage.driver import UNSUMMED, Checked, Facts
 from kestrel.storage.errors import Failure, StillOpen, StorageError
@@ -47,13 +47,16 @@ async def abilities_of(driver: "WebDav", store: Store) -> Abilities:
         raise next(filter(None, errors))
     safe = [root for root, trial in done.items() if not trial.problem]
     problem = next((f"{root} {trial.problem}".strip() for root, trial in done.items() if trial.problem), None)
-    return Abilities(bool(safe), tuple(filter(None, safe)), problem, all(trial.syncs for trial in done.values()))
+    syncs, on_request = all(one.syncs for one in done.values()), all(one.syncs_on_request for one in done.values())
+    sync_problem = next(filter(None, (trial.sync_problem for trial in done.values())), None)
+    return Abilities(bool(safe), tuple(filter(None, safe)), problem, syncs, on_request, sync_problem)
 
 
 class _Trial:
     def __init__(self, driver: "WebDav", store: Store) -> None:
         self.problem: str | None = None
-        self.syncs = False
+        self.syncs = self.syncs_on_request = False
+        self.sync_problem: str | None = None
         self._driver, self._store = driver, store
         self._paths: list[str] = []
 
@@ -82,6 +85,8 @@ class _Trial:
         first, data = await put_large_enough(self._driver, self._store, self._new_path)
         facts, final = Facts(len(data), zlib.adler32(data)), self._new_path()
         self.syncs = (await self._require_intact(first, facts)).synced
+        if habits_of(self._store).speaks_root and not self._store.tape and self._store.sync is not Sync.OFF:
+            await self._sync(first, facts)
         status = await move(self._driver.session, self._store, first, final)
         if status >= 300 or await self._driver.exists(self._store, first):
             raise _Unsafe(f"It answers a MOVE with {status}, and moves nothing.")
@@ -94,6 +99,23 @@ class _Trial:
             raise _Unsafe("A MOVE replaces a file that is there.")
         await self._hold_open(final, facts, HELD_BACK_FOR + 10 * (time.monotonic() - began))
         await self._require_opening_first()
+
+    async def _sync(self, path: str, facts: Facts) -> None:
+        """No trial can see a sync reach the disk. This shows that the server takes one, and shuts others out."""
+
+        async def is_shut() -> bool:
+            return not await self._passes(path, facts.bytes, HELD_BACK_FOR)
+
+        try:
+            self.syncs_on_request = await self._driver.sync(self._store, path, facts.bytes, is_shut)
+        except StorageError as error:
+            self.sync_problem = str(error)
+            return
+        if not self.syncs_on_request:
+            self.sync_problem = (
+                "It serves a file that is open for writing over root://, as an export with `nolock` does."
+            )
+        await self._require_intact(path, facts)
 
     async def _hold_open(self, closed: str, facts: Facts, patience: float) -> None:
         path, half, go_on = self._new_path(), os.urandom(max(_HALF, facts.bytes)), asyncio.Event()

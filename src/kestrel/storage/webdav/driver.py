@@ -14,7 +14,14 @@ from math import inf
 from urllib.parse import unquote, urlsplit
 from xml.etree import ElementTree
 
-from kestrel.decisions.stores.store_habits import habits_of, is_redirector, is_s3, may_go_plain, may_move_at
+from kestrel.decisions.stores.store_habits import (
+    habits_of,
+    is_redirector,
+    is_s3,
+    may_go_plain,
+    may_move_at,
+    syncs_pulls,
+)
 from kestrel.decisions.stores.store_kinds import trust_in
 from kestrel.model.markers import Roll, what_to_make
 from kestrel.model.stores import Abilities, FreeSpace, Seal, Store
@@ -35,6 +42,7 @@ from kestrel.storage.driver import (
     Sums,
 )
 from kestrel.storage.errors import Failure, NoServerWithRoom, OffMarker, StorageError, failure_of
+from kestrel.storage.root.syncing import Syncs
 from kestrel.storage.tokens import Operation, Signer, url_of
 from kestrel.storage.webdav import relaying, sealing, space
 from kestrel.storage.webdav.abilities import abilities_of
@@ -86,12 +94,14 @@ class WebDav:
         self._new_markers, self._may_delete = new_markers, may_delete
         self.mounts = Mounts(self.session, self.require_mount)
         self._tape = TapeApi(self.session)
+        self._syncs = Syncs(self.session)
         self._upload_folders = UploadFolders(self)
         self._carrying: defaultdict[int, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(_CARRIED_AT_ONCE))
 
     async def close(self) -> None:
         self._redirectors.close()
         self.mounts.close()
+        self._syncs.close()
         await self.session.http.close()
 
     async def stat(self, store: Store, path: str, expected_bytes: int | None = None) -> Facts | None:
@@ -162,15 +172,17 @@ class WebDav:
         token: Permit | None = None,
         not_after: float | None = None,
         sums: Sums | None = None,
-    ) -> None:
+    ) -> bool:
         """Never overwrites. Success is only a hint, and a failed or cancelled copy may leave a partial file."""
         destination = await self._marked(destination)
         if not (is_s3(source) or source.id == destination.id or await self.session.can_name(source, source_path)):
-            return await self.carry(self, source, source_path, destination, path, progress, not_after or inf)
+            await self.carry(self, source, source_path, destination, path, progress, not_after or inf)
+            return False
         await self._require_tls(source, source_path)
         pull = Pull(self.session, source, source_path, destination, path, progress, self.stall, token, not_after)
         if not is_redirector(destination):
-            return await self._pull(pull)
+            await self._pull(pull)
+            return syncs_pulls(destination)
         pull.root = root = await self._server_for_new_file(destination)
         try:
             await self._pull(pull)
@@ -180,6 +192,7 @@ class WebDav:
             if error.store == destination.id or error.kind is Failure.TIMEOUT or root == destination.url:
                 self._redirectors.forget(destination, root)
             raise
+        return False
 
     async def _require_tls(self, store: Store, path: str) -> None:
         """A store that pulls follows any redirect, and a checksum is given with none. Only a reading shows one."""
@@ -417,6 +430,11 @@ class WebDav:
 
     async def require_closed(self, store: Store, path: str, server: str = "") -> None:
         await sealing.require_closed(self.session, at_server(store, server), path)
+
+    async def sync(
+        self, store: Store, path: str, size: int, allowed: Callable[[], Awaitable[bool]], server: str = ""
+    ) -> bool:
+        return await self._syncs.sync(at_server(store, server), path, size, allowed)
 
     async def check(
         self,

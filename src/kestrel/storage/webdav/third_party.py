@@ -6,7 +6,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from kestrel.decisions.stores.store_habits import habits_of, is_s3
+from kestrel.decisions.stores.store_habits import habits_of, is_s3, syncs_pulls
 from kestrel.model.stores import Store
 from kestrel.model.throttling import TOO_MANY
 from kestrel.net.client import Reply
@@ -122,6 +122,8 @@ class Pull(_Copy):
     async def _send(self) -> Answer | None:
         way = await self._way_to_source()
         url = url_of(self.destination, self.path, self.root)
+        if syncs_pulls(self.destination):
+            url += habits_of(self.destination).syncing_query or ""
         headers = {  # Old XRootD needs exactly this letter case.
             "Authorization": self.session.store_wide(self.destination, "create"),
             **way,

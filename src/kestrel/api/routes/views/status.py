@@ -14,7 +14,8 @@ from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.views import measures, summing
 from kestrel.decisions.reports.problems import Problem, problems
-from kestrel.decisions.stores.store_habits import move_problem, seal_of
+from kestrel.decisions.reports.upload_waits import upload_waits
+from kestrel.decisions.stores.store_habits import is_asked_to_sync, move_problem, seal_of, syncs_pulls
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.grid import Grid
 from kestrel.model.measures import Contents, Fill, Measures, Queue, Worker
@@ -50,7 +51,10 @@ class StoreInfo(msgspec.Struct):
     seal: Seal  # As it is done now.
     move_problem: str | None  # Why the store, or one of its data servers, does not seal by a move.
     fresh_sums: bool
-    syncs: bool
+    syncs: bool  # By Kestrel's checksum program.
+    syncs_on_request: bool
+    syncs_pulls: bool
+    uploads_wait: str | None  # Why an upload there waits out the settling, and what would end that.
     exclusive: bool
     readers: Mapping[str, str | None]  # By URL: why it is not used, or null if it is.
     silent_cells: Sequence[int]  # For want of which its totals are null.
@@ -98,6 +102,7 @@ def _state(store: Store, time: datetime) -> tuple[StoreState, str | None]:
 
 
 def _stores(grid: Grid, contents: Mapping[int, Contents], silent: Sequence[int], time: datetime) -> list[StoreInfo]:
+    waits = upload_waits(grid, time)
     return [
         StoreInfo(
             *(store.name, store.url, store.read_urls, "tape" if store.tape else "disk"),
@@ -111,6 +116,9 @@ def _stores(grid: Grid, contents: Mapping[int, Contents], silent: Sequence[int],
             move_problem(store),
             store.sums_afresh,
             store.syncs,
+            is_asked_to_sync(store),
+            syncs_pulls(store),
+            waits.get(store.id),
             bool(store.exclusive),
             {url: store.reader_tests.get(url, "it has not been tried yet") or None for url in store.readers},
             silent,

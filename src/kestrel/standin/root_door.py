@@ -1,0 +1,137 @@
+"""XRootD's own protocol at the port of its https, as far as it takes to sync a file."""
+
+import asyncio
+import fcntl
+import os
+import socket
+import ssl
+import struct
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from typing import BinaryIO
+from urllib.parse import unquote
+
+from kestrel.standin.access import Denied, Grant
+from kestrel.standin.disk import SYNCED, Disk
+from kestrel.standin.faults import get_fault
+from kestrel.standin.paths import inside_root
+from kestrel.storage.issuer_keys import IssuerUnreachable
+from kestrel.storage.root import protocol
+from kestrel.storage.root.protocol import NUMBER, REQUEST, Errno, Status, Verb
+
+_PATIENCE = 300  # Seconds.
+_HANDLE = bytes(4)
+
+
+class _Refusal(Exception):
+    def __init__(self, errno: Errno, why: str) -> None:
+        self.answer = protocol.answer(Status.ERROR, NUMBER.pack(errno) + why.encode() + b"\0")
+
+
+class RootDoor:
+    def __init__(self, disk: Disk, grant_of: Callable[[str], Awaitable[Grant]], tls: ssl.SSLContext) -> None:
+        self.disk, self.grant_of, self.tls = disk, grant_of, tls
+
+    async def takes(self, connection: socket.socket) -> bool:
+        """Serves the connection to its end, unless its first byte is that of TLS."""
+        loop = asyncio.get_running_loop()
+        loop.add_reader(connection.fileno(), (readable := asyncio.Event()).set)
+        try:
+            await readable.wait()
+        finally:
+            loop.remove_reader(connection.fileno())
+        if connection.recv(1, socket.MSG_PEEK) != protocol.HANDSHAKE[:1]:
+            return False
+        made: asyncio.Future[tuple[asyncio.StreamReader, asyncio.StreamWriter]] = loop.create_future()
+        streams = asyncio.StreamReaderProtocol(asyncio.StreamReader(), lambda *both: made.set_result(both))
+        await loop.connect_accepted_socket(lambda: streams, connection)
+        await _Visit(self, *await made).serve()
+        return True
+
+
+class _Visit:
+    """It has one file open at most."""
+
+    def __init__(self, door: RootDoor, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        self._door, self._disk, self._reader, self._writer = door, door.disk, reader, writer
+        self._file: BinaryIO | None = None
+        self._path, self._changed = "", False
+
+    async def serve(self) -> None:
+        try:
+            with suppress(OSError, EOFError, ValueError):
+                await self._greet()
+                while True:
+                    self._writer.write(await self._answer(*await self._request()))
+        finally:
+            self._close()
+            self._writer.transport.abort()
+
+    async def _greet(self) -> None:
+        if await self._reader.readexactly(len(protocol.HANDSHAKE)) != protocol.HANDSHAKE:
+            raise ValueError("no handshake")
+        await self._request()
+        for flags in (protocol.IS_SERVER, protocol.IS_SERVER | protocol.HAS_TLS | protocol.GOES_TO_TLS):
+            self._writer.write(protocol.answer(Status.OK, protocol.GREETING.pack(protocol.VERSION, flags)))
+        await self._writer.start_tls(self._door.tls)
+
+    async def _request(self) -> tuple[int, bytes, bytes]:
+        async with asyncio.timeout(_PATIENCE):
+            verb, parameters, length = REQUEST.unpack(await self._reader.readexactly(REQUEST.size))
+            data = await self._reader.readexactly(min(length, protocol.LONGEST))
+            while (fault := get_fault(self._disk.spec.state)) == "hang":
+                await asyncio.sleep(0.1)
+        if fault == "down":
+            raise ConnectionAbortedError
+        await asyncio.sleep(self._disk.spec.delay)
+        return verb, parameters, data
+
+    async def _answer(self, verb: int, parameters: bytes, data: bytes) -> bytes:
+        try:
+            if verb == Verb.LOGIN:
+                return protocol.answer(Status.OK, os.urandom(16))
+            if verb == Verb.OPEN and not self._file:
+                return protocol.answer(Status.OK, await self._open(*data.decode().partition("?authz=Bearer%20")[::2]))
+            if verb == Verb.TRUNCATE and self._file:
+                self._file.truncate(protocol.TRUNCATION.unpack_from(parameters)[1])
+                self._changed = True
+            elif verb == Verb.SYNC and self._file:
+                await self._sync(self._file)
+            elif verb == Verb.CLOSE:
+                self._close()
+            else:
+                raise _Refusal(Errno.INVALID, "the request is not supported")
+        except _Refusal as refusal:
+            return refusal.answer
+        return protocol.answer(Status.OK)
+
+    async def _open(self, name: str, token: str) -> bytes:
+        try:
+            (await self._door.grant_of(unquote(token))).require(path := inside_root(name), "modify")
+        except (Denied, IssuerUnreachable) as error:
+            raise _Refusal(Errno.DENIED, str(error)) from None
+        found = self._disk.find(path)
+        if not found or found.folder or get_fault(self._disk.spec.state) in ("unmounted", "bare", "server-away"):
+            raise _Refusal(Errno.NOT_FOUND, "no such file")
+        file = open(self._disk.locate(path), "r+b", buffering=0)  # noqa: SIM115
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            file.close()
+            raise _Refusal(Errno.LOCKED, f"Output file {name} is already opened by 1 writer; open denied.") from None
+        self._file, self._path, self._changed = file, path, False
+        self._disk.updating.add(path)
+        return struct.pack("4s8x", _HANDLE) + b"0 %d 0 %d\0" % (found.size, found.mtime_ns // 10**9)
+
+    async def _sync(self, file: BinaryIO) -> None:
+        """As at XRootD, that of a file which was not changed does nothing, and succeeds."""
+        if self._changed:
+            await self._disk.pacing.write_out(os.fstat(file.fileno()).st_size)
+            await self._disk.durable(self._disk.locate(self._path), self._disk.spec.root)
+            os.setxattr(file.fileno(), SYNCED, b"")
+
+    def _close(self) -> None:
+        if self._file:
+            self._file.close()
+            self._disk.updating.discard(self._path)
+        self._file = None

@@ -1,0 +1,127 @@
+"""Has a stock XRootD sync a file, over root:// at the port of its https. See journal/synced-uploads.md."""
+
+import asyncio
+import struct
+import time
+from collections import defaultdict
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from urllib.parse import unquote, urlsplit
+
+from kestrel.model.byte_scale import scaled
+from kestrel.model.stores import Store
+from kestrel.net.clock import clock
+from kestrel.storage.errors import Failure, StorageError
+from kestrel.storage.root import protocol
+from kestrel.storage.root.connection import BROKEN, Connection, Redirected, Refused
+from kestrel.storage.root.protocol import Errno, Verb
+from kestrel.storage.webdav.session import Session
+
+SYNCING_RATE = scaled(10e6)  # Bytes a second that are allowed for.
+TOKEN_LIFE = 300  # Seconds.
+_AT_ONCE = 64  # For each store. Each holds a thread of the server.
+_IDLE_LIFE = 120  # Seconds.
+_MOST_REDIRECTS = 4
+_LOCKED_FOR, _PAUSE = 3.0, 0.2  # Seconds for which a file that somebody has open is waited for.
+
+Place = tuple[str, int]
+
+
+class Syncs:
+    def __init__(self, session: Session) -> None:
+        self._session = session
+        self._idle: dict[tuple[str, Place], dict[Connection, asyncio.TimerHandle]] = defaultdict(dict)
+        self._turns: dict[int, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(_AT_ONCE))
+
+    def close(self) -> None:
+        for key, idle in self._idle.items():
+            for connection in list(idle):
+                self._drop(key, connection)
+
+    async def sync(self, store: Store, path: str, size: int, allowed: Callable[[], Awaitable[bool]]) -> bool:
+        """XRootD syncs only what was changed through the same handle, so the file is first cut to the size that it has.
+
+        Invariant: that size is the open file's own, and the server lets nobody else open it meanwhile.
+        """
+        async with self._turns[store.id]:
+            try:
+                async with asyncio.timeout(self._session.timeout + _LOCKED_FOR):
+                    place, connection, opened = await self._open(store, path)
+                try:
+                    async with asyncio.timeout(2 * self._session.timeout + size / SYNCING_RATE):
+                        handle = opened[:4]
+                        if synced := int(opened[12:].split()[1:2].pop()) == size and await allowed():
+                            await connection.ask(Verb.TRUNCATE, protocol.TRUNCATION.pack(handle, size))
+                            await connection.ask(Verb.SYNC, handle)
+                        await connection.ask(Verb.CLOSE, handle)
+                except BaseException:
+                    connection.close()
+                    raise
+            except (Refused, Redirected, IndexError, *BROKEN) as error:
+                raise _failure(store, error) from None
+        self._keep((store.url, place), connection)
+        return synced
+
+    async def _open(self, store: Store, path: str) -> tuple[Place, Connection, bytes]:
+        url = urlsplit(store.url)
+        if "?" in (name := unquote(url.path) + path):
+            raise Refused("no path with a question mark can be named")
+        token = await self._session.for_path(store, "delete", path, clock.seconds() + TOKEN_LIFE, store)
+        how = struct.pack(">2xH", protocol.FOR_UPDATE | protocol.WITH_STATUS)
+        what = f"{name}?authz={token.replace(' ', '%20')}".encode()
+        place, redirects, give_up = (url.hostname or "", url.port or 443), 0, time.monotonic() + _LOCKED_FOR
+        while True:
+            kept = self._take((store.url, place))
+            connection = kept or await self._connect(store, place)
+            try:
+                return place, connection, await connection.ask(Verb.OPEN, how, what)
+            except Redirected as elsewhere:
+                self._keep((store.url, place), connection)
+                if (redirects := redirects + 1) > _MOST_REDIRECTS:
+                    raise
+                place = elsewhere.place
+            except Refused as refusal:
+                self._keep((store.url, place), connection)
+                if refusal.errno != Errno.LOCKED or time.monotonic() > give_up:
+                    raise
+                await asyncio.sleep(_PAUSE)
+            except BaseException as error:
+                connection.close()
+                if not (kept and isinstance(error, BROKEN)):  # The server may have closed it while it was idle.
+                    raise
+
+    async def _connect(self, store: Store, place: Place) -> Connection:
+        connection, session = Connection(*await asyncio.open_connection(*place)), self._session
+        try:
+            await connection.log_in(
+                place[0], session.http.tls, lambda: session.store_wide(store, "read").removeprefix("Bearer ")
+            )
+        except BaseException:
+            connection.close()
+            raise
+        return connection
+
+    def _keep(self, key: tuple[str, Place], connection: Connection) -> None:
+        self._idle[key][connection] = asyncio.get_running_loop().call_later(_IDLE_LIFE, self._drop, key, connection)
+
+    def _take(self, key: tuple[str, Place]) -> Connection | None:
+        with suppress(KeyError):
+            connection, timer = self._idle[key].popitem()
+            timer.cancel()
+            return connection
+        return None
+
+    def _drop(self, key: tuple[str, Place], connection: Connection) -> None:
+        self._idle[key].pop(connection).cancel()
+        connection.close()
+
+
+def _failure(store: Store, error: Exception) -> StorageError:
+    if isinstance(error, TimeoutError):
+        why, kind = "it did not answer in time", Failure.TIMEOUT
+    elif isinstance(error, EOFError):
+        why, kind = "it closed the connection", Failure.UNREACHABLE
+    else:
+        why, kind = str(error), Failure.UNREACHABLE if isinstance(error, OSError) else Failure.OTHER
+    place = urlsplit(store.url).netloc
+    return StorageError(f"{store.name} could not sync a file over root://{place}: {why}.", store=store.id, kind=kind)
