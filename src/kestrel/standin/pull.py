@@ -103,7 +103,9 @@ class Pull:
                 self._compare_digest(reply, self._write)
                 if self._write.size < self._dialect.least_bytes:
                     raise SourceFailed(too_small(self._dialect))
-                await self._write.finish(synced=self._syncs())
+                if self._syncs():
+                    await self._write.sync()
+                await self._write.finish()
         except FileExistsError:
             self._refusal = text(self._dialect.exists_status, "file exists")
             return "failure: file exists"

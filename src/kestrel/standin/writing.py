@@ -68,11 +68,12 @@ class Write:
                 self.size += len(piece)
                 self.adler32 = zlib.adler32(piece, self.adler32)
 
-    async def finish(self, *, synced: bool = False) -> None:
+    async def sync(self) -> None:
+        await self._disk.pacing.write_out(self.size)
+        os.setxattr(self._file.fileno(), SYNCED, b"")
+
+    async def finish(self) -> None:
         descriptor = self._file.fileno()
-        if synced:
-            await self._disk.pacing.write_out(self.size)
-            os.setxattr(descriptor, SYNCED, b"")
         status = os.fstat(descriptor)
         self._disk.log.record(self._op, self._path, "ok" if status.st_nlink else "failed", self.size, self.adler32)
         self._finished = True

@@ -11,6 +11,7 @@ from contextlib import suppress
 from typing import TYPE_CHECKING
 
 from kestrel.decisions.stores.store_habits import habits_of, is_redirector
+from kestrel.model.byte_scale import scaled
 from kestrel.model.stores import Abilities, Store, Sync
 from kestrel.net.clock import clock
 from kestrel.storage.driver import UNSUMMED, Checked, Facts
@@ -20,12 +21,13 @@ from kestrel.storage.trial import FOLDER
 from kestrel.storage.webdav.redirectors import at_server
 from kestrel.storage.webdav.sealing import Checking, move
 from kestrel.storage.webdav.selftest import put_large_enough
+from kestrel.storage.webdav.session import time_to_drain
 
 if TYPE_CHECKING:
     from kestrel.storage.webdav.driver import WebDav
 
 HELD_BACK_FOR = 1.5  # Seconds, and ten times what a closed file takes. A check that hangs so long has not passed.
-_HALF = 3 << 20  # Bytes of the held write, at least. XRootD keeps 1 MiB in its buffer.
+_HALF = scaled(3 << 20)  # Bytes of the held write, at least. XRootD keeps 1 MiB in its buffer.
 _SHOWN_WITHIN = 3.0  # Seconds.
 _OPENS_FIRST = (5, 7, 3)  # Before this version, XRootD sums a file and only then waits for its writer.
 _LEFT_AFTER = 1800  # Seconds.
@@ -125,7 +127,8 @@ class _Trial:
             await go_on.wait()
             yield half
 
-        writing = asyncio.create_task(self._driver.put(self._store, path, 2 * len(half), chunks))
+        size = 2 * len(half)
+        writing = asyncio.create_task(self._driver.put(self._store, path, size, chunks, patience=time_to_drain(size)))
         try:
             await self._wait_until_shown(path)
             await move(self._driver.session, self._store, path, final := self._new_path())

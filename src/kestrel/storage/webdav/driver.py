@@ -51,7 +51,7 @@ from kestrel.storage.webdav.mounts import Mounts
 from kestrel.storage.webdav.redirectors import Redirectors, at_server
 from kestrel.storage.webdav.selftest import check_store
 from kestrel.storage.webdav.server_markers import ServerMarkers
-from kestrel.storage.webdav.session import Answer, Session, answer_of, refusal
+from kestrel.storage.webdav.session import Answer, Session, answer_of, refusal, time_to_drain
 from kestrel.storage.webdav.tape import TapeApi
 from kestrel.storage.webdav.third_party import Pull, Push, token_ahead
 from kestrel.storage.webdav.uploading import UploadFolders
@@ -61,8 +61,6 @@ _NOT_XML = re.compile("[\x00-\x08\x0b\x0c\x0e-\x1f\ufffe\uffff]")  # XRootD list
 _NO_PARENT = (400, 404, 409)
 _SHORT_LISTING = 4096
 _CARRIED_AT_ONCE = 64  # To each store. The others wait before their token is signed, since it could run out.
-_BUFFERED = 16e6  # Bytes that may have left us and not yet been read by the store. Their progress does not show.
-_SLOWEST_RATE = 100e3  # Bytes a second that are allowed for those.
 _MOST_TRIES = 8  # At finding a data server that shows its marker, if the redirector has named no other.
 
 
@@ -224,7 +222,7 @@ class WebDav:
         node = await reader.describe(source, source_path)
         if not node or node.bytes is None:
             raise StorageError(f"{source.name} lacks {source_path}.", store=source.id, kind=Failure.MISSING)
-        patience = max(0, self.stall - self.session.timeout) + min(node.bytes, _BUFFERED) / _SLOWEST_RATE
+        patience = max(0, self.stall - self.session.timeout) + time_to_drain(node.bytes)
         async with self._carrying[destination.id]:
             async with self.mounted(destination):
                 pass  # A write opens a connection of its own. To keep this one would only hold up the store's checks.

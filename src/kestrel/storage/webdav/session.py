@@ -28,6 +28,8 @@ _SHARED_FOR = 0.1  # Seconds for which a token takes more paths.
 _CALLS_AT_ONCE = 64  # For each store, and as many downloads. Copies are bounded by their callers, and take no slot.
 _COPIES_A_CALL = 4
 _LONGEST_ANSWER = 256 << 20
+_BUFFERED = 16e6  # Bytes that may have left us and not yet been read by the store. Their progress does not show.
+_SLOWEST_RATE = 100e3  # Bytes a second that are allowed for those.
 
 
 class Answer(NamedTuple):
@@ -287,6 +289,11 @@ class Session:
             if not says_busy(answer.status, answer.body):
                 raise refusal(store, method, url, answer._replace(body=b""))  # S3's text may repeat a key.
             give_up = await self.busy.sit_out(store, answer.header("retry-after"), give_up)
+
+
+def time_to_drain(size: int) -> float:
+    """Seconds for which a store may seem silent after we have sent it so many bytes."""
+    return min(size, _BUFFERED) / _SLOWEST_RATE
 
 
 async def answer_of(reply: Reply) -> Answer:
