@@ -497,7 +497,7 @@ MUTATIONS = {
         "transfers/test_second_sites.py::test_a_reading_from_before_a_witness_had_settled_lets_no_guard_copy_go",
     ),
     "sync-keeps-the-size": Mutation(
-        "storage/root/syncing.py",
+        "storage/webdav/syncing.py",
         "== size and await allowed()",
         ">= 0 and await allowed()",
         "drivers/test_syncing.py::test_a_file_of_another_size_or_one_that_is_no_longer_ours_is_not_touched",

@@ -12,7 +12,7 @@ from kestrel.model.tasks import Later
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.root.connection import Connection
 from kestrel.storage.root.protocol import Verb
-from kestrel.storage.root.syncing import Syncs
+from kestrel.storage.webdav.syncing import Syncs
 from kestrel.verification.uploads import UploadChecker
 from tests.support.rig import eventually
 from tests.support.standins import speaking

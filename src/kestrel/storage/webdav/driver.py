@@ -42,7 +42,6 @@ from kestrel.storage.driver import (
     Sums,
 )
 from kestrel.storage.errors import Failure, NoServerWithRoom, OffMarker, StorageError, failure_of
-from kestrel.storage.root.syncing import Syncs
 from kestrel.storage.tokens import Operation, Signer, url_of
 from kestrel.storage.webdav import relaying, sealing, space
 from kestrel.storage.webdav.abilities import abilities_of
@@ -52,6 +51,7 @@ from kestrel.storage.webdav.redirectors import Redirectors, at_server
 from kestrel.storage.webdav.selftest import check_store
 from kestrel.storage.webdav.server_markers import ServerMarkers
 from kestrel.storage.webdav.session import Answer, Session, answer_of, refusal, time_to_drain
+from kestrel.storage.webdav.syncing import Syncs
 from kestrel.storage.webdav.tape import TapeApi
 from kestrel.storage.webdav.third_party import Pull, Push, token_ahead
 from kestrel.storage.webdav.uploading import UploadFolders
