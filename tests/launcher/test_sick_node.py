@@ -77,7 +77,9 @@ def test_a_primary_that_feeds_neither_standby_is_replaced_although_none_was_name
 
 
 @pytest.mark.slow
-def test_a_new_primary_that_has_never_fed_a_standby_is_replaced(start_cluster):
+@pytest.mark.parametrize("late", [False, True])
+def test_a_new_primary_that_has_never_fed_a_standby_is_replaced(start_cluster, late):
+    """If it is `late` in judging itself, the standbys have been stranded for long enough to be cloned again."""
     first, primary, spare = (nodes := Nodes(cluster := start_cluster(**CLUSTER))).settle()
     cluster.sql("CREATE TABLE before_it AS SELECT 1 AS one")
     rules = cluster.directory.postgres_data(primary) / "pg_hba.conf"
@@ -85,6 +87,10 @@ def test_a_new_primary_that_has_never_fed_a_standby_is_replaced(start_cluster):
         cluster.wait_until(lambda: cluster.primary() == primary)
         rules.write_text(f"hostssl replication all all reject\n{rules.read_text()}")
         admin.execute("SELECT pg_reload_conf()")
+    if late:
+        with cluster.held(f"{primary}-watchdog"):
+            logs = [f"{name}-watchdog" for name in (first, spare)]
+            cluster.wait_until(lambda: all("cannot catch up with a primary" in cluster.log(one) for one in logs), 120)
     with ThreadPoolExecutor(1) as thread:
         written = thread.submit(cluster.sql, "SELECT pg_logical_emit_message(true, '', '')")
         stuck = wait([written], 60).not_done

@@ -8,6 +8,7 @@ So does a new primary that no standby has been able to follow.
 
 import asyncio
 import logging
+from collections.abc import Sequence
 from contextlib import suppress
 
 import aiohttp
@@ -36,8 +37,7 @@ async def name_successor_if_due(
 
     if view.leader or view.synchronous or view.last_primary != node.name or not await asyncio.to_thread(is_lost):
         return
-    standings = {other.name: found for other in node.others if (found := await _standing(node, session, other))}
-    if len(standings) == len(node.others) and await asyncio.to_thread(is_lost):
+    if (standings := await _standings(node, session, node.others)) and await asyncio.to_thread(is_lost):
         await asyncio.to_thread(giving_up.set_aside, node, view, "is of no use")
         successor = max(standings, key=standings.__getitem__)
         if await consensus.name_successor(view, successor, standings[successor][0]):
@@ -52,9 +52,21 @@ async def successor_of_unfollowed(node: Node) -> tuple[str, int] | None:
     A standby confirms commits only on the primary's timeline, so this primary has then acknowledged nothing.
     """
     async with node.session() as session:
-        standings = {other.name: found for other in node.others if (found := await _standing(node, session, other))}
-    if len(standings) < len(node.others) or not (fork := await asyncio.to_thread(_fork_of, node)):
-        return None
+        standings = await _standings(node, session, node.others)
+    fork = await asyncio.to_thread(_fork_of, node) if standings else None
+    return _successor_at(fork, standings) if fork else None
+
+
+async def may_be_handed_over(node: Node, session: aiohttp.ClientSession, view: View) -> bool:
+    """For a standby: whether its primary could name a successor. That needs both standbys' disks as they are."""
+    if view.synchronous or not view.history:
+        return False
+    standings = await _standings(node, session, [each for each in node.group if each.name != view.leader])
+    parent, fork, *_ = view.history[-1]
+    return bool(standings and _successor_at((parent, fork), standings))
+
+
+def _successor_at(fork: tuple[int, int], standings: dict[str, tuple[int, int]]) -> tuple[str, int] | None:
     successor = max(standings, key=standings.__getitem__)
     timeline, position = standings[successor]
     return (successor, timeline) if timeline == fork[0] and position >= fork[1] else None
@@ -68,6 +80,14 @@ def _fork_of(node: Node) -> tuple[int, int] | None:
             *_, (parent, _), (_, fork) = parse_history(end.timeline, text)
             return parent, fork
     return None
+
+
+async def _standings(
+    node: Node, session: aiohttp.ClientSession, standbys: Sequence[Address]
+) -> dict[str, tuple[int, int]]:
+    """Empty unless each is known."""
+    found = {each.name: standing for each in standbys if (standing := await _standing(node, session, each))}
+    return found if len(found) == len(standbys) else {}
 
 
 async def _standing(node: Node, session: aiohttp.ClientSession, standby: Address) -> tuple[int, int] | None:

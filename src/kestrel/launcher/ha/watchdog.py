@@ -38,7 +38,7 @@ from kestrel.launcher.ha.node import Address, Node, ask_patroni
 from kestrel.launcher.ha.node_reports import NodeReports
 from kestrel.launcher.ha.placing import Placing
 from kestrel.launcher.ha.stepping_out import SteppingOut
-from kestrel.launcher.ha.succession import name_successor_if_due
+from kestrel.launcher.ha.succession import may_be_handed_over, name_successor_if_due
 from kestrel.launcher.processes import roster
 
 log = logging.getLogger(__name__)
@@ -143,13 +143,19 @@ class _Watchdog:
                 log.warning("%s has been silent for %.1f s, so its lease was ended.", view.leader, silent)
 
     async def rescue_stranded_standby(self) -> None:
-        last_position, looks = None, 0
+        """Cloning begins by removing the disk, so it waits while that may be what the catalogue goes on from."""
+        last_position, looks, needed_at = None, 0, 0
         while True:
             await asyncio.sleep(1)
             position = await self._stranded_at()
             looks = looks + 1 if position is not None and position == last_position else 0
             last_position = position
-            if looks >= (_SLOW_LOOKS if looks and replaying.has_more_to_replay(self._node.data) else _STRANDED_LOOKS):
+            if not looks or await may_be_handed_over(self._node, self._session, self.view):
+                needed_at = looks
+            if needed_at and looks == _STRANDED_LOOKS:
+                log.warning("%s cannot catch up with a primary that answers, which may hand over.", self._node.name)
+            slow = looks and replaying.has_more_to_replay(self._node.data)
+            if looks >= min(_SLOW_LOOKS if slow else needed_at + _STRANDED_LOOKS, _SLOW_LOOKS):
                 await self._clone_again("cannot catch up with a primary that answers")
                 looks = 0
 

@@ -1,0 +1,13 @@
+# Both standbys removed their disks just as the primary handed over to one of them
+
+**Found by** a chance failure of `test_a_new_primary_that_has_never_fed_a_standby_is_replaced`.
+
+**How it showed.** A new primary fed neither standby. After 30 s it named one as its successor and gave up its own disk. In the same second that standby, stranded for 30 s, removed its disk to be cloned again. No node would lead. If the standbys were first, both removed their disks, the primary could not hand over, and writes waited until it fed them.
+
+**Cause.** A standby took itself for spare whenever it was not the named one. But while none is named, the two are what the catalogue would go on from. Two timers of 30 s decided between the two cures.
+
+**Fix.** A stranded standby asks what the primary asks: could either of us succeed it? It is cloned only after 30 looks in a row have said no.
+
+**Cost.** If the primary could hand over and does not, as when its watchdog is kept down, the clone begins after 30 minutes.
+
+**Test.** The same test with `late`, in `tests/launcher/test_sick_node.py`. It keeps the primary's watchdog down until both standbys have been stranded for 30 s.
