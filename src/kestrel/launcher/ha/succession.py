@@ -37,7 +37,8 @@ async def name_successor_if_due(
 
     if view.leader or view.synchronous or view.last_primary != node.name or not await asyncio.to_thread(is_lost):
         return
-    if (standings := await _standings(node, session, node.others)) and await asyncio.to_thread(is_lost):
+    standings = await _standings(node, session, node.others)
+    if len(standings) == len(node.others) and await asyncio.to_thread(is_lost):
         await asyncio.to_thread(giving_up.set_aside, node, view, "is of no use")
         successor = max(standings, key=standings.__getitem__)
         if await consensus.name_successor(view, successor, standings[successor][0]):
