@@ -103,7 +103,8 @@ async def test_every_loop_of_a_daemon_runs_its_items_as_steps_that_are_tried_aga
         return await waiting(tx, steps)
 
     async def all_have_run():
-        return loops - THROUGH_STEPS - WITHOUT_ITEMS.keys() <= attempted & retried
+        listed = THROUGH_STEPS | WITHOUT_ITEMS.keys()
+        return listed <= loops and loops - listed <= attempted & retried
 
     monkeypatch.setattr(context.Context, "repeat", noting_loop)
     monkeypatch.setattr(steps, "attempt", noting_attempt)
