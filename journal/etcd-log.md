@@ -13,8 +13,8 @@ Three bugs came of a count that stood while the member ran ([1](bugs/uncounted-e
 
 The folder was trusted already: it has the era, the catalogue's identifier and the last contact. Now all that judges a disk lies outside it, and a snapshot of the disk from any moment is safe.
 
-**What is left.** With one log, the disk that has it cannot be guarded exactly. A folder that goes back without the node's disk passes if the snapshot is from the last half second before a power cut, or from while the count hung.
-A count hangs with the node's disk, which then confirms no commit, so the member is no longer paused for it. That is [an open bug](bugs/folder-goes-back-while-count-stands.md), since [the limit](bugs/kl6-short-step-back.md) is proven only for a folder that goes back together with that disk.
+**The count's blind moments.** A folder that goes back without the node's disk passes if the snapshot is from the last half second before a power cut, or from while the count hung.
+The second option above, at first rejected, [closed that](bugs/folder-goes-back-while-count-stands.md). The wait had been reckoned as up to half a second, but a count can be made on demand.
 At first a disk with no count passed any log, [which lost writes](bugs/old-folder-votes-with-empty-disk.md).
 
 **The move.** The first start copies the old log, if the old count says that it is the latest, and renames the copy when it is whole. Once there is a count beside the new place, no log on the disk is read again.

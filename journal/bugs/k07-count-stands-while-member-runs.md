@@ -8,6 +8,6 @@
 
 **Fix.** [Etcd's log lies in the machine's folder](../etcd-log.md), so the node's disk holds no vote.
 
-**Cost.** Etcd syncs on that folder's disk. Three disks that are put back or moved together need a take-over. The count now guards that folder, with [the same blind moments](folder-goes-back-while-count-stands.md).
+**Cost.** Etcd syncs on that folder's disk. Three disks that are put back or moved together need a take-over. The count now guards that folder, and [a standby's name waits for it](folder-goes-back-while-count-stands.md).
 
 **Test.** `test_no_snapshot_of_the_nodes_disk_takes_a_vote_back` in `tests/unit/test_etcd_member.py`, and `test_an_old_disk_does_not_vote_with_a_node_that_was_away_since` in `tests/launcher/test_returning_disks.py`.

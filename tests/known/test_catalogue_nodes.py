@@ -7,7 +7,6 @@ import psycopg
 import pytest
 
 from tests.launcher.test_continuous_backup import backed_up  # noqa: F401
-from tests.launcher.test_returning_disks import folder_put_back
 from tests.launcher.test_take_over import lose_all_but, site  # noqa: F401
 from tests.support.backups import backup_problems, now, wait_until_backed_up, write_wal
 from tests.support.cluster import wait_until
@@ -47,22 +46,6 @@ def test_a_whole_old_machine_and_a_node_that_was_away_since_do_not_serve_without
             shutil.rmtree(log)  # The machine's folder goes back with it.
             old_log.rename(log)
         away.close()
-        if takes_writes(cluster) and not cluster.sql("SELECT FROM pg_tables WHERE tablename = 'acknowledged'"):
-            pytest.fail("The catalogue serves, and lacks an acknowledged write.")
-
-
-@pytest.mark.xfail(raises=FAILS, reason="folder-goes-back-while-count-stands")
-def test_a_folder_from_while_the_count_stood_does_not_vote_with_a_node_that_was_away_since(start_cluster):
-    nodes = Nodes(cluster := start_cluster(**CLUSTER))
-
-    def as_if_it_had_stood(name, count):
-        (cluster.dir / name / "etcd-count").write_bytes(count)
-
-    def one_may_lead():
-        with suppress(AssertionError):
-            cluster.primary()
-
-    with folder_put_back(cluster, nodes, as_if_it_had_stood, one_may_lead):
         if takes_writes(cluster) and not cluster.sql("SELECT FROM pg_tables WHERE tablename = 'acknowledged'"):
             pytest.fail("The catalogue serves, and lacks an acknowledged write.")
 

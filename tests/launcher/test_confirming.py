@@ -25,7 +25,11 @@ WRITE = "SELECT pg_logical_emit_message(true, '', '')"
 class Etcd:
     def __init__(self):
         self.version, self.before_write = 0, lambda standby: None
+        self._client, self.client_path, self.counts_stand_at = self, "/service/kestrel/".__add__, {}
         self.put(OWN, None)
+
+    def get_cluster(self, path):
+        return [{"key": path + name, "value": self.counts_stand_at.get(name, self.version)} for name in (OWN, OLD, NEW)]
 
     def put(self, leader, standby):
         self.version += 1
@@ -166,6 +170,19 @@ def test_a_silent_standby_is_replaced_with_no_moment_in_which_none_is_named(prim
         assert not primary.is_enough(NEW)
         primary.settle_on(NEW)
         assert primary.is_enough(NEW) and set(names) == {NEW}
+
+
+def test_a_new_name_confirms_nothing_until_two_counts_have_passed_it(primary, monkeypatch):
+    monkeypatch.setattr(naming, "_TO_BE_COUNTED", 0)
+    primary.follow(NEW)
+    primary.dcs.counts_stand_at = dict.fromkeys((OLD, NEW), primary.dcs.version)
+    with primary.paused(OLD):
+        wait_until(lambda: (primary.feed(NEW), primary.round())[1] == NEW)
+        primary.round()
+        assert not primary.is_enough(NEW)
+        del primary.dcs.counts_stand_at[NEW]
+        primary.settle_on(NEW)
+        assert primary.is_enough(NEW)
 
 
 @pytest.mark.parametrize(("silent", "other"), [(OLD, NEW), (NEW, OLD)])

@@ -3,15 +3,18 @@
 import json
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 
 import psycopg
 import pytest
 
+from kestrel.launcher.ha import odometer as odometers
 from kestrel.launcher.ha.node import NODE_NAMES
 from kestrel.launcher.planning.plan import Plan
 from kestrel.launcher.processes.roster import Roster
 from tests.launcher.test_failover import CLUSTER, nodes, probe  # noqa: F401
+from tests.unit.test_etcd_member import unwritable
 
 pytestmark = pytest.mark.slow
 
@@ -125,6 +128,26 @@ def test_an_old_folder_does_not_vote_with_an_empty_disk(cluster, nodes):  # noqa
     refused = wait_for_words(cluster, "does not start: its etcd member's log may be older")
     with folder_put_back(cluster, nodes, lambda name, _: nodes.wipe_disk(name), refused) as spare:
         assert not cluster.processes(f"{spare}-etcd")
+    nodes.settle(240)
+    assert cluster.sql("DROP TABLE acknowledged") == []
+
+
+def test_a_folder_from_while_the_count_stood_takes_no_acknowledged_write_with_it(cluster, nodes):  # noqa: F811
+    """Any snapshot of the third node's folder would pass meanwhile, and vote with the standby that it replaces."""
+    primary, standby, spare = nodes.settle()
+    odometer = Plan.load(cluster.directory).catalogue.node(cluster.directory, spare).odometer
+    waits = "have yet to count the name"
+    before = cluster.log(f"{primary}-patroni").count(waits)
+    with ExitStack() as away, ThreadPoolExecutor(1) as thread:
+        with unwritable(odometer.on_disk):
+            old = odometers.read(odometer.beside_log)
+            away.enter_context(nodes.down(standby))
+            cluster.wait_until(lambda: nodes.view().synchronous == spare)
+            write = thread.submit(cluster.sql, "CREATE TABLE acknowledged ()")
+            cluster.wait_until(lambda: write.done() or cluster.log(f"{primary}-patroni").count(waits) > before + 1)
+            assert not write.done()
+        write.result(60)
+        assert odometers.read(odometer.on_disk) > old
     nodes.settle(240)
     assert cluster.sql("DROP TABLE acknowledged") == []
 

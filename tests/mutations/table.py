@@ -1398,6 +1398,11 @@ MUTATIONS = {
         "return False",
         "launcher/test_returning_disks.py::test_an_old_disk_does_not_vote_with_a_node_that_was_away_since",
     ),
+    "uncounted-name-confirms": skipping(
+        "launcher/ha/naming.py",
+        "setting != NOBODY",
+        "launcher/test_confirming.py::test_a_new_name_confirms_nothing_until_two_counts_have_passed_it",
+    ),
     "node-with-a-hole-serves": Mutation(
         "launcher/ha/holes.py",
         "elif primary.name not in alike:",

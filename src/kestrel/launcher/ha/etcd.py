@@ -9,8 +9,8 @@ from contextlib import nullcontext, suppress
 from typing import Any
 
 from kestrel.client.private_files import write_private
-from kestrel.launcher.ha import eras, etcd_log, words
-from kestrel.launcher.ha.consensus import Consensus, Unanswered
+from kestrel.launcher.ha import counted, eras, etcd_log, words
+from kestrel.launcher.ha.consensus import SCOPE, Consensus, Unanswered
 from kestrel.launcher.ha.eras import Stage
 from kestrel.launcher.ha.node import Address, Node
 from kestrel.launcher.ha.stepping_out import wait_until_in
@@ -50,7 +50,10 @@ async def command(node: Node, gave_up: bool) -> list[str]:
                 await _say_why(node, others)
             await asyncio.sleep(0.2)
     program = await asyncio.to_thread(binaries.program, "etcd")
-    return node.odometer.command(program, *_options(node), f"--initial-cluster-state={state}")
+    tls, address = node.directory.consensus_identity, node.address
+    files = map(str, (tls.ca_file, tls.cert_file, tls.key_file))
+    member = counted.Member(node.name, address.host, address.etcd, f"/service/{SCOPE}/", *files)
+    return node.odometer.command(program, *_options(node), f"--initial-cluster-state={state}", reached_as=member)
 
 
 async def _say_why(node: Node, others: Consensus) -> None:

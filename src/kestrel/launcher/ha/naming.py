@@ -16,7 +16,7 @@ import msgspec
 from kestrel.client.private_files import write_private
 from kestrel.decisions.nodes.standbys import Chooser, Follower
 from kestrel.launcher.database import data_folder
-from kestrel.launcher.ha import wishes
+from kestrel.launcher.ha import counted, wishes
 from kestrel.launcher.ha.node import NODE_NAMES
 
 log = logging.getLogger(__name__)
@@ -26,6 +26,7 @@ SETTING = "synchronous_standby_names"
 # Seconds for which a standby that is gone keeps its name, unless another can take it. The fault may be the primary's.
 _MOURNING = 10.0
 _SHORT_MOURNING = 2.0  # If the other is being fed.
+_TO_BE_COUNTED = 3.0  # Seconds.
 # Waiting commits are released only by a reply, and a standby that gets no WAL sends one a second.
 _NUDGE = "SELECT set_config('synchronous_commit', 'local', true), pg_logical_emit_message(true, '', '')"
 _SLOT = "SELECT (restart_lsn - '0/0')::bigint FROM pg_replication_slots WHERE slot_name = translate(%s, '-', '_')"
@@ -205,12 +206,26 @@ class Naming:
     def _enforce(self, setting: str) -> _Look:
         """The postmaster tells all its children of a reload before it takes another connection."""
         self._barrier = None
+        if setting != NOBODY:
+            self._await_counts()
         self._server.config._server_parameters[SETTING] = setting
         self._server.config.write_postgresql_conf()
         told = self._server.reload() and self._server.pg_isready().name == "RUNNING"
         if not told or not (look := self._look()) or look.setting != setting:
             raise Interrupted(f"PostgreSQL has not taken {SETTING} = {setting}")
         return look
+
+    def _await_counts(self) -> None:
+        """Patroni answers from its copy of etcd's keys."""
+        give_up, dcs = time.monotonic() + _TO_BE_COUNTED, self._ha.dcs
+        while True:
+            keys = dcs._client.get_cluster(dcs.client_path(counted.FOLDER))
+            said = {key["key"]: int(key["value"]) for key in keys if f"/{counted.FOLDER}" in key["key"]}
+            if counted.is_counted(int(self._sync.version), said, len(NODE_NAMES)):
+                return
+            if time.monotonic() > give_up:
+                raise Interrupted("the disks of two nodes have yet to count the name that etcd has")
+            time.sleep(0.003)
 
     def _look(self) -> _Look | None:
         """None until a promotion has ended."""

@@ -3,11 +3,12 @@
 While the member runs, a count goes up beside its log, and then on the node's disk. Etcd itself finds an old log only
 if it has a leader, and an old member and one that was away can elect one of their own.
 The process that counts runs the member as its tethered child, so the member cannot outlive it. The member does not
-wait for a disk that takes no count, since that disk confirms no commit either.
+wait for a disk that takes no count, since that disk confirms no commit either. But a standby's name does: `counted`.
 """
 
 import ctypes
 import fcntl
+import json
 import os
 import signal
 import subprocess
@@ -17,10 +18,12 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import NoReturn
 
 from kestrel.client.private_files import sync
+from kestrel.launcher.ha import counted
 from kestrel.launcher.processes import tether
 
 _EVERY = 0.5
@@ -40,8 +43,8 @@ class Odometer:
         """That the log is the latest. A disk with no count cannot tell how old a counted log is."""
         return not self.was_put_back() and (os.path.exists(self.on_disk) or not self.beside_log.exists())
 
-    def advance(self) -> None:
-        """In this order, so a log is never behind unless it has lost what it had synced."""
+    def advance(self) -> bool:
+        """In this order, so a log is never behind unless it has lost what it had synced. True if the disk took it."""
         with suppress(OSError):
             if not self.on_disk.exists():
                 _write(self.on_disk, 0)
@@ -49,20 +52,26 @@ class Odometer:
         _write(self.beside_log, count)
         with suppress(OSError):
             _write(self.on_disk, count)
+            return True
+        return False
 
-    def command(self, *member: str | Path) -> list[str]:
+    def command(self, *member: str | Path, reached_as: counted.Member | None = None) -> list[str]:
         """Runs the member, counts for as long as that does, and ends as it did."""
-        return [sys.executable, "-P", "-m", __name__, *map(str, (self.beside_log, self.on_disk, self.lock, *member))]
+        own = self.beside_log, self.on_disk, self.lock, json.dumps(reached_as)
+        return [sys.executable, "-P", "-m", __name__, *map(str, (*own, *member))]
 
 
-def _run(odometer: Odometer, member: list[str]) -> NoReturn:
+def _run(odometer: Odometer, reached_as: counted.Member | None, member: list[str]) -> NoReturn:
     # The member inherits the lock. One that is slow to die would else keep its ports, and the next would give up.
     turn = os.open(odometer.lock, os.O_RDONLY | os.O_CREAT, 0o600)
     fcntl.flock(turn, fcntl.LOCK_EX)
     odometer.advance()
     child = subprocess.Popen(tether.command(*member), pass_fds=[turn])
     signal.signal(signal.SIGTERM, lambda *_: child.terminate())
-    threading.Thread(target=_keep_counting, args=[odometer, _alarm()], daemon=True).start()
+    count = partial(_count, odometer, threading.Lock())
+    threading.Thread(target=_keep_counting, args=[count, _alarm()], daemon=True).start()
+    if reached_as:
+        threading.Thread(target=counted.keep_saying, args=[reached_as, count], daemon=True).start()
     if (status := child.wait()) < 0:  # The supervisor tells a signal from a failure.
         os.kill(os.getpid(), signal.SIGKILL)
     os._exit(status)
@@ -79,13 +88,17 @@ def _alarm() -> Callable[[], object]:
     return lambda: system.timer_settime(timer, 0, times, None)
 
 
-def _keep_counting(odometer: Odometer, wind_alarm: Callable[[], object]) -> None:
+def _keep_counting(count: Callable[[], object], wind_alarm: Callable[[], object]) -> None:
     while True:
         wind_alarm()
         time.sleep(_EVERY)
-        with suppress(OSError):
-            if not odometer.was_put_back():
-                odometer.advance()
+        count()
+
+
+def _count(odometer: Odometer, turn: threading.Lock) -> bool:
+    with turn, suppress(OSError):
+        return not odometer.was_put_back() and odometer.advance()
+    return False
 
 
 def read(path: Path) -> int:
@@ -108,4 +121,5 @@ def _write(path: Path, count: int) -> None:
 
 
 if __name__ == "__main__":
-    _run(Odometer(*map(Path, sys.argv[1:4])), sys.argv[4:])
+    address = json.loads(sys.argv[4])
+    _run(Odometer(*map(Path, sys.argv[1:4])), address and counted.Member(*address), sys.argv[5:])
