@@ -2,7 +2,7 @@
 
 import tempfile
 import time
-from contextlib import nullcontext
+from contextlib import ExitStack, nullcontext
 from pathlib import Path
 
 import click
@@ -15,6 +15,7 @@ from kestrel.cli.arguments import PAIR
 from kestrel.launcher.directory import Directory
 from kestrel.model.errors import KestrelError
 from tests.support.cluster import Cluster
+from tests.support.proxy import proxy_before
 
 FULL = Shape()
 QUICK = {"duration": 30, "lifetime": 12, "big": 500_000, "files": 100_000}
@@ -52,7 +53,7 @@ def _size(name, least, meaning, most=None):
 @click.option("--without", type=click.Choice(PARTS), multiple=True, help="Leave a part out, to see what it costs.")
 @click.option("--set", "settings", type=PAIR, multiple=True, help="KEY=VALUE, for `kestrel up`.")
 @click.option("--cores", type=click.IntRange(1), help="Let `kestrel up` size itself for so many.  [default: by K]")
-@click.option("--kill", type=click.Choice(VICTIMS), multiple=True, help="Kill one in the measured time, each in turn.")
+@click.option("--kill", type=click.Choice(VICTIMS), multiple=True, help="Kill each in turn. No call may then fail.")
 @click.option("--ha", is_flag=True, help="Use the three-node catalogue.")
 @click.option("--cells", type=click.IntRange(1, 256), default=1, help="Of the catalogue. With several, 0 has no files.")
 @click.option("--catalogue-cores", type=click.IntRange(1), help="Confine each cell to so many, to see it overloaded.")
@@ -113,10 +114,14 @@ def highest(holds, k):
 def _play(cluster, run, run_file, loads, timeline, victims):
     shape = run.scenario.shape
     print(f"The load, in {loads} parts, warms up for {shape.window.start} s, then {shape.duration} s are measured.\n")
-    start = time.time() + 7 + len(run.scenario.fresh) / 100_000  # They have to start and read the run.
-    with clusters.killing(cluster, victims, start + shape.window.start, shape.duration):
+    with ExitStack() as stack:
+        if {"api", "registrar"} & set(victims):  # Their connections die with them, and the load repeats no call.
+            print("It goes through HAProxy, as in deploy/haproxy.cfg.")
+            records.save(replace(run, urls=[stack.enter_context(proxy_before(cluster.directory, run.urls))]), run_file)
+        start = time.time() + 7 + len(run.scenario.fresh) / 100_000  # They have to start and read the run.
+        stack.enter_context(clusters.killing(cluster, victims, start + shape.window.start, shape.duration))
         played = machine.play(run_file, start, cluster.directory, range(loads), loads)
-    return judge_run(cluster, run.scenario, [played], timeline)
+    return judge_run(cluster, run.scenario, [played], timeline, killed=bool(victims))
 
 
 def _prepare(cluster, shape, run_file):
@@ -134,11 +139,12 @@ def _prepare(cluster, shape, run_file):
 
 
 @records.uncollected()
-def judge_run(cluster, scenario, machines, timeline):
+def judge_run(cluster, scenario, machines, timeline, *, killed=False):
     ledger = Ledger(scenario, machines, trace.collect(cluster, machines[0].start))
     if timeline:
         print(*report.timeline(ledger), "", sep="\n")
     verdicts = list((real_report if scenario.shape.real else report).conditions(ledger))
+    verdicts += report.of_kills(ledger) if killed else ()
     print(*verdicts, *report.reports(ledger, cluster.client, machines[0].start), sep="\n", flush=True)
     if "check" not in scenario.shape.without:
         verdicts.append(_check(cluster))

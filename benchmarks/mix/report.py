@@ -14,6 +14,7 @@ from benchmarks.mix.scenario import COPIES, OLDEST, RULE_LIMIT, SMALL
 
 UPLOAD_LIMIT, LOOKUP_LIMIT, LAG_LIMIT = 2, 0.05, 0.05
 SAVING_LIMIT = 5  # For an upload that only a copy at a second site can save.
+SLOWEST_LOOKUP = 0.5  # While something is killed.
 MOST_FAILED = 0.001
 LEAST_DONE = 0.9  # Of the work due in the measured time. In five minutes, the last 30 s may be unfinished.
 BESIDES_KESTREL = {"store": "stand-ins", "load": "load", OTHERS: OTHERS}
@@ -71,6 +72,15 @@ def of_calls(ledger):
     yield _rare("  in the warm-up too", seen.warm_up.failures.total(), seen.warm_up.calls)
     if early := [*small_rules(ledger, range(window.start)).values(), *_uploads(ledger, range(window.start))]:
         yield _rare("under 0.1% of warm-up work never ends", early.count(NEVER), len(early))
+
+
+def of_kills(ledger):
+    seen = ledger.seen
+    failed = seen.measured.failures.total()
+    yield Condition("no call fails for a kill", not failed, f"{failed:,} of {seen.measured.calls:,}")
+    if "lookups" not in ledger.scenario.shape.without:
+        slowest = max(_lookups(ledger, ledger.scenario.shape.window), default=NEVER)
+        yield Condition("no look-up takes over 0.5 s", slowest <= SLOWEST_LOOKUP, f"the slowest took {slowest:.3f} s")
 
 
 def of_promises(ledger):

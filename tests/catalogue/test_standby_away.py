@@ -97,6 +97,38 @@ async def test_a_cancelled_write_is_not_acknowledged_however_the_server_is_set(d
                 await call
 
 
+async def add_row(tx):
+    await tx.execute("INSERT INTO written DEFAULT VALUES")
+    return "the answer"
+
+
+async def test_a_callers_write_whose_commit_was_in_doubt_is_answered_once_a_standby_has_it(db, admin):
+    admin.execute("CREATE TABLE written ()")
+    db.serves_callers = True
+    with standby_away(admin):
+        call = asyncio.create_task(db.run(add_row))
+        for _ in range(2):  # The commit, and then the question about it.
+            admin.execute("SELECT pg_terminate_backend(%s, 20000)", await waiting_backend(admin, call))
+        await waiting_backend(admin, call)
+    assert await call == "the answer" and admin.execute("TABLE written").rowcount == 1
+
+
+async def test_a_callers_write_whose_commit_never_arrived_is_done_again_and_a_late_commit_fails(db, admin, monkeypatch):
+    admin.execute("CREATE TABLE written ()")
+    db.serves_callers, execute, held_back = True, asyncpg.Connection.execute, []
+
+    async def lose_first_commit(connection, statement, *arguments):
+        if "EXECUTE note_commit" in statement and not held_back:
+            held_back.append(statement)
+            raise ConnectionResetError
+        return await execute(connection, statement, *arguments)
+
+    monkeypatch.setattr(asyncpg.Connection, "execute", lose_first_commit)
+    assert await db.run(add_row) == "the answer" and admin.execute("TABLE written").rowcount == 1
+    with pytest.raises(asyncpg.NotNullViolationError):
+        await db.run(lambda tx: tx.connection.execute(held_back[0]))
+
+
 async def test_a_cancelled_write_is_recognised_in_any_language(db, admin, monkeypatch):
     """The test's server has no translations, so its words are replaced as they arrive."""
     process = asyncpg.Connection._process_log_message

@@ -100,6 +100,32 @@ def test_a_busy_server_and_a_lost_answer_get_the_same_body_again(server):
     assert server.seen == [("/x", b"lines")] * 4
 
 
+@pytest.mark.parametrize("frozen", [True, False])
+def test_it_leaves_a_frozen_server_long_before_its_timeout_but_not_one_that_is_at_work(server, frozen):
+    thawed, probed = threading.Event(), threading.Semaphore(0)
+
+    class Slow(Scripted):
+        def do_GET(self):
+            probed.release()
+            if frozen:
+                thawed.wait(60)
+            self.answer(200, "alive")
+
+        def do_POST(self):
+            assert thawed.wait(60) if frozen else probed.acquire(timeout=60)
+            self.answer(200, "slow")
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Slow) as first:
+        threading.Thread(target=first.serve_forever, args=(0.01,), daemon=True).start()
+        client = Client(Profile((f"http://127.0.0.1:{first.server_port}", server.url), token="t"))
+        try:
+            assert client.call("POST", "/x", timeout=600) == ("t" if frozen else "slow")
+        finally:
+            thawed.set()
+            client.close()
+            first.shutdown()
+
+
 def test_it_fails_over_from_a_dead_and_a_hung_server_and_remembers(server, tmp_path):
     with socket.create_server(("127.0.0.1", 0)) as hung:
         urls = (f"http://127.0.0.1:{free_ports(1)[0]}", f"http://127.0.0.1:{hung.getsockname()[1]}", server.url)

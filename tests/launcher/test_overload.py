@@ -73,19 +73,23 @@ def names(cluster, pattern):
     return {row["name"] for row in cluster.sql("SELECT name FROM dids WHERE name LIKE %s", [pattern])}
 
 
-def test_an_outage_is_answered_on_the_same_connection_and_only_the_stock_client_is_held(cluster):
+@pytest.mark.parametrize("asked", [{}, {"Prefer": "wait=0"}], ids=["in the end", "at once"])
+def test_an_outage_is_answered_on_the_same_connection_and_only_the_stock_client_is_held(cluster, asked):
     list(cluster.client.get("/scopes"))
+    away = f"away{len(asked)}"
     with cluster.paused("catalogue"):
-        stock = begin_creating(cluster, "away-held", **{"X-Rucio-Script": "rucio"})
-        other = begin_creating(cluster, "away-dismissed")
+        usual = begin_creating(cluster, f"{away}-usual")
+        stock = begin_creating(cluster, f"{away}-held", **{"X-Rucio-Script": "rucio"})
+        other = begin_creating(cluster, f"{away}-dismissed", **asked)
         socket, first = other.sock, answer(other)
-        second = answer(begin_creating(cluster, "away-refused", other))
-    with closing(stock), closing(other):
+        second = answer(begin_creating(cluster, f"{away}-refused", other, **asked))
+    with closing(stock), closing(other), closing(usual):
+        assert answer(usual)[0] == (201 if asked else 503)
         assert first == second and first[0] == 503 and "The catalogue is not answering. It is safe" in first[1]
         assert answer(stock)[0] == 201
-        cluster.wait_until(lambda: answer(begin_creating(cluster, "away-after", other))[0] == 201)
+        cluster.wait_until(lambda: answer(begin_creating(cluster, f"{away}-after", other))[0] == 201)
         assert other.sock is socket
-    assert names(cluster, "away-%") == {"away-held", "away-after"}
+    assert names(cluster, f"{away}-%") == {f"{away}-{end}" for end in ["held", "after", *["usual"] * len(asked)]}
 
 
 def test_a_call_that_waits_for_a_lock_is_no_outage(cluster):

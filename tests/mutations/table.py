@@ -1403,6 +1403,19 @@ MUTATIONS = {
         "setting != NOBODY",
         "launcher/test_confirming.py::test_a_new_name_confirms_nothing_until_two_counts_have_passed_it",
     ),
+    "doubtful-commit-is-done-twice": Mutation(
+        "catalogue/db/last_commits.py",
+        "== commit.number",
+        "< 0",
+        "catalogue/test_standby_away.py::test_a_callers_write_whose_commit_was_in_doubt_is_answered_once_a_standby_has_it",
+    ),
+    "late-commit-takes-effect": Mutation(
+        "catalogue/db/last_commits.py",
+        "WHEN NOT c.closed",
+        "WHEN true",
+        "catalogue/test_standby_away.py::"
+        "test_a_callers_write_whose_commit_never_arrived_is_done_again_and_a_late_commit_fails",
+    ),
     "node-with-a-hole-serves": Mutation(
         "launcher/ha/holes.py",
         "elif primary.name not in alike:",

@@ -13,6 +13,7 @@ from kestrel.api import dates
 from kestrel.api.access.authentication import Authenticator, SignIn
 from kestrel.api.gate.intake import Intake
 from kestrel.api.gate.lines import Place
+from kestrel.api.gate.outages import from_stock_client
 from kestrel.api.gate.silences import Silences
 from kestrel.api.gate.turns import Turn, Turns
 from kestrel.api.table import Route, Who
@@ -132,10 +133,19 @@ class Call:
     @property
     def numbered_try(self) -> tries.Try | None:
         if not (header := self.request.headers.get(b"x-kestrel-try")):
-            return None
+            return self._try_by_proxy()
         if not (match := _TRY.fullmatch(header.decode("latin-1"))):
             raise InvalidObject("X-Kestrel-Try is 32 hexadecimal digits, a slash and the number of the try.")
         return tries.Try(UUID(match[1]), int(match[2]), self.route.whole)
+
+    def _try_by_proxy(self) -> tries.Try | None:
+        """A proxy sends the same bytes again, so each may be a repeat. Rucio's client is known by other signs."""
+        if not (header := self.request.headers.get(b"x-kestrel-call")) or from_stock_client(self.request):
+            return None
+        try:
+            return tries.Try(UUID(header.decode("latin-1")), 1, self.route.whole)
+        except ValueError:
+            raise InvalidObject("X-Kestrel-Call is a UUID.") from None
 
     async def current_grid(self, at: int = 0) -> Grid:
         """The grid with every change that was acknowledged before this call."""
@@ -276,7 +286,7 @@ async def require_awaited(tx: Tx, calls: Collection[Call]) -> None:
     await tx.flush()
     await _require_access(calls, tx.grid.cell)
     # The end of a connection may never reach a frozen machine, or one behind a proxy. A client that is there repeats.
-    if unnumbered := [call for call in calls if not call.numbered_try]:
+    if unnumbered := [call for call in calls if not call.request.headers.get(b"x-kestrel-try")]:
         oldest = min(unnumbered, key=lambda call: call.read_at)
         if oldest.context.at(tx.grid.cell).presence.may_have_slept_on(oldest.read_at, await tx.wall()):
             raise ServiceUnavailable("This server has been away, so the call may be stale. It is safe to try again.")

@@ -1,16 +1,24 @@
 """Kept-alive connections to the API. They use the standard library, whose import every command can afford."""
 
 import http.client
+import io
+import math
 import os
+import socket
 import ssl
+import time
 from collections import deque
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
+from functools import partial
+from typing import Any
 from urllib.parse import urlsplit
 
 from kestrel.model.errors import InvalidObject
 
 CONNECT_TIMEOUT = 3.0  # Includes the TLS handshake, which is where a hung server shows on a new connection.
+QUIET = 1.0  # Seconds of silence after which a server is asked whether it is there, if another could stand in.
+_TO_ANSWER = 0.6
 BLOCK = 1 << 16
 BROKEN = (OSError, http.client.HTTPException)
 
@@ -19,8 +27,42 @@ class Absent(OSError):
     """Nothing accepted the connection."""
 
 
+class _Minded(io.RawIOBase):
+    """Reads a socket, and times out early if its server turns out to be frozen."""
+
+    def __init__(self, sock: socket.socket, file: io.BufferedReader, is_frozen: Callable[[], bool]) -> None:
+        self._socket, self._file, self._is_frozen = sock, file, is_frozen  # The file keeps the socket open.
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int:
+        left = self._socket.gettimeout() or math.inf
+        allowed, end = self._socket.gettimeout(), time.monotonic() + left
+        try:
+            while True:
+                self._socket.settimeout(min(left, QUIET))
+                try:
+                    return self._socket.recv_into(buffer)
+                except TimeoutError:
+                    if time.monotonic() >= end or self._is_frozen():
+                        raise
+                left = max(end - time.monotonic(), 0.001)
+        finally:
+            self._socket.settimeout(allowed)
+
+    def close(self) -> None:
+        self._file.close()
+        super().close()
+
+
 class _FinalResponse(http.client.HTTPResponse):
     """Passes over the server's signs of life, each of which starts the timeout anew."""
+
+    def __init__(self, sock: socket.socket, *rest: Any, is_frozen: Callable[[], bool] | None, **more: Any) -> None:
+        super().__init__(sock, *rest, **more)
+        if is_frozen:
+            self.fp = io.BufferedReader(_Minded(sock, self.fp, is_frozen))
 
     def begin(self) -> None:
         super().begin()
@@ -83,23 +125,43 @@ class Server:
                 self._host, self._port, self._prefix = parts.hostname, parts.port, parts.path.rstrip("/")
                 self._tls = tls if parts.scheme == "https" else None
                 self._idle: deque[http.client.HTTPConnection] = deque()
-                self._process = os.getpid()
+                self._process, self._heard_at = os.getpid(), -math.inf
                 return
         raise InvalidObject(f"{url!r} is not a URL: write it as https://HOST:PORT.")
 
-    def send(self, method: str, path: str, body: bytes | None, headers: Mapping[str, str], timeout: float) -> Reply:
-        """Raises one of BROKEN if the server is silent for `timeout` seconds."""
+    def is_there(self) -> bool:
+        if time.monotonic() - self._heard_at >= QUIET:
+            try:
+                self.send("GET", "/health", None, {}, _TO_ANSWER, to_connect=_TO_ANSWER).read()
+            except BROKEN:
+                return False
+        return True
+
+    def send(
+        self,
+        method: str,
+        path: str,
+        body: bytes | None,
+        headers: Mapping[str, str],
+        timeout: float,
+        *,
+        to_connect: float = CONNECT_TIMEOUT,
+        is_frozen: Callable[[], bool] | None = None,
+    ) -> Reply:
+        """Raises one of BROKEN if the server is silent for `timeout` seconds, or for a second and `is_frozen`."""
         if self._process != os.getpid():  # Its parent and its siblings have the same connections, and would read them.
             self._idle, self._process = deque(), os.getpid()
         try:
             connection = self._idle.pop()
         except IndexError:
-            connection = self._connect()
+            connection = self._connect(to_connect)
         try:
+            connection.response_class = partial(_FinalResponse, is_frozen=is_frozen)  # type: ignore[assignment]
             connection.sock.settimeout(timeout)
             with suppress(BrokenPipeError, ConnectionResetError):  # It may have refused before reading the whole body.
                 connection.request(method, self._prefix + path, body, {"Connection": "processing", **headers})
-            return Reply(connection, self._idle)
+            reply, self._heard_at = Reply(connection, self._idle), time.monotonic()
+            return reply
         except BaseException:
             connection.close()
             self.close()  # The idle ones are likely to be as dead.
@@ -110,13 +172,12 @@ class Server:
             while True:
                 self._idle.pop().close()
 
-    def _connect(self) -> http.client.HTTPConnection:
+    def _connect(self, timeout: float) -> http.client.HTTPConnection:
         connection = (
-            http.client.HTTPSConnection(self._host, self._port, timeout=CONNECT_TIMEOUT, context=self._tls)
+            http.client.HTTPSConnection(self._host, self._port, timeout=timeout, context=self._tls)
             if self._tls
-            else http.client.HTTPConnection(self._host, self._port, timeout=CONNECT_TIMEOUT)
+            else http.client.HTTPConnection(self._host, self._port, timeout=timeout)
         )
-        connection.response_class = _FinalResponse
         try:
             connection.connect()
         except OSError as error:

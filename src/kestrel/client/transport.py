@@ -7,6 +7,7 @@ import ssl
 import threading
 import time
 from collections.abc import Iterator, Mapping
+from functools import partial
 from pathlib import Path
 from typing import Any
 from urllib.parse import quote_plus, urlencode
@@ -14,7 +15,7 @@ from urllib.parse import quote_plus, urlencode
 import msgspec
 
 from kestrel import __version__
-from kestrel.client.connections import BROKEN, Absent, Reply, Server, trusting
+from kestrel.client.connections import BROKEN, CONNECT_TIMEOUT, Absent, Reply, Server, trusting
 from kestrel.client.partly_done import NOTHING_DONE, amended
 from kestrel.client.profile import Profile
 from kestrel.client.session import load_session, renewal_beside, renewing, save_session
@@ -197,12 +198,22 @@ class Transport:
         if self.profile.account:
             headers["X-Rucio-Account"] = quote_plus(self.profile.account)
         urls, url = list(self._servers), self.url
+        if several := len(urls) > 1:
+            headers["Prefer"] = "wait=0"  # A server that cannot reach the catalogue may be the only one.
         started, allowed, tries = time.monotonic(), min(ABSENCE, self.patience), 0
         while True:
             away = 0
             headers["X-Kestrel-Try"] = f"{call.id}/{next(call.numbers)}"
             try:
-                response = self._servers[url].send(method, path, body, headers, timeout)
+                response = self._servers[url].send(
+                    method,
+                    path,
+                    body,
+                    headers,
+                    timeout,
+                    to_connect=CONNECT_TIMEOUT / 2 if tries < len(urls) - 1 else CONNECT_TIMEOUT,
+                    is_frozen=partial(self._is_frozen, url) if several else None,
+                )
                 if not streaming or response.status != 200:
                     response.read()
             except BROKEN as error:
@@ -226,6 +237,11 @@ class Transport:
                 if time.monotonic() - started >= allowed or isinstance(failure, InvalidObject):
                     raise failure
                 time.sleep(away + random.uniform(0.5, 1) * min(0.05 * 2 ** (tries // len(urls)), 1))
+
+    def _is_frozen(self, url: str) -> bool:
+        """If no other answers either, they may all be busy, or the fault may be at this end."""
+        others = (server for each, server in self._servers.items() if each != url)
+        return not self._servers[url].is_there() and any(server.is_there() for server in others)
 
     def _prefer(self, url: str) -> None:
         if url != self.url:

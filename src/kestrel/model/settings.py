@@ -98,6 +98,12 @@ API_RATE = _define("api.rate", "5000", parse_positive, "Calls a second that an a
 API_CALLS_AT_ONCE = _define(
     "api.calls_at_once", "10000", parse_positive, "Calls in progress in one API process; an account may have half."
 )
+API_OUTAGE_PATIENCE = _define(
+    "api.outage_patience",
+    "8s",
+    read_duration,
+    "Calls are held for this long after the catalogue or a cell has gone silent, as in a failover. Then they get 503.",
+)
 API_PROXIES = _define("api.proxies", "", parse_networks, "Addresses or networks whose X-Forwarded-For is believed.")
 OIDC_ISSUER = _define(
     "oidc.issuer",

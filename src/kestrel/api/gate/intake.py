@@ -111,6 +111,9 @@ class Intake:
         while self.swamped or any(self._waiting.values()):
             await asyncio.sleep(REVIEW_EVERY)
             now = time.monotonic()
-            for line in self._lines.values():
-                line.review(now)
+            for (_, cell, _), line in self._lines.items():
+                if self._context.at(max(cell, 0)).db.may_be_failing_over:
+                    line.excuse()
+                else:
+                    line.review(now)
             self.swamped = any(line.is_swamped(now) for line in self._lines.values())

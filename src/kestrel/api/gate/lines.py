@@ -113,6 +113,10 @@ class Line:
                 if not queue:
                     del self._queues[key]
 
+    def excuse(self) -> None:
+        """Its waits so far say nothing of the load."""
+        self._slow_since = math.inf
+
     def _is_owed(self, party: Hashable) -> bool:
         """Shares may take it to twice its width, and parties' first calls to three times."""
         if held := self._held.get(party):

@@ -1,10 +1,11 @@
-"""While the catalogue is away, calls are refused rather than held.
+"""While the catalogue is away, calls are held for as long as a failover takes, and after that refused.
 
 A client whose call is held hangs up in the end, and needs a new connection for its next try. When all do so at once,
 their handshakes leave no time for answers. While the catalogue is there, the clients of slow calls are told to wait.
 """
 
 import math
+import re
 import time
 
 from kestrel.api import replies
@@ -18,17 +19,18 @@ REASSURE_EVERY = 2.0
 UNSTEADY_GAP = 2.5  # Between two looks. The catalogue ends a transaction that is left alone for a little longer.
 RUCIOS_PATIENCE = 560.0  # Seconds. That client waits 600 for an answer, and asks twice more after a 503.
 AWAY = "The catalogue is not answering. It is safe to try again."
+_NO_WAIT = re.compile(rb"\bwait *= *0+\b")
 
 
 class Outages:
     def __init__(self, db: Database) -> None:
         self._db = db
-        self._away = False
+        self._away = self._holding = False
         self._calls: dict[Request, float] = {}  # When each began, oldest first.
         self._reassured_at = self._watched_at = self._unsteady_at = 0.0
 
     def enter(self, request: Request, now: float) -> None:
-        if self._away and not would_rather_wait(request):
+        if self._away and not is_held(request, self._db):
             raise away(self._db)
         self._calls[request] = now
 
@@ -49,7 +51,7 @@ class Outages:
         try:
             await self._db.watch(self._note_silence)
         finally:  # While calls are refused, none is there to bring on another look.
-            self._away = False
+            self._away, self._db.silent_since = False, math.inf
         if (now := time.monotonic()) - self._reassured_at > REASSURE_EVERY:
             self._reassured_at = now
             for request, began in self._calls.items():
@@ -57,14 +59,15 @@ class Outages:
                     request.reassure()
 
     def _note_silence(self, silent: bool) -> None:
-        if silent and not self._away:
+        holding = self._db.may_be_failing_over
+        if silent and (not self._away or holding != self._holding):
             self._turn_away()
-        self._away = silent
+        self._away, self._holding = silent, holding
 
     def _turn_away(self) -> None:
-        refusal, now = replies.error_reply(away(self._db)), time.monotonic()
+        refusal = replies.error_reply(away(self._db))
         for request, began in self._calls.items():
-            if now - began < LONG_CALL and not would_rather_wait(request):
+            if began > self._db.silent_since - LONG_CALL and not is_held(request, self._db):
                 request.dismiss(refusal)
 
 
@@ -78,4 +81,14 @@ def from_stock_client(request: Request) -> bool:
 
 
 def would_rather_wait(request: Request) -> bool:
-    return from_stock_client(request) or b"wait" in request.headers.get(b"prefer", b"")
+    return from_stock_client(request) or (b"wait" in request.headers.get(b"prefer", b"") and not _is_hasty(request))
+
+
+def is_held(request: Request, db: Database) -> bool:
+    """While that cell is silent."""
+    return would_rather_wait(request) or (db.may_be_failing_over and not _is_hasty(request))
+
+
+def _is_hasty(request: Request) -> bool:
+    """It has other servers to try, and this one may be the only one that is cut off."""
+    return bool(_NO_WAIT.search(request.headers.get(b"prefer", b"")))

@@ -17,7 +17,7 @@ from weakref import WeakSet
 
 import asyncpg
 
-from kestrel.catalogue.db import allowances, own_server, timekeeping, verdicts
+from kestrel.catalogue.db import allowances, last_commits, own_server, timekeeping, verdicts
 from kestrel.catalogue.db.across import Crossing
 from kestrel.catalogue.db.connections import BORROWER, SESSION, Pool, Silenced, for_everyone
 from kestrel.catalogue.db.directory import Directory
@@ -32,6 +32,7 @@ from kestrel.model.errors import KestrelError, ServiceUnavailable
 from kestrel.model.funds import Uncounted
 from kestrel.model.grid import Grid, KeyRecord
 from kestrel.model.links import Break
+from kestrel.model.settings import API_OUTAGE_PATIENCE
 from kestrel.model.stores import Store
 from kestrel.net.clock import CellClock, clock, steady
 
@@ -122,6 +123,8 @@ class Database:
         self._borrowers = asyncio.Semaphore(size)  # They wait for no turn in any pool.
         self._probe: asyncio.Future[tuple[bool | BaseException]] | None = None  # Slow crossings share it.
         self.vouched_for = False  # Its steward has lately said that it commits.
+        self.serves_callers = False  # It sees a failover out for them, so that no call fails.
+        self.silent_since = math.inf  # As `watch` has found, whoever takes its verdicts.
         self._fences = 0
         self.url, self._size, self._own = url, size, True
         self._cells: dict[int, Database] = {}  # All the cells of one process share this.
@@ -134,6 +137,7 @@ class Database:
             self._cells.setdefault(self.grid.cell, self)
             self._cells[number] = other = self.beside(self.grid.cells[number])
             other.pool.on_estranged, other.send, other._cells = self.pool.on_estranged, self.send, self._cells
+            other.serves_callers = self.serves_callers
             other.grid, other.pool.listed, other.pool.visiting = self.grid.lent_to(number), True, True
         return self._cells[number]
 
@@ -141,6 +145,12 @@ class Database:
     def silent(self) -> bool:
         """As `watch` has found."""
         return self.pool.silent
+
+    @property
+    def may_be_failing_over(self) -> bool:
+        """It is silent, but not yet for so long that calls are refused."""
+        lasted = time.monotonic() - self.silent_since
+        return self.serves_callers and 0 <= lasted < self.grid[API_OUTAGE_PATIENCE].total_seconds()
 
     @property
     def clock(self) -> CellClock:
@@ -166,10 +176,13 @@ class Database:
             await self.allow_for_distance(fence)
             quiet, step = 0.0, SILENT_AFTER / 16
             while not fence.done():
-                note(quiet >= (patience or (CUT_OFF_AFTER if self.vouched_for else SILENT_AFTER)))
+                silent = quiet >= (patience or (CUT_OFF_AFTER if self.vouched_for else SILENT_AFTER))
+                self.silent_since = min(self.silent_since, time.monotonic()) if silent else math.inf
+                note(silent)
                 fences = self._fences
                 await asyncio.wait([fence], timeout=step)
                 quiet = quiet + step if fences == self._fences else 0
+        self.silent_since = math.inf
         note(False)
 
     async def allow_for_distance(self, fence: asyncio.Task[None]) -> None:
@@ -331,7 +344,7 @@ class Database:
             if isinstance(outcome, Away):
                 await self._await_cell(outcome)
             if isinstance(outcome, Silenced):  # The next try lets its borrower choose to wait.
-                if silenced and time.monotonic() - began > READ_PATIENCE:
+                if silenced and time.monotonic() - began > READ_PATIENCE and not self.may_be_failing_over:
                     raise not_answering(self.grid.cell) from Away(self.grid.cell)
                 silenced = True
             elif time.monotonic() - began > PATIENCE * stretch:
@@ -351,6 +364,7 @@ class Database:
         """Refusals and conflicts are returned, not raised, so that their connection goes back to the pool."""
         committing = committed = whole = False
         crossing: Crossing | None = None
+        commit: last_commits.Commit | None = None
         untimed = long or needs.untimed
         opening = UNPINNED.format("") if long else UNTIMED if untimed else _timed(needs.stretch)
         reset = "; RESET transaction_timeout" if untimed else ""
@@ -377,8 +391,9 @@ class Database:
                         if crossing and crossing.others:
                             await crossing.prepare()
                         reached = await own_server.reached(connection) if self.pool.memory.is_needed else None
-                        committing = True
-                        await connection.execute(f"{tx.last_checks()}; EXECUTE fence; COMMIT{reset}")
+                        committing, commit = True, last_commits.next_of(connection) if self.serves_callers else None
+                        noted = commit.statement if commit else ""
+                        await connection.execute(f"{tx.last_checks()}; {noted}; EXECUTE fence; COMMIT{reset}")
                     except (KestrelError, UNSENT, SHORT, Uncounted, *CONFLICTS) as refusal:
                         committing, outcome = False, refusal
                         await connection.execute(f"ROLLBACK; EXECUTE fence{reset}")
@@ -391,7 +406,10 @@ class Database:
                         whole = not (crossing and crossing.others) or await crossing.commit()
         except ConnectionError as error:
             if committing and not committed:
-                raise self._unavailable("went away while saving. It is safe to try again.") from error
+                if (known := await self._took_effect(commit)) is None:
+                    raise self._unavailable("went away while saving. It is safe to try again.") from error
+                committed, whole = known, not (crossing and crossing.others)
+                self.pool.memory.note(reached if committed else None)
             if not committed:
                 raise
         if committed and tx.wakes:
@@ -418,6 +436,18 @@ class Database:
             needs.borrowing = True
             needs.counted.update(outcome.accounts if isinstance(outcome, Uncounted) else ())
         return outcome
+
+    async def _took_effect(self, commit: last_commits.Commit | None) -> bool | None:
+        """None if that cannot be found out in time."""
+
+        async def ask(commit: last_commits.Commit) -> bool:
+            async with self.pool.borrow(DEADLINE) as connection:
+                return await last_commits.took_effect(connection, commit)
+
+        with suppress(ServiceUnavailable, TimeoutError), for_everyone():
+            async with asyncio.timeout(PATIENCE):
+                return await self._persist(partial(ask, commit)) if commit else None
+        return None
 
     async def _borrow_ahead(self, short: allowances.Short) -> None:
         """One try. If that fails, the work borrows for itself, and finds out why."""
@@ -506,7 +536,8 @@ class Database:
 
     async def _is_current(self, connection: asyncpg.Connection, first: str, grid: Grid) -> bool:
         if connection not in self._prepared:  # Not on connecting, since a migration would hold up `await_fence`.
-            await connection.execute(PREPARED.format(fence=FENCE))
+            own = last_commits.PREPARED if self.serves_callers else ""
+            await connection.execute(f"{PREPARED.format(fence=FENCE)}; {own}")
             self._prepared.add(connection)
         # The row count of the last statement comes back with its status, which saves a round trip.
         status = await connection.execute(f"{first}; EXECUTE grid_is({grid.version:d})")

@@ -12,6 +12,7 @@ from uuid import UUID
 
 import msgspec
 
+from kestrel.catalogue.db import last_commits
 from kestrel.catalogue.db.database import T, Work
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.model.errors import Conflict, KestrelError
@@ -139,3 +140,4 @@ async def merged(tx: Tx, these: set[Try]) -> AsyncIterator[None]:
 
 async def forget(tx: Tx, age: timedelta) -> None:
     await tx.execute(FORGET, max(age, KEPT_AT_LEAST))
+    await tx.execute(last_commits.FORGET)
