@@ -49,6 +49,7 @@ def faults(cluster, nodes, probe, rng):
         "primary restarted with an empty disk": lambda primary, _: wipe(primary),
         "synchronous standby's machine dead": lambda _, standby: until_writes_flow(nodes.down(standby)),
         "synchronous standby's machine frozen": lambda _, standby: silence(standby),
+        "switch-over": lambda *_: cluster.cli("switch-over"),
         "all three killed and restarted": lambda *_: blackout(),
     }
 

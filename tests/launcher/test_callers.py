@@ -84,3 +84,16 @@ def test_a_call_that_the_proxy_sends_again_is_done_once(cluster):
     calls = once, once, {"X-Kestrel-Call": str(uuid4())}, {"X-Kestrel-Call": "no id"}
     replies = [http("POST", "/dids/demo/sent-again", {"type": "DATASET"}, headers) for headers in calls]
     assert [reply.status_code for reply in replies] == [201, 201, 409, 400]
+
+
+def test_no_call_fails_in_a_switch_over_or_when_the_nodes_are_restarted(cluster):
+    primary, standby, _ = (nodes := Nodes(cluster)).settle()
+    with callers(cluster, cluster.url) as go_on:
+        assert cluster.json("switch-over") == {"cell": 0, "from": primary, "primary": standby}
+        go_on()
+        assert nodes.settle()[0] == standby
+        handed_over = cluster.log(f"{standby}-watchdog").count("hands over")
+        cluster.cli("restart", standby)
+    assert cluster.log(f"{standby}-watchdog").count("hands over") == handed_over + 1
+    assert nodes.settle()[0] != standby
+    assert "no replicated catalogue node of cell 1" in cluster.cli("switch-over", "--cell", "1", check=False).stderr

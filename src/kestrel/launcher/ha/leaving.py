@@ -3,6 +3,7 @@
 For some seconds after a machine has stopped, only one node may lead. If etcd lost its majority then, that would stay
 so. So the machines stop in the order in which they said that they would, each once two nodes that run are named.
 A named node is slow to say so. If the third goes first, no name has to change, and it need not be fit to take one.
+A primary whose fellows both stay first hands its role over.
 """
 
 import asyncio
@@ -12,6 +13,7 @@ from contextlib import suppress
 
 import aiohttp
 
+from kestrel.launcher.ha import switch_over
 from kestrel.launcher.ha.consensus import Consensus, Unanswered, View
 from kestrel.launcher.ha.health import is_in_step
 from kestrel.launcher.ha.node import Address, Node, ask_patroni
@@ -36,7 +38,11 @@ async def wait_for_turn(node: Node) -> None:
                 if not said and not await _defers(node, session, consensus, voting, time.monotonic() - began):
                     said = bool(await consensus.note(f"leaving/{node.name}", b""))
                 view = await consensus.view()
-                if not view.system or (said and is_turn_of(node.name, view, voting, running)):
+                if not view.system:
+                    return
+                if said and is_turn_of(node.name, view, voting, running):
+                    if view.leader == node.name and len(running) == len(node.group) and _others_stay(node, view):
+                        await switch_over.hand_over(node, consensus)
                     return
             if time.monotonic() - began > (_LONG_PATIENCE if len(running) > 1 else _PATIENCE):
                 log.warning(
@@ -51,6 +57,10 @@ def is_turn_of(name: str, view: View, voting: set[str], running: set[str]) -> bo
     named, own = {view.leader, view.synchronous}, view.revisions.get(f"leaving/{name}", 0)
     ahead = any(0 < _said_at(other, view) < own for other in voting | named)
     return not ahead and view.leader == view.last_primary and named <= running
+
+
+def _others_stay(node: Node, view: View) -> bool:
+    return not any(_said_at(other.name, view) for other in node.others)
 
 
 def _said_at(name: str | None, view: View) -> int:

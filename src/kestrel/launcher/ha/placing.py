@@ -18,9 +18,9 @@ import msgspec
 
 from kestrel.decisions.nodes import roles
 from kestrel.decisions.nodes.roles import Place, Roles
-from kestrel.launcher.ha import wishes
+from kestrel.launcher.ha import switch_over, wishes
 from kestrel.launcher.ha.consensus import Consensus, Unanswered, View
-from kestrel.launcher.ha.node import Node, ask_patroni
+from kestrel.launcher.ha.node import Node
 from kestrel.launcher.ha.node_reports import SAMPLES, NodeReports
 from kestrel.launcher.processes.roster import Roster
 
@@ -34,7 +34,7 @@ class Placing:
     def __init__(
         self, node: Node, session: aiohttp.ClientSession, reports: NodeReports, view: Callable[[], View]
     ) -> None:
-        self._node, self._session, self._reports, self._view = node, session, reports, view
+        self._node, self._reports, self._view = node, reports, view
         self._consensus = Consensus(session, node.group)
         self._to_apis: dict[str, deque[float]] = defaultdict(partial(deque, maxlen=SAMPLES))
 
@@ -91,8 +91,7 @@ class Placing:
                     continue  # An upgrade may have moved the primary, to compare it as a standby.
                 await self._consensus.note("moves", msgspec.json.encode([*moves, time.time()]))
                 log.warning("The primary belongs on %s, so %s hands over.", rising, view.leader)
-                request = {"leader": view.leader, "candidate": rising}
-                await ask_patroni(self._session, self._node.address, "POST", "switchover", request)
+                await switch_over.hand_over(self._node, self._consensus)
                 looks = 0
 
     def _goal(self, view: View) -> Roles | None:

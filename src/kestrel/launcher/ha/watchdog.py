@@ -29,6 +29,7 @@ from kestrel.launcher.ha import (
     relaying,
     replaying,
     stuck,
+    switch_over,
     timelines,
     words,
 )
@@ -71,6 +72,7 @@ async def watch(node: Node, silence: timedelta, standby_silence: timedelta, role
             watchdog.give_way_when_full(stepping_out.reports),
             stuck.end_stuck_processes(node, watchdog.leader_now),
             stepping_out.run(),
+            switch_over.when_asked(node, Consensus(session, node.group), lambda: watchdog.view),
             relaying.catch_up_from_standby(node, stepping_out.reports, lambda: watchdog.view),
             etcd_lead.keep_away(node, session, stepping_out.reports, lambda: watchdog.view),
             Placing(node, session, stepping_out.reports, lambda: watchdog.view).run(role, api_urls),

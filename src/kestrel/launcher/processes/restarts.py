@@ -2,11 +2,12 @@
 
 import asyncio
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 
 from kestrel.launcher.database.founding import wait_until_founded
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
-from kestrel.launcher.ha import eras
+from kestrel.launcher.ha import eras, switch_over
 from kestrel.launcher.ha.health import wait_until_redundant
 from kestrel.launcher.ha.node import NODE_NAMES
 from kestrel.launcher.planning.plan import Plan
@@ -53,10 +54,22 @@ async def roll(directory: Directory, entries: Sequence[Entry], report: Callable[
             continue
         report(name)
         await _wait_for_catalogue(plan, directory, entry, but_own=entry.role == "etcd")  # It may be the one that hangs.
+        await _hand_over(plan, directory, entry)
         async with relieved(plan, directory, entry):
             await asyncio.to_thread(entry.stop)
             await wait_until_serving(plan, directory, [name])
         await _wait_for_catalogue(plan, directory, entry)
+
+
+async def _hand_over(plan: Plan, directory: Directory, entry: Entry) -> None:
+    """If it is a primary's Patroni, which would take the server with it."""
+    for group in plan.groups(directory):
+        for node in group.nodes.values():
+            its_patroni = entry.name == group.directory.program(node.name, "patroni") and eras.is_whole(node)
+            if its_patroni and await group.catalogue.primary(group.directory) == node.name:
+                with suppress(LaunchError):  # The restart then causes a failover.
+                    await switch_over.ask(node)
+                await wait_until_redundant(node, NODE_NAMES)
 
 
 def _in_interim(plan: Plan, directory: Directory) -> bool:
