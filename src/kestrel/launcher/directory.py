@@ -60,6 +60,11 @@ class Directory:
         return self.root / "processes.json"
 
     @property
+    def renewal(self) -> Path:
+        """The installation that the supervisor is asked to go on with."""
+        return self.root / "renewal.json"
+
+    @property
     def seen_eras(self) -> Path:
         return self.root / "eras"
 

@@ -17,7 +17,7 @@ from kestrel.launcher.database.group import Group
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.planning.plan import Plan
-from kestrel.launcher.processes import programs, roster, vitals
+from kestrel.launcher.processes import programs, renewal, roster, vitals
 from kestrel.launcher.processes.ports import require_free
 from kestrel.launcher.processes.readiness import wait_until_serving
 from kestrel.launcher.processes.roster import Roster, Running
@@ -34,24 +34,29 @@ class Machine:
         self._awaited = "the catalogue"
         self._closed: str | None = None
 
-    async def run(self, on_ready: Callable[[str | None], None], owner: Running | None) -> None:
+    async def run(self, on_ready: Callable[[str | None], None], owner: Running | None, *, adopt: bool = False) -> None:
         """Runs until SIGTERM or SIGINT, or until `owner` has ended. `on_ready` is told why cell 0 is closed."""
-        clear_leftovers(self._directory, self._plan)
+        if not adopt:
+            clear_leftovers(self._directory, self._plan)
         if self._groups:
             belonging.note_earlier_release(self._directory)
         for group in self._groups:
             group.check()
-        require_free(self._plan.bind, self._plan.ports())
-        shutil.rmtree(self._directory.holds, ignore_errors=True)
-        stop = asyncio.Event()
+        if not adopt:
+            require_free(self._plan.bind, self._plan.ports())
+            shutil.rmtree(self._directory.holds, ignore_errors=True)
+        stop, renew = asyncio.Event(), asyncio.Event()
+        asyncio.get_running_loop().add_signal_handler(renewal.SIGNAL, renew.set)
         for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
             asyncio.get_running_loop().add_signal_handler(number, stop.set)
         try:
             async with (
-                Supervisor(self._directory) as supervisor,
+                Supervisor(self._directory, Roster.load(self._directory) if adopt else None) as supervisor,
                 aclosing(OtherCells(self._directory, self._plan, supervisor)) as others,
             ):
                 stopped = asyncio.create_task(_until_stopped(stop, owner))
+                renewing = asyncio.create_task(self._renew_when_asked(renew, supervisor, owner))
+                stopped.add_done_callback(lambda _: renewing.cancel())
                 await self._start_or_fail(supervisor, others, stopped)
                 others.watch_plan()
                 supervisor.declare_ready()
@@ -61,6 +66,11 @@ class Machine:
                 reporting.cancel()
         finally:
             clear_leftovers(self._directory, self._plan)
+
+    async def _renew_when_asked(self, asked: asyncio.Event, supervisor: Supervisor, owner: Running | None) -> None:
+        await asked.wait()
+        await supervisor.prepare_successor()
+        renewal.carry_out(self._directory, owner.pid if owner else None)
 
     async def _start_or_fail(self, supervisor: Supervisor, others: OtherCells, stopped: asyncio.Task[None]) -> None:
         starting = asyncio.create_task(self._start(supervisor, others))

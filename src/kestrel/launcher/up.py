@@ -30,6 +30,7 @@ def up(
     *,
     detach: bool,
     owner: int | None,
+    adopt: bool = False,
 ) -> None:
     """`announce` is also told why cell 0 is closed, if it is."""
     running = Roster.load(directory)
@@ -70,7 +71,8 @@ def up(
         if plan.founding:
             write_client_config(directory, plan.api_urls, plan.founding.root_password)
         try:
-            asyncio.run(Machine(directory, plan, changes).run(on_ready, Running.of(owner) if owner else None))
+            machine = Machine(directory, plan, changes)
+            asyncio.run(machine.run(on_ready, Running.of(owner) if owner else None, adopt=adopt))
         except (KestrelError, asyncpg.PostgresError, asyncpg.InterfaceError) as error:
             if previous:  # So that a plain `kestrel up` brings back what worked.
                 previous.save(directory)

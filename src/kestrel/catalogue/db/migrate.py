@@ -2,6 +2,10 @@
 
 One is SQL, or Python with `async def upgrade(connection)`, to which jsonb comes decoded. All that are missing make one
 transaction. A process refuses a catalogue with a migration that it does not know.
+
+So that an upgrade needs no stop, a release has two kinds, known by their names:
+- First NAME.expand.sql. The release before works on beside it, and does not refuse it.
+- Last NAME.final.sql. The new release works with it and without. It waits until no older process is left.
 """
 
 import asyncio
@@ -22,6 +26,14 @@ from kestrel.model.errors import KestrelError, ServiceUnavailable
 
 MIGRATIONS = sorted((Path(__file__).parents[1] / "migrations").glob("[0-9]*"))
 ATTEMPTS = 15
+_BRIEF_WAITS = (
+    0.25,
+    0.25,
+    0.25,
+    0.5,
+    0.5,
+    1.2,
+)  # Seconds for each lock, in the first attempts. All work waits meanwhile.
 OLDEST_SERVER = 17  # The first with transaction_timeout, which frees what a frozen process holds.
 LEAST_LOCK_SLOTS = 100_000
 _TAKE_TURNS = "SELECT pg_advisory_xact_lock(0, 0)"
@@ -42,24 +54,45 @@ class UnknownSchema(KestrelError):
     pass
 
 
-async def migrate(url: str) -> list[str]:
+def expands(name: str) -> bool:
+    return name.endswith(".expand")
+
+
+def required() -> list[Path]:
+    """All that this release cannot work without."""
+    last = max(index for index, migration in enumerate(MIGRATIONS) if not migration.stem.endswith(".final"))
+    return MIGRATIONS[: last + 1]
+
+
+async def needed(url: str) -> list[str]:
+    """The required ones that it lacks."""
+    connection = await connect_to_primary(url)
+    try:
+        return [migration.stem for migration in await _missing(connection, required())]
+    except asyncpg.UndefinedTableError:
+        return [migration.stem for migration in required()]
+    finally:
+        connection.terminate()
+
+
+async def migrate(url: str, *, finalising: bool = True) -> list[str]:
     """Brings the schema up to date, and returns the names of the migrations that were applied."""
     connection = await connect_to_primary(url)
     try:
         await _check_server(connection)
         await connection.execute(f"{_TAKE_TURNS}; {_TABLE}")
-        for _ in range(ATTEMPTS):
-            if not (missing := await _missing(connection)):
+        for wait in (*_BRIEF_WAITS, *[2] * ATTEMPTS):
+            if not (missing := await _missing(connection, MIGRATIONS if finalising else required())):
                 return []
             await settle_crossings(url, connection)
             try:
-                await _apply(connection, missing, first=f"BEGIN; {_FREEZE_LIMIT}", last="COMMIT")
+                await _apply(connection, missing, first=f"BEGIN; {_FREEZE_LIMIT}", last="COMMIT", wait=wait)
             except (asyncpg.LockNotAvailableError, asyncpg.DeadlockDetectedError):
-                pause = 2
+                pause = wait
             except asyncpg.UniqueViolationError as error:
                 if error.as_dict().get("table_name") != "migrations":  # Otherwise another machine was quicker.
                     raise
-                pause = 0
+                pause = 0.0
             else:
                 return [migration.stem for migration in missing]
             await connection.execute("ROLLBACK")
@@ -71,7 +104,7 @@ async def migrate(url: str) -> list[str]:
 
 async def migrate_privately(connection: asyncpg.Connection) -> None:
     """Only this connection sees the new schema, in a transaction that it must never commit."""
-    if missing := await _missing(connection):
+    if missing := await _missing(connection, MIGRATIONS):
         await _apply(connection, missing, first="BEGIN", last="SELECT")
 
 
@@ -113,7 +146,9 @@ async def settle_crossings(url: str, connection: asyncpg.Connection) -> None:
             ) from error
 
 
-async def _apply(connection: asyncpg.Connection, missing: list[Path], *, first: str, last: str) -> None:
+async def _apply(
+    connection: asyncpg.Connection, missing: list[Path], *, first: str, last: str, wait: float = 2
+) -> None:
     """SQL goes in few messages. The server finishes each alone, so a frozen process holds no lock for it."""
     await connection.set_type_codec("jsonb", schema="pg_catalog", encoder=json.dumps, decoder=json.loads)
     rows = ", ".join(f"('{migration.stem}', false, now())" for migration in missing)
@@ -121,7 +156,7 @@ async def _apply(connection: asyncpg.Connection, missing: list[Path], *, first: 
         first,
         _TAKE_TURNS,
         f"INSERT INTO migrations VALUES {rows}",
-        f"SET LOCAL lock_timeout = '2s'; SELECT pg_advisory_xact_lock({_SCHEMA_LOCK})",
+        f"SET LOCAL lock_timeout = '{wait}s'; SELECT pg_advisory_xact_lock({_SCHEMA_LOCK})",
     ]
     if len(missing) < len(MIGRATIONS):
         message.append(_TURN_AWAY)
@@ -145,16 +180,16 @@ async def _run_python(migration: Path, connection: asyncpg.Connection) -> None:
 
 
 async def check_schema(connection: asyncpg.Connection) -> None:
-    if missing := await _missing(connection):
+    if missing := await _missing(connection, required()):
         raise UnknownSchema(f"The catalogue lacks the migration {missing[0].stem}. Migrate it before starting.")
 
 
-async def _missing(connection: asyncpg.Connection) -> list[Path]:
+async def _missing(connection: asyncpg.Connection, wanted: list[Path]) -> list[Path]:
     applied = {row["name"] for row in await connection.fetch("SELECT name FROM migrations")}
     known = {migration.stem for migration in MIGRATIONS}
-    if unknown := applied - known:
+    if unknown := [name for name in applied - known if not expands(name)]:
         raise UnknownSchema(f"The catalogue has the migration {min(unknown)}, from a later Kestrel. Upgrade this one.")
-    return [migration for migration in MIGRATIONS if migration.stem not in applied]
+    return [migration for migration in wanted if migration.stem not in applied]
 
 
 async def _check_server(connection: asyncpg.Connection) -> None:

@@ -6,6 +6,8 @@ from typing import NamedTuple
 
 import msgspec
 
+import kestrel
+from kestrel.catalogue.db.migrate import MIGRATIONS
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.decisions.traffic.sightings import Report, Sighting
@@ -16,6 +18,7 @@ SQL = statements_beside(__file__)
 
 BEAT = 0.5
 SILENCE = 3.0  # After this many seconds without a beat, a worker's tasks go to others.
+_RELEASE = kestrel.__version__, MIGRATIONS[-1].stem
 _SIGHTINGS = msgspec.json.Decoder(dict[int, Sighting])
 
 
@@ -45,7 +48,19 @@ async def beat(
     """In the process's `own` cell, it also sets the time of day of its `clock`."""
     asked, own_time = steady(), time.time()  # noqa: TID251 (this machine's vote)
     [(latest_event, now, worst, reports, skews, cores, version)] = await tx.rows(
-        SQL.beat, worker, role, host, pid, arrears, SILENCE, sightings or {}, own_time, busy, failing or {}, *rates
+        SQL.beat,
+        worker,
+        role,
+        host,
+        pid,
+        arrears,
+        SILENCE,
+        sightings or {},
+        own_time,
+        busy,
+        failing or {},
+        *rates,
+        *_RELEASE,
     )
     if own:
         clock.note(now.timestamp() + median_skew(skews), asked, steady())

@@ -52,7 +52,9 @@ CREATE TABLE workers (
     commits    double precision NOT NULL DEFAULT 0,
     crossings  double precision NOT NULL DEFAULT 0,
     claims     double precision NOT NULL DEFAULT 0,  -- The names that it is asked to make each second, in any cell.
-    led        jsonb NOT NULL DEFAULT '{}'  -- An API process's `commits` and `crossings` in each other cell.
+    led        jsonb NOT NULL DEFAULT '{}',  -- An API process's `commits` and `crossings` in each other cell.
+    release    text,
+    knows      text  -- The last migration of its release.
 );
 
 -- Which mover writes to each store. A lease lasts as long as its mover's heartbeat.

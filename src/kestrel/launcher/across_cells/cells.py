@@ -11,7 +11,6 @@ import asyncpg
 from kestrel.catalogue.cells import grid_changes, joining, opening
 from kestrel.catalogue.db.connections import CONNECTION_ERRORS
 from kestrel.catalogue.db.database import DEADLINE, Database, side_by_side
-from kestrel.catalogue.db.migrate import migrate
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.restoring import mending
 from kestrel.client.private_files import write_private
@@ -223,14 +222,6 @@ async def spread(first: Group) -> None:
 async def open_if_new(first: Group, cell: int) -> None:
     with closing(_database(first)) as db:
         await grid_changes.note(db, partial(opening.open_if_new, cell=cell))
-
-
-async def migrate_all(url: str) -> list[str]:
-    """Returns the migrations that any cell lacked."""
-    applied = await migrate(url)
-    async with connected(url) as connection:
-        others = await connection.fetch("SELECT * FROM cells WHERE id <> (SELECT id FROM this_cell)")
-    return sorted(set(applied).union(*await side_by_side(migrate(Cell(*row).url(url)) for row in others)))
 
 
 def _database(group: Group) -> Database:

@@ -10,7 +10,7 @@ from contextlib import suppress
 from functools import partial
 
 from kestrel.catalogue.db.database import side_by_side
-from kestrel.catalogue.db.migrate import migrate
+from kestrel.catalogue.db.releases import migrate_unless_in_use
 from kestrel.launcher.across_cells import cells, vouching
 from kestrel.launcher.across_cells.enlarging import enlarge
 from kestrel.launcher.database.founding import system_of
@@ -51,7 +51,7 @@ class OtherCells:
     async def migrate(self) -> None:
         """Before a change to cell 0's grid needs them."""
         if not self._plan.deployed:
-            await side_by_side(group.prepare(partial(migrate, group.url)) for group in self._needed)
+            await side_by_side(group.prepare(partial(migrate_unless_in_use, group.url)) for group in self._needed)
 
     async def compare(self) -> str | None:
         """Closes a cell that has gone back before anything is started on it. Says why, if that is cell 0."""
@@ -62,7 +62,7 @@ class OtherCells:
     async def compare_before_change(self) -> None:
         """A new revision of the grid would hide that cell 0 has lost one."""
         if self._plan.cells and await cells.lists_others(first := self._groups[0]):
-            await migrate(first.url)
+            await migrate_unless_in_use(first.url)
             await self._vouch()
 
     def _directories_here(self) -> list[Group]:
@@ -165,7 +165,7 @@ class OtherCells:
                 awaiting(_RESTARTS)
         if group.admin_url and (why := await cells.awaits_restore(self._groups[0], group)):
             log.warning("%s", why)
-            await group.prepare(partial(migrate, group.url))
+            await group.prepare(partial(migrate_unless_in_use, group.url))
             return self._start_unattended(group)
         serving = self._serve(group)
         if why := await (cells.unless_closed(group, serving) if group.cell in plan.directories else serving):
@@ -205,7 +205,7 @@ class OtherCells:
             return await cells.note_addresses(group, self._groups, self._plan)
 
         async def fill() -> None:
-            await migrate(group.url)
+            await migrate_unless_in_use(group.url)
             await cells.note_addresses(group, self._groups, self._plan)
             await cells.require_same_servers(group, self._plan.readdressed)
             if not await cells.has_joined(group):

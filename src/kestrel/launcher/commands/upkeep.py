@@ -74,14 +74,54 @@ def start(directory: Directory, which: tuple[str, ...]) -> None:
 @click.command(cls=ServerCommand)
 @directory_option
 def migrate(directory: Directory) -> None:
-    """Bring the catalogue's schema up to this version of Kestrel. `kestrel up` does so too."""
-    from kestrel.launcher.across_cells.cells import migrate_all
+    """Bring the catalogue's schema up to this version of Kestrel, for processes that you start yourself.
+
+    While those of the release before still run, it leaves the last step out. Repeat it when you have replaced them.
+    """
+    from kestrel.catalogue.db import releases
     from kestrel.launcher.database import unmarked_stores
     from kestrel.launcher.database.own_server import prepare
 
-    applied = in_catalogue(migrate_all(url := node_config(directory).database_url))
+    applied = in_catalogue(releases.expand(url := node_config(directory).database_url))
+    finals, older = in_catalogue(releases.finalise(url))
+    applied += finals
     for note in in_catalogue(prepare(url)):
         output.warn(note)
     output.show(applied, f"Applied {', '.join(applied)}." if applied else "The schema is up to date.")
+    if older:
+        output.warn(f"Run this again once these are gone: {', '.join(map(str, sorted(older)))}.")
     if notice := unmarked_stores.notice(url):
+        output.warn(notice)
+
+
+@click.command(cls=ServerCommand)
+@directory_option
+@click.option(
+    "--finalise/--no-finalise",
+    default=True,
+    help="Without the last step, you can go back by installing the earlier release and running this again.",
+)
+def upgrade(directory: Directory, finalise: bool) -> None:
+    """Bring a running cluster to the installed release. With several machines, run it on each in turn.
+
+    It migrates the catalogue, and restarts this machine's processes one at a time. Once no process of the release
+    before is left on any machine, it finalises the upgrade.
+    """
+    import msgspec
+
+    import kestrel
+    from kestrel.launcher.database import unmarked_stores
+    from kestrel.launcher.planning.plan import Plan
+    from kestrel.launcher.upgrade import upgrade
+
+    done = in_catalogue(upgrade(directory, output.warn, finalise=finalise))
+    lines = [f"{'The cluster' if done.finalised else 'This machine'} runs Kestrel {kestrel.__version__}."]
+    if done.older:
+        lines.append(f"Next, run `kestrel upgrade` where earlier releases still run: {', '.join(done.older)}.")
+    if not finalise:
+        lines.append("To finalise the upgrade, run `kestrel migrate`.")
+    if done.old_supervisor:
+        lines.append("The supervisor is still the old one. Restart it soon, as by: systemctl restart kestrel")
+    output.show({"release": kestrel.__version__} | msgspec.to_builtins(done), "\n".join(lines))
+    if done.applied and (notice := unmarked_stores.notice(Plan.load(directory).groups(directory)[0].url)):
         output.warn(notice)

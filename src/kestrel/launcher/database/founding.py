@@ -13,7 +13,7 @@ from kestrel.catalogue.admin.bootstrap import bootstrap
 from kestrel.catalogue.cells import grid_changes
 from kestrel.catalogue.db.connections import CONNECTION_ERRORS, SYSTEM
 from kestrel.catalogue.db.database import Database
-from kestrel.catalogue.db.migrate import migrate
+from kestrel.catalogue.db.releases import migrate_unless_in_use
 from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.catalogue.grid import settings, stores
 from kestrel.launcher.database.contents import Contents, Founding
@@ -96,7 +96,7 @@ async def fill(url: str, founding: Founding, changes: Contents) -> None:
         await stores.note_stand_ins(tx, changes.standin_kinds)
         await settings.change(tx, contents.settings)
 
-    await migrate(url)
+    await migrate_unless_in_use(url)
     with closing(Database(url, "launcher", size=1)) as database:
         await database.run(partial(grid_changes.whole, work=work), long=True)
 

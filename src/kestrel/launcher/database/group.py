@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from kestrel.catalogue.db.connections import CONNECTION_ERRORS
-from kestrel.catalogue.db.migrate import MIGRATIONS
+from kestrel.catalogue.db.migrate import required
 from kestrel.launcher.database import belonging, founding
 from kestrel.launcher.database.catalogues import Catalogue, Replicated
 from kestrel.launcher.database.postgres import Sizing
@@ -77,7 +77,7 @@ class Group:
         await founding.wait_until_founded(self.url)
         await self._require_own()
         if isinstance(self.catalogue, Replicated):  # An upgrade may first compare its nodes, for hours.
-            await founding.wait_until(self.url, _MIGRATED, [migration.stem for migration in MIGRATIONS])
+            await founding.wait_until(self.url, _MIGRATED, [migration.stem for migration in required()])
 
     async def prepare(self, fill: Callable[[], Awaitable[T]]) -> T:
         """Makes the database unless there has been one, and has it filled. Either may be repeated."""

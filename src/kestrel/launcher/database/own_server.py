@@ -7,6 +7,7 @@ from kestrel.catalogue.admin import draining
 from kestrel.catalogue.db import own_server
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.migrate import migrate
+from kestrel.catalogue.db.releases import migrate_unless_in_use
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import settings
 from kestrel.catalogue.policy import quotas
@@ -32,7 +33,7 @@ async def prepare(url: str) -> list[str]:
 
     if await founding.is_run_by_kestrel(url):
         return []
-    await migrate(url)
+    await migrate_unless_in_use(url)
     with mending.opened(url) as db:
         await db.run(watch)
         notes = [_RENUMBERED] if await _renumber_if_ahead(db) else []

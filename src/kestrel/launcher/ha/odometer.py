@@ -57,7 +57,7 @@ class Odometer:
 
     def command(self, *member: str | Path, reached_as: counted.Member | None = None) -> list[str]:
         """Runs the member, counts for as long as that does, and ends as it did."""
-        own = self.beside_log, self.on_disk, self.lock, json.dumps(reached_as)
+        own = self.beside_log, self.on_disk, self.lock, *[json.dumps(reached_as)] * bool(reached_as)
         return [sys.executable, "-P", "-m", __name__, *map(str, (*own, *member))]
 
 
@@ -121,5 +121,5 @@ def _write(path: Path, count: int) -> None:
 
 
 if __name__ == "__main__":
-    address = json.loads(sys.argv[4])
-    _run(Odometer(*map(Path, sys.argv[1:4])), address and counted.Member(*address), sys.argv[5:])
+    address = counted.Member(*json.loads(sys.argv.pop(4))) if sys.argv[4].startswith("[") else None
+    _run(Odometer(*map(Path, sys.argv[1:4])), address, sys.argv[4:])

@@ -18,7 +18,8 @@ from kestrel.model.node import LAUNCHED_ROLES
 
 
 async def wait_until_serving(plan: Plan, directory: Directory, names: Collection[str]) -> None:
-    waiting = set(names)
+    """One that the operator has stopped is not waited for."""
+    waiting = {name for name in names if not (directory.holds / name).exists()}
     stores = standins.by_process(plan.standins, plan.options)
     read_at = {name: one.port for name, one in readers.by_process(plan.readers, plan.reader_processes).items()}
     while True:

@@ -1,4 +1,4 @@
-"""A second API process, which keeps the port open while a machine's only one restarts.
+"""A second API process, which keeps the port open while a machine's only one restarts, or a migration ends all.
 
 Rucio's client spends all its tries on a closed port within milliseconds, and then leaves its upload out of its dataset.
 """
@@ -11,9 +11,11 @@ from contextlib import asynccontextmanager, suppress
 import psutil
 from msgspec import structs
 
+from kestrel.catalogue.db import migrate
+from kestrel.catalogue.db.connections import CONNECTION_ERRORS
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.planning.plan import Plan
-from kestrel.launcher.processes import tether
+from kestrel.launcher.processes import renewal, tether
 from kestrel.launcher.processes.readiness import api_is_serving
 from kestrel.launcher.processes.roster import Entry, Roster, Running
 from kestrel.launcher.processes.supervisor import kestrel_run
@@ -41,20 +43,46 @@ async def relieved(plan: Plan, directory: Directory, entry: Entry) -> AsyncItera
         await child.wait()
 
 
-async def _start_like(directory: Directory, entry: Entry) -> asyncio.subprocess.Process | None:
+@asynccontextmanager
+async def ready_for_migration(directory: Directory) -> AsyncIterator[None]:
+    """It has loaded this release's code by the time that the body begins, and listens as soon as it can."""
+    entry = next((one for one in Roster.load(directory).entries.values() if one.role == "api" and one.find()), None)
+    if not entry or not (child := await _start_like(directory, entry, "--once-migrated")):
+        yield
+        return
+    try:
+        assert child.stdout
+        await child.stdout.readline()
+        yield
+    finally:
+        await asyncio.to_thread(structs.replace(entry, running=Running.of(child.pid)).stop)
+        await child.wait()
+
+
+async def await_migration(url: str) -> None:
+    """In that process."""
+    print(flush=True)
+    while True:
+        with suppress(*CONNECTION_ERRORS):
+            if not await migrate.needed(url):
+                return
+        await asyncio.sleep(0.02)
+
+
+async def _start_like(directory: Directory, entry: Entry, *options: str) -> asyncio.subprocess.Process | None:
     """With the user and the environment that the supervisor gave the original. None if that has just ended."""
     if not (original := entry.find()):
         return None
     try:
-        environment, user, group = original.environ(), original.uids().real, original.gids().real
+        environment, user, group = renewal.environment_of(original), original.uids().real, original.gids().real
     except psutil.Error:
         return None
     environment.pop(kept_port.VARIABLE, None)
     with directory.log(entry.name).open("ab") as output:
         return await asyncio.create_subprocess_exec(
-            *tether.command(*await kestrel_run(entry.role)(False)),
+            *tether.command(*await kestrel_run(entry.role, *options)(False)),
             stdin=asyncio.subprocess.DEVNULL,
-            stdout=output,
+            stdout=asyncio.subprocess.PIPE,
             stderr=output,
             cwd=directory.root,
             env=environment,

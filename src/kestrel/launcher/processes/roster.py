@@ -77,6 +77,8 @@ class Roster(msgspec.Struct):
     ready: bool = False
     entries: dict[str, Entry] = {}
     cells: dict[int, str] = {}  # What each but the first is waiting for. It is empty for one that is ready.
+    release: str = ""  # The supervisor's, from 0.6 on.
+    renewals: int = 0  # How often it has been replaced while its processes ran on.
 
     @classmethod
     def load(cls, directory: Directory) -> "Roster":

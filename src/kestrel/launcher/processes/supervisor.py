@@ -7,11 +7,12 @@ import signal
 import socket
 import sys
 import time
-from collections.abc import Awaitable, Callable, Coroutine, Iterable, Mapping
-from contextlib import suppress
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
+import kestrel
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.processes.roster import STARTED_BY, Entry, Roster, Running, kill
 from kestrel.net import kept_port
@@ -60,10 +61,31 @@ async def _cancel(tasks: list[asyncio.Task[None]]) -> None:
     await asyncio.gather(*tasks, return_exceptions=True)
 
 
+class _Adopted:
+    """An earlier supervisor's child. Its end counts as one by a signal, since its status may be lost."""
+
+    def __init__(self, running: Running) -> None:
+        self._running = running
+        self.returncode: int | None = None
+
+    async def wait(self) -> int:
+        while self._running.find():
+            await asyncio.sleep(0.05)
+        with suppress(ChildProcessError):
+            if Running.of(self._running.pid) == self._running:
+                os.waitpid(self._running.pid, os.WNOHANG)
+        self.returncode = -signal.SIGKILL
+        return self.returncode
+
+
 class Supervisor:
-    def __init__(self, directory: Directory) -> None:
+    def __init__(self, directory: Directory, predecessor: Roster | None = None) -> None:
+        """It adopts the processes of a `predecessor`, each when it is told to start that program."""
         self._directory = directory
-        self._roster = Roster(Running.of(os.getpid()))
+        self._roster = Roster(Running.of(os.getpid()), release=kestrel.__version__)
+        if predecessor:
+            self._roster.entries, self._roster.renewals = predecessor.entries, predecessor.renewals + 1
+        self._spawning = 0
         self._changed = asyncio.Event()
         self._programs: dict[str, Program] = {}
         self._ports: dict[str, socket.socket] = {}  # By program.
@@ -122,6 +144,13 @@ class Supervisor:
         self._roster.ready = True
         self._save()
 
+    async def prepare_successor(self) -> None:
+        """It must take over before the loop's next turn."""
+        while self._spawning:
+            await asyncio.sleep(0.01)
+        self._roster.ready = False
+        self._save()
+
     def _save(self) -> bool:
         """A full disk must neither prevent the supervision nor end it. The record follows when there is room."""
         try:
@@ -138,13 +167,15 @@ class Supervisor:
             await asyncio.sleep(0.01 if self._save() else 1)
 
     async def _keep_running(self, name: str) -> None:
-        program = self._programs[name]
+        program, earlier = self._programs[name], self._roster.entries.get(name)
         entry = self._roster.entries[program.name] = Entry(
             program.role, program.name, program.stop_signal, program.patience, cell=program.cell
         )
+        if earlier:
+            entry.running, entry.restarts = earlier.running, earlier.restarts
         failures = 0
         while True:
-            while (self._directory.holds / program.name).exists():
+            while (self._directory.holds / program.name).exists() and not entry.running:
                 self._close_port(name)
                 await asyncio.sleep(0.05)
             started, program = time.monotonic(), self._programs[name]
@@ -180,6 +211,8 @@ class Supervisor:
                 if program.outdated:
                     watching = asyncio.create_task(end_when_outdated(program.outdated, limit))
                     await asyncio.sleep(0)  # It takes its first look before the command does.
+                if entry.running:
+                    return await self._attend(program, entry, _Adopted(entry.running))
                 argv = await program.command(gave_up)
                 if (self._directory.holds / program.name).exists():  # Since the command began to wait.
                     return None
@@ -206,7 +239,7 @@ class Supervisor:
     async def _run(self, program: Program, entry: Entry, argv: list[str]) -> int:
         port = self._port_for(program)
         numbers = {name: str(number) for name, number in {**port, STARTED_BY: os.getpid()}.items()}
-        with self._directory.log(program.name).open("ab") as output:
+        with self._directory.log(program.name).open("ab") as output, self._spawn():
             child = await asyncio.create_subprocess_exec(
                 *argv,
                 stdin=asyncio.subprocess.DEVNULL,
@@ -221,6 +254,17 @@ class Supervisor:
             _give_way(child.pid)
         entry.running = Running.of(child.pid)
         self._changed.set()
+        return await self._attend(program, entry, child)
+
+    @contextmanager
+    def _spawn(self) -> Iterator[None]:
+        self._spawning += 1
+        try:
+            yield
+        finally:
+            self._spawning -= 1
+
+    async def _attend(self, program: Program, entry: Entry, child: asyncio.subprocess.Process | _Adopted) -> int:
         tending = asyncio.create_task(program.tend()) if program.tend else None
         try:
             return await child.wait()

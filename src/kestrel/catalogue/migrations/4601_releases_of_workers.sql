@@ -1,0 +1,1 @@
+ALTER TABLE workers ADD release text, ADD knows text;
