@@ -1,12 +1,12 @@
 """A store: one disk or tape endpoint."""
 
 import unicodedata
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import datetime, timedelta
 from enum import StrEnum
 from functools import lru_cache
-from typing import NamedTuple, cast
+from typing import Any, NamedTuple, cast
 
 from kestrel.model.access_keys import AccessKeys
 from kestrel.model.timeline import LEVEL, Timeline, WallTime
@@ -82,6 +82,11 @@ class Downtime(NamedTuple):
 
     def covers(self, now: WallTime) -> bool:
         return self.start <= now and not self.over(now)
+
+
+def own_columns(row: Iterable[tuple[str, Any]]) -> dict[str, Any]:
+    """Of a store's row. The next release may have added others."""
+    return {column: value for column, value in row if column in Store.__dataclass_fields__}
 
 
 @dataclass(frozen=True, slots=True)

@@ -33,7 +33,7 @@ from kestrel.model.funds import Uncounted
 from kestrel.model.grid import Grid, KeyRecord
 from kestrel.model.links import Break
 from kestrel.model.settings import API_OUTAGE_PATIENCE
-from kestrel.model.stores import Store
+from kestrel.model.stores import Store, own_columns
 from kestrel.net.clock import CellClock, clock, steady
 
 T = TypeVar("T")
@@ -592,7 +592,7 @@ async def _read_grid(connection: asyncpg.Connection, version: int, last: Grid, i
     )
     timeline = await timekeeping.follow(connection, its_clock)
     return Grid(
-        [Store(**dict(row.items()), timeline=timeline) for row in stores],
+        [Store(**own_columns(row.items()), timeline=timeline) for row in stores],
         {row["key"]: row["value"] for row in settings},
         [KeyRecord(*row) for row in keys],
         version,
@@ -601,7 +601,7 @@ async def _read_grid(connection: asyncpg.Connection, version: int, last: Grid, i
         cells=[Cell(**dict(row.items())) for row in cells],
         revision=revision,
         same_since=since,
-        former=[Store(**dict(row.items())) for row in former],
+        former=[Store(**own_columns(row.items())) for row in former],
         drained_since={store: since for store, since, _ in drains},
         dead=[store for store, _, dead in drains if dead],
         broken=[Break(*row) for row in broken],

@@ -21,7 +21,17 @@ from kestrel.model.errors import InvalidObject, UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.expressions import SWITCHES, attributes_of
 from kestrel.model.names import check_store_word
-from kestrel.model.stores import COMPUTED_ATTRIBUTES, NO_REPORT, Abilities, Downtime, Seal, Store, StoreKind, Sync
+from kestrel.model.stores import (
+    COMPUTED_ATTRIBUTES,
+    NO_REPORT,
+    Abilities,
+    Downtime,
+    Seal,
+    Store,
+    StoreKind,
+    Sync,
+    own_columns,
+)
 from kestrel.model.urls import place_of
 from kestrel.net.clock import clock
 
@@ -35,7 +45,7 @@ _REPORT_URL = re.compile(r"https://[A-Za-z0-9.:\[\]-]+/[!-~]{1,1000}")
 async def hold(tx: Tx) -> dict[str, Store]:
     """The stores by name, as they are now. Nobody else changes the grid until this transaction ends."""
     await tx.execute(SQL.hold)
-    return {row["name"]: Store(**dict(row.items()), timeline=tx.grid.timeline) for row in await tx.rows(SQL.all)}
+    return {row["name"]: Store(**own_columns(row.items()), timeline=tx.grid.timeline) for row in await tx.rows(SQL.all)}
 
 
 async def keep(tx: Tx, store: Store) -> None:

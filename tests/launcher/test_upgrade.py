@@ -1,0 +1,105 @@
+"""`kestrel upgrade`, from the last release and to one that is made up."""
+
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+import kestrel
+from kestrel.launcher.processes.roster import Roster
+from tests.launcher.test_callers import callers
+from tests.support.cluster import Cluster
+from tests.support.nodes import STEADY_ROLES
+from tests.support.proxy import proxy_before
+from tests.support.released import RELEASE_0_5, ReleasedCluster
+
+pytestmark = pytest.mark.slow
+GRID = '[stores.A]\n[stores.B]\n[accounts.root]\nscopes = ["demo"]\nquotas = { "*" = "1TB" }'
+EXPAND = "ALTER TABLE dids ADD later int; ALTER TABLE stores ADD later int; ALTER TABLE rules ADD later int"
+FINAL = "CREATE TABLE finalised ()"
+NEXT = "99.0.0"
+
+
+def pids(cluster, *roles):
+    return {row["pid"] for row in cluster.processes() if row["role"] in roles}
+
+
+def releases(cluster):
+    return {
+        row["release"]
+        for row in cluster.sql("SELECT release FROM workers WHERE seen_at > catalogue_now() - '2s'::interval")
+    }
+
+
+def copy_a_file(cluster, folder, name):
+    (path := folder / name).write_text(name)
+    cluster.client.upload(path, to="A", dataset=f"demo:of-{name}")
+    cluster.client.wait(cluster.client.add_rule(f"demo:of-{name}", where="B").id, timeout=120)
+
+
+@pytest.mark.parametrize("shape", [{"cells": 2}, {"ha": True}], ids=["two cells", "three nodes"])
+def test_a_running_cluster_of_the_last_release_is_upgraded(tmp_path, shape):
+    with ReleasedCluster(tmp_path / "cluster", {}, grid=GRID, commit=RELEASE_0_5, **shape) as cluster:
+        (path := tmp_path / "before").write_text("before")
+        cluster.cli("upload", path, "--to", "A", "--dataset", "demo:old")
+        cluster._source = None
+        ours = "api", "mover", "reaper", "steward", "watchdog", "patroni", "etcd"
+        servers, old = pids(cluster, "catalogue"), pids(cluster, *ours)
+        done = cluster.json("upgrade", timeout=400)
+        assert done["finalised"] and done["applied"] and not done["old_supervisor"]
+        assert not old & pids(cluster, *ours) and (
+            cluster.json("status") and releases(cluster) == {kestrel.__version__}
+        )
+        assert "ha" in shape or pids(cluster, "catalogue") == servers
+        cluster.cli("rule", "add", "demo:old", "one copy at B", "--wait")
+        cluster.kill(name := "catalogue" if "cells" in shape else cluster.primary())  # It is supervised again.
+        cluster.wait_until(lambda: (rows := cluster.processes(name)) and rows[0]["pid"] not in servers)
+        copy_a_file(cluster, tmp_path, "after")
+        cluster.check()
+
+
+@pytest.fixture
+def next_release(tmp_path):
+    package = shutil.copytree(Path(kestrel.__file__).parent, tmp_path / "next" / "kestrel")
+    (init := package / "__init__.py").write_text(init.read_text().replace(kestrel.__version__, NEXT))
+    for name, script in ("9001_wider.expand.sql", EXPAND), ("9002_last.final.sql", FINAL):
+        (package / "catalogue" / "migrations" / name).write_text(script)
+    return {"PYTHONPATH": str(package.parent)}
+
+
+def test_no_call_fails_on_the_way_to_the_next_release_or_back(tmp_path, next_release):
+    def is_finalised():
+        return bool(cluster.sql("SELECT FROM pg_tables WHERE tablename = 'finalised'"))
+
+    with (
+        Cluster(tmp_path / "cluster", STEADY_ROLES, grid=GRID, cells=2) as cluster,
+        proxy_before(cluster.directory, [cluster.url]) as url,
+        callers(cluster, url) as go_on,
+    ):
+        later, supervisor = cluster.environment | next_release, Roster.load(cluster.directory).supervisor
+        argv = [sys.executable, "-m", "kestrel", "run", "expirer"]  # As on a machine whose turn is yet to come.
+        with subprocess.Popen(argv, env=cluster.environment) as straggler:
+            try:
+                cluster.wait_until(lambda: cluster.sql("SELECT FROM workers WHERE pid = %s", [straggler.pid], cell=0))
+                done = cluster.json("upgrade", env=later, timeout=400)
+                assert (done["applied"], done["older"]) == (
+                    ["9001_wider.expand"],
+                    [f"{kestrel.__version__} on {os.uname()[1]}"],
+                )
+                assert releases(cluster) == {kestrel.__version__, NEXT} and not is_finalised()
+                go_on()
+                cluster.json("upgrade", timeout=400)
+                cluster.wait_until(lambda: releases(cluster) == {kestrel.__version__})
+                copy_a_file(cluster, tmp_path, "by-the-old-release")
+                assert straggler.poll() is None
+            finally:
+                straggler.terminate()
+        done = cluster.json("upgrade", env=later, timeout=400)
+        assert done["applied"] == ["9002_last.final"] and done["finalised"] and is_finalised()
+        assert Roster.load(cluster.directory).supervisor == supervisor and releases(cluster) == {NEXT}
+        copy_a_file(cluster, tmp_path, "by-the-new-release")
+        refused = cluster.cli("upgrade", check=False)
+        assert refused.returncode and "9002_last.final, from a later Kestrel" in refused.stderr
