@@ -2,17 +2,20 @@
 
 import asyncio
 import os
+import re
 import sys
 from contextlib import closing
 
 import psycopg
 import pytest
 
-from kestrel.catalogue.db import migrate
+from kestrel.catalogue.db import migrate, releases
 from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.queues import workers
 from kestrel.launcher.restoring.backup import back_up
 from tests.support.cluster import wait_until
-from tests.support.released import released_source
+from tests.support.released import RELEASES, released_source
+from tests.support.rig import eventually
 
 APPLIED = "SELECT FROM migrations WHERE name = '9000_later'"
 BACKENDS = "SELECT FROM pg_stat_activity WHERE datname = current_database() AND wait_event = ANY(%s)"
@@ -137,3 +140,35 @@ async def test_a_transaction_that_waited_for_a_migration_does_not_go_on(release,
         _, said = await old.communicate()
         assert admin.execute("SELECT FROM written").rowcount == 1
         assert b"from a later Kestrel" in said
+
+
+def test_once_a_release_can_work_beside_the_next_every_migration_lets_it(tmp_path):
+    package = released_source(tmp_path, RELEASES[-1]) / "kestrel"
+    released = {path.name for path in (package / "catalogue/migrations").iterdir()}
+    kinds = "".join(path.stem.partition(".")[2] or "?" for path in migrate.MIGRATIONS if path.name not in released)
+    assert re.fullmatch("((expand)*(final)+)?" if (package / "launcher/upgrade.py").exists() else r"\?*", kinds)
+
+
+async def test_a_start_migrates_only_once_no_older_process_beats(database_url, monkeypatch, tmp_path, caplog):
+    await migrate.migrate(database_url)
+    with closing(Database(database_url)) as db:
+        await db.refresh_grid()
+
+        async def beat():
+            while True:
+                await db.peek(lambda tx: workers.beat(tx, 1, "api", "old-host", 1, {}, own=False))
+                await asyncio.sleep(0.05)
+
+        for name in (later := ["9001_more.expand.sql", "9002_less.final.sql"]):
+            (tmp_path / name).write_text("SELECT")
+        beating = asyncio.create_task(beat())
+        await eventually(lambda: db.peek(lambda tx: tx.value("SELECT count(*) FROM workers")))
+        monkeypatch.setattr(migrate, "MIGRATIONS", [*migrate.MIGRATIONS, *(tmp_path / name for name in later)])
+        starting = asyncio.create_task(releases.migrate_unless_in_use(database_url))
+        while "old-host" not in caplog.text:
+            assert not starting.done()
+            await asyncio.sleep(0.05)
+        assert await migrate.needed(database_url) == ["9001_more.expand"]
+        beating.cancel()  # Its row stays, as after a power cut.
+        await starting
+    assert await migrate.needed(database_url) == await migrate.migrate(database_url) == []

@@ -29,7 +29,8 @@ class Etcd:
         self.put(OWN, None)
 
     def get_cluster(self, path):
-        return [{"key": path + name, "value": self.counts_stand_at.get(name, self.version)} for name in (OWN, OLD, NEW)]
+        said = dict.fromkeys((OWN, OLD, NEW), self.version) | self.counts_stand_at
+        return [{"key": self.client_path(f"counted/{name}"), "value": value} for name, value in said.items()]
 
     def put(self, leader, standby):
         self.version += 1

@@ -50,9 +50,7 @@ def test_a_running_cluster_of_the_last_release_is_upgraded(tmp_path, shape):
         servers, old = pids(cluster, "catalogue"), pids(cluster, *ours)
         done = cluster.json("upgrade", timeout=400)
         assert done["finalised"] and done["applied"] and not done["old_supervisor"]
-        assert not old & pids(cluster, *ours) and (
-            cluster.json("status") and releases(cluster) == {kestrel.__version__}
-        )
+        assert not old & pids(cluster, *ours) and releases(cluster) == {kestrel.__version__}
         assert "ha" in shape or pids(cluster, "catalogue") == servers
         cluster.cli("rule", "add", "demo:old", "one copy at B", "--wait")
         cluster.kill(name := "catalogue" if "cells" in shape else cluster.primary())  # It is supervised again.

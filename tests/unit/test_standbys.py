@@ -10,9 +10,10 @@ from kestrel.decisions.nodes.standbys import Chooser, Follower
 STEP = 0.05
 
 
-def moves(first, second, seconds, preferred="ab"):
+def moves(first, second, seconds, preferred="ab", round_trips=None):
     """When the name moves. Each standby is a function from the time to the milliseconds of WAL that it has."""
     chooser, named, found = Chooser(0.3), "a", []
+    chooser.round_trips = round_trips or {}
     for now in (look * STEP for look in range(int(seconds / STEP))):
         followers = {"a": Follower(1, int(1000 * first(now))), "b": Follower(2, int(1000 * second(now)))}
         if (chosen := chooser.choose(now, named, followers, preferred)) != named:
@@ -32,6 +33,21 @@ def stalling(*stalls):
 def test_a_silent_standby_is_replaced_within_half_a_second_and_does_not_get_its_name_back():
     [at] = moves(stalling((10, 20)), prompt, 60)
     assert 10.3 <= at < 10.5
+
+
+def crawling(now):
+    """From the tenth second on it runs for a moment, five times a second."""
+    return now if now < 10 else now - now % 0.2
+
+
+def test_a_standby_that_is_slow_but_alive_is_replaced_within_five_seconds():
+    [at] = moves(crawling, prompt, 60)
+    assert 10 < at < 15
+
+
+def test_it_is_not_if_the_other_is_as_slow_or_its_distance_explains_it():
+    assert not moves(crawling, lambda now: crawling(now + 0.1) - 0.1, 60)
+    assert not moves(crawling, prompt, 60, round_trips={"a": 0.15})
 
 
 def test_neither_is_blamed_while_both_are_silent():

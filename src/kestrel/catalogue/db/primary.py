@@ -9,6 +9,7 @@ alone, once its era has had a primary under Patroni.
 
 import asyncio
 import logging
+import math
 import socket
 import struct
 import time
@@ -31,6 +32,7 @@ CONNECT_TIMEOUT = 5.0
 # Whoever takes a lock reads again, and must then see what its last holder did, whatever the server's default is.
 ISOLATION = {"default_transaction_isolation": "read committed"}
 _EVERY = 0.3
+_EAGERLY, _EAGER_FOR = 0.03, 10.0  # Once no server says that it is the primary.
 _PATIENCE = 2.0
 _TO_CONNECT = 4.0  # That takes seven round trips.
 _ROUND_TRIP = struct.Struct("=68xI")  # In Linux's tcp_info, in microseconds.
@@ -109,7 +111,7 @@ class Lookout:
         self._url, self._on_change, self._settings = url, on_change, {"application_name": name}
         self._timelines: dict[Server, str] = {}  # Of the servers that say now that they are primary.
         self._primary: Server | None = None
-        self._system, self._era = "", 0
+        self._system, self._era, self._led_at = "", 0, -math.inf
         self._silent: set[Server] = set()
         self._round_trips = deque[float](maxlen=5)
         self._found = asyncio.Event()
@@ -182,7 +184,8 @@ class Lookout:
             self._note(server, timeline, era)
             if server == self._primary:
                 self._round_trips.append(round_trip_of(connection))
-            await asyncio.sleep(_EVERY)
+            eager = not self._timelines and time.monotonic() - self._led_at < _EAGER_FOR
+            await asyncio.sleep(_EAGERLY if eager else _EVERY)
             [(timeline, era)] = await connection.fetch(_TIMELINE, timeout=_PATIENCE)
 
     def _enter(self, era: int) -> None:
@@ -203,6 +206,7 @@ class Lookout:
             self._timelines[server] = timeline
         if self._timelines:
             before, self._primary = self._primary, max(self._timelines, key=lambda each: (self._timelines[each], each))
+            self._led_at = time.monotonic()
             self._found.set()
             if before not in (None, self._primary):
                 self._on_change()

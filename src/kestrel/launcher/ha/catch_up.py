@@ -1,9 +1,7 @@
-"""Run by Patroni just before it promotes a standby: first take whatever more WAL the other standby has.
+"""Just before Patroni promotes a standby, it takes whatever more WAL the other standby has.
 
 That WAL was never acknowledged, so nothing is lost without it. But a standby that is ahead of the new primary must
 be rewound before it can follow, and until then nobody is there to confirm a commit.
-
-Arguments: the password file, the authority's certificate, and HOST:PORT of this node and of the others.
 """
 
 import asyncio
@@ -40,7 +38,7 @@ async def catch_up(own_url: str, other_urls: list[str]) -> None:
             await _configure(own, await own.fetchval(_FOLLOW, url), "ALTER SYSTEM SET primary_slot_name = ''")
             while await own.fetchval(_POSITION) < goal:
                 await asyncio.sleep(0.02)
-        print("Took the last WAL from the other standby.")
+        print("Took the last WAL from the other standby.", flush=True)
     finally:
         await _configure(own, "ALTER SYSTEM RESET primary_conninfo", "ALTER SYSTEM RESET primary_slot_name")
 
@@ -64,12 +62,13 @@ async def _configure(connection: asyncpg.Connection, *statements: str) -> None:
 
 
 def main(password_file: str, ca_file: str, *addresses: str) -> None:
+    """The addresses are HOST:PORT of this node, and of the others."""
     query = urlencode({"passfile": password_file, "sslmode": "verify-full", "sslrootcert": ca_file}, quote_via=quote)
     own, *others = (f"postgresql://postgres@{address}/postgres?{query}" for address in addresses)
     try:
         asyncio.run(catch_up(own, others))
     except Exception as error:  # Any failure of ours would make Patroni give up the promotion.
-        print(f"Promoting without the other standby's WAL: {error!r}")
+        print(f"Promoting without the other standby's WAL: {error!r}", flush=True)
 
 
 if __name__ == "__main__":

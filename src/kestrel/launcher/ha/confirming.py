@@ -75,7 +75,7 @@ def _watch_the_standbys(ha: Ha, timeout: float) -> Any:
                 _naming(ha).expect_promotion()
             while (left := end - time.monotonic()) > 0 and ha._async_executor.scheduled_action in (None, "promote"):
                 _naming(ha).glance()
-                if _watch(ha, min(left, _URGENT_GLANCE if _naming(ha).is_urgent else _GLANCE)):
+                if _watch(ha, min(left, _URGENT_GLANCE if _naming(ha).wants_closer_looks else _GLANCE)):
                     return True
     return _watch(ha, max(end - time.monotonic(), 0.001))
 

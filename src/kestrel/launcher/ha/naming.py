@@ -14,6 +14,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from kestrel.client.private_files import write_private
+from kestrel.decisions.nodes.roles import Place
 from kestrel.decisions.nodes.standbys import Chooser, Follower
 from kestrel.launcher.database import data_folder
 from kestrel.launcher.ha import counted, wishes
@@ -80,8 +81,14 @@ class Naming:
     def is_urgent(self) -> bool:
         return not self._settled or self._chooser.is_suspicious
 
+    @property
+    def wants_closer_looks(self) -> bool:
+        return self.is_urgent or self._chooser.wants_closer_looks
+
     def round(self) -> None:
         """When Patroni has read etcd, and renewed its lease."""
+        if place := self._keys(f"places/{self._server.name}"):
+            self._chooser.round_trips = msgspec.json.decode(place.popitem()[1], type=Place).to_nodes
         self._adopt(self._ha.cluster.sync)
         if not self._sync.leader_matches(self._server.name):
             self._record(None)
@@ -216,16 +223,19 @@ class Naming:
         return look
 
     def _await_counts(self) -> None:
-        """Patroni answers from its copy of etcd's keys."""
-        give_up, dcs = time.monotonic() + _TO_BE_COUNTED, self._ha.dcs
+        give_up = time.monotonic() + _TO_BE_COUNTED
         while True:
-            keys = dcs._client.get_cluster(dcs.client_path(counted.FOLDER))
-            said = {key["key"]: int(key["value"]) for key in keys if f"/{counted.FOLDER}" in key["key"]}
+            said = {key: int(value) for key, value in self._keys(counted.FOLDER).items()}
             if counted.is_counted(int(self._sync.version), said, len(NODE_NAMES)):
                 return
             if time.monotonic() > give_up:
                 raise Interrupted("the disks of two nodes have yet to count the name that etcd has")
             time.sleep(0.003)
+
+    def _keys(self, beginning: str) -> dict[str, str]:
+        """From Patroni's copy of etcd's."""
+        keys = self._ha.dcs._client.get_cluster(path := self._ha.dcs.client_path(beginning))
+        return {key["key"]: key["value"] for key in keys if key["key"].startswith(path)}
 
     def _look(self) -> _Look | None:
         """None until a promotion has ended."""

@@ -1,6 +1,7 @@
 """Runs Patroni with the changes for which it has no settings, and seals the disk when it has stopped."""
 
 import sys
+from functools import partialmethod
 from pathlib import Path
 from typing import Any
 
@@ -8,9 +9,10 @@ import msgspec
 from patroni.__main__ import main  # type: ignore[import-untyped]
 from patroni.dcs.etcd import AbstractEtcdClientWithFailover as Client  # type: ignore[import-untyped]
 from patroni.ha import Ha  # type: ignore[import-untyped]
+from patroni.postgresql import Postgresql  # type: ignore[import-untyped]
 from patroni.postgresql.postmaster import PostmasterProcess  # type: ignore[import-untyped]
 
-from kestrel.launcher.ha import confirming, holders, wishes
+from kestrel.launcher.ha import catch_up, confirming, holders, wishes
 from kestrel.launcher.processes.roster import find_postmaster
 
 A_ROUND = 3.0  # Seconds, for three members.
@@ -83,6 +85,12 @@ def _follow_as_wished(ha: Ha, cluster: Any) -> Any:
     return member or _to_follow(ha, cluster)
 
 
+def _catch_up_first(server: Postgresql, arguments: list[str]) -> bool:
+    """In place of a `pre_promote` script, whose start would add a quarter of a second to each failover."""
+    catch_up.main(*arguments)
+    return True
+
+
 if __name__ == "__main__":
     Client._calculate_timeouts = _divide_a_round
     confirming.install()
@@ -91,7 +99,10 @@ if __name__ == "__main__":
     Ha.get_failover_candidates = _named_candidates
     Ha.enforce_primary_role = _lead_only_if_named
     Ha._get_node_to_follow = _follow_as_wished
-    data = Path(msgspec.json.decode(Path(sys.argv[1]).read_bytes())["postgresql"]["data_dir"])
+    configuration = msgspec.json.decode(Path(sys.argv[1]).read_bytes())
+    if arguments := configuration["kestrel"].get("catch_up"):  # A supervisor of version 0.5 names a script.
+        Postgresql._pre_promote = partialmethod(_catch_up_first, arguments)
+    data = Path(configuration["postgresql"]["data_dir"])
     try:
         main()
     finally:

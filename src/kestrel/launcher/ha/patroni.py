@@ -11,7 +11,7 @@ import msgspec
 
 from kestrel.client.private_files import write_private
 from kestrel.launcher.database import postgres
-from kestrel.launcher.ha import catch_up, clone, disk_check, eras, etcd, rewind, words
+from kestrel.launcher.ha import clone, disk_check, eras, etcd, rewind, words
 from kestrel.launcher.ha.consensus import SCOPE
 from kestrel.launcher.ha.node import Node, ask_patroni
 from kestrel.launcher.ha.stepping_out import wait_until_in
@@ -160,14 +160,17 @@ def _configuration(node: Node, sizing: postgres.Sizing) -> dict[str, Any]:
             "bin_name": {"pg_rewind": str(node.file("rewind")), "pg_basebackup": str(node.file("clone"))},
             "pgpass": str(node.file("pgpass")),
             "authentication": {"superuser": admin, "replication": admin},
-            "pre_promote": _catch_up_command(node),
             "basebackup": [{"checkpoint": "fast"}],
             "parameters": parameters | own_parameters(node, sizing),
             "pg_hba": postgres.ONLY_TLS,
         },
         "watchdog": {"mode": "off"},
         "tags": eras.of(node).parameters(node.hosts),
-        "kestrel": {"standby_patience": sizing.standby_patience, "own_etcd": address.https(address.etcd)},
+        "kestrel": {
+            "standby_patience": sizing.standby_patience,
+            "own_etcd": address.https(address.etcd),
+            "catch_up": _for_catching_up(node),
+        },
     }
 
 
@@ -176,10 +179,10 @@ def _write_script(node: Node, name: str, *argv: str) -> None:
     script.chmod(0o700)
 
 
-def _catch_up_command(node: Node) -> str:
+def _for_catching_up(node: Node) -> list[str]:
     files = [str(node.file("peers.pgpass")), str(node.directory.identity.ca_file)]
     addresses = [f"{each.host}:{each.postgres}" for each in (node.address, *node.others)]
-    return shlex.join([sys.executable, "-P", "-m", catch_up.__name__, *files, *addresses])
+    return [*files, *addresses]
 
 
 def _shared_configuration(parameters: Mapping[str, str | int]) -> dict[str, Any]:
