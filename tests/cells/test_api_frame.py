@@ -101,7 +101,7 @@ def closed(root, urls, cell):
     sql(urls[0], f"ALTER DATABASE {name} ALLOW_CONNECTIONS false")
     sql(urls[0], "SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity WHERE datname = %s", name)
     try:
-        assert root("GET", "/now").status_code == 503
+        assert root("GET", "/now", headers={"Prefer": "wait=0"}).status_code == 503
         yield
     finally:
         sql(urls[0], f"ALTER DATABASE {name} ALLOW_CONNECTIONS true")
@@ -162,10 +162,11 @@ def test_a_change_to_the_grid_names_a_silent_cell_and_the_process_goes_on(root, 
     assert root("POST", "/accounts/ed", {}).ok
 
 
-def test_a_client_that_would_give_up_waits_for_the_cell(root, urls):
+@pytest.mark.parametrize("headers", [{"Prefer": "wait"}, {}], ids=["one that would give up", "any, at first"])
+def test_a_client_waits_for_the_cell(root, urls, headers):
     with ThreadPoolExecutor(1) as thread:
         with closed(root, urls, 2):
-            waiting = thread.submit(root.ok, "POST", "/each", [[2, "patient"]], headers={"Prefer": "wait"})
+            waiting = thread.submit(root.ok, "POST", "/each", [[2, "patient"]], headers=headers)
             time.sleep(0.5)
             assert not waiting.done()
         assert waiting.result() == [2]

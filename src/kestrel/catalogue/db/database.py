@@ -536,8 +536,7 @@ class Database:
 
     async def _is_current(self, connection: asyncpg.Connection, first: str, grid: Grid) -> bool:
         if connection not in self._prepared:  # Not on connecting, since a migration would hold up `await_fence`.
-            own = last_commits.PREPARED if self.serves_callers else ""
-            await connection.execute(f"{PREPARED.format(fence=FENCE)}; {own}")
+            await connection.execute(f"{PREPARED.format(fence=FENCE)}; {last_commits.PREPARED}")
             self._prepared.add(connection)
         # The row count of the last statement comes back with its status, which saves a round trip.
         status = await connection.execute(f"{first}; EXECUTE grid_is({grid.version:d})")
