@@ -15,7 +15,9 @@ from kestrel.launcher.planning.plan import Plan
 from kestrel.launcher.processes import relief, renewal, restarts
 from kestrel.launcher.processes.readiness import wait_until_serving
 from kestrel.launcher.processes.roster import Entry, Roster
+from kestrel.model.node import API_ROLES, LAUNCHED_ROLES
 
+_DAEMONS = set(LAUNCHED_ROLES) - set(API_ROLES)
 _KEEP_RUNNING = ("catalogue", "store")  # A lone PostgreSQL has none of our code, and stand-ins play the sites.
 _COMPARE_FIRST = (
     "This catalogue's nodes must be compared once, which needs a stop. Stop Kestrel on every machine, and start it "
@@ -48,13 +50,24 @@ async def upgrade(directory: Directory, report: Callable[[str], None], *, finali
         apis = [name for name, entry in before.entries.items() if entry.role == "api"]
         await wait_until_serving(plan, directory, apis)
     old = [entry for entry in await restarts.choose(directory, ()) if _still_runs(entry, before)]
-    await restarts.roll(directory, old, lambda name: report(f"Restarting {name} ..."))
+    await _roll_daemons(plan, directory, [entry for entry in old if entry.role in _DAEMONS], report)
+    rest = [entry for entry in old if entry.role not in _DAEMONS]
+    await restarts.roll(directory, rest, lambda name: report(f"Restarting {name} ..."))
     outcome.restarted = [entry.name for entry in old]
     if url and finalise:
         applied, older = await releases.finalise(url)
         outcome.applied += applied
         outcome.finalised, outcome.older = not older, sorted(map(str, older))
     return outcome
+
+
+async def _roll_daemons(plan: Plan, directory: Directory, left: list[Entry], report: Callable[[str], None]) -> None:
+    """One of each role and cell at a time."""
+    while wave := list({(entry.cell, entry.role): entry for entry in left}.values()):
+        report(f"Restarting {', '.join(names := [entry.name for entry in wave])} ...")
+        await asyncio.gather(*(asyncio.to_thread(entry.stop) for entry in wave))
+        await wait_until_serving(plan, directory, names)
+        left = [entry for entry in left if entry not in wave]
 
 
 async def _needed(plan: Plan, directory: Directory, url: str) -> set[str]:

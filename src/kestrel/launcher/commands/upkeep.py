@@ -104,7 +104,7 @@ def migrate(directory: Directory) -> None:
 def upgrade(directory: Directory, finalise: bool) -> None:
     """Bring a running cluster to the installed release. With several machines, run it on each in turn.
 
-    It migrates the catalogue, and restarts this machine's processes one at a time. Once no process of the release
+    It migrates the catalogue, and restarts this machine's processes in turn. Once no process of the release
     before is left on any machine, it finalises the upgrade.
     """
     import msgspec
