@@ -22,6 +22,8 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Checking the catalogue in ranges](checking-in-ranges.md)
 - [Reads that let a daemon give work up](fencing-the-daemons.md)
 - [One clock](one-clock.md)
+- [No call fails for one failure](no-call-fails.md)
+- [Upgrades without a stop](upgrades.md)
 - [Noticing that a site's own server has gone back](own-server.md)
 - [Answers from a complete reading](whole-answers.md)
 - [Waits across cells](waits-across-cells.md)
