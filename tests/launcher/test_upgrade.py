@@ -45,7 +45,7 @@ def test_a_running_cluster_of_the_last_release_is_upgraded(tmp_path, shape):
     with ReleasedCluster(tmp_path / "cluster", {}, grid=GRID, commit=RELEASE_0_5, **shape) as cluster:
         (path := tmp_path / "before").write_text("before")
         cluster.cli("upload", path, "--to", "A", "--dataset", "demo:old")
-        cluster._source = None
+        cluster.use_today()
         ours = "api", "mover", "reaper", "steward", "watchdog", "patroni", "etcd"
         servers, old = pids(cluster, "catalogue"), pids(cluster, *ours)
         done = cluster.json("upgrade", timeout=400)

@@ -61,6 +61,10 @@ class ReleasedCluster(Cluster):
     def install(self):
         """Today's code, without starting it."""
         self.stop()
+        self.use_today()
+
+    def use_today(self):
+        """For the commands that follow."""
         self._source = None
 
     def upgrade(self):

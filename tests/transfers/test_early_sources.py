@@ -8,6 +8,7 @@ from unittest.mock import AsyncMock
 import pytest
 
 from kestrel.catalogue.copies import files, loose_paths, open_uploads
+from kestrel.catalogue.filling import fills
 from kestrel.catalogue.grid import hearing
 from kestrel.catalogue.lifecycle import early_paths, replicas, upload_steps, uploads
 from kestrel.daemons import reaper, verifier
@@ -164,7 +165,12 @@ async def test_an_upgrade_spares_a_write_whose_registration_the_last_release_had
         await tx.execute("CREATE INDEX ON early_paths (expires_at)")
 
     await rig.db.run(as_released)
-    await migrate_again(rig, "lasting_early_paths")
+    await migrate_again(rig, "lasting_early_paths", "early_paths_of_0_5")
+    await rig.db.refresh_grid()
+    await clean_up(rig)
+    assert DATA in lying(rig)
+    await fills.finish(rig.db)
+    await rig.db.refresh_grid()
     await clean_up(rig)
     assert lying(rig) == [DATA]
     assert (await register(rig)).available

@@ -23,6 +23,8 @@ AT_ONCE = 500
 
 async def sweep(context: Context) -> bool:
     """Returns whether more may be due."""
+    if context.db.grid.protected:  # A backfill may yet take some of them away.
+        return False
     due = await context.db.peek(partial(loose_paths.take, most=AT_ONCE))
     by_store = defaultdict(list)
     for loose in due:

@@ -4,6 +4,7 @@ from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.filling import early_writes
 from kestrel.catalogue.names import metadata_blocks
 from kestrel.catalogue.policy import recounting
 
@@ -17,6 +18,8 @@ class Backfill(NamedTuple):
 
 
 ALL = {
+    "unregistered writes to keep": Backfill("store", early_writes.keep),
+    "unregistered writes to look at": Backfill("file", early_writes.look_at),
     "charges for waiting copies": Backfill("file", recounting.queue_uncounted),
     "packing metadata": Backfill("did", metadata_blocks.pack_between, rows=8000),
     "packing the records of imports": Backfill("did", metadata_blocks.pack_between, rows=1000),

@@ -3,13 +3,7 @@ ALTER TABLE early_paths
     ADD COLUMN compared bigint,
     ADD COLUMN equal boolean NOT NULL DEFAULT false;
 
--- The table has about a day's paths. Each is now looked at until it is seen empty.
-UPDATE early_paths SET due = expires_at WHERE due IS NULL;
 DROP INDEX early_paths_expires_at_idx;
-
--- A refused registration had ordered their deletion.
-DELETE FROM loose_paths l USING early_paths e
-WHERE l.store = e.store AND substring(l.path FROM '[0-9a-f]+-[0-9a-f]{16}$') = to_hex(e.file) || '-' || lpad(to_hex(e.incarnation), 16, '0');
 
 CREATE OR REPLACE FUNCTION refuse_unwon() RETURNS trigger LANGUAGE plpgsql AS $$
 DECLARE

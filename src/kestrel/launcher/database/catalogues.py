@@ -9,7 +9,7 @@ from functools import partial
 
 import msgspec
 
-from kestrel.launcher.database import belonging, postgres, stalls
+from kestrel.launcher.database import belonging, checkpoints, postgres, stalls
 from kestrel.launcher.database.postgres import ADMIN, OWNER, Sizing
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
@@ -90,9 +90,12 @@ class Single(Catalogue):
         async def command(_: bool) -> list[str]:
             return await asyncio.to_thread(prepare)
 
+        async def tend() -> None:
+            await asyncio.gather(stalls.tend(server.data), checkpoints.after_bursts(self.admin_url(directory) or ""))
+
         name = directory.program("catalogue")
         program = Program("catalogue", name, command, stop_signal=signal.SIGINT, patience=_SHUTDOWN_SECONDS)
-        return [[replace(program, tend=partial(stalls.tend, server.data))]]
+        return [[replace(program, tend=tend)]]
 
     async def primary(self, directory: Directory) -> str:
         return "catalogue"
