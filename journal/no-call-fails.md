@@ -24,6 +24,9 @@ It costs one prepared upsert in the message of each of the API's commits, and no
 Only something in front can send the call again. HAProxy replays the same bytes, so its tries cannot be numbered. `X-Kestrel-Call` counts as try 1, which makes the work happen once.
 It gives no order, so such a call still passes the check for a process that has slept. Nginx is easier to install, but its free version has no health checks, and cannot tell a frozen machine from a slow call.
 
+The first configuration failed 1,351 of 7,517 calls on a starved machine. HAProxy took its only API for down, cut its calls off without repeating them, and refused the next.
+So the repeating is a step of its own before the one that checks, and machines that all seem down still get their calls.
+
 ## A frozen API machine
 The client could not tell one from a slow call for 10 s. More frequent `102 Processing` would fail on a busy server, and behind proxies. It now asks `/health` after a second of silence, and leaves only if another URL answers.
 

@@ -1,5 +1,8 @@
 """Callers that never repeat a call see none fail, whatever one part does."""
 
+import signal
+import subprocess
+import sys
 import threading
 import time
 from collections import Counter
@@ -7,8 +10,10 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from uuid import uuid4
 
+import psutil
 import pytest
 
+from kestrel.launcher.processes.ports import free_ports
 from tests.support.api import Http
 from tests.support.cluster import wait_until
 from tests.support.nodes import STEADY_ROLES, Nodes
@@ -76,6 +81,17 @@ def test_behind_the_proxy_no_call_fails_with_its_process(cluster):
             cluster.kill(name)
             go_on()
             wait_until(lambda name=name: cluster.processes(name))
+
+
+def test_behind_the_proxy_no_call_fails_with_a_frozen_machine(cluster):
+    address, argv = f"127.0.0.1:{free_ports(1)[0]}", [sys.executable, "-m", "kestrel", "run", "api"]
+    with subprocess.Popen(argv, env=cluster.environment | {"KESTREL_LISTEN": address}) as other:
+        try:
+            wait_until(lambda: any(one.status == "LISTEN" for one in psutil.Process(other.pid).net_connections("tcp")))
+            with proxy_before(cluster.directory, [cluster.url, f"https://{address}"]) as url, callers(cluster, url):
+                other.send_signal(signal.SIGSTOP)
+        finally:
+            other.kill()
 
 
 def test_a_call_that_the_proxy_sends_again_is_done_once(cluster):

@@ -45,16 +45,19 @@ def proxy_before(directory, urls):
     identity, [port] = directory.identity, free_ports(1)
     (pem := directory.root / "haproxy.pem").touch(0o600)
     pem.write_bytes(identity.cert_file.read_bytes() + identity.key_file.read_bytes())
-    text = re.sub(r" +server api.*\n", "", CONFIGURATION.read_text())
+    text = re.sub(r" +server (api|busy).*\n", "", CONFIGURATION.read_text())
     for example, own in (
         ("bind :443", f"bind 127.0.0.1:{port}"),
         ("/etc/haproxy/kestrel.pem", pem),
         ("/etc/haproxy/kestrel-ca.pem", identity.ca_file),
-        ("maxconn 20000", f"maxconn {min(20000, resource.getrlimit(resource.RLIMIT_NOFILE)[1] // 2 - 200)}"),
+        ("abns@kestrel-machines", f"abns@kestrel-{port}"),
+        ("maxconn 40000", f"maxconn {min(40000, resource.getrlimit(resource.RLIMIT_NOFILE)[1] // 2 - 200)}"),
     ):
         assert example in text
         text = text.replace(example, str(own))
-    servers = (f"    server api{number} {urlsplit(url).netloc}\n" for number, url in enumerate(urls, 1))
+    kinds = {"api": "check", "busy": "backup"} if len(urls) > 1 else {"busy": "backup"}
+    hosts = list(enumerate((urlsplit(url).netloc for url in urls), 1))
+    servers = (f"    server {name}{number} {host} {kind}\n" for name, kind in kinds.items() for number, host in hosts)
     (path := directory.root / "haproxy.cfg").write_text(text + "".join(servers))
 
     def listens():
