@@ -231,7 +231,6 @@ async def test_so_it_does_in_a_cell_that_was_down_until_after_the_end(world, pos
         assert set(await ruled(world.rig(1))) == served
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="matches-wait-on-after-cell-0-is-back")
 async def test_a_match_that_has_waited_for_cell_0_is_served_once_that_is_back(world, postgres_server):
     await subscribe(world, "one copy at A", lifetime=HOUR / 2)
     await outage(world, 0)

@@ -31,6 +31,7 @@ from kestrel.model.sentences import Sentence
 from kestrel.model.subscriptions import Subscription
 
 SQL = statements_beside(__file__)
+UNHEARD = "The subscription may have expired. Only cell 0 knows, and it is not answering."
 
 MATCHED_AT_ONCE = 1000
 MOST_MATCHES = 10_000  # After so many, a transaction takes no further collection.
@@ -200,7 +201,7 @@ async def _live(tx: Tx, ids: set[int]) -> tuple[dict[int, Subscription], dict[in
         age = partial(tx.grid.timeline.age, now=await tx.now())  # Cell 0's clock may have run while this one stood.
         ends = ((row["id"], row["created_at"], row["expires_at"]) for row in rows if row["expires_at"])
         ended = {id_: end for id_, start, end in ends if end - start <= age(start)}
-        why |= dict.fromkeys(ended, "The subscription may have expired. Only cell 0 knows, and it is not answering.")
+        why |= dict.fromkeys(ended, UNHEARD)
     return {row["id"]: subscriptions.from_row(row) for row in rows if row["id"] not in ended}, why
 
 
@@ -265,6 +266,14 @@ async def make_rules(tx: Tx, share: Share = WHOLE) -> bool:
     await share.leave(tx, ((did, id_) for id_, did in lengthy))
     await tx.for_all(
         SQL.conclude,
-        ((*one, errors.get(one), array_text(made[one]), one in dropped) for one in made.keys() - lengthy),
+        (
+            (*one, errors.get(one), array_text(made[one]), one in dropped, _doublings(errors.get(one)))
+            for one in made.keys() - lengthy
+        ),
     )
     return len(taken) == APPLIED_AT_ONCE
+
+
+def _doublings(error: str | None) -> int:
+    """Of a second, in the longest wait for the next try. An outage ends unannounced, and costs such a try little."""
+    return 4 if error and error.endswith(UNHEARD) else 9

@@ -100,9 +100,9 @@ JOIN dids d ON d.id = m.did;
 -- name: conclude
 UPDATE matches m SET attempts = attempts + 1, error = new.error, made = new.made::bigint[], dropped = new.dropped,
     on_record = on_record OR new.error IS NULL,
-    due = CASE WHEN new.error IS NOT NULL THEN catalogue_now() + make_interval(secs => 2 ^ least(attempts, 9)) END,
-    turn = catalogue_now() + make_interval(secs => 2 ^ least(attempts, 9))
-FROM unnest($1::bigint[], $2::bigint[], $3::text[], $4::text[], $5::boolean[]) new (subscription, did, error, made, dropped)
+    due = CASE WHEN new.error IS NOT NULL THEN catalogue_now() + make_interval(secs => 2 ^ least(attempts, doublings)) END,
+    turn = catalogue_now() + make_interval(secs => 2 ^ least(attempts, doublings))
+FROM unnest($1::bigint[], $2::bigint[], $3::text[], $4::text[], $5::boolean[], $6::int[]) new (subscription, did, error, made, dropped, doublings)
 WHERE (m.subscription, m.did) = (new.subscription, new.did);
 
 -- name: note_made
