@@ -80,6 +80,7 @@ HARMLESS = {
     "POST /replicas/list": "reads",
     "POST /replicas/datasets_bulk": "reads",
     "POST /v1/downloads": "reads",
+    "POST /v1/downloads/token": "reads",
     "POST /v1/rules/progress": "reads",
     "POST /v1/suspects": "only causes a probe",
     "POST /replicas/suspicious": "only causes a probe",

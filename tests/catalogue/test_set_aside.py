@@ -61,6 +61,7 @@ WITHOUT_ITEMS = {
     "abilities.step": "stores, side by side",
     "reader_trials.step": "stores, side by side",
     "overlaps.step": "stores",
+    "doors.watch": "stores, side by side",
     "plain_redirects.step": "stores, side by side",
     "era_signs.leave": "stores, side by side",
     "era_signs.look": "a few stores, side by side",

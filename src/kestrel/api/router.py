@@ -1,6 +1,6 @@
 """Finds the route for a raw path. Rucio's client encodes slashes in names, so paths are split before being decoded."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from urllib.parse import unquote_plus
 
@@ -25,6 +25,14 @@ class _Node:
         return None
 
 
+def _with_slashes_in_name(segments: list[str]) -> Iterator[list[str]]:
+    """Other readings of /dids/SCOPE/a/b/files and /replicas/SCOPE/a/b. Some programs do not encode a name's slashes."""
+    if segments[0] in ("dids", "replicas") and len(segments) > 4:
+        yield [*segments[:2], "%2F".join(segments[2:-1]), segments[-1]]
+    if segments[0] == "replicas" and len(segments) > 3 and segments[-1] != "datasets_vp":  # A route that we lack.
+        yield [*segments[:2], "%2F".join(segments[2:])]
+
+
 class Router:
     def __init__(self, routes: Sequence[Route]) -> None:
         self._root = _Node()
@@ -43,6 +51,11 @@ class Router:
             return fixed, []
         segments = raw_path.strip("/").split("/")
         route = self._root.find(["GET" if method == "HEAD" else method, *segments])
+        if route is None and method == "GET":
+            for joined in _with_slashes_in_name(segments):
+                if (route := self._root.find([method, *joined])) is not None:
+                    segments = joined
+                    break
         if route is None:
             message = f"Kestrel does not support {method} {raw_path[:300]}. /openapi.json lists what it does."
             if others := [other for other, node in self._root.children.items() if node.find(segments)]:

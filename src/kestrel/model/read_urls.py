@@ -1,4 +1,4 @@
-"""A store's further addresses. Jobs read through them, and Kestrel itself never does."""
+"""A store's further addresses. Jobs read through them, and Kestrel itself reads no file there."""
 
 import re
 from collections.abc import Iterable, Sequence
@@ -51,7 +51,7 @@ def roots_in(store: Store, schemes: Sequence[str], path: str = "") -> list[str]:
     if "?" in path:  # XRootD would end it there, and open another file.
         schemes = [scheme for scheme in schemes if scheme not in XROOTD_SCHEMES]
     # A door that is asked for in both its schemes would be signed into the same URL twice.
-    repeats = {for_tokens(store, url) for url in store.read_urls if scheme_of(url) in schemes} - set(store.read_urls)
+    repeats = {secured(store, url) for url in store.read_urls if scheme_of(url) in schemes} - set(store.read_urls)
     known = dict.fromkeys(OWN_SCHEMES, store.url) | {scheme_of(url): url for url in in_use(store) if url not in repeats}
     return list(dict.fromkeys(known[scheme] for scheme in schemes if scheme in known))
 
@@ -61,7 +61,12 @@ def url_under(root: str, path: str) -> str:
     return root + (path if scheme_of(root) in (*XROOTD_SCHEMES, "file") else quote(path))
 
 
-def for_tokens(store: Store, url: str) -> str:
+def for_tokens(store: Store, root: str) -> str:
+    """The address under which a token may go. Either the door or the client insists on TLS."""
+    return root if root in store.tls_doors else secured(store, root)
+
+
+def secured(store: Store, url: str) -> str:
     """The same place in the scheme by which XRootD's client insists on TLS."""
     scheme = scheme_of(url)
     return f"{scheme}s{url.removeprefix(scheme)}" if scheme in ("root", "xroot") and not store.without_tls else url
@@ -70,5 +75,5 @@ def for_tokens(store: Store, url: str) -> str:
 def in_use(store: Store) -> list[str]:
     """Its own addresses, and then those of its signed URLs. Rucio's client needs a protocol for each scheme."""
     stated = set(map(scheme_of, store.read_urls))
-    signed = (for_tokens(store, url) for url in store.read_urls)
+    signed = (secured(store, url) for url in store.read_urls)
     return [*store.read_urls, *(url for url in signed if scheme_of(url) not in stated)]

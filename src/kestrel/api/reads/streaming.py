@@ -45,11 +45,10 @@ def signed_like(url: str, call: Call, store: Store, path: str, seconds: float) -
         or (scheme in read_urls.XROOTD_SCHEMES and not can_be_lent(store, path))
     ):
         return signed_for_reading(call, store, path, seconds)
-    plain = read_urls.url_under(roots[0], path)
     if scheme not in read_urls.XROOTD_SCHEMES:
-        return plain
+        return read_urls.url_under(roots[0], path)
     token = call.context.signer().token(store, "read", [path], read_until(call, seconds))
-    return f"{read_urls.for_tokens(store, plain)}?authz=Bearer%20{token}"
+    return f"{read_urls.url_under(read_urls.for_tokens(store, roots[0]), path)}?authz=Bearer%20{token}"
 
 
 def in_schemes(chooser: Chooser, schemes: list[str] | str) -> Chooser:

@@ -86,7 +86,8 @@ CREATE TABLE stores (
     syncs_on_request   boolean NOT NULL DEFAULT false,  -- Its trial has synced a file over root://, or else says why not.
     sync_problem       text,
     readers            text[],  -- The URLs of the readers at its site.
-    reader_tests       jsonb  -- By reader: what its last trial found wrong, or '' if it passed.
+    reader_tests       jsonb,  -- By reader: what its last trial found wrong, or '' if it passed.
+    tls_doors          text[] NOT NULL DEFAULT '{}'  -- Those of its read addresses that insist on TLS.
 );
 
 CREATE TABLE restores (

@@ -57,6 +57,23 @@ def urls(dids: tuple[Did, ...], schemes: tuple[str, ...], where: str | None, sit
         click.get_current_context().exit(Exit.TRY_AGAIN if all(map(away.get, missing)) else Exit.FAILED)
 
 
+@replica.command()
+@click.argument("dids", type=DID, metavar="DID...", nargs=-1, required=True)
+@click.option("--at", "store", metavar="STORE", required=True)
+def token(dids: tuple[Did, ...], store: str) -> None:
+    """Print one token that reads all these files at a store, under their unsigned URLs.
+
+    Give it to a job as BEARER_TOKEN. For more than a few dozen files, it opens the folders in which they lie.
+    """
+    for did in dids if len(dids) > 1 else ():
+        connect().get(route("dids", *did))
+    made = connect().post("/v1/downloads/token", {"dids": list(map(str, dids)), "store": store})
+    output.show(made, made["token"])
+    if made["missing"]:
+        output.warn(f"{store} lacks {output.plural(made['missing'], 'file')}, which the token cannot read.")
+        click.get_current_context().exit(Exit.FAILED)
+
+
 def _stores(file: FileReplicas) -> str:
     named = [store if state == "AVAILABLE" else f"{store} ({state.lower()})" for store, state in file.states.items()]
     return ", ".join(sorted(named)) or "none"

@@ -119,6 +119,7 @@ async def _shown(call: Call, described: list[listings.Description], plugin: Plug
     events, read = await _events_in(call, described), await _reads_of(call, described)
     return [
         {"events": events.get(one.id)}
+        | ({"updated_at": date_made(one)} if one.type == "FILE" else {})  # Its bytes never change.
         | read.get(one.id, {})
         | values
         | _columns(one)

@@ -16,6 +16,7 @@ from kestrel.model.metadata import BUILT_IN, FALSE_UNLESS_SET, KEPT_BY_RUCIO, WO
 class SearchQuery(Input):
     type: str = "collection"
     filters: str = "[]"  # A Python literal, such as [{'name': 'run*', 'length.gt': '1'}].
+    name: str | None = None  # A condition of each alternative that has none on the name.
     long: bool = False
     recursive: bool = False
     known_keys: bool = False  # If nothing matches, a key that no data has is refused.
@@ -27,7 +28,7 @@ async def search_dids(call: Call, scope: str, query: SearchQuery) -> AsyncIterat
 
     An unknown scope has no matches: Rucio's client searches for each name of a download, and stops at any error.
     """
-    wanted = search.Search(scope, query.type, _alternatives(query.filters), query.recursive)
+    wanted = search.Search(scope, query.type, _alternatives(query.filters, query.name), query.recursive)
     keys = {one.key for conditions in wanted.alternatives for one in conditions} - {*BUILT_IN, *wanted.keys_of_reads}
     keys -= FALSE_UNLESS_SET
     if unknown := keys & WORKED_OUT_BY_RUCIO:
@@ -53,9 +54,10 @@ async def _unused(call: Call, keys: set[str]) -> set[str]:
     return keys and keys.difference(*await call.everywhere(lambda tx: metadata.keys_in_use(tx, keys)))
 
 
-def _alternatives(text: str) -> list[list[Condition]]:
+def _alternatives(text: str, name: str | None) -> list[list[Condition]]:
     try:
         filters = msgspec.convert(ast.literal_eval(text), list[dict[str, object]])
     except (ValueError, TypeError, SyntaxError, RecursionError, MemoryError, msgspec.ValidationError):
         raise InvalidObject("`filters` must be a list of dictionaries, such as [{'name': 'run*'}].") from None
+    filters = [{"name": name} | one for one in filters or [{}]] if name else filters
     return [[condition(*pair) for pair in one.items()] for one in filters]

@@ -1,0 +1,1 @@
+ALTER TABLE stores ADD tls_doors text[] NOT NULL DEFAULT '{}';
