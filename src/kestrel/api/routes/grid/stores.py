@@ -1,5 +1,6 @@
 """Stores, as Rucio's RSEs: their settings and their address."""
 
+import re
 from collections.abc import AsyncIterator
 from typing import Any, Literal
 from urllib.parse import urlsplit
@@ -22,6 +23,9 @@ from kestrel.net.clock import clock
 
 # With this profile the client asks us for each path and for a signed URL, and writes straight to the final name.
 IMPLEMENTATION = "rucio.rse.protocols.webdav.NoRename"
+# Older clients lack that class. Their own WebDAV would rename its upload, which no token of ours allows.
+OLD_IMPLEMENTATION = "rucio.rse.protocols.gfal.NoRename"
+_OLD_CLIENT = re.compile(rb"rucio-clients/([12]?[0-9]|3[0-6])\.")
 _EVERY_OPERATION = {"read": 1, "write": 1, "delete": 1}
 
 
@@ -121,15 +125,14 @@ class RseUsage(msgspec.Struct):
     account_usages: list[AccountUsage] | msgspec.UnsetType = msgspec.UNSET
 
 
-def _protocols(store: Store) -> list[Protocol]:
+def _protocols(call: Call, store: Store) -> list[Protocol]:
     url = urlsplit(store.url)
     if not url.hostname:
         return []
     domains: dict[str, dict[str, int | None]] = {domain: {**_EVERY_OPERATION} for domain in ("lan", "wan")}
     port = url.port or (80 if url.scheme == "http" else 443)
-    own = Protocol(
-        scheme="https", hostname=url.hostname, port=port, prefix=url.path, impl=IMPLEMENTATION, domains=domains
-    )
+    impl = OLD_IMPLEMENTATION if _OLD_CLIENT.match(call.request.headers.get(b"user-agent", b"")) else IMPLEMENTATION
+    own = Protocol(scheme="https", hostname=url.hostname, port=port, prefix=url.path, impl=impl, domains=domains)
     return [own, *(_for_reading(url, priority) for priority, url in enumerate(read_urls.in_use(store), start=2))]
 
 
@@ -146,29 +149,29 @@ def _for_reading(address: str, priority: int) -> Protocol:
     )
 
 
-def _info(store: Store) -> RseInfo:
+def _info(call: Call, store: Store) -> RseInfo:
     now = clock.now()
     switches = store.readable(now), store.writable(now), store.can_delete
-    return RseInfo(rucio_id(store.id), store.name, "TAPE" if store.tape else "DISK", *switches, _protocols(store))
+    return RseInfo(rucio_id(store.id), store.name, "TAPE" if store.tape else "DISK", *switches, _protocols(call, store))
 
 
 @route("GET", "/rses", Who.USER)
 async def list_rses(call: Call, query: RseFilter) -> AsyncIterator[list[RseInfo]]:
     grid = await call.current_grid()
     ids = grid.index.checked(query.expression) if query.expression else grid.stores
-    yield sorted((_info(grid.stores[id_]) for id_ in ids), key=lambda info: info.rse)
+    yield sorted((_info(call, grid.stores[id_]) for id_ in ids), key=lambda info: info.rse)
 
 
 @route("GET", "/export", Who.USER)
 async def export_rses(call: Call, query: ExportQuery) -> Export:
     """Rucio's client reads this before it declares a hundred replicas bad."""
     refuse_options(query, "distance")
-    return Export({store.name: _info(store) for store in (await call.current_grid()).stores.values()})
+    return Export({store.name: _info(call, store) for store in (await call.current_grid()).stores.values()})
 
 
 @route("GET", "/rses/{rse}", Who.USER)
 async def show_rse(call: Call, rse: str) -> RseInfo:
-    return _info(await call.store(rse))
+    return _info(call, await call.store(rse))
 
 
 @route("POST", "/rses/{rse}", Who.ADMIN, status=201)
@@ -202,7 +205,7 @@ async def remove_rse(call: Call, rse: str) -> None:
 
 @route("GET", "/rses/{rse}/protocols", Who.USER)
 async def list_protocols(call: Call, rse: str, query: ProtocolFilter) -> list[Protocol]:
-    protocols = _protocols(await call.store(rse))
+    protocols = _protocols(call, await call.store(rse))
     return protocols[:1] if query.default or query.operation not in (None, "read") else protocols
 
 
@@ -257,7 +260,7 @@ async def remove_protocol(call: Call, rse: str, scheme: str, hostname: str = "",
         store = (await stores.hold(tx))[rse]
         if not any(
             one.scheme == wanted and hostname.lower() in ("", one.hostname) and port in (0, one.port)
-            for one in _protocols(store)
+            for one in _protocols(call, store)
         ):
             raise NotFound(f"{rse} has no such protocol.")
         if wanted == "https":
