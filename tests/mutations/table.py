@@ -2030,6 +2030,24 @@ MUTATIONS = {
         "set[int]()",
         "catalogue/test_waiting_copies.py::test_a_rule_that_never_gets_its_copy_passes_no_limit_at_its_sources",
     ),
+    "redirector-speaks-for-its-servers": Mutation(
+        "storage/xrootd_doors.py",
+        "if not flags & _IS_MANAGER:",
+        "if True:",
+        "transfers/test_doors.py::test_the_door_and_all_behind_it_must_say_so",
+    ),
+    "token-opens-shared-folders": Mutation(
+        "decisions/stores/read_scopes.py",
+        "if self._shared_folder and not self.exact:",
+        "if False:",
+        "unit/test_read_scopes.py::test_no_folder_is_opened_that_may_hold_others_data_and_never_the_root",
+    ),
+    "mixed-bytes-blame-the-last-store": Mutation(
+        "client/reading.py",
+        "if len(piece.senders) > 1:",
+        "if False:",
+        "cli/test_resuming.py::test_only_a_store_that_sent_all_the_wrong_bytes_is_reported",
+    ),
     "uncounted-copies-are-refunded": Mutation(
         "decisions/quota/payers.py",
         "file.locks and file.counted",

@@ -6,6 +6,7 @@ It uses libcurl, which works outside Python's global lock, so that threads reall
 import hashlib
 import os
 import random
+import re
 import ssl
 import threading
 import time
@@ -40,6 +41,9 @@ OPTIONS = {
     pycurl.UPLOAD_BUFFERSIZE: CHUNK,
 }
 
+_STATUS = re.compile(rb"HTTP/\S+ (\d{3})")
+_RANGE = re.compile(rb"content-range: *bytes (\d+)-\d+/(\d*)", re.IGNORECASE)
+
 Moved = Callable[[int], object]
 T = TypeVar("T")
 
@@ -60,6 +64,10 @@ class StoreFailure(Exception):
     def passing(self) -> bool:
         """The store, or a proxy before it, is away or too busy."""
         return self.status in (None, 429, 502, 503, 504)
+
+
+class TooSlow(StoreFailure):
+    """Too few bytes came in the time allowed."""
 
 
 class DeadServer(StoreFailure):
@@ -129,6 +137,51 @@ class _Exchange:
             return pycurl.READFUNC_ABORT
 
 
+class Span(NamedTuple):
+    """The part of a file that a GET is for."""
+
+    start: int
+    stop: int | None = None  # With none, whatever the store has.
+
+
+class OtherSize(StoreFailure):
+    """The store's file has another size than it should."""
+
+
+class _Answer:
+    """Takes the bytes that were asked for from a GET's answer. A store may ignore the range, and send all."""
+
+    def __init__(self, span: Span | None, size: int) -> None:
+        self._span, self._size = span or Span(0), size
+        self._status, self._refusal = 0, 0  # The second counts the bytes of an error's text.
+        self._at = 0  # The offset in the file of the next byte to come, or -1 if that is unknown or too late.
+        self._whole: int | None = None
+
+    def header(self, line: bytes) -> None:
+        if status := _STATUS.match(line):
+            self._status, self._whole = int(status[1]), None
+            self._at = -1 if self._status == 206 else 0
+        elif self._status == 206 and (part := _RANGE.match(line)):
+            self._at = int(part[1]) if int(part[1]) <= self._span.start else -1
+            self._whole = int(part[2]) if part[2] else None
+
+    def take(self, chunk: bytes) -> bytes:
+        if self._status not in (200, 206):
+            self._refusal += len(chunk)
+            return b""
+        if self._whole not in (None, self._size):
+            raise OtherSize(f"it has {self._whole} bytes", self._status)
+        if self._at < 0:
+            raise StoreFailure("it sent another range than was asked for", self._status)
+        at, self._at = self._at, self._at + len(chunk)
+        start, stop = self._span
+        return chunk[max(0, start - at) : None if stop is None else max(0, stop - at)]
+
+    @property
+    def has_gone_too_far(self) -> bool:
+        return self._refusal > CHUNK or (self._span.stop is not None and self._at > self._span.stop)
+
+
 def _outlasting_busy(attempt: Callable[[Moved], T], moved: Moved) -> T:
     """Repeats an attempt that gets 429. Each thread waits, so the whole command slows down."""
     give_up, wait, count = time.monotonic() + BUSY_PATIENCE, 0.25, 0
@@ -166,14 +219,29 @@ class Stores:
         """Withholds the last bytes if the file has changed, so the store never has a whole file that is not it."""
         _outlasting_busy(partial(self._put, url, path, summed, part or range(summed.facts.size)), moved)
 
-    def get(self, url: str, into: IO[bytes], most: int, moved: Moved, patience: int) -> Facts:
-        """Stops reading once more than `most` bytes have come. A busy store is waited for, unless we are HASTY."""
-        start = into.tell()
+    def get(
+        self,
+        url: str,
+        into: IO[bytes],
+        size: int,
+        moved: Moved,
+        patience: int,
+        span: Span | None = None,
+        slowest: int = 1,
+    ) -> Facts:
+        """Of a file that should have this size, and stops once more has come. What came before a failure is written.
+
+        It fails if fewer than `slowest` bytes a second come for `patience`. A busy store is waited for, unless HASTY.
+        """
+        options: dict[int, object] = {
+            pycurl.HTTPGET: True,
+            pycurl.LOW_SPEED_TIME: patience,
+            pycurl.LOW_SPEED_LIMIT: slowest,
+            pycurl.RANGE: span and f"{span.start}-{(size if span.stop is None else span.stop) - 1}",
+        }
 
         def attempt(moved: Moved) -> Facts:
-            if into.tell() != start:  # A refusal had a long text.
-                into.truncate(into.seek(start))
-            return self._get(url, into, most, moved, patience)
+            return self._get(url, options, _Answer(span, size), into, size, moved)
 
         return attempt(moved) if patience == HASTY else _outlasting_busy(attempt, moved)
 
@@ -197,7 +265,9 @@ class Stores:
             options = {pycurl.UPLOAD: True, pycurl.INFILESIZE_LARGE: len(part), pycurl.SEEKFUNCTION: rewind}
             self._perform(url, options | {pycurl.LOW_SPEED_TIME: PATIENT}, _Exchange(lambda _: True, send))
 
-    def _get(self, url: str, into: IO[bytes], most: int, moved: Moved, patience: int) -> Facts:
+    def _get(
+        self, url: str, options: dict[int, object], answer: _Answer, into: IO[bytes], most: int, moved: Moved
+    ) -> Facts:
         tally = _Tally(moved)
         waiting = bytearray()  # TLS delivers 16 KiB at a time, which is too little to be worth handing over the lock.
 
@@ -207,15 +277,20 @@ class Stores:
             waiting.clear()
 
         def receive(chunk: bytes) -> bool:
-            waiting.extend(chunk)
+            waiting.extend(answer.take(chunk))
             if len(waiting) >= CHUNK:
                 flush()
-            return tally.facts.size <= most
+            return tally.facts.size <= most and not answer.has_gone_too_far
 
-        options: dict[int, object] = {pycurl.HTTPGET: True, pycurl.LOW_SPEED_TIME: patience}
-        if self._silences:
-            options[pycurl.HEADERFUNCTION] = self._unless_to_dead_server
-        self._perform(url, options, _Exchange(receive, lambda _: b""))
+        def header(line: bytes) -> int:
+            answer.header(line)
+            return self._unless_to_dead_server(line) if self._silences else len(line)
+
+        try:
+            self._perform(url, options | {pycurl.HEADERFUNCTION: header}, _Exchange(receive, lambda _: b""))
+        except StoreFailure:
+            flush()
+            raise
         flush()
         return tally.facts
 
@@ -239,7 +314,7 @@ class Stores:
                 raise self._failure(handle, url, error.args[0]) from None
         if self._silences:
             self._silences.pop(place_of(handle.getinfo(pycurl.EFFECTIVE_URL)).host, None)
-        if (status := handle.getinfo(pycurl.RESPONSE_CODE)) not in (200, 201, 204):
+        if (status := handle.getinfo(pycurl.RESPONSE_CODE)) not in (200, 201, 204, 206):
             said = f"it answered {status} {responses.get(status, '')}".rstrip()
             raise StoreFailure(said, TOO_MANY if says_busy(status, exchange.beginning) else status)
 
@@ -258,7 +333,10 @@ class Stores:
         if code == pycurl.E_WRITE_ERROR:
             return DeadServer("its data server has stopped answering")
         said, server = handle.errstr() or "the connection broke", place_of(handle.getinfo(pycurl.EFFECTIVE_URL)).host
-        if server == place_of(url).host:
+        sent_some = handle.getinfo(pycurl.RESPONSE_CODE) in (200, 206) and handle.getinfo(pycurl.SIZE_DOWNLOAD_T)
+        if code == pycurl.E_OPERATION_TIMEDOUT and sent_some:
+            return TooSlow(said)
+        if server == place_of(url).host or sent_some:
             return StoreFailure(said)
         self._silences[server] += 1
         return DeadServer(said)

@@ -1,0 +1,106 @@
+"""kestrel:// through fsspec, on a running cluster."""
+
+import os
+import pickle
+from uuid import uuid4
+
+import fsspec
+import pytest
+
+CLUSTER = {
+    "grid": """
+    [stores.NEAR]
+    attributes = { site = "here" }
+    [stores.FAR]
+    attributes = { site = "there" }
+    [accounts.root]
+    scopes = ["demo"]
+    quotas = { "*" = "1TB" }
+    """
+}
+DATA = os.urandom(300_000)
+
+
+@pytest.fixture
+def fs(cluster, monkeypatch):
+    monkeypatch.setenv("KESTREL_DIR", str(cluster.directory.path))
+    return fsspec.filesystem("kestrel", site="here", skip_instance_cache=True)
+
+
+@pytest.fixture
+def name(cluster, tmp_path):
+    """Of a file at both stores. Its dataset has that name with #d, and also the empty file sub/NAME."""
+    (tmp_path / (name := uuid4().hex)).write_bytes(DATA)
+    (tmp_path / "sub").mkdir()
+    (tmp_path / "sub" / name).touch()
+    cluster.client.upload(tmp_path, to="NEAR", dataset=f"demo:{name}#d")
+    cluster.client.wait(cluster.client.add_rule(f"demo:{name}#d", where="FAR").id)
+    return name
+
+
+def at(cluster, store, name):
+    [path] = [one for one in cluster.store_files(store) if name in one.name and one.stat().st_size]
+    return path
+
+
+def is_reported(cluster, name):
+    return cluster.wait_until(lambda: "damaged in a download" in cluster.cli("history", f"demo:{name}").stdout)
+
+
+def test_a_dataset_is_a_folder_of_its_files(fs, name):
+    folder = f"demo/{name}#d"
+    assert fs.isdir(f"kestrel://{folder}") and fs.size(f"demo/{name}") == len(DATA)
+    assert fs.cat(f"kestrel://{folder}/*") == {f"{folder}/demo~{name}": DATA, f"{folder}/demo~sub~{name}": b""}
+    with fsspec.open_files(f"kestrel://{folder}/*sub*") as [opened]:
+        assert opened.read() == fs.cat_file(f"demo/sub/{name}") == b""
+    assert pickle.loads(pickle.dumps(fs)).cat_file(f"demo/{name}", -10) == DATA[-10:]
+
+
+def test_any_part_is_read(fs, name):
+    path, spans = f"demo/{name}", [(0, 1), (5, 200_000), (299_999, 10**9), (7, 7), (None, -1), (10**9, None)]
+    starts, ends = map(list, zip(*spans, strict=True))
+    assert fs.cat_ranges([path] * len(spans), starts, ends) == [DATA[start:end] for start, end in spans]
+    with fs.open(path, block_size=1000) as file:
+        file.seek(250_000)
+        assert (file.read(10), file.seek(3), file.read()) == (DATA[250_000:250_010], 3, DATA[3:])
+
+
+def test_what_cannot_be_done_is_refused_as_python_does(fs, name):
+    assert not fs.exists("demo/absent") and not fs.exists("demo/no name")
+    with pytest.raises(FileNotFoundError):
+        fs.open("demo/absent")
+    with pytest.raises(IsADirectoryError):
+        fs.open(f"demo/{name}#d")
+    with pytest.raises(OSError, match="only reads"):
+        fs.open("demo/new", "wb")
+    with pytest.raises(ValueError, match="SCOPE/NAME"):
+        fs.ls("demo")
+    with pytest.raises(OSError, match="no available replica among"):
+        fsspec.filesystem("kestrel", where="NEAR&FAR").cat_file(f"demo/{name}")
+
+
+def test_a_read_goes_on_at_another_copy_and_reports_the_one_that_went(cluster, fs, name):
+    with fs.open(f"demo/{name}", block_size=1000) as file:
+        assert file.read(5000) == DATA[:5000]
+        at(cluster, "NEAR", name).unlink()
+        assert file.read() == DATA[5000:]
+    assert is_reported(cluster, name)
+
+
+def test_a_url_that_has_expired_is_renewed(cluster, fs, name):
+    with fs.open(f"demo/{name}", block_size=1000) as file:
+        for source in fs._copies(file._did).sources:
+            source.url = source.url[:-8] + "A" * 8  # A store refuses it just as one that has expired.
+        assert file.read(5000) == DATA[:5000]
+    assert not fs._reader.reported
+
+
+@pytest.mark.parametrize("how", ["whole", "in order"])
+def test_damaged_bytes_are_noticed_and_reported(cluster, fs, name, how):
+    with at(cluster, "NEAR", name).open("r+b") as copy:
+        copy.write(bytes([DATA[0] ^ 1]))
+    if how == "in order":
+        with fs.open(f"demo/{name}", block_size=50_000) as file, pytest.raises(OSError, match="damaged at NEAR"):
+            while file.read(10_000):
+                pass
+    assert fs.cat_file(f"demo/{name}") == DATA and is_reported(cluster, name)
