@@ -23,7 +23,7 @@ DATA = os.urandom(300_000)
 
 @pytest.fixture
 def fs(cluster, monkeypatch):
-    monkeypatch.setenv("KESTREL_DIR", str(cluster.directory.path))
+    monkeypatch.setenv("KESTREL_DIR", str(cluster.dir))
     return fsspec.filesystem("kestrel", site="here", skip_instance_cache=True)
 
 

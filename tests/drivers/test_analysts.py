@@ -50,7 +50,7 @@ def job(cluster, tmp_path_factory):
             "PYTHONWARNINGS": "ignore",
             "PYTHONPATH": f"{GUARD}:{packages}:{Path(kestrel.__file__).parents[1]}",
             "RUCIO_CONFIG": str(cluster.directory.client_config),
-            "KESTREL_DIR": str(cluster.directory.path),
+            "KESTREL_DIR": str(cluster.dir),
             "X509_CERT_DIR": str(home / "authorities"),
         }
         done = subprocess.run([field.python(), *words], env=environment, capture_output=True, text=True, cwd=home)
@@ -106,7 +106,8 @@ def test_uproot_reads_the_signed_urls_of_a_door_that_insists_on_tls(cluster, sit
 
 
 def test_uproot_reads_a_dataset_by_its_name(site, analyse):
-    register = "import fsspec, uproot; fsspec.register_implementation('kestrel', 'kestrel.client.filesystem.KestrelFileSystem')"
+    system = "kestrel.client.filesystem.KestrelFileSystem"  # Kestrel is not installed there, so it has no entry point.
+    register = f"import fsspec, uproot; fsspec.register_implementation('kestrel', '{system}')"
     assert analyse(register, "int(sum(uproot.concatenate('kestrel://demo/run/*.root:Events')['x']))") == 9900
     assert analyse(register, "uproot.open('kestrel://demo/sub/a.root:Events').num_entries") == 100
 

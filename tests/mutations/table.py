@@ -2034,7 +2034,7 @@ MUTATIONS = {
         "storage/xrootd_doors.py",
         "if not flags & _IS_MANAGER:",
         "if True:",
-        "transfers/test_doors.py::test_the_door_and_all_behind_it_must_say_so",
+        "catalogue/test_doors.py::test_the_door_and_all_behind_it_must_say_so",
     ),
     "token-opens-shared-folders": Mutation(
         "decisions/stores/read_scopes.py",
