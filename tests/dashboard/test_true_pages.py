@@ -87,11 +87,11 @@ def test_a_file_that_another_dataset_keeps_is_not_shown_as_being_erased(page, cl
     shown(page, "dataset?did=demo:going-1").to_contain_text("demo:going is being erased", **PATIENCE)
 
 
-def test_figures_that_are_not_renewed_while_someone_types_are_marked_as_old(page):
+def test_figures_that_are_not_renewed_while_text_is_selected_are_marked_as_old(page):
     shown(page, "stores").to_contain_text("Fill", **PATIENCE)
-    page.locator("main input").first.focus()
+    page.locator("main h1").select_text()
     expect(page.get_by_role("alert")).to_contain_text("The figures below are old", timeout=60_000)
-    page.locator("main input").first.blur()
+    page.evaluate("getSelection().removeAllRanges()")
     expect(page.get_by_role("alert")).to_be_hidden(timeout=60_000)
 
 

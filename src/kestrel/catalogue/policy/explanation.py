@@ -13,7 +13,7 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.policy import progress
 from kestrel.catalogue.policy.buffers import NOT_ARCHIVED
 from kestrel.decisions.reports import time_left
-from kestrel.decisions.reports.explaining import Explanation, Queued, explain, without_finished
+from kestrel.decisions.reports.explaining import Explanation, Pace, Queued, explain, without_finished
 from kestrel.decisions.traffic.closures import closures
 from kestrel.decisions.traffic.fairness import BYTES_LIKE_A_FILE
 from kestrel.model.counts import LockStatus
@@ -58,12 +58,12 @@ async def of(tx: Tx, rule: Rule) -> Explanation:
     queued = [Queued(*row) for row in await tx.rows(SQL.queued, rule.id, STUCK_AFTER)]
     queued = without_finished(queued, *locks.get(LockStatus.REPLICATING, (0, 0)))
     moment = clock.of(tx.grid.cell).now()
-    seconds = await _seconds_at_stores(tx, rule, queued, moment)
+    paces = await _paces(tx, rule, queued, moment)
     queued += [Queued(*row) for row in await tx.rows(SQL.buffered, rule.id, list(tx.grid.down), NOT_ARCHIVED)]
-    return explain(tx.grid, moment, rule, now, locks, queued, seconds)
+    return explain(tx.grid, moment, rule, now, locks, queued, paces)
 
 
-async def _seconds_at_stores(tx: Tx, rule: Rule, queued: Sequence[Queued], now: datetime) -> list[float | None]:
+async def _paces(tx: Tx, rule: Rule, queued: Sequence[Queued], now: datetime) -> dict[int, Pace]:
     since = {one.store: one.since for one in sorted(queued, key=lambda one: one.since, reverse=True)}
     left = await tx.rows(SQL.work_left, rule.id, list(since), BYTES_LIKE_A_FILE)
     ended = defaultdict(list)
@@ -72,10 +72,13 @@ async def _seconds_at_stores(tx: Tx, rule: Rule, queued: Sequence[Queued], now: 
     costs = {
         store: sum(one.files + one.bytes / BYTES_LIKE_A_FILE for one in queued if one.store == store) for store in since
     }
-    return [
-        time_left.seconds_left(work * costs[store] / own, (now - since[store]).total_seconds(), ended[store])
+    return {
+        store: Pace(
+            time_left.seconds_left(work * costs[store] / own, (now - since[store]).total_seconds(), ended[store]),
+            own / work,
+        )
         for store, work, own in left
-    ]
+    }
 
 
 def of_all(each: Sequence[Explanation], whole: Progress) -> Explanation:
@@ -86,6 +89,7 @@ def of_all(each: Sequence[Explanation], whole: Progress) -> Explanation:
         "cause store at_fault stuck",
         files=sum,
         bytes=sum,
+        rate=lambda rates: None if None in rates else sum(rates),
         attempts=max,
         since=_earliest,
         next_attempt=_earliest,

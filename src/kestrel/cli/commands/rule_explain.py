@@ -40,6 +40,8 @@ def _describe(why: dict[str, Any]) -> None:
         output.fields(
             {
                 "Since": output.when(group["since"]),
+                "Rate": group.get("rate") and f"{output.size(round(group['rate']))}/s",
+                "Limit": group.get("limit"),
                 "At fault": group["at_fault"],
                 "Error": group["error"],
                 "Attempts": group["attempts"] or None,

@@ -46,13 +46,16 @@ function authorised(method, path, body) {
 
 async function call(method, path, body) {
   const response = await authorised(method, path, body);
-  if (response.headers.get("Content-Type") !== "application/x-json-stream") return response.json();
-  return (await response.text()).split("\n").filter(Boolean).map((line) => JSON.parse(line));
+  const text = await response.text();
+  if (response.headers.get("Content-Type") !== "application/x-json-stream") return text ? JSON.parse(text) : null;
+  return text.split("\n").filter(Boolean).map((line) => JSON.parse(line));
 }
 
 export const route = (...parts) => parts.map((part) => `/${encodeURIComponent(part)}`).join("");
 export const get = (path, query = {}) => call("GET", path + queryString(query));
 export const post = (path, body) => call("POST", path, body);
+export const put = (path, body) => call("PUT", path, body);
+export const remove = (path) => call("DELETE", path, {});
 
 // A mistake in what someone has typed is given back, so that the page can keep the box in which to mend it.
 export const orRefusal = (answer) =>

@@ -7,6 +7,7 @@ import { fetchedAt, get, orRefusal, post, signedIn, signOut, useToken } from "./
 import { address, go, present } from "./dom.js";
 import { duration } from "./format.js";
 import { banner } from "./parts.js";
+import { changeRule } from "./views/change-rule.js";
 import { dataset, datasets } from "./views/datasets.js";
 import { findings } from "./views/findings.js";
 import { newRule } from "./views/new-rule.js";
@@ -20,6 +21,7 @@ import { usage } from "./views/usage.js";
 
 const VIEWS = new Map(Object.entries({
   "": overview, rules, rule, transfers, stores, store, datasets, dataset, quotas, usage, findings, find, "new-rule": newRule,
+  "change-rule": changeRule,
 }));
 const REFRESH_MS = 4000;
 const LATE_MS = 6000; // After it was due to be renewed.
@@ -36,11 +38,35 @@ let shownAt = null;
 let freshUntil = Infinity;
 let failure = ""; // Of the last try to renew the view.
 let lastTook = 0; // Likewise.
+let ended = false; // The sign-in, and not by the button.
 let form = null; // The view that is shown, if it renews itself.
 
 function place() {
   const [path, parameters] = location.hash.replace(/^#\/?/, "").split("?");
   return [path, Object.fromEntries(new URLSearchParams(parameters))];
+}
+
+// A refresh must not undo what someone has typed or scrolled to. Returns how to put that back.
+function keepPlace() {
+  const typed = [...main.querySelectorAll("input")].filter((one) => one.value !== one.defaultValue || one === document.activeElement)
+    .map((one) => [one.name, one.value, one === document.activeElement && [one.selectionStart, one.selectionEnd]]);
+  const scrolled = [...main.querySelectorAll(".card")].map((one) => one.scrollLeft);
+  return () => {
+    for (const [name, value, cursor] of typed) {
+      const input = main.querySelector(`input[name="${CSS.escape(name)}"]`);
+      if (input) input.value = value;
+      if (!input || !cursor) continue;
+      input.focus({ preventScroll: true });
+      input.setSelectionRange(...cursor);
+    }
+    main.querySelectorAll(".card").forEach((one, n) => (one.scrollLeft = scrolled[n] ?? 0));
+  };
+}
+
+async function showAccount() {
+  const who = document.querySelector("#sign-out");
+  if (!signedIn()) who.textContent = "Sign out";
+  else if (who.textContent === "Sign out") who.textContent = `Sign out ${(await get("/accounts/whoami")).account}`;
 }
 
 function show({ title, command = "", body }) {
@@ -63,8 +89,8 @@ function showAge() {
   main.classList.toggle("stale", Boolean(text));
 }
 
-// Redrawing would take away what someone is typing or selecting.
-const inUse = () => main.querySelector("input:focus") || getSelection().toString();
+// Redrawing would take away what someone is selecting.
+const inUse = () => getSelection().toString();
 
 async function draw(again = false) {
   const mine = ++turn;
@@ -80,7 +106,7 @@ async function draw(again = false) {
   if (!again) [lastTook, form, freshUntil] = [0, null, Math.min(freshUntil, started + 1000)]; // The last view must not pass for this.
   fetchedAt(); // Forgets the last view's answers.
   try {
-    const view = signedIn() ? (VIEWS.get(path) ?? overview) : () => signInForm(() => draw());
+    const view = signedIn() ? (VIEWS.get(path) ?? overview) : () => signInForm(() => draw(), ended);
     const shown = form;
     if (!(again && document.hidden)) page = await (shown ? shown.renew().then(() => shown) : view(query));
     if (mine !== turn) return;
@@ -89,14 +115,16 @@ async function draw(again = false) {
     if (page) [failure, lastTook] = ["", Date.now() - started];
     rest = Math.min(Math.max(REFRESH_MS, REST * cost), LONGEST_REST_MS);
     if (page && (shown || !(again && inUse()))) {
+      const putBack = again && keepPlace();
       if (!shown) show(page);
+      if (!shown && putBack) putBack();
       form = page.renew ? page : null;
       shownAt = page.command ? Math.min(fetchedAt(), started) : null; // A late answer may be as old as its question.
       freshUntil = started + Math.min(page.still ? Infinity : rest + 2 * cost + LATE_MS, LONGEST_FRESH_MS);
     }
   } catch (error) {
     if (mine !== turn) return;
-    if (error.status === 401) return leave();
+    if (error.status === 401) return leave(true);
     failure = again && (form || !(error.status < 429)) ? error.message : "";
     if (!failure) {
       show({ title: "Error", body: banner("bad", error.message) });
@@ -104,10 +132,12 @@ async function draw(again = false) {
     }
   }
   showAge();
+  showAccount().catch(() => {}); // It is asked again at the next refresh.
   if (!page?.still) timer = setTimeout(draw, rest, true);
 }
 
-function leave() {
+function leave(unasked) {
+  ended = unasked;
   signOut();
   draw();
 }
@@ -132,7 +162,7 @@ addEventListener("keydown", (event) => {
   event.preventDefault();
   search.q.focus();
 });
-document.querySelector("#sign-out").addEventListener("click", () => post("/v1/logout").catch(() => {}).then(leave));
+document.querySelector("#sign-out").addEventListener("click", () => post("/v1/logout").catch(() => {}).then(() => leave(false)));
 setInterval(showAge, 500);
 addEventListener("visibilitychange", showAge);
 
@@ -141,6 +171,7 @@ function arrive() {
   const [, { token, account }] = place();
   if (token) {
     useToken(token, account);
+    document.querySelector("#sign-out").textContent = "Sign out";
     history.replaceState(null, "", "#/");
   }
   scrollTo(0, 0);

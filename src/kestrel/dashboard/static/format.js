@@ -30,6 +30,11 @@ export function when(moment) {
   return past > -1 ? `${duration(Math.max(past, 0))} ago` : `in ${duration(-past)}`;
 }
 
+export const dated = (moment) => `${when(moment)}, on ${new Date(moment).toISOString().slice(0, 16).replace("T", " at ")} UTC`;
+
+// A rule that lives for no time is removed, which nobody who fills in a lifetime means.
+export const isNoTime = (text) => /^[0.]+\s*[a-z]*$/i.test(text);
+
 // Rounded down, so that 100% means complete.
 export const percent = (part, whole) => `${whole ? Math.floor((100 * part) / whole) : 0}%`;
 

@@ -30,6 +30,9 @@ export const tiles = (...entries) =>
 export const facts = (values) =>
   h("dl", Object.entries(values).map(([label, value]) => present(value).length ? [h("dt", label), h("dd", value)] : null));
 
+// The server says ERASED in each sentence about the end of data.
+export const warnings = (lines) => lines.map((line) => banner(line.includes("ERASED") ? "bad" : "warn", line));
+
 // Links to the same view with another value of one parameter.
 export const tabs = (view, query, parameter, current, labels) =>
   h("span.tabs", Object.entries(labels).map(([value, label]) =>

@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 from datetime import datetime
+from operator import attrgetter
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -11,8 +12,11 @@ from kestrel.model.counts import LockStatus
 from kestrel.model.grid import Grid
 from kestrel.model.rules import Progress, Rule, RuleState
 from kestrel.model.settings import PAUSED_ACTIVITIES
+from kestrel.model.units import format_size
 
 OWNER, OPERATOR, NOBODY = "the rule's owner", "Kestrel's operators", "nobody needs to"
+GOING = "queued or being copied"
+_RATE = attrgetter("rate")
 UPLOADER = "nobody needs to, unless an upload failed: then repeat it"
 
 
@@ -45,6 +49,15 @@ class Group(Struct, kw_only=True):
     error: str | None = None
     next_attempt: datetime | None = None
     who_can_act: str = NOBODY
+    rate: float | None = None  # Bytes a second, of late, if they are moving and that is known.
+    limit: str | None = None  # What keeps it from being higher.
+
+
+class Pace(NamedTuple):
+    """Of a rule's copies to one store."""
+
+    seconds: float | None  # Until they are done.
+    share: float  # Of the work that the store does meanwhile.
 
 
 class Explanation(Struct):
@@ -90,7 +103,7 @@ def explain(
     progress: Progress,
     locks: Mapping[LockStatus, tuple[int, int]],
     queued: Sequence[Queued],
-    seconds_at_stores: Sequence[float | None],
+    paces: Mapping[int, Pace],
 ) -> Explanation:
     merged: dict[tuple[object, ...], Group] = {}
     pause = pause_of(grid, rule.terms.activity, paused=rule.paused)
@@ -105,8 +118,11 @@ def explain(
             first.since = min(filter(None, (first.since, group.since)))
     groups = [*merged.values(), *_unqueued(rule, locks, queued)] if progress.state is not RuleState.OK else []
     groups.sort(key=lambda group: (not group.stuck, -group.files))
-    known = [seconds for seconds in seconds_at_stores if seconds is not None and not pause]
-    foreseeable = known and len(known) == len(seconds_at_stores) and not any(one.stuck for one in merged.values())
+    for id_, pace in paces.items():
+        if id_ in grid.stores and (going := merged.get((GOING, grid.stores[id_].name, None, False))):
+            _describe_pace(going, grid, [one for one in queued if one.store == id_], pace)
+    known = [pace.seconds for pace in paces.values() if pace.seconds is not None and not pause]
+    foreseeable = known and len(known) == len(paces) and not any(one.stuck for one in merged.values())
     left = 0.0 if progress.state is RuleState.OK else max(known) if foreseeable else None
     unfinished = progress.replicating + progress.stuck
     return Explanation(
@@ -122,12 +138,29 @@ def explain(
     )
 
 
+def _describe_pace(group: Group, grid: Grid, queued: Sequence[Queued], pace: Pace) -> None:
+    """A cap is named as the limit if every source has one, unless the rate is known to be far below it."""
+    store = grid.stores[queued[0].store]
+    sources = sorted({id_ for one in queued for id_ in one.sources} & grid.stores.keys())
+    group.rate = sum(one.bytes for one in queued) / pace.seconds if pace.seconds else None
+    caps = [min(link.caps, key=_RATE, default=None) for link in (grid.network[id_, store.id] for id_ in sources)]
+    cap = max(filter(None, caps), key=_RATE) if caps and all(caps) else None
+    if cap and cap.rate and (group.rate is None or group.rate / pace.share > cap.rate / 2):
+        links = f"the links from {cap.source} to {cap.destination}"
+        group.limit = f"An operator has capped {links} at {format_size(cap.rate)}/s."
+        group.who_can_act = OPERATOR
+    elif group.rate is not None:
+        names = ", ".join(grid.stores[id_].name for id_ in sources[:3]) + ", ..." * (len(sources) > 3)
+        whole = format_size(round(group.rate / pace.share))
+        group.limit = f"{store.name} has lately taken about {whole}/s. These come from {names}."
+    if group.limit and pace.share < 0.9:
+        group.limit += f" Other rules' copies to {store.name} take {1 - pace.share:.0%} of that."
+
+
 def _group(grid: Grid, now: datetime, queued: Queued) -> Group:
     closed = closures(grid, now)
     name = grid.stores[queued.store].name
-    group = Group(
-        cause="queued or being copied", store=name, files=queued.files, bytes=queued.bytes, since=queued.since
-    )
+    group = Group(cause=GOING, store=name, files=queued.files, bytes=queued.bytes, since=queued.since)
     if obstacle := closed.cause(queued.store, queued.sources):
         at_destination = queued.store in closed.unwritable
         store = grid.stores[queued.store if at_destination else queued.sources[0]]

@@ -1,4 +1,4 @@
-import { get, orRefusal, post, route } from "../api.js";
+import { first, get, orRefusal, post, route } from "../api.js";
 import { address, h } from "../dom.js";
 import { count, plural, quoted, size, when } from "../format.js";
 import { badge, banner, bar, card, columns, didLink, facts, filters, link, storeLink, table, title } from "../parts.js";
@@ -51,7 +51,7 @@ function listing([newest], scope, pattern) {
   return `kestrel dataset list ${quoted(`${scope ?? itsScope}:${spelt.join("*")}`)}`;
 }
 
-function erasureBanner({ did, stage, due, waits_for, rule }) {
+export function erasureBanner({ did, stage, due, waits_for, rule }) {
   const text = {
     scheduled: due && `is to be erased ${when(due)}.`,
     waiting: `is being erased. That waits for ${waits_for.join(", ")}.`,
@@ -103,16 +103,24 @@ async function whereDatasetIs(parts, length) {
   };
 }
 
+const relatives = (found, empty) => [
+  table(found.slice(0, MOST), empty, ["Name", (one) => didLink(`${one.scope}:${one.name}`), "name"], ["Type", (one) => badge(one.type)]),
+  found.length > MOST && h("p.note", `These are the first ${MOST}.`),
+];
+
 export async function dataset({ did = "" }) {
   const parts = split(did);
+  if (!parts[0]) return { leadsTo: address("datasets", { q: did }) };
   const [found, { rules, next }] = await Promise.all([
     get(route("dids", ...parts), { dynamic_depth: "FILE" }), get("/v1/overview/rules", { state: "all", did }),
   ]);
-  const [lost, erasing, { warning, places }, read] = await Promise.all([
+  const [lost, erasing, { warning, places }, read, parents, members] = await Promise.all([
     found.type !== "FILE" && lossesIn(did),
     erasures(did),
     found.type === "FILE" ? whereFileIs(parts) : found.type === "DATASET" ? whereDatasetIs(parts, found.length) : {},
     found.type === "DATASET" && get(route("v1", "collections", ...parts, "reads")),
+    first(MOST + 1, route("dids", ...parts, "parents")),
+    found.type === "CONTAINER" && first(MOST + 1, route("dids", ...parts, "dids")),
   ]);
   const body = [
     title(did, badge(found.type), h("a.button.end", { href: address("new-rule", { did }) }, "Add a rule")),
@@ -125,7 +133,9 @@ export async function dataset({ did = "" }) {
         State: found.type !== "FILE" && (found.open ? "open: more may join it" : "closed"),
         Reads: read && (read.reads ? `${count(read.reads)}, the last ${when(read.read_at)}` : "none"),
       })),
-      places && card("Where it is", null, places)),
+      places && card("Where it is", null, places),
+      members && card("What it holds", null, relatives(members, "It is empty.")),
+      parents.length > 0 && card("What holds it", null, relatives(parents, ""))),
     card("Rules", null, ruleTable(rules, "It has no rule of its own."),
       next && h("p.note", `These are the newest ${rules.length}. `, link("Older rules", "rules", { state: "all", did, before: next }))),
   ];

@@ -2,8 +2,8 @@
 
 import { get, post } from "../api.js";
 import { address, go, h, present } from "../dom.js";
-import { plural, quoted, size, when } from "../format.js";
-import { badge, banner, card, columns, facts, storeLink, title } from "../parts.js";
+import { isNoTime, plural, quoted, size, when } from "../format.js";
+import { badge, banner, card, columns, facts, storeLink, title, warnings } from "../parts.js";
 import { unreadable } from "./datasets.js";
 import { quotaTable } from "./quotas.js";
 
@@ -17,6 +17,7 @@ function requestOf(form) {
     throw new Error("Fill in either “In words”, or “Where” with its copies and lifetime, and not both.");
   }
   if (!values.sentence && !values.where) throw new Error("Say where the copies are to be: fill in “In words” or “Where”.");
+  if (isNoTime(values.lifetime ?? "")) throw new Error("With that lifetime the rule would end at once. Leave it empty to keep the rule for ever.");
   return { ...values, ...(values.copies && { copies: Number(values.copies) }), id: newId() };
 }
 
@@ -68,7 +69,7 @@ export async function newRule(query) {
   async function tryOut() {
     const [request, asked] = [requestOf(form), edits];
     const plan = await send(request, true);
-    const warnings = await obstacles(request.did, plan.stores);
+    const troubles = await obstacles(request.did, plan.stores);
     if (asked !== edits) return;
     triedAt = Date.now();
     age.textContent = when(triedAt);
@@ -78,11 +79,11 @@ export async function newRule(query) {
     const make = () => send(request, false).then(({ id }) => go("rule", { id }), (error) => (error.status >= 429 ? unanswered : refuse)(error));
     tell(
       banner("ok", "This rule would be accepted. Nothing has been changed yet."),
-      warnings,
-      plan.notes.map((note) => banner("warn", note)),
+      troubles,
+      warnings([...plan.understood.filter((line) => line.includes("ERASED")), ...plan.notes]),
       facts({
         Data: `${plan.at_most ? "at most " : ""}${plural(plan.files, "file")}, ${size(plan.bytes)}`,
-        Understood: plan.understood.map((line) => h("p", line)),
+        Understood: plan.understood.filter((line) => !line.includes("ERASED")).map((line) => h("p", line)),
         Stores: plan.stores.map((name) => [storeLink(name), " "]),
         "To move": (plan.at_most ? "at most " : "") + size(plan.bytes_to_move),
         "Quota left": Object.entries(plan.quota_left).map(([where, left]) =>
@@ -104,7 +105,7 @@ export async function newRule(query) {
 
   forget();
   await renew();
-  const form = h("form.stack", { onsubmit: preview, oninput: forget },
+  const form = h("form.stack", { onsubmit: preview, oninput: forget, onchange: remember },
     field("Dataset", "Or a container or a file.", { name: "did", placeholder: "scope:name", required: true, autofocus: !did }),
     field("In words", "Or leave this empty, and fill in the next three.",
       { name: "sentence", placeholder: "two copies on tape at different sites, one on disk in Asia", autofocus: Boolean(did) }),

@@ -1,6 +1,6 @@
-import { get, orRefusal, route } from "../api.js";
-import { h } from "../dom.js";
-import { count, duration, percent, plural, quoted, size, when } from "../format.js";
+import { get, orRefusal, put, route } from "../api.js";
+import { address, go, h } from "../dom.js";
+import { count, dated, duration, percent, plural, quoted, size, when } from "../format.js";
 import {
   badge, banner, bar, card, columns, didLink, facts, filters, key, link, refusedFilter, ruleLink, storeLink, table, tabs, title,
 } from "../parts.js";
@@ -79,7 +79,7 @@ export async function rules(query) {
 
 const waits = (groups) =>
   table(groups, "",
-    ["Cause", (one) => [h(one.stuck ? "strong.toned.bad" : "span", one.cause), one.error && h("p.dim", one.error)], "prose"],
+    ["Cause", (one) => [h(one.stuck ? "strong.toned.bad" : "span", one.cause), [one.error, one.limit].map((text) => text && h("p.dim", text))], "prose"],
     ["Wanted at", (one) => one.store && storeLink(one.store)],
     ["Links", (one) => one.store && link("show", "transfers", { to: `store:${one.store}` })],
     ["At fault", (one) => one.at_fault && storeLink(one.at_fault)],
@@ -88,33 +88,57 @@ const waits = (groups) =>
     ["Next try", (one) => one.next_attempt && when(one.next_attempt), "figure"],
     ["Who can act", (one) => one.who_can_act, "prose"]);
 
-export async function rule({ id = "" }) {
+export const wants = (terms, one) =>
+  facts({
+    Dataset: didLink(one.did),
+    Copies: link(terms.wish, "stores", { where: one.where }),
+    Media: terms.tapes > 0 && `${terms.tapes} on tape, ${terms.copies - terms.tapes} on disk`,
+    Heirs: terms.heirs.length > 0 && `${terms.heirs.join(", ")}, for drained stores`,
+    Erases: terms.erases && "the data, when the rule ends",
+    Account: link(one.account, "quotas", { account: one.account }),
+    Grouping: terms.grouping.toLowerCase(),
+    Activity: terms.activity,
+    Locked: terms.locked && "yes",
+    Comment: terms.comments,
+    Made: when(one.created_at),
+    Expires: one.expires_at ? dated(one.expires_at) : "never",
+  });
+
+// Commands print only the start of an id.
+export const wholeId = async (prefix = "") =>
+  (/^[0-9a-f]{32}$/.test(prefix) ? prefix : (await get("/v1/rule-id", { prefix: prefix.toLowerCase().replaceAll("-", "") })).id);
+
+let refusal = null; // Of the last press of Pause or Resume. It outlasts a refresh.
+
+function pauseButton(id, paused) {
+  const press = () =>
+    put(route("v1", "rules", id), { paused: !paused }).then(() => null, ({ message }) => ({ id, message, until: Date.now() + 10000 })).then((refused) => {
+      refusal = refused;
+      go("rule", { id });
+    });
+  return h("button.plain", { type: "button", onclick: press }, paused ? "Resume" : "Pause");
+}
+
+export async function rule(query) {
+  const id = await wholeId(query.id);
   const [terms, { groups, seconds_left }, { rules: [one] }] = await Promise.all([
     get(route("rules", id)), get(route("v1", "rules", id, "explanation")), get("/v1/overview/rules", { id }),
   ]);
+  const rate = groups.reduce((sum, group) => sum + (group.rate ?? 0), 0);
   const left = seconds_left > 0 && duration(Math.max(1, seconds_left)) + (one.state === "STUCK" ? ", for what is not stuck" : "");
   const body = [
-    title(["Rule ", h("code", one.id)], badge(one.state)),
+    title(["Rule ", h("code", one.id)], badge(one.state),
+      h(".end", pauseButton(id, terms.paused), h("a.button", { href: address("change-rule", { id }) }, "Change or remove"))),
+    refusal?.id === id && Date.now() < refusal.until && banner("bad", refusal.message),
+    terms.erases && one.expires_at && banner("warn", `It says “delete after”: ${one.did} is erased ${dated(one.expires_at)}.`),
     one.error && banner("bad", one.error),
     columns(
-      card("What it wants", null, facts({
-        Dataset: didLink(one.did),
-        Copies: link(terms.wish, "stores", { where: one.where }),
-        Media: terms.tapes > 0 && `${terms.tapes} on tape, ${terms.copies - terms.tapes} on disk`,
-        Heirs: terms.heirs.length > 0 && `${terms.heirs.join(", ")}, for drained stores`,
-        Erases: terms.erases && "the data, when the rule ends",
-        Account: link(one.account, "quotas", { account: one.account }),
-        Grouping: terms.grouping.toLowerCase(),
-        Activity: terms.activity,
-        Locked: terms.locked && "yes",
-        Comment: terms.comments,
-        Made: when(one.created_at),
-        Expires: one.expires_at ? when(one.expires_at) : "never",
-      })),
+      card("What it wants", null, wants(terms, one)),
       card("How far it is", progressKeys(), h(".stack", progress(one), facts({
         Verified: `${plural(one.ok, "file copy", "file copies")} of ${count(total(one))}, ${size(one.bytes_ok)} of ${size(one.bytes)}`,
         "On their way": count(one.replicating),
         Stuck: count(one.stuck),
+        Rate: rate > 0 && `${size(rate)}/s`,
         "Time left": left,
       })))),
     groups.length > 0 && card("What it waits for", null, waits(groups)),
