@@ -13,6 +13,7 @@ CLUSTER = {
     attributes = { site = "here" }
     [stores.FAR]
     attributes = { site = "there" }
+    [stores.EMPTY]
     [accounts.root]
     scopes = ["demo"]
     quotas = { "*" = "1TB" }
@@ -76,7 +77,7 @@ def test_what_cannot_be_done_is_refused_as_python_does(fs, name):
     with pytest.raises(ValueError, match="SCOPE/NAME"):
         fs.ls("demo")
     with pytest.raises(OSError, match="no available replica among"):
-        fsspec.filesystem("kestrel", where="NEAR&FAR").cat_file(f"demo/{name}")
+        fsspec.filesystem("kestrel", where="EMPTY").cat_file(f"demo/{name}")
 
 
 def test_a_read_goes_on_at_another_copy_and_reports_the_one_that_went(cluster, fs, name):

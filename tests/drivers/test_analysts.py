@@ -21,7 +21,7 @@ CLUSTER = {"grid": '[stores.HOME]\n[accounts.root]\nscopes = ["demo"]\nquotas = 
 GUARD = Path(field.__file__).with_name("loopback_only")
 PROGRAMS = (
     *("uproot==5.7.10", "fsspec-xrootd==0.5.5", "xrootd==6.2.3", "rucio-clients==41.5.1"),
-    *("snakemake-interface-storage-plugins", "click", "msgspec", "pycurl", "pyjwt", "peewee"),
+    *("snakemake", "click", "msgspec", "pycurl", "pyjwt", "peewee", "tornado"),
 )
 ALONE = ("coffea==2026.9.0", "rucio-jupyterlab==41.0.0", "snakemake-storage-plugin-rucio==0.6.0")
 # Takes one module of a package, whose __init__ needs much that is not under test.
