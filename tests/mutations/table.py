@@ -2031,8 +2031,8 @@ MUTATIONS = {
         "catalogue/test_waiting_copies.py::test_a_rule_that_never_gets_its_copy_passes_no_limit_at_its_sources",
     ),
     "redirector-speaks-for-its-servers": Mutation(
-        "storage/xrootd_doors.py",
-        "if not flags & _IS_MANAGER:",
+        "storage/root/doors.py",
+        "if not flags & IS_MANAGER:",
         "if True:",
         "catalogue/test_doors.py::test_the_door_and_all_behind_it_must_say_so",
     ),

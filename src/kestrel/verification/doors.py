@@ -13,7 +13,7 @@ from kestrel.catalogue.grid import stores
 from kestrel.model import read_urls
 from kestrel.model.stores import Store
 from kestrel.runner.context import Context
-from kestrel.storage.xrootd_doors import Silent, insists_on_tls
+from kestrel.storage.root.doors import Silent, insists_on_tls
 
 EVERY = 60.0  # Seconds.
 

@@ -1,1 +1,1 @@
-"""XRootD's own protocol, for the one thing that its WebDAV cannot do: to sync a file."""
+"""XRootD's own protocol, for what its WebDAV cannot do: to sync a file, and to say whether root:// needs TLS."""

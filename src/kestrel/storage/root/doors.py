@@ -5,14 +5,13 @@ import struct
 from contextlib import closing
 from urllib.parse import urlsplit
 
+from kestrel.storage.root.protocol import DEMANDS_TLS, HANDSHAKE, IS_MANAGER, NUMBER, VERSION, Verb, request
+
 PATIENCE = 5.0
 DEFAULT_PORT = 1094
-_HANDSHAKE = struct.pack(">5i", 0, 0, 0, 4, 2012)
-# kXR_protocol, from a client that cannot use TLS. So the answer tells what is demanded of everyone.
-_QUESTION = struct.pack(">HHI12xI", 1, 3006, 0x500, 0)
-_ANSWERS = struct.Struct(">2xHI8x 2xH4x4xI")
-_IS_MANAGER = 0x2
-_TLS_FOR_LOGIN, _TLS_FOR_SESSION = 0x04000000, 0x08000000  # With either, no path is sent in the clear.
+# From a client that cannot use TLS. So the answer tells what is demanded of everyone.
+_QUESTION = HANDSHAKE + request(Verb.PROTOCOL, NUMBER.pack(VERSION))
+_ANSWERS = struct.Struct(">2xHI8x 2xH4x4xI")  # The handshake's status and length, and the next status and flags.
 
 
 class Silent(Exception):
@@ -22,9 +21,9 @@ class Silent(Exception):
 async def insists_on_tls(door: str, servers: tuple[str, ...] = ()) -> bool:
     """A redirector passes its client on with the token. So it must have known `servers`, and each must insist too."""
     flags = await _flags(door)
-    if not flags & (_TLS_FOR_LOGIN | _TLS_FOR_SESSION):
+    if not flags & DEMANDS_TLS:
         return False
-    if not flags & _IS_MANAGER:
+    if not flags & IS_MANAGER:
         return True
     outcomes = await asyncio.gather(*map(insists_on_tls, servers), return_exceptions=True)
     if False not in outcomes and (error := next((one for one in outcomes if isinstance(one, BaseException)), None)):
@@ -38,7 +37,7 @@ async def _flags(url: str) -> int:
         async with asyncio.timeout(PATIENCE):
             reader, writer = await asyncio.open_connection(place.hostname, place.port or DEFAULT_PORT)
             with closing(writer):
-                writer.write(_HANDSHAKE + _QUESTION)
+                writer.write(_QUESTION)
                 greeted, length, status, flags = _ANSWERS.unpack(await reader.readexactly(_ANSWERS.size))
     except (OSError, EOFError):
         raise Silent(f"{place.netloc} does not answer") from None
