@@ -27,7 +27,8 @@ from kestrel.catalogue.db.migrate import migrate
 from kestrel.catalogue.grid import store_removal, stores
 from kestrel.catalogue.lifecycle import lost_files
 from kestrel.catalogue.names import listings, search
-from kestrel.catalogue.policy import drift
+from kestrel.catalogue.policy import drift, rule_search
+from kestrel.catalogue.policy.rule_search import Among, Wanted
 from kestrel.catalogue.views import overview
 from kestrel.model.metadata import Condition
 from tests.support.database import fresh_database, running_server
@@ -100,8 +101,19 @@ async def on_dashboard(scope, pattern, db):
     return len(await overview.newest_collections(db, scope, pattern, 100))
 
 
-async def find(kind, key, value, db):
-    asked = search.Search("old", kind, [[Condition(key, "=", value)]])
+async def label_store(db):
+    """With an attribute that no rule names."""
+    await db.run(lambda tx: stores.change(tx, "A", attributes={"rack": str(time.time())}))
+    return len(await db.read(drift.next_pages))
+
+
+async def list_rules(db, **wanted):
+    pages_of = await rule_search.matching(db, Wanted(**wanted))
+    return sum([len(page) async for page in pages_of(db)])
+
+
+async def find(kind, key, value, db, relation="="):
+    asked = search.Search("old", kind, [[Condition(key, relation, value)]])
     return sum([len(page) async for page in search.names(db, asked)])
 
 
@@ -118,6 +130,14 @@ JOBS = {  # Each with how much it must find.
     "Dashboard: a common name": (partial(on_dashboard, None, "*physics*"), 100),
     "Search for a GUID": (partial(find, "file", "guid", GUID.hex), 1),
     "Search for datasets by `*text*`": (partial(find, "collection", "name", "*muon*"), RARE),
+    "Search for datasets by date": (partial(find, "dataset", "created_at", "2099-01-01", relation=">="), RARE),
+    "Set an attribute that no rule names": (label_store, 0),
+    "List rules by scope": (partial(list_rules, scope="rar*"), RARE),
+    "List rules by expression": (partial(list_rules, expression="SMALL"), RARE),
+    "List rules by activity": (partial(list_rules, activity="Export"), RARE),
+    "List the rules that are not OK": (partial(list_rules, among=Among.UNSETTLED), RARE),
+    "List an account's paused rules": (partial(list_rules, account=1, among=Among.PAUSED), RARE),
+    "List an account's stuck rules": (partial(list_rules, account=1, among=Among.STUCK), 0),
 }
 
 
@@ -139,7 +159,12 @@ def grow(url, numbers, jobs):
         for n in numbers
     ]
     first = background.load(url, "old", datasets, jobs=jobs)[0].id
+    if rare:
+        background.load(url, "rare", [background.Dataset(f"other{n}", 1, ("A",)) for n in rare], jobs=1)
     with psycopg.connect(url, autocommit=True) as connection:
+        connection.execute("""UPDATE dids SET created_at = '2100-01-01' WHERE kind = 'dataset' AND owner = 2;
+            UPDATE rules SET activity = 'Export', announced = 'REPLICATING' WHERE account = 2;
+            UPDATE rules SET paused = true WHERE did IN (SELECT id FROM dids WHERE scope = 'rare')""")
         guids = (
             "UPDATE dids SET guid = CASE id WHEN %s THEN %s ELSE gen_random_uuid() END WHERE kind = 'file' AND id > %s"
         )

@@ -343,6 +343,12 @@ MUTATIONS = {
         "entry.kind is DidKind.FILE",
         "catalogue/test_packed_metadata.py::test_files_answer_as_their_twins_after_any_history",
     ),
+    "named-attribute-is-swept": Mutation(
+        "catalogue/migrations/4520_rule_lists.sql",
+        "strpos(words, lower(key)) > 0",
+        "false",
+        "catalogue/test_rule_search.py::test_only_an_attribute_that_a_rule_names_begins_a_sweep",
+    ),
     "fill-protects": skipping(
         "catalogue/lifecycle/deletion.py",
         "tx.grid.protected",

@@ -177,7 +177,11 @@ class _Statement:
             if one.key != "created_at":
                 return test
             in_rucio = f"created_at {one.relation} {self._given(value)}"
-            return f"coalesce((SELECT {in_rucio} FROM made_in_rucio(d.id)), {test})"
+            test = f"coalesce((SELECT {in_rucio} FROM made_in_rucio(d.id)), {test})"
+            if self._has_files or self._search.recursive:
+                return test
+            ours = f"SELECT id FROM dids WHERE kind <> 'file' AND scope = $1 AND created_at {one.relation} {given}"
+            return f"{test} AND d.id IN ({ours} UNION ALL SELECT did FROM imported_dids WHERE {in_rucio})"
         if one.key in self._search.keys_of_reads:
             column, parse = _OF_READS[one.key]
             own = packed_search.probe(one, f"({_value(one, self._given)}) IS TRUE", self._given)

@@ -1,8 +1,9 @@
 """Finds the rules that a store has left, because its attributes changed or it began to drain.
 So too those that a drain has moved or left stuck, when it names other heirs or is cancelled.
 
-A trigger records each such change. The evaluator sweeps the store's rules in pages and re-places those that it
-concerns. Until the sweep has passed one of them, and while that is set aside, it is not reported OK.
+A trigger records each such change, unless no rule names the attribute.
+The evaluator sweeps the store's rules in pages and re-places those that it concerns.
+Until the sweep has passed one of them, and while that is set aside, it is not reported OK.
 """
 
 from collections.abc import Iterable, Mapping, Sequence
@@ -108,4 +109,6 @@ async def pass_page(tx: Tx, page: Page) -> None:
     else:
         await tx.execute(SQL.advance, page.change["id"], page.next_rule)
     found = await _rules_from(tx, page.change, page.next_rule and PAGE)
-    tx.stirred.update(page.rules, page.others, found)
+    foreign = [rule for rule in found if not parts.is_home(tx, rule)]  # Only their homes know what was announced.
+    tx.stirred.update(page.rules, page.others, foreign, filter(found.get, found))
+    tx.stirred.update(await tx.column(SQL.not_ok, list(found)))

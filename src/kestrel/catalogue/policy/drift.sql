@@ -15,3 +15,6 @@ UPDATE drifts SET next_rule = greatest(next_rule, $2) WHERE id = $1;
 
 -- name: finish
 DELETE FROM drifts WHERE id = $1;
+
+-- name: not_ok
+SELECT id FROM rules WHERE id = ANY($1::bigint[]) AND announced || '' <> 'OK';

@@ -23,18 +23,8 @@ Pages = AsyncIterator[list[Rule]]
 Failing = Mapping[tuple[int, int], Collection[int]]  # By rule and store: the files whose copies fail or cannot start.
 
 
-def matching(db: Database, *, did: int | None = None, account: int | None = None, stuck: bool = False) -> Pages:
-    """At least those of this cell's own rules that match, found through the one condition that narrows them most."""
-    if did is not None:
-        return _pages(db, SQL.on_did, did)
-    if account is not None:
-        return _own(db, _pages(db, SQL.of_account, account))
-    return _own(db, _pages(db, SQL.stuck if stuck else SQL.all))
-
-
-async def _own(db: Database, pages: Pages) -> Pages:
-    async for page in pages:
-        yield [rule for rule in page if home_of(rule.id) == db.grid.cell]
+def on_did(db: Database, did: int) -> Pages:
+    return _pages(db, SQL.on_did, did)
 
 
 async def few_on(tx: Tx, dids: Collection[int], most: int) -> dict[int, list[Rule]]:

@@ -1,12 +1,3 @@
--- name: all
-SELECT * FROM rules WHERE id > $1 AND ended IS NOT TRUE ORDER BY id LIMIT $2;
-
--- name: stuck
-SELECT * FROM (SELECT * FROM rules WHERE stuck_since IS NOT NULL OFFSET 0) r WHERE id > $1 ORDER BY id LIMIT $2;
-
--- name: of_account
-SELECT * FROM rules WHERE (account, id) > ($1, $2) AND account <= $1 AND ended IS NOT TRUE ORDER BY account, id LIMIT $3;
-
 -- name: on_did
 SELECT * FROM (SELECT * FROM rules WHERE did = $1 AND NOT ended OFFSET 0) r WHERE id > $2 ORDER BY id LIMIT $3;
 

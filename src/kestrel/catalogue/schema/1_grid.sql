@@ -243,7 +243,7 @@ EXECUTE FUNCTION note_drift();
 
 CREATE TRIGGER drifted AFTER UPDATE ON stores FOR EACH ROW
 WHEN (OLD.draining <> NEW.draining OR CASE WHEN OLD.draining THEN NEW.heirs IS DISTINCT FROM OLD.heirs
-                                           ELSE NEW.tape <> OLD.tape OR NEW.attributes <> OLD.attributes END)
+                                           ELSE NEW.tape <> OLD.tape END)
 EXECUTE FUNCTION note_drift();
 
 CREATE FUNCTION date_marker() RETURNS trigger LANGUAGE plpgsql AS $$

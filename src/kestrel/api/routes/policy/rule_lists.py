@@ -20,7 +20,8 @@ from kestrel.catalogue.copies import lookups
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import homes
 from kestrel.catalogue.people import accounts
-from kestrel.catalogue.policy import rule_listings, rules
+from kestrel.catalogue.policy import rule_listings, rule_search, rules
+from kestrel.catalogue.policy.rule_search import Among, Wanted
 from kestrel.decisions.files import lock_states
 from kestrel.decisions.files.lock_states import LockView
 from kestrel.model.cells import home_of
@@ -68,7 +69,12 @@ class LockInfo(msgspec.Struct):
     state: str
 
 
-_STATES = ("OK", "REPLICATING", "STUCK", "SUSPENDED", "WAITING_APPROVAL", "INJECT", "O", "R", "S", "U", "W", "I")
+_STATES: dict[str, Among | None] = {
+    **dict.fromkeys(["", "OK", "O"]),
+    **dict.fromkeys(["REPLICATING", "R", "WAITING_APPROVAL", "W", "INJECT", "I"], Among.UNSETTLED),
+    **dict.fromkeys(["STUCK", "S"], Among.STUCK),
+    **dict.fromkeys(["SUSPENDED", "U"], Among.PAUSED),
+}
 _TYPES = ("FILE", "DATASET", "CONTAINER", "ARCHIVE", "F", "D", "C", "A")
 FEW_RULES = 10
 
@@ -108,7 +114,7 @@ async def show_rule(call: Call, rule_id: UUID) -> RuleInfo:
 @route("GET", "/rules", Who.USER, unbounded=True)
 async def list_rules(call: Call, query: RuleFilter) -> AsyncIterator[list[RuleInfo]]:
     state, account = (query.state or "").upper(), query.account
-    if state and state not in _STATES:
+    if state not in _STATES:
         raise InvalidObject(f"A rule is OK, REPLICATING, STUCK or SUSPENDED, not {query.state!r}.")
     if query.did_type is not None and query.did_type.upper() not in _TYPES:
         raise InvalidObject(f"A rule is on a FILE, DATASET or CONTAINER, not {query.did_type[:100]!r}.")
@@ -119,13 +125,15 @@ async def list_rules(call: Call, query: RuleFilter) -> AsyncIterator[list[RuleIn
     if did and (few := await _ON_DIDS.one(call, did.id)) is not None:
         yield query.sift([info for _, info in await completed(call, few)])
         return
-    pages_of = partial(
-        rule_listings.matching,
-        did=did.id if did else None,
-        account=owner.id if owner else None,
-        stuck=state in ("S", "STUCK"),
-    )
-    async for page in rule_views.listed(call, pages_of, [home_of(did.id)] if did else None):
+    if did:
+        pages = rule_views.listed(call, partial(rule_listings.on_did, did=did.id), [home_of(did.id)])
+    else:
+        subscription = None if query.subscription_id is None else min(int(query.subscription_id, 16), 2**63 - 1)
+        wanted = Wanted(
+            owner.id if owner else None, query.scope, query.rse_expression, query.activity, subscription, _STATES[state]
+        )
+        pages = rule_views.listed(call, await rule_search.matching(call.context.db, wanted))
+    async for page in pages:
         yield query.sift(page)
 
 

@@ -12,10 +12,9 @@ from kestrel.api.rules import rule_views
 from kestrel.api.rules.rule_views import RuleInfo
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.db import tries
-from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.people import accounts
-from kestrel.catalogue.policy import rule_listings, subscriptions
+from kestrel.catalogue.policy import rule_search, subscriptions
 from kestrel.catalogue.policy.subscriptions import Standing
 from kestrel.model.errors import InvalidObject, SubscriptionNotFound
 from kestrel.model.subscriptions import Template
@@ -172,10 +171,8 @@ async def show_subscription(call: Call, account: str, name: str) -> AsyncIterato
 @route("GET", "/subscriptions/{account}/{name}/rules", Who.USER, unbounded=True)
 async def list_rules_of_subscription(call: Call, account: str, name: str) -> AsyncIterator[list[RuleInfo]]:
     [(subscription, *_)] = await _find(call, account, name)
-
-    async def made(db: Database) -> rule_listings.Pages:
-        async for page in rule_listings.matching(db, account=subscription.account):
-            yield [rule for rule in page if rule.subscription == subscription.id]
-
+    made = await rule_search.matching(
+        call.context.db, rule_search.Wanted(subscription.account, subscription=subscription.id)
+    )
     async for page in rule_views.listed(call, made):
         yield page
