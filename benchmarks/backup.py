@@ -80,6 +80,28 @@ def restore(files, later, ha):
 
 
 @main.command()
+@click.option("--files", type=click.IntRange(1000), default=2_000_000)
+@click.option("--each", type=click.IntRange(1), default=100, help="Files in a dataset. Each is closed, and has a rule.")
+@click.option("--cells", type=click.IntRange(1), default=1)
+def replace(files, each, cells):
+    """Restores a dump under the cluster that it is of, which has since gone on. So the losses must be listed."""
+    settings = {"standin.synthetic": "true", "catalogue.memory": "4GB", "scrub.every": "never", "audit.every": "never"}
+    with tempfile.TemporaryDirectory() as name, Cluster(Path(name, "c"), settings, grid=GRID, cells=cells) as cluster:
+        datasets = [Dataset(f"old.{number:08d}", each, ("A", "B"), open=False) for number in range(files // each)]
+        load(cluster.database_url, "background", datasets, jobs=4)
+        cluster.cli("backup", folder := Path(name, "dump"), timeout=36000)
+        changed = datasets[:: max(1, len(datasets) // 20)]
+        for one in changed:
+            cluster.client.call(
+                "DELETE", f"/dids/background/{one.name}/dids", {"dids": [{"scope": "background", "name": one.file(0)}]}
+            )
+        began = time.monotonic()
+        lost = cluster.json("restore", folder, "--yes", timeout=36000)["lost"]
+        assert lost.get("detachment") == len(changed), lost
+        print(f"{(time.monotonic() - began) / files * 1e6:.1f} s a million files")
+
+
+@main.command()
 @click.option("--dir", "root", type=click.Path(exists=True, path_type=Path), required=True)
 @click.option("--seconds", type=click.IntRange(5), default=60)
 def watch(root, seconds):

@@ -4,6 +4,7 @@ import json
 from collections.abc import AsyncIterator, Collection
 from datetime import datetime
 from functools import partial
+from typing import Any
 
 import asyncpg
 
@@ -14,7 +15,8 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import settings, stores
 from kestrel.catalogue.names import dids, homes
 from kestrel.catalogue.policy import limits
-from kestrel.catalogue.restoring import fates, newer
+from kestrel.catalogue.restoring import digests, fates, newer
+from kestrel.catalogue.restoring.digests import Digests, Ranges
 from kestrel.catalogue.restoring.newer import Lost
 from kestrel.catalogue.restoring.replaced import Replaced
 from kestrel.model.names import Did
@@ -34,6 +36,7 @@ from kestrel.model.settings import (
 SQL = statements_beside(__file__)
 
 PAGE = 2000
+DESCRIBED = 256  # Ids whose metadata is compared at once.
 _TABLES = "stores", "drains", "subscriptions", "accounts", "registrars", "webhooks"
 _STATED = json.dumps({table: fates.listed(table) for table in _TABLES})
 _WAITS = ERASURE_WINDOW, UPLOAD_KEEP, AUDIT_GRACE, HISTORY_KEEP, USAGE_KEEP  # Something is deleted after each.
@@ -106,42 +109,44 @@ async def _in_grid(db: Database, replaced: Replaced) -> AsyncIterator[Lost]:
 
 
 async def _among_names(db: Database, replaced: Replaced) -> AsyncIterator[Lost]:
-    began = await db.read(_restored_at)
-    async for name, owner, rule, _ in _differing(db, replaced, SQL.older_rules, (0, 0), SQL.other_without_rule, began):
+    began, differing = await db.read(_restored_at), Digests(db, replaced).differing
+    gained, shed = partial(_differing, replaced, db), partial(_differing, db, replaced)
+    within = await differing(digests.SQL.older_rules)
+    async for name, owner, rule, _ in shed(SQL.older_rules, SQL.other_without_rule, within, began):
         yield Lost("rule removal", name, owner, rule)
-    async for name, owner, *_ in _differing(replaced, db, SQL.closed, (0, 0), SQL.other_open):
+    within = await differing(digests.SQL.closed)
+    async for name, owner, *_ in gained(SQL.closed, SQL.other_open, within):
         yield Lost("closing", name, owner)
-    async for name, owner, *_ in _differing(db, replaced, SQL.closed, (0, 0), SQL.other_open):
+    async for name, owner, *_ in shed(SQL.closed, SQL.other_open, within):
         yield Lost("reopening", name, owner)
-    async for name, owner, detail, _ in _differing(replaced, db, SQL.erased, (0, 0), SQL.other_alive):
+    async for name, owner, detail, _ in gained(SQL.erased, SQL.other_alive, await differing(digests.SQL.erased)):
         yield Lost("erasure", name, owner, detail)
-    async for name, owner, *_ in _differing(replaced, db, SQL.written_off, (0, 0), SQL.other_not_written_off):
+    async for name, owner, *_ in gained(SQL.written_off, SQL.other_not_written_off, None):
         yield Lost("write-off", name, owner)
-    async for name, owner, size, _ in _differing(db, replaced, SQL.unarrived, (0, 0), SQL.other_arrived):
+    async for name, owner, size, _ in shed(SQL.unarrived, SQL.other_arrived, None):
         yield Lost("file", name, owner, size)
-    async for name, owner, detail, _ in _differing(replaced, db, SQL.metadata, (0, ""), SQL.other_metadata):
+    within = await differing(digests.SQL.metadata)
+    async for name, owner, detail, _ in gained(SQL.metadata, SQL.other_metadata, within):
         yield Lost("metadata", name, owner, detail)
-    async for name, owner, detail, absent in _differing(db, replaced, SQL.metadata, (0, ""), SQL.other_metadata):
+    async for name, owner, detail, absent in shed(SQL.metadata, SQL.other_metadata, within):
         if absent:
             yield Lost("metadata removal", name, owner, detail)
-    for page in SQL.contents, SQL.links:
-        async for thing in _attachments(db, replaced, page):
+    for page, digest in (SQL.contents, digests.SQL.contents), (SQL.links, digests.SQL.links):
+        async for thing in _attachments(db, replaced, page, within := await differing(digest)):
             yield thing
-        async for name, owner, member, _ in _differing(db, replaced, page, (0, 0), SQL.other_members):
+        async for name, owner, member, _ in shed(page, SQL.other_members, within):
             yield Lost("detachment", name, owner, member)
 
 
-async def _attachments(db: Database, replaced: Replaced, page: str) -> AsyncIterator[Lost]:
+async def _attachments(db: Database, replaced: Replaced, page: str, within: Ranges | None) -> AsyncIterator[Lost]:
     """To the collections that any cell has. Those to newer ones are listed with them."""
     owners = {row["id"]: row["name"] for row in await db.read(lambda tx: tx.rows(SQL.account_names))}
-    after: tuple[object, ...] = (0, 0)
-    while rows := await replaced.read(partial(_page, statement=page, after=after)):
-        lacking = await db.read(partial(Tx.for_all, statement=SQL.unattached, rows=[row[2:] for row in rows]))
+    async for rows in _pages(replaced, page, within):
+        lacking = await db.read(partial(Tx.for_all, statement=SQL.unattached, rows=rows))
         found = await homes.read(db, {Did(*row[:2]) for row in lacking}, dids.find_part) if lacking else {}
         for scope, name, member in lacking:
             if collection := found.get(Did(scope, name)):
                 yield Lost("attachment", str(collection.did), owners[collection.owner], member)
-        after = rows[-1][:2]
 
 
 async def doubtful_metadata(db: Database, further: Collection[int]) -> AsyncIterator[Lost]:
@@ -193,20 +198,35 @@ async def _quotas(tx: Tx) -> dict[tuple[str, str], str]:
 
 
 async def _differing(
-    one: Database | Replaced,
-    other: Database | Replaced,
-    page: str,
-    after: tuple[object, ...],
-    probe: str,
-    *more: object,
+    one: Database | Replaced, other: Database | Replaced, page: str, probe: str, within: Ranges | None, *more: object
 ) -> AsyncIterator[asyncpg.Record]:
-    while rows := await one.read(partial(_page, statement=page, after=after, more=more)):
-        for row in await other.read(partial(Tx.for_all, statement=probe, rows=[row[2:] for row in rows])):
+    async for rows in _pages(one, page, within, *more):
+        for row in await other.read(partial(Tx.for_all, statement=probe, rows=rows)):
             yield row
+
+
+async def _pages(
+    one: Database | Replaced, page: str, within: Ranges | None, *more: object
+) -> AsyncIterator[list[tuple[Any, ...]]]:
+    """Without their keys."""
+    if within and page is SQL.metadata:
+        for start in within.starts(DESCRIBED):
+            yield await one.read(partial(_rows, statement=page, arguments=(start, start + DESCRIBED - 1)))
+        return
+    first = 0 if within is None else within.next_after(-1)
+    after: tuple[Any, ...] = (first, -1)
+    while after[0] is not None and (rows := await one.read(partial(_page, statement=page, after=after, more=more))):
+        yield [row[2:] for row in rows if within is None or row[0] in within]
         after = rows[-1][:2]
+        if within is not None and after[0] not in within:
+            after = within.next_after(after[0]), -1
 
 
 async def _page(
     tx: Tx, statement: str, after: tuple[object, ...], more: tuple[object, ...] = ()
-) -> list[tuple[object, ...]]:
-    return list(map(tuple, await tx.rows(statement, *after, PAGE, *more)))
+) -> list[tuple[Any, ...]]:
+    return await _rows(tx, statement, (*after, PAGE, *more))
+
+
+async def _rows(tx: Tx, statement: str, arguments: tuple[object, ...]) -> list[tuple[Any, ...]]:
+    return list(map(tuple, await tx.rows(statement, *arguments)))

@@ -95,8 +95,9 @@ UPDATE collections c SET monotonic = true FROM unnest($1::text[], $2::text[]) w 
 WHERE c.id = d.id AND NOT c.monotonic AND c.id >> 48 = (SELECT id FROM this_cell) RETURNING c.id;
 
 -- name: metadata
-SELECT d.id, m.key, d.scope, d.name, m.key, m.value::text FROM names d, metadata_of(d.id) m
-WHERE d.id >= $1 AND (d.id, m.key) > ($1, $2) ORDER BY d.id, m.key LIMIT $3;
+-- It has no key, but takes a first and a last id.
+SELECT d.scope, d.name, m.key, m.value::text
+FROM (SELECT * FROM metadata_between($1, $2) ORDER BY did, key OFFSET 0) m JOIN names d ON d.id = m.did;
 
 -- name: other_metadata
 SELECT d.scope || ':' || d.name, (SELECT name FROM accounts WHERE id = d.owner), w.key || ' = ' || w.value, m.value IS NULL

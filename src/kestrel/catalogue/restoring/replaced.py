@@ -6,12 +6,16 @@ from contextlib import asynccontextmanager, suppress
 
 import asyncpg
 
-from kestrel.catalogue.db.connections import CONNECTION_ERRORS
+from kestrel.catalogue.db.connections import CONNECTION_ERRORS, PINNED
 from kestrel.catalogue.db.database import T, Work
 from kestrel.catalogue.db.migrate import UnknownSchema, migrate_privately
 from kestrel.catalogue.db.primary import connect_to_primary
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.model.grid import Grid
+
+# A free planner would join each page to all the names before it.
+_PIN = "SET jit = off; " + "; ".join(f"SET {name} = {value}" for name, value in PINNED.items())
+_UNPIN = "SET plan_cache_mode = force_custom_plan; " + "; ".join(f"RESET {name}" for name in PINNED if "enable" in name)
 
 
 class Unreadable(Exception):
@@ -34,6 +38,14 @@ class Replaced:
         """For as long as it is open, since an earlier release may have left it. Not while it is the live catalogue."""
         with suppress(UnknownSchema):
             await self.read(_migrate_if_known)
+        await self.read(lambda tx: tx.connection.execute(_PIN))
+
+    async def scan(self, work: Work[T]) -> T:
+        """Like `read`, for whole tables."""
+        await self.read(lambda tx: tx.connection.execute(_UNPIN))
+        found = await self.read(work)
+        await self.read(lambda tx: tx.connection.execute(_PIN))
+        return found
 
 
 async def attempt(catalogue: Replaced | None, work: Work[T]) -> T | None:

@@ -6,28 +6,22 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import AsyncExitStack, contextmanager
 from functools import partial
 from hashlib import blake2b
-from itertools import chain, islice
+from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
 
 from kestrel.catalogue.db.connections import CONNECTION_ERRORS
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.grid import ledger
-from kestrel.catalogue.grid.ledger import MISSING, Restore
-from kestrel.catalogue.restoring import differences, mending, newer, origins, reprieves, taking_over, witnesses
+from kestrel.catalogue.grid.ledger import Restore
+from kestrel.catalogue.restoring import comparing, mending, taking_over, witnesses
 from kestrel.catalogue.restoring.newer import Lost
-from kestrel.catalogue.restoring.replaced import Replaced
 from kestrel.client.private_files import sync, write_private
 from kestrel.launcher.database import root_password
 from kestrel.launcher.database.one_primary import one_primary
 from kestrel.launcher.database.postgres import with_database
 from kestrel.launcher.directory import Directory
 from kestrel.model.errors import ServiceUnavailable
-
-_LAPSED = (
-    "With their accounts suspended, the erasures in the other cells lapse too, unless they are final. "
-    "Their owners must ask again. To list them: kestrel events --kind erasure.lapsed"
-)
 
 
 class Comparison(NamedTuple):
@@ -64,7 +58,7 @@ async def compare(url: str, directory: Directory) -> Comparison:
             urls = {db: first.grid.cells[db.grid.cell].url(url) if db.grid.cell else url for db in restored}
             notes = way_in + await _compare(restored, urls, note)
             if len(restored) < len(first.grid.cells):
-                notes += await _list_overdrawn(first, note)
+                notes += await comparing.list_overdrawn(first, note)
             notes += [
                 f"Names that were made twice while the directory lacked them: {len(hidden):,}, such as {one.name}. "
                 "Each leads to one of the two. The other is kept: a collection under the new name that the list gives, "
@@ -80,78 +74,11 @@ async def _compare(
     restored: Mapping[Database, list[Restore]], urls: Mapping[Database, str], note: Callable[[Lost], None]
 ) -> list[str]:
     async with AsyncExitStack() as primaries:
-        called, sparing = {}, {}
+        called: dict[Database, comparing.Call] = {}
         for db, restores in restored.items():
             one = await primaries.enter_async_context(one_primary(urls[db], "It is safe to try again."))
             called[db] = partial(witnesses.called, partial(with_database, one.url(urls[db])), restores)
-        async with AsyncExitStack() as stack:
-            for db in restored:
-                sparing[db] = await stack.enter_async_context(called[db](await db.read(witnesses.line_of)))
-            notes = await reprieves.repeat(sparing, note)
-            for db in restored:
-                notes += chain(*await sparing[db].each(partial(_protect, db)))
-        for db in restored:
-            async with called[db]() as listing:
-                await listing.each(partial(_list_losses, db, note))
-            if (further := db.grid.cells.keys() - {one.grid.cell for one in restored}) and sparing[db].has_gaps:
-                notes += await _doubt_metadata(db, further, note)
-                notes += [] if db.grid.cell else await _list_memberless(db, note)
-                notes += [_LAPSED] * (not db.grid.cell and sparing[db].blind)
-            of = f" of cell {db.grid.cell}" * bool(db.grid.cells)
-            notes += [
-                f"The replaced catalogue {old.replaced}{of} cannot be read ({why}), "
-                "so the list of losses may lack some."
-                for old, why in (listing.unreadable | sparing[db].unreadable).items()
-                if not old.replaced.endswith(MISSING)
-            ]
-    return notes
-
-
-async def _doubt_metadata(db: Database, further: set[int], note: Callable[[Lost], None]) -> list[str]:
-    count = 0
-    async for thing in differences.doubtful_metadata(db, further):
-        note(thing)
-        count += 1
-    return [
-        f"Collections of cell {db.grid.cell} that are up to date from other cells, but for their metadata: {count:,}. "
-        "That is as in the backup, and any change since is lost. Have their owners check it."
-    ] * bool(count)
-
-
-async def _list_memberless(db: Database, note: Callable[[Lost], None]) -> list[str]:
-    """The other cells gave cell 0 its newer accounts back, but only it had their people."""
-    for name in (names := await db.read(lambda tx: tx.column(differences.SQL.memberless))):
-        note(Lost("possible members", name, name, "it has none, so any who joined since the backup are lost"))
-    return [
-        f"Accounts with no member: {len(names):,}. Whoever was entered in one by hand since the backup is refused "
-        "until you enter them again: kestrel account member ACCOUNT IDENTITY"
-    ] * bool(names)
-
-
-async def _list_overdrawn(first: Database, note: Callable[[Lost], None]) -> list[str]:
-    accounts = set()
-    async for thing in differences.overdrawn(first):
-        note(thing)
-        accounts.add(thing.account)
-    return [
-        f"Accounts whose rules are over a limit: {len(accounts):,}, such as {name}. A rule that had ended may be back. "
-        "They get no more there until they remove one, or you raise the limit."
-        for name in sorted(accounts)[:1]
-    ]
-
-
-async def _protect(db: Database, restore: Restore, old: Replaced) -> list[str]:
-    return await differences.protect(db, old)
-
-
-async def _list_losses(db: Database, note: Callable[[Lost], None], restore: Restore, old: Replaced) -> None:
-    line = await db.read(witnesses.line_of)
-    related = line and await old.read(witnesses.line_of) == line
-    fork = await origins.fork_of(db, old) if related else None
-    lists = [newer.lost(db, old, restore._replace(since=fork.began) if fork else restore)]
-    for things in lists + ([differences.lost(db, old)] if related else []):
-        async for thing in fork.own(things) if fork else things:
-            note(thing)
+        return await comparing.compare(called, note)
 
 
 @contextmanager
