@@ -42,6 +42,17 @@ def attributes_of(store: Store) -> dict[str, str]:
     }
 
 
+def look_alike(these: Mapping[int, Store], those: Mapping[int, Store]) -> bool:
+    """Whether every expression finds the same among both."""
+
+    def seen(store: Store) -> object:
+        return attributes_of(store), [getattr(store, switch) for switch in SWITCHES.values()]
+
+    return these.keys() == those.keys() and all(
+        one is those[id_] or seen(one) == seen(those[id_]) for id_, one in these.items()
+    )
+
+
 def _folded(key: str, value: str) -> str:
     return value.lower() if key in _CASELESS_KEYS or value.lower() in ("true", "false") else value
 

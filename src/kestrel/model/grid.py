@@ -1,7 +1,7 @@
 """One version of the stores and settings, as every process caches it."""
 
 from bisect import bisect_left
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from copy import copy
 from datetime import datetime
 from functools import lru_cache, partial
@@ -9,7 +9,7 @@ from typing import Any, NamedTuple, TypeVar, cast
 
 from kestrel.model.cells import Cell
 from kestrel.model.errors import RSENotFound
-from kestrel.model.expressions import StoreIndex
+from kestrel.model.expressions import StoreIds, StoreIndex, look_alike
 from kestrel.model.links import Break, Network
 from kestrel.model.rules import Clause
 from kestrel.model.settings import DELETION_DOUBT, DELETION_PAUSED, LINKS, SETTINGS, Setting
@@ -44,7 +44,10 @@ class Grid:
         broken: Iterable[Break] = (),
         stalled: Iterable[tuple[int, int, int]] = (),
         filling: Mapping[str, bool] = {},
+        by_digest: Mapping[int, Store] = {},
+        earlier: "Grid | None" = None,
     ) -> None:
+        self.by_digest = by_digest  # Its stores, so that the next version need read only those that have changed.
         self.filling = frozenset(filling)  # The backfills and indexes that this cell has yet to finish.
         self.protected = any(filling.values())  # Deletion waits for one of them.
         self.cell = cell  # The one that this was read from.
@@ -58,10 +61,15 @@ class Grid:
         self.down = [store.id for store in self.stores.values() if store.down]
         self.tapes = frozenset(store.id for store in self.stores.values() if store.tape)
         self.former = {store.id: store for store in former}  # Removed. Rules may still name them.
-        self.index = StoreIndex(self.stores.values(), self.former.values())
         ever = self.former | self.stores
+        self.index: StoreIndex
+        self.named_by: Callable[[str], StoreIds]
+        if earlier and self.former == earlier.former and look_alike(self.stores, earlier.stores):
+            self.index, self.named_by = earlier.index, earlier.named_by
+        else:
+            self.index = StoreIndex(self.stores.values(), self.former.values())
+            self.named_by = (StoreIndex(ever.values()) if self.former else self.index).matching
         self.ever_tapes = frozenset(id_ for id_, store in ever.items() if store.tape)
-        self.named_by = (StoreIndex(ever.values()) if self.former else self.index).matching
         self.closed = frozenset(id_ for id_, store in ever.items() if store.draining or id_ in self.former)
         self.drained_since = drained_since  # By store. Naming other heirs begins no new drain.
         self.dead = frozenset(dead)  # They are being drained, and will never answer again.

@@ -5,7 +5,8 @@ SELECT subject, coalesce(sum(bytes) FILTER (WHERE part <> 3), 0)::bigint, coales
 FROM counters WHERE kind = 'stored' GROUP BY subject;
 
 -- name: exchange
-SELECT exchange_tallies($1, $2);
+SELECT stores, used, written, awaited, files
+FROM exchange_tallies(($1::int, $2::int[], $3::bigint[], $4::bigint[], $5::bigint[], $6::bigint[])::store_tallies);
 
 -- name: keep
 WITH gone AS (DELETE FROM stored_elsewhere WHERE store <> ALL($1::int[]))

@@ -17,7 +17,7 @@ from weakref import WeakSet
 
 import asyncpg
 
-from kestrel.catalogue.db import allowances, last_commits, own_server, timekeeping, verdicts
+from kestrel.catalogue.db import allowances, changed_stores, last_commits, own_server, timekeeping, verdicts
 from kestrel.catalogue.db.across import Crossing
 from kestrel.catalogue.db.connections import BORROWER, SESSION, Pool, Silenced, for_everyone
 from kestrel.catalogue.db.directory import Directory
@@ -577,9 +577,6 @@ async def _read_grid(connection: asyncpg.Connection, version: int, last: Grid, i
     if last.cells and since == last.same_since:
         return last.revised(version, revision)
     cells = await connection.fetch("SELECT * FROM cells ORDER BY id")
-    stores = await connection.fetch(
-        "SELECT s.*, c.since AS closed_since FROM stores s LEFT JOIN write_closures c ON c.store = s.id ORDER BY id"
-    )
     former = await connection.fetch("SELECT *, '' AS url, true AS draining FROM former_stores ORDER BY id")
     broken = await connection.fetch("SELECT * FROM broken_links")
     stalled = await connection.fetch("SELECT source, destination, stall FROM stalled_links")
@@ -590,8 +587,9 @@ async def _read_grid(connection: asyncpg.Connection, version: int, last: Grid, i
         "SELECT id, private_pem, extract(epoch FROM signs_from)::float8 FROM signing_keys ORDER BY signs_from"
     )
     timeline = await timekeeping.follow(connection, its_clock)
+    stores = await changed_stores.read(connection, last, timeline)
     return Grid(
-        [Store(**own_columns(row.items()), timeline=timeline) for row in stores],
+        stores.values(),
         {row["key"]: row["value"] for row in settings},
         [KeyRecord(*row) for row in keys],
         version,
@@ -606,4 +604,6 @@ async def _read_grid(connection: asyncpg.Connection, version: int, last: Grid, i
         broken=[Break(*row) for row in broken],
         stalled=map(tuple, stalled),
         filling=dict(map(tuple, fills)),
+        by_digest=stores,
+        earlier=last,
     )

@@ -61,33 +61,50 @@ BEGIN
     END IF;
 END $$;
 
--- In cell 0: what each cell last said that it has at the stores, as rows of `stored_elsewhere`.
-CREATE TABLE store_tallies (cell integer PRIMARY KEY, tallies jsonb NOT NULL) WITH (fillfactor = 50);
+-- In cell 0: what each cell last said that it has at the stores, as columns of `stored_elsewhere`. Cell -1 has the sums.
+CREATE TABLE store_tallies (
+    cell    integer PRIMARY KEY,
+    stores  integer[] STORAGE EXTERNAL NOT NULL DEFAULT '{}',
+    used    bigint[] STORAGE EXTERNAL NOT NULL DEFAULT '{}',
+    written bigint[] STORAGE EXTERNAL NOT NULL DEFAULT '{}',
+    awaited bigint[] STORAGE EXTERNAL NOT NULL DEFAULT '{}',
+    files   bigint[] STORAGE EXTERNAL NOT NULL DEFAULT '{}'
+) WITH (fillfactor = 50);
 
-CREATE FUNCTION tallies_less(tallies jsonb, less jsonb) RETURNS jsonb LANGUAGE sql IMMUTABLE
-RETURN (
-    SELECT coalesce(jsonb_agg(sums), '[]') FROM (
-        SELECT jsonb_build_array((one -> 0)::int, sum(sign * (one -> 1)::bigint), sum(sign * (one -> 2)::bigint),
-            sum(sign * (one -> 3)::bigint), sum(sign * (one -> 4)::bigint)) AS sums
-        FROM (SELECT 1, jsonb_array_elements(tallies) UNION ALL SELECT -1, jsonb_array_elements(less)) every (sign, one)
-        GROUP BY (one -> 0)::int) stores
-    WHERE sums - 0 <> '[0, 0, 0, 0]');
+-- The first, with `sign` times the second added. Stores that have nothing are left out.
+CREATE FUNCTION tallies_plus(one store_tallies, sign integer, other store_tallies) RETURNS store_tallies
+LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+    RETURN (
+        SELECT (one.cell, coalesce(array_agg(store), '{}'), coalesce(array_agg(u), '{}'), coalesce(array_agg(w), '{}'),
+            coalesce(array_agg(a), '{}'), coalesce(array_agg(f), '{}'))::store_tallies
+        FROM (SELECT store, sum(u)::bigint AS u, sum(w)::bigint AS w, sum(a)::bigint AS a, sum(f)::bigint AS f FROM (
+            SELECT unnest(one.stores), unnest(one.used), unnest(one.written), unnest(one.awaited), unnest(one.files)
+            UNION ALL SELECT unnest(other.stores), sign * unnest(other.used), sign * unnest(other.written),
+                sign * unnest(other.awaited), sign * unnest(other.files)) every (store, u, w, a, f) GROUP BY store) sums
+        WHERE (u, w, a, f) <> (0, 0, 0, 0));
+END $$;
 
--- Returns the sums of the other cells. Row -1 has those of all, so that this takes no longer with more cells.
-CREATE FUNCTION exchange_tallies(own integer, latest jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+-- Returns the sums. Their row, which all cells share, is held only to add what has changed.
+CREATE FUNCTION exchange_tallies(latest store_tallies) RETURNS store_tallies LANGUAGE plpgsql AS $$
 DECLARE
-    whole jsonb;
-    was jsonb;
+    change store_tallies;
+    whole store_tallies;
 BEGIN
     PERFORM set_config('synchronous_commit', 'off', true);
-    INSERT INTO store_tallies VALUES (-1, '[]'), (own, '[]') ON CONFLICT DO NOTHING;
-    SELECT tallies INTO whole FROM store_tallies WHERE cell = -1 FOR UPDATE;
-    SELECT tallies INTO was FROM store_tallies WHERE cell = own;
-    IF latest <> was THEN
-        UPDATE store_tallies SET tallies = CASE cell WHEN own THEN latest ELSE tallies_less(whole || latest, was) END
-        WHERE cell IN (-1, own);
+    INSERT INTO store_tallies SELECT unnest(ARRAY[-1, latest.cell]) EXCEPT SELECT cell FROM store_tallies ORDER BY 1 ON CONFLICT DO NOTHING;
+    SELECT * INTO change FROM store_tallies WHERE cell = latest.cell FOR UPDATE;
+    change := tallies_plus(latest, -1, change);
+    IF change.stores = '{}' THEN
+        RETURN (SELECT t FROM store_tallies t WHERE cell = -1);
     END IF;
-    RETURN tallies_less(whole, was);
+    UPDATE store_tallies SET (stores, used, written, awaited, files) = (latest.stores, latest.used, latest.written, latest.awaited, latest.files)
+    WHERE cell = latest.cell;
+    SELECT * INTO whole FROM store_tallies WHERE cell = -1 FOR UPDATE;
+    whole := tallies_plus(whole, 1, change);
+    UPDATE store_tallies SET (stores, used, written, awaited, files) = (whole.stores, whole.used, whole.written, whole.awaited, whole.files)
+    WHERE cell = -1;
+    RETURN whole;
 END $$;
 
 -- The sums of the other cells' tallies, some seconds old. They guide choices, and no promise rests on them.
