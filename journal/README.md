@@ -180,6 +180,8 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [An optimised interpreter, and huge pages](interpreter.md)
 - [A mark for links that stand still](stalled-links.md)
 - [Switches in expressions](switches.md)
+- [Work that fills in while the cluster serves](filling-in.md)
+- [Listings, sweeps and restores that read little](reading-little.md)
 - [Accounting beside the main job](accounting.md)
 - [Defaults that fit the machine](fitting.md)
 - [The one row in which Rucio was faster](rucio-comparison.md)

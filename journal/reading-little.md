@@ -1,0 +1,46 @@
+# Listings, sweeps and restores that read little
+
+## The problem
+
+With 3 million rules, a list by scope, expression, activity or most states worked out every rule's state, at 12,000 a second. An attribute that no rule named stirred 1.3 million rules for 103 s.
+A restore's list of losses was unfinished after 27 minutes. With 1,000 stores, any change to one cost every process 69 ms, and each steward held one row of cell 0 for 19 ms a second.
+
+## Lists of rules
+
+Each filter has an index. If there are several, each is counted up to 5,000 and the least leads. The others are tested in SQL before any state is worked out. `python -m benchmarks.own_size` counts the buffers.
+
+A rule's state is never stored, so no index can have it. But a rule that is not OK has been announced so, or has work in a queue that ends in that. The list takes both, and then works out the states as before.
+
+| Option | Why not |
+|---|---|
+| Only what was announced | A rule that has just gained a file would be missing from `state=REPLICATING` |
+| An index of the counters of unmet locks | Their updates would cease to be HOT, and they are the busiest rows |
+| A column for the scope | Its backfill would rewrite each rule in each part. A side table takes two small index entries |
+| Joining the scope's names | A rule may be on a file, and a scope may have 500 million |
+
+**Cost.** A rule has five more index entries, and its first announcement is no longer a HOT update. `state=STUCK` with an account now goes by the announcement, as it did without one, and so may lag by a second.
+Searches of datasets by `length` or `bytes` still read their scope, for the same reason as the second option.
+
+## Attributes
+
+The trigger steps through the index of expressions, and records no drift for a key that none of them contains. It gives up at 20,000 different ones.
+Dropping the drift later, in the evaluator, was weighed. But a rule can seem pending meanwhile, and every such rule must then be found in every cell.
+A sweep now stirs only the rules that it concerns, and those that were announced as not OK.
+
+## A restore's comparison
+
+The replaced catalogue was read without pinned plans, so each page merge-joined `dids` from its beginning. Pinning makes it linear.
+Both catalogues then sum hashes over ranges of 4,096 ids, in one plain pass for each table, and only ranges that differ are compared by name. Cells do that side by side.
+
+Things are matched by name, and the sums are by id. So the names are summed first. If any id has two names, as it can after a restore onto a new machine, nothing is skipped.
+Hashing the existing pages was weighed: it needs no such argument, but still looks up two names for each membership.
+
+## Stores and tallies
+
+| | Before | Now | How |
+|---|---|---|---|
+| A process's CPU for a change to one of 1,000 stores | 69 ms | 5 ms | It asks for the rows' hashes, reads those that it lacks, and keeps its index of expressions unless that would differ |
+| One exchange of 1,000 tallies, in cell 0 | 20 ms | 4.4 ms | Arrays in place of JSON. The change is worked out before the shared row is taken, and the steward subtracts its own |
+
+Both were timed on a busy machine. A row's `xmin` would be cheaper than its hash, but a failover can give one out again.
+Summing without any lock was weighed: every steward would read every cell's row, which is quadratic in the cells.
