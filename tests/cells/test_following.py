@@ -471,8 +471,8 @@ async def test_a_registration_that_comes_after_the_removal_is_refused(cells):
 
 @pytest.mark.parametrize("fate", ["killed", "paused", "slow"])
 async def test_a_follower_that_stops_half_way_leaves_nothing_and_another_finishes(cells, monkeypatch, fate):
-    for zone in "xyz":
-        await cells[0].db.run(partial(stores.change_attributes, name="A", values={"zone": zone}))
+    for site in "xyz":
+        await cells[0].db.run(partial(stores.change_attributes, name="A", values={"site": site}))
     before, write, half_way, go_on = (await revisions(cells))[1], following.write, asyncio.Event(), asyncio.Event()
 
     async def stopping(tx, run):
@@ -495,7 +495,7 @@ async def test_a_follower_that_stops_half_way_leaves_nothing_and_another_finishe
     go_on.set()
     await asyncio.wait([first])
     assert first.cancelled() if fate == "killed" else first.result() is None
-    assert await sql(cells[1], "SELECT attributes ->> 'zone' FROM drifts ORDER BY id") == [(None,), ("x",), ("y",)]
+    assert await sql(cells[1], "SELECT attributes ->> 'site' FROM drifts ORDER BY id") == [(None,), ("x",), ("y",)]
 
 
 async def test_a_follower_with_an_old_page_changes_nothing(cells):
