@@ -40,7 +40,7 @@ WITHOUT_ITEMS = {
     "following.end_if_unused": "one statement",
     "expirer.trim_events": "one statement",
     "matching.forget_states": "one statement",
-    "expirer.trim_tries": "one statement",
+    "tries.forget": "statements that only delete",
     "expirer.trim_findings": "statements that only delete",
     "auditor._follow_up_losses": "one statement a page",
     "counting.count_if_due": "it only counts",

@@ -68,10 +68,6 @@ async def trim_findings(db: Database) -> bool:
     return await history.forget_findings(db, db.grid[HISTORY_KEEP])
 
 
-async def trim_tries(db: Database) -> None:
-    await db.run(lambda tx: tries.forget(tx, tx.grid[HISTORY_KEEP]), long=True)
-
-
 async def fold_reads(db: Database) -> None:
     """The more datasets are being read, the longer their notes gather, so that each row is written less often."""
     written, more = 0, await db.peek(reads.any_noted)
@@ -120,6 +116,6 @@ async def main(context: Context) -> None:
         poll(partial(context.db.run, counting.trim, long=True), every=6 * 3600),
         poll(partial(fills.advance_gently, context.db), every=10),
         poll(partial(context.db.run, metadata_blocks.pack_due), every=15),
-        poll(partial(trim_tries, context.db), every=3600),
+        poll(partial(context.db.run, tries.forget), every=600),
         poll(partial(trim_findings, context.db), every=3600),
     )

@@ -32,10 +32,12 @@ FILES = "SELECT call, unnest(files) FROM try_files WHERE call = ANY($1::uuid[])"
 KEEP_FILES = """
     INSERT INTO try_files (call, files)
     SELECT call, array_agg(file) FROM unnest($1::uuid[], $2::bigint[]) new (call, file) GROUP BY call"""
-FORGET = """
-    WITH files AS (DELETE FROM try_files WHERE at < catalogue_now() - $1::interval)
-    DELETE FROM tries WHERE at < catalogue_now() - $1::interval"""
-KEPT_AT_LEAST = timedelta(days=7)
+_OLDEST = """DELETE FROM {0} WHERE ctid = ANY(ARRAY(
+    SELECT ctid FROM {0} WHERE at < catalogue_now() - $1::interval ORDER BY at LIMIT $2
+    FOR UPDATE SKIP LOCKED)) RETURNING 1"""
+FORGET = f"""WITH files AS ({_OLDEST.format("try_files")}), calls AS ({_OLDEST.format("tries")})
+    SELECT $2 IN ((SELECT count(*) FROM files), (SELECT count(*) FROM calls))"""
+KEPT_FOR, FORGOTTEN_AT_ONCE = timedelta(days=7), 10_000
 REPLACED = "A later try of this call has been answered. Nothing was changed."
 
 
@@ -138,6 +140,8 @@ async def merged(tx: Tx, these: set[Try]) -> AsyncIterator[None]:
         raise Conflict(REPLACED)
 
 
-async def forget(tx: Tx, age: timedelta) -> None:
-    await tx.execute(FORGET, max(age, KEPT_AT_LEAST))
+async def forget(tx: Tx) -> bool:
+    """Returns whether there may be more to forget."""
     await tx.execute(last_commits.FORGET)
+    indexed = tx.grid.filling.isdisjoint(["tries_at", "try_files_at"])
+    return indexed and bool(await tx.value(FORGET, KEPT_FOR, FORGOTTEN_AT_ONCE))

@@ -167,6 +167,8 @@ CREATE TABLE try_files (
     at    timestamptz NOT NULL DEFAULT catalogue_now()
 );
 CREATE INDEX ON try_files (call);
+CREATE INDEX try_files_at ON try_files (at);
+CREATE INDEX tries_at ON tries (at);
 
 -- The clients that have just listed their account's scopes, on a connection that they do not keep. See `api/uploads/rucio_repeats.py`.
 CREATE TABLE scope_listings (client bytea PRIMARY KEY, until timestamptz NOT NULL);
