@@ -180,6 +180,7 @@ async def test_nor_while_the_claimed_store_is_slow_and_counts_as_down(rig, fault
 async def test_a_silent_store_costs_one_short_lived_token_however_seldom_they_come(rig, monkeypatch):
     monkeypatch.setattr(successors, "PATIENCE", 1)
     monkeypatch.setattr(successors, "SEEN_FOR", 4)
+    monkeypatch.setattr(successors, "LINGERS", 0)
     gone = rig.sites["A"].plant("new/f", b"physics")
     set_fault(rig.sites["B"].state, "hang")
     with pytest.raises(StorageError, match="token expired") as refused:
@@ -190,6 +191,30 @@ async def test_a_silent_store_costs_one_short_lived_token_however_seldom_they_co
         while rig.context.successors._heard_at < long_after:
             await asyncio.sleep(0.05)
     await rig.context.successors.require_none(rig.store("A"), expires=0)
+
+
+@pytest.mark.parametrize(("seconds", "lingers"), [(0.6, 60), (3600, 0)])
+async def test_a_slow_store_keeps_nobody_asking_once_deletions_have_ended(rig, monkeypatch, seconds, lingers):
+    async def describe(store, *_, **__):
+        await asyncio.sleep(seconds * (store.name == "B"))
+
+    monkeypatch.setattr(successors, "PATIENCE", 10 if lingers else 0.6)
+    monkeypatch.setattr(successors, "LINGERS", lingers, raising=False)
+    monkeypatch.setattr(rig.context.pinger, "describe", describe)
+    await rig.context.successors.require_none(rig.store("A"), time.time() + 600)
+    assert rig.context.successors._round.done()
+
+
+async def test_the_stores_are_asked_as_soon_as_one_goes_down_and_only_then(rig):
+    asking = rig.context.successors
+    await asking.ask_ahead()
+    assert not asking._round
+    await sql(rig, "UPDATE stores SET sick_reading_since = now(), sick_writing_since = now() WHERE name = 'B'")
+    await rig.db.refresh_grid()
+    await asking.ask_ahead()
+    await (first := asking._round)
+    await asking.ask_ahead()
+    assert asking._round is first
 
 
 @pytest.mark.parametrize("way", ["accepting", "resuming", "taking a file"])

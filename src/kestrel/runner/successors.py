@@ -23,7 +23,7 @@ from kestrel.storage.driver import Driver
 from kestrel.storage.errors import Failure, StorageError
 
 PATIENCE = 10.0  # Seconds that a store has for its answer, as for any request. So has one that counts as down.
-_PROMPT = 0.5  # Seconds. After a round that took longer the next follows at once, so that no deletion waits for it.
+LINGERS = 60.0  # Seconds after the last deletion, or after a store has gone down, for which slow rounds go on.
 _MOST_SERVERS = 3  # Of a cluster. Its redirector would hold the request for a missing name, and remember it for hours.
 
 _Place = tuple[int, str, str]  # A store, its marker, and a data server's root if it has those.
@@ -39,18 +39,30 @@ class Successors:
         self._looks: dict[tuple[int, str | None], asyncio.Task[None]] = {}
         self._round: asyncio.Task[None] | None = None
         self._heard_at = -inf  # When the last round ended, or should have if this process was paused.
+        self._wanted_at = -inf
+        self._down: set[int] = set()
+        self._outlasts_tokens = False  # A deletion that waits for a round is too late, so rounds must go on.
 
     def close(self) -> None:
         for task in filter(None, (self._round, *self._looks.values())):
             task.cancel()
 
+    async def ask_ahead(self) -> None:
+        """A store that is down may make a round take `PATIENCE`. So one begins then, and not with the next deletion."""
+        known, self._down = self._down, set(self._db.grid.down)
+        if self._down - known:
+            self._wanted_at = time.monotonic()
+            self._asking()
+
     async def require_none(self, store: Store, expires: float) -> None:
         """Before a deletion. While deletions go on, the stores are asked again before any has to wait for that."""
-        if time.monotonic() - self._heard_at > SEEN_FOR / 2:
+        self._wanted_at = time.monotonic()
+        if self._wanted_at - self._heard_at > SEEN_FOR / 2:
             self._asking()
         while time.monotonic() - self._heard_at > SEEN_FOR:
             await asyncio.shield(self._asking())
             self._heed_notices()
+            self._outlasts_tokens |= clock.seconds() > expires
             _require_alive(expires)
         self._heed_notices()
         if (known := self._db.grid.stores.get(store.id)) and known.marker and not self._is_clear(known):
@@ -100,7 +112,9 @@ class Successors:
         self._clear &= {(store.id, store.marker) for store in asked}
         await asyncio.gather(*map(self._ask, asked))
         self._heard_at = min(time.monotonic(), began + PATIENCE)
-        if self._heard_at - began > _PROMPT:
+        slow = self._heard_at - began > min(SEEN_FOR, PATIENCE) / 2  # The next deletion would wait for its own.
+        self._outlasts_tokens &= slow
+        if slow and (self._outlasts_tokens or self._heard_at - self._wanted_at < LINGERS):
             self._round = asyncio.create_task(self._ask_all())
 
     async def _look(self, store: Store, place: _Place) -> bool:
