@@ -180,7 +180,7 @@ async def main(context: Context) -> None:
         poll(partial(return_to_disks, db), every=5),
         poll(count_buffered, every=2),
         poll(FullStores(db).leave, every=2),
-        poll(partial(follow_stores, db), every=0.5),
+        poll(partial(follow_stores, db), every=0.5, slackens=True),
         poll(partial(apply_subscriptions, db), every=0.5),
         poll(partial(db.run, matching.forget_states, long=True), every=600),
     )

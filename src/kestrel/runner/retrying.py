@@ -27,4 +27,4 @@ async def retry_set_aside(context: Context, *known: Step) -> None:
     async with asyncio.TaskGroup() as group:
         for step in known:
             group.create_task(lane(step))
-        await context.repeat(look_for_retries, every=EVERY, dozes=True)
+        await context.repeat(look_for_retries, every=EVERY, dozes=True, slackens=True)

@@ -28,8 +28,8 @@ async def main(context: Context) -> None:
         Chore(context, dumps.stores_to_inspect, inspect, at_once=8).run(),
         Chore(context, dumps.stores_to_judge, judge, at_once=1).run(),  # Each may take gigabytes of memory.
         Chore(context, dark.stores_to_clean, clean, at_once=50).run(),
-        context.repeat(partial(_follow_up_losses, context), every=0.5, dozes=True),
-        context.repeat(partial(_seek_lost_files, context), every=0.5, dozes=True),
+        context.repeat(partial(_follow_up_losses, context), every=0.5, dozes=True, slackens=True),
+        context.repeat(partial(_seek_lost_files, context), every=0.5, dozes=True, slackens=True),
         context.repeat(partial(strays.assist, context.db), every=60, woken_by=context.wakeups.listen(strays.QUEUE)),
         context.repeat(era_signs.EraSigns(context).leave, every=era_signs.EVERY),
         retry_set_aside(context, SEEKING),

@@ -40,7 +40,7 @@ class Chore:
         try:
             start = partial(self._context.db.peek, self._start)
             await together(
-                self._context.repeat(start, every=0.5, woken_by=self._wake, dozes=True),
+                self._context.repeat(start, every=0.5, woken_by=self._wake, dozes=True, slackens=True),
                 retry_set_aside(self._context, self._step),
             )
         finally:
