@@ -31,7 +31,7 @@ def main(folder, seed=0, cells=0, steps=0, themes=()):
 
     loop = take_over(seed)
     from kestrel.catalogue.db.migrate import migrate
-    from tests.simulation import postgres
+    from tests.simulation import costs, postgres
     from tests.simulation.cluster import Cluster
     from tests.simulation.story import Story
 
@@ -42,7 +42,10 @@ def main(folder, seed=0, cells=0, steps=0, themes=()):
         if not cells:
             catalogue.create("cell0")
             return loop.run_until_complete(migrate(postgres.url("cell0")))
-        story = Story(Cluster(catalogue, folder, cells, UNSYNCED[seed % len(UNSYNCED)]), seed, themes)
+        if costs.NAME in themes:
+            story = costs.Costs(Cluster(catalogue, folder, cells, unsynced=""))
+        else:
+            story = Story(Cluster(catalogue, folder, cells, UNSYNCED[seed % len(UNSYNCED)]), seed, themes)
         outcome = loop.run_until_complete(story.play(steps))
         (folder / "outcome").write_text(json.dumps(outcome | {"seconds": loop.now, "digest": loop.digest.hexdigest()}))
 

@@ -5,9 +5,17 @@ from pathlib import Path
 
 import pytest
 
+from tests.simulation import costs
 from tests.simulation.runs import Runs
 
 pytestmark = pytest.mark.timeout(1500)
+# For each file. Lower a limit with each gain. `python -m tests.simulation.costs --functions` shows who calls.
+MOST = {
+    "small lock": {"calls": 40, "statements": 0.2, "requests": 0},
+    "small copy": {"calls": 480, "statements": 0.25, "requests": 2.2},
+    "small deletion": {"calls": 370, "statements": 0.25, "requests": 2.1},
+    "large deletion": {"calls": 850, "statements": 0.35, "requests": 4.2},
+}
 
 
 @pytest.fixture(scope="module")
@@ -22,3 +30,10 @@ def test_a_story_breaks_no_invariant(runs, seed, cells, steps):
     outcome, _ = runs.play(seed, cells, steps)
     assert not outcome.breaches, f'See it again with: make sim ARGS="--seeds {seed} --cells {cells} --steps {steps}"'
     assert all(outcome.seen.get(what) for what in ("upload confirmed", "replica listed", "rule met", "copy deleted"))
+
+
+def test_a_copy_and_a_deletion_cost_no_more_than_they_did(runs):
+    counted = costs.count(runs)
+    for work, limits in MOST.items():
+        found = {what: counted[work].get(what, 0) for what in limits}
+        assert all(limits[what] / 4 <= found[what] <= limits[what] for what in limits), (work, found)
