@@ -178,6 +178,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [A tenth less CPU, and why not half](cheaper-mix.md)
 - [Files go through their stages in waves](waves.md)
 - [An optimised interpreter, and huge pages](interpreter.md)
+- [Requests to stores go in lists, beneath the driver](lists-at-stores.md)
 - [A mark for links that stand still](stalled-links.md)
 - [Switches in expressions](switches.md)
 - [Work that fills in while the cluster serves](filling-in.md)

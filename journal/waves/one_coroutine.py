@@ -15,7 +15,7 @@ from pathlib import Path
 from benchmarks.mix import clusters
 from benchmarks.mix.scenario import Shape
 from kestrel.launcher.commands import process_config
-from kestrel.net.client import _Request
+from kestrel.net.client import Request
 from kestrel.net.loop import run_loop
 from kestrel.runner.context import Context
 from kestrel.runner.pace import pressure
@@ -58,7 +58,7 @@ async def with_callbacks(driver, places):
             rest = f" HTTP/1.1\r\nHost: {host}\r\nAuthorization: {token}\r\nWant-Digest: adler32\r\n\r\n"
             ways[store.id] = session.http._pools["https", host, 0], rest.encode()
         (pool, rest), callback = ways[store.id], Callback(sums, whole)
-        callback.request = _Request(b"GET /data/%b%b" % (path.encode(), rest), False, False, 10, callback)
+        callback.request = Request(b"GET /data/%b%b" % (path.encode(), rest), False, False, 10, callback)
         pool.submit(callback.request)
     await whole
     assert set(sums) == {SUM}

@@ -8,7 +8,7 @@ from contextlib import asynccontextmanager, suppress
 
 import pytest
 
-from kestrel.net.client import Http, _Pool, _Request
+from kestrel.net.client import Http, Pool, Request
 from kestrel.net.wire import Silent, Unreachable
 
 OK = b"HTTP/1.1 200 OK\r\n"
@@ -192,11 +192,11 @@ async def test_a_slow_server_gets_many_connections():
 
 async def handshakes_in_a_second(each_takes, *, answering):
     """At a pool with a long queue, whose origin once shook hands in 2 ms. Its timer is ticked by hand."""
-    pool, opened = _Pool(), 0
+    pool, opened = Pool(), 0
     pool.size, pool._ticking = 20, True
     pool._set_timer = lambda: None
     pool.note_handshake(0.002)
-    waiting = [_Request(b"", False, False, 10, asyncio.get_running_loop().create_future()) for _ in range(200)]
+    waiting = [Request(b"", False, False, 10, asyncio.get_running_loop().create_future()) for _ in range(200)]
     for request in waiting:
         pool.submit(request)
     for _ in range(100):
@@ -210,9 +210,9 @@ async def handshakes_in_a_second(each_takes, *, answering):
 
 def connections_for_a_queue(gathering, answers_a_tick, ticks):
     """Those that a process which never rests opens beside the two that it has."""
-    pool = _Pool(lambda: gathering)
+    pool = Pool(lambda: gathering)
     pool.size, pool._set_timer = 2, lambda: None
-    waiting = [_Request(b"", False, False, 10, asyncio.get_running_loop().create_future()) for _ in range(200)]
+    waiting = [Request(b"", False, False, 10, asyncio.get_running_loop().create_future()) for _ in range(200)]
     for request in waiting:
         pool.submit(request)
     for _ in range(ticks):

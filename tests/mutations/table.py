@@ -1619,6 +1619,35 @@ MUTATIONS = {
         "any(map(store.may_overlap, self._chosen if store.entangled else showing))",
         "audit/test_overlap.py::test_a_store_within_another_does_not_share_a_rules_copies_with_it",
     ),
+    "listed-reading-is-summed": Mutation(
+        "storage/webdav/lists.py",
+        "(len(body), zlib.adler32(body)) != one.facts",
+        "False",
+        "drivers/test_lists.py::test_each_unusual_file_is_judged_alone_and_spoils_no_other",
+    ),
+    "listed-copy-is-compared": Mutation(
+        "storage/webdav/lists.py",
+        "reply.header) == one.facts",
+        "reply.header) is not None",
+        "drivers/test_lists.py::test_each_unusual_file_is_judged_alone_and_spoils_no_other",
+    ),
+    "listed-deletion-is-cleared": Mutation(
+        "storage/webdav/lists.py",
+        "store = await self._driver.cleared(store, expires)",
+        "pass",
+        "drivers/test_lists.py::test_nothing_passes_or_goes_at_a_store_without_its_marker",
+    ),
+    "listed-deletion-is-late": skipping(
+        "storage/webdav/lists.py",
+        "clock.seconds() >= self._not_after",
+        "drivers/test_lists.py::test_a_list_keeps_the_stores_limit_and_sends_no_deletion_late_or_unwanted",
+    ),
+    "list-stays-at-its-door": Mutation(
+        "storage/webdav/lists.py",
+        "may_connect=not self._pinned",
+        "may_connect=True",
+        "drivers/test_lists.py::test_nor_is_another_opened_when_that_has_closed",
+    ),
     "marker-before-deletion": Mutation(
         "storage/webdav/driver.py",
         "await self.mounts.require_lately(store := await self._marked(store))",

@@ -25,6 +25,7 @@ from kestrel.model.errors import FileConsistencyMismatch, InvalidObject
 from kestrel.model.stores import Store
 from kestrel.model.tasks import Later
 from kestrel.net.client import Http
+from kestrel.net.volleys import Volley
 from kestrel.standin.power import LOSSES, cut_power
 from kestrel.standin.spec import TapeSpec
 from kestrel.storage.errors import StorageError
@@ -94,13 +95,18 @@ async def settle_until_one_is_left(rig):
 @pytest.fixture
 def calls(monkeypatch):
     """The method and URL of each request to a store."""
-    seen, request = [], Http.send
+    seen, request, in_list = [], Http.send, Volley.send
+
+    def listed(self, key, url, headers):
+        seen.append((self._method, url))
+        in_list(self, key, url, headers)
 
     def counted(self, method, url, *arguments, **options):
         seen.append((method, url))
         return request(self, method, url, *arguments, **options)
 
     monkeypatch.setattr(Http, "send", counted)
+    monkeypatch.setattr(Volley, "send", listed)
     return seen
 
 

@@ -103,6 +103,7 @@ async def test_no_store_is_asked_for_a_guard_copy_that_a_dead_mover_began(grid, 
         patch.setattr(WebDav, "copy", dying)
         async with rig.running(verifier, mover):
             orphan = await asyncio.wait_for(begun.get(), 60)
+    monkeypatch.setattr(WebDav, "passes", lambda *_: asyncio.sleep(0))  # So that each check is made by `stat`.
     monkeypatch.setattr(WebDav, "stat", noting)
     await rig.advance(timedelta(minutes=1))
     async with rig.running(mover):

@@ -23,14 +23,14 @@ AT_B = "SELECT array_agg(r.state::text) FROM replicas r JOIN stores s ON s.id = 
 
 
 def before_first_check(monkeypatch, action):
-    stat = WebDav.stat
+    passes = WebDav.passes
 
     async def first(driver, store, path, *rest):
-        monkeypatch.setattr(WebDav, "stat", stat)
+        monkeypatch.setattr(WebDav, "passes", passes)
         await action(path)
-        return await stat(driver, store, path, *rest)
+        return await passes(driver, store, path, *rest)
 
-    monkeypatch.setattr(WebDav, "stat", first)
+    monkeypatch.setattr(WebDav, "passes", first)
 
 
 @pytest.mark.parametrize(("landed", "copies"), [(b"physics", 1), (b"psychic", 2)])
@@ -148,6 +148,7 @@ async def test_a_copy_that_can_never_be_checked_is_made_again(start, monkeypatch
             raise StorageError("no answer", store=store.id, kind=Failure.TIMEOUT)
         return await stat(driver, store, path, *rest)
 
+    monkeypatch.setattr(WebDav, "passes", lambda *_: asyncio.sleep(0))  # What a list says of an unanswered one.
     monkeypatch.setattr(WebDav, "stat", never_the_first)
     async with rig.running(evaluator, mover):
         await rig.place("f", "B")

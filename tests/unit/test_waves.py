@@ -9,7 +9,7 @@ from kestrel.catalogue.db.statements import spelt_out
 from kestrel.model.stores import Store
 from kestrel.runner import batcher
 from kestrel.runner.pace import Patience, pressure
-from kestrel.storage.webdav.session import _Lane
+from kestrel.storage.webdav.session import Lane
 
 
 @pytest.mark.parametrize(("level", "sizes"), [(1, [5, 2]), (0, [1] * 7)])
@@ -34,7 +34,7 @@ async def test_under_pressure_a_wave_waits_for_a_lull_but_not_beyond_its_patienc
 
 @pytest.mark.parametrize("after_its_turn_came", [False, True])
 async def test_a_request_that_is_stopped_while_it_waits_passes_its_slot_on(after_its_turn_came):
-    lane, request = _Lane(1), (Store(1, "A", "https://a/"), "GET", "https://a/f")
+    lane, request = Lane(1), (Store(1, "A", "https://a/"), "GET", "https://a/f")
     with await lane.turn(*request):
         stopped, next_, last = (asyncio.create_task(lane.turn(*request)) for _ in range(3))
         await asyncio.sleep(0)

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from copy import copy
 from datetime import datetime
 from functools import lru_cache, partial
-from typing import Any, NamedTuple, TypeVar, cast
+from typing import Any, NamedTuple, TypeVar
 
 from kestrel.model.cells import Cell
 from kestrel.model.errors import RSENotFound
@@ -96,7 +96,7 @@ class Grid:
         return grid
 
     def __getitem__(self, setting: Setting[T]) -> T:
-        return cast(T, self._values[setting.key])
+        return self._values[setting.key]  # type: ignore[no-any-return]  # `cast` would be a call.
 
     def stores_for(
         self,

@@ -60,7 +60,8 @@ class Timeline:
 
     def age(self, then: datetime, now: datetime) -> timedelta:
         """The most time that can have passed. For evidence that goes stale, where a wait needs the least."""
-        crossed = range(bisect_left(self._moments, then), bisect_left(self._moments, now))
+        if not (crossed := range(bisect_left(self._moments, then), bisect_left(self._moments, now))):
+            return now - then
         return sum((abs(self._offsets[index + 1] - self._offsets[index]) for index in crossed), now - then)
 
 

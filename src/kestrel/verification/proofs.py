@@ -117,8 +117,8 @@ class Proofs:
         for witness in candidates:
             store = grid.stores[witness.store]
             stake = await self._as_it_may_be(file, doomed) if store.tape and not store.fresh_sums else doomed
-            fresh = sparing.read_lately(file, witness, stake, task.since, grid)
             read = not store.tape and file.bytes <= grid[READ_DIRECTLY]  # As cheap as asking, and it finds rot.
+            fresh = not read and sparing.read_lately(file, witness, stake, task.since, grid)
             sound = read or (fresh and not store.sums_afresh) or sparing.needs_no_recall(file, witness, stake, store)
             if not sound and (
                 store.tape

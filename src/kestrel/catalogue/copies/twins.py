@@ -8,18 +8,21 @@ from collections.abc import Sequence
 from datetime import datetime
 from typing import NamedTuple
 from urllib.parse import unquote
+from weakref import WeakKeyDictionary
 
 from kestrel.catalogue.copies import files, paths
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.decisions.stores.store_kinds import may_link_into
 from kestrel.model.files import DISCARDED, DidState, File, Replica
+from kestrel.model.grid import Grid
 from kestrel.model.names import INCARNATION_SUFFIX, incarnation_of, replica_path
 from kestrel.model.stores import Store
 
 SQL = statements_beside(__file__)
 
 MOST = 100  # Adopted files with one content that are looked at.
+_NEAR: WeakKeyDictionary[Grid, dict[int, set[int]]] = WeakKeyDictionary()
 
 
 class Doomed(NamedTuple):
@@ -45,6 +48,8 @@ class Twins(NamedTuple):
 
 
 def joined(of_cells: Sequence[Twins]) -> Twins:
+    if len(of_cells) == 1:
+        return of_cells[0]
     return Twins({place for one in of_cells for place in one.places}, all(one.whole for one in of_cells))
 
 
@@ -65,7 +70,8 @@ async def note_adoptions(tx: Tx, asked: list[int], found: list[int]) -> None:
 async def of(tx: Tx, doomed: Sequence[Doomed]) -> list[Twins]:
     """Among this cell's replicas."""
     near = {id_: _near(tx, id_) for id_ in {one.store for one in doomed}}
-    wanted = [(",".join(map(str, near[one.store])), *one[:4], _suffix(one.path), MOST) for one in doomed]
+    spelt = {id_: ",".join(map(str, stores)) for id_, stores in near.items()}
+    wanted = [(spelt[one.store], *one[:4], _suffix(one.path), MOST) for one in doomed]
     alike = [row[0] for row in await tx.for_all(SQL.same_content, wanted)]
     complete = [len(ids) < MOST for ids in alike]
     for one, ids in zip(doomed, alike, strict=True):
@@ -81,8 +87,11 @@ async def of(tx: Tx, doomed: Sequence[Doomed]) -> list[Twins]:
 
 
 def _near(tx: Tx, id_: int) -> set[int]:
-    store = tx.grid.stores.get(id_)
-    return {id_} | {other.id for other in tx.grid.stores.values() if not store or may_link_into(store, other)}
+    """Or each batch would compare each of its stores with all others."""
+    if id_ not in (known := _NEAR.setdefault(tx.grid, {})):
+        store, others = tx.grid.stores.get(id_), tx.grid.stores.values()
+        known[id_] = {id_} | {other.id for other in others if not store or may_link_into(store, other)}
+    return known[id_]
 
 
 async def _in_use_for_its_content(tx: Tx, doomed: Doomed, path: str) -> set[str]:

@@ -17,6 +17,7 @@ from kestrel.model.tasks import Later
 RULES = (
     """SELECT id, source_expression, clauses, moves @> '[{"reason": "undo"}]' FROM rules WHERE id = ANY($1::bigint[])"""
 )
+_UNWANTED = Wants()
 
 
 async def commit(tx: Tx, intents: list[Intent]) -> list[Warrant | Later | None]:
@@ -70,6 +71,8 @@ async def _doom(tx: Tx, held: files.Held, intents: list[Intent]) -> list[Warrant
             leaving.get(id_, frozenset()),
             tuple(clauses.get(rule, ()) for rule in waiting[id_]),
         )
+        if unmet[id_] or id_ in awaited or id_ in kept or id_ in leaving
+        else _UNWANTED
         for id_ in waiting
     }
     return doom(tx.grid, held, intents, wants)

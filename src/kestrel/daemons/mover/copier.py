@@ -28,7 +28,7 @@ from kestrel.runner.batcher import Batcher, batched_writes
 from kestrel.runner.context import Context
 from kestrel.runner.worker import BUSY_REST, looker, outcome_of
 from kestrel.storage.busy import waiting_at_most
-from kestrel.storage.driver import Permit
+from kestrel.storage.driver import Facts, Permit
 from kestrel.storage.errors import Failure, NoServerWithRoom, StorageError, TooSmall
 from kestrel.verification.checks import MISSING, facts_of, fault_in, fault_of
 from kestrel.verification.md5s import Md5s
@@ -285,7 +285,8 @@ class Copier:
         if not complaint and is_asked_to_sync(destination) and destination.settling and saving.needs_new_copy(file):
             synced = await try_to_sync(self._context, file, replica, partial(self._may_sync, file, replica))
         try:
-            fault = await fault_of(self._context, file, replica)
+            passed = not complaint and await driver.passes(destination, path, Facts(file.bytes, file.adler32))
+            fault = None if passed else await fault_of(self._context, file, replica)
         except StorageError as error:
             busy = error.kind is Failure.BUSY
             self._scheduler.transferred(copy, unchecked=not complaint and (busy or error.kind in SILENT))

@@ -79,6 +79,9 @@ class S3:
         checked = await self._read(store, path)
         return checked.facts if checked else None
 
+    async def passes(self, store: Store, path: str, facts: Facts) -> bool | None:
+        return None
+
     async def facts_of_stranger(self, store: Store, path: str, expected_bytes: int | None = None) -> Facts | None:
         return await self.read_facts(store, path)  # It may be an upload that nobody has checked against its label.
 

@@ -4,6 +4,7 @@ import re
 from collections.abc import Callable
 
 from kestrel.model.byte_scale import scaled
+from kestrel.storage.driver import Facts
 
 SUMMING_RATE = scaled(20e6)  # Bytes a second. XRootD reads the whole file when first asked for its checksum.
 
@@ -18,3 +19,9 @@ def adler32_in(header: Callable[[str], str]) -> int | None:
 def program_sum_in(header: Callable[[str], str]) -> int | None:
     """If this equals the file's adler32, `deploy/kestrel-checksum` has just read the file and synced it."""
     return int(found[1], 16) if (found := _BY_PROGRAM.search(header("digest"))) else None
+
+
+def facts_in(status: int, header: Callable[[str], str]) -> Facts | None:
+    """Of the answer to a HEAD, if it has both a size and a checksum."""
+    size, digest = header("content-length"), adler32_in(header)
+    return Facts(int(size), digest) if status == 200 and digest is not None and size.isdecimal() else None

@@ -45,7 +45,8 @@ from kestrel.storage.errors import Failure, NoServerWithRoom, OffMarker, Storage
 from kestrel.storage.tokens import Operation, Signer, url_of
 from kestrel.storage.webdav import relaying, sealing, space
 from kestrel.storage.webdav.abilities import abilities_of
-from kestrel.storage.webdav.digests import SUMMING_RATE, adler32_in
+from kestrel.storage.webdav.digests import SUMMING_RATE, adler32_in, facts_in
+from kestrel.storage.webdav.lists import Lists
 from kestrel.storage.webdav.mounts import Mounts
 from kestrel.storage.webdav.redirectors import Redirectors, at_server
 from kestrel.storage.webdav.selftest import check_store
@@ -91,12 +92,14 @@ class WebDav:
         self.server_markers = ServerMarkers(self.session, self._redirectors)
         self._new_markers, self._may_delete = new_markers, may_delete
         self.mounts = Mounts(self.session, self.require_mount)
+        self._lists = Lists(self)
         self._tape = TapeApi(self.session)
         self._syncs = Syncs(self.session)
         self._upload_folders = UploadFolders(self)
         self._carrying: defaultdict[int, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(_CARRIED_AT_ONCE))
 
     async def close(self) -> None:
+        self._lists.close()
         self._redirectors.close()
         self.mounts.close()
         self._syncs.close()
@@ -108,9 +111,9 @@ class WebDav:
         answer = await self.session.call(store, "HEAD", url, headers, patience=(expected_bytes or 0) / SUMMING_RATE)
         if answer.status == 404:
             return None
-        size, digest = answer.header("content-length"), adler32_in(answer.header)
-        if answer.status == 200 and digest is not None and size.isdecimal():
-            return Facts(int(size), digest)
+        if facts := facts_in(answer.status, answer.header):
+            return facts
+        size = answer.header("content-length")
         # An uploader's token opens all that is beneath its path, so there may be a folder, which is not the file.
         if failure_of(answer.status) is Failure.OTHER and await self.has_folder(store, path):
             return None
@@ -120,6 +123,9 @@ class WebDav:
             return await self.read_facts(store, path) if int(size) == expected_bytes else Facts(int(size), UNSUMMED)
         message = f"{store.name} gave no size and adler32 checksum for {path}; are checksums switched on there?"
         raise StorageError(message, store=store.id, kind=Failure.OTHER)
+
+    def passes(self, store: Store, path: str, facts: Facts) -> Awaitable[bool | None]:
+        return self._lists.passes(store, path, facts)
 
     async def facts_of_stranger(self, store: Store, path: str, expected_bytes: int | None = None) -> Facts | None:
         """Like `stat`, for a file of unknown size. Where only a write that ended well leaves a checksum, it is read."""
@@ -278,12 +284,18 @@ class WebDav:
             raise pull.refused(refused)
         await self._require_tls(destination, path)
 
-    async def delete(self, store: Store, path: str, expires: float) -> bool:
-        require_file_path(store, path)
+    async def cleared(self, store: Store, expires: float) -> Store:
+        """Raises unless this cluster may delete there now."""
         if self._may_delete:
             await self._may_delete(store, expires)
         await self.mounts.require_lately(store := await self._marked(store))
-        if await self._delete(store, path, expires):
+        return store
+
+    async def delete(self, store: Store, path: str, expires: float) -> bool:
+        require_file_path(store, path)
+        if await self._lists.delete(store, path, expires):
+            return True
+        if await self._delete(store := await self.cleared(store, expires), path, expires):
             return True
         if store.marker:
             async with self.mounts.shown(store):
@@ -446,6 +458,9 @@ class WebDav:
         md5: bool = False,
         listed: bool = False,
     ) -> Checked | None:
+        usual = listed and whole and not (md5 or server) and adler32 is not None
+        if usual and (checked := await self._lists.read(store, path, Facts(size, adler32 or 0))):
+            return checked
         place = at_server(store, server)
         checking = sealing.Checking(self, place, path, size, adler32)
         if listed:

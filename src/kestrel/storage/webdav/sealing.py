@@ -45,6 +45,17 @@ async def require_closed(session: Session, store: Store, path: str) -> None:
     raise refusal(store, "GET", url, answer)
 
 
+def digests_wanted(store: Store) -> str:
+    return "UNIXcksum, adler32" if habits_of(store).runs_programs else "adler32"
+
+
+def as_read(store: Store, header: Callable[[str], str], facts: Facts, md5: bytes | None = None) -> Checked | None:
+    """Of a file that has been served to its full size. None if it is still being written."""
+    if habits_of(store).sums_when_written and adler32_in(header) is None:
+        return None
+    return Checked(facts, True, program_sum_in(header) == facts.adler32, md5)
+
+
 class Checking:
     """One check of one file. Mostly it is one request.
 
@@ -55,7 +66,7 @@ class Checking:
         self._driver, self._store, self._path, self._size, self._adler32 = driver, store, path, size, adler32
         self._url = url_of(store, path)
         self._timeout = driver.session.timeout + size / SUMMING_RATE
-        self._headers = {"Want-Digest": "UNIXcksum, adler32" if habits_of(store).runs_programs else "adler32"}
+        self._headers = {"Want-Digest": digests_wanted(store)}
 
     async def run(self, *, whole: bool = False, md5: bool = False) -> Checked | None:
         try:
@@ -99,10 +110,10 @@ class Checking:
             return await self._refused(answer)
         if size > self._size:  # The rest was not read.
             return await self._of_another_size(answer)
-        if size == self._size and habits_of(self._store).sums_when_written and adler32_in(answer.header) is None:
+        facts, digest = Facts(size, adler32), hashed.digest() if hashed else None
+        if not (checked := as_read(self._store, answer.header, facts, digest)) and size == self._size:
             raise self._open()
-        synced = program_sum_in(answer.header) == adler32
-        return Checked(Facts(size, adler32), read=True, synced=synced, md5=hashed.digest() if hashed else None)
+        return checked or Checked(facts, read=True, synced=False, md5=digest)
 
     async def _judge(self, header: Callable[[str], str], size: str) -> Checked | None:
         summed, by_program = adler32_in(header), program_sum_in(header)

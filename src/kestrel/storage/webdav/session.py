@@ -5,7 +5,7 @@ from collections import deque
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Mapping
 from contextlib import asynccontextmanager
 from itertools import count
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 from msgspec import Struct
 
@@ -39,10 +39,18 @@ class Answer(NamedTuple):
     url: str = ""  # That answered, after any redirects.
 
 
-class _Lane:
+class Waiter(Protocol):
+    """As much of a future as a lane needs."""
+
+    def done(self) -> bool: ...
+
+    def set_result(self, result: None, /) -> None: ...
+
+
+class Lane:
     def __init__(self, size: int) -> None:
         self.size = self._free = size
-        self._waiting: deque[asyncio.Future[None]] = deque()
+        self._waiting: deque[Waiter] = deque()
         self.answers = 0
         self.silences = 0  # Requests that timed out while no other was answered.
 
@@ -54,6 +62,14 @@ class _Lane:
             self.release()
             raise no_answer(store, method, url, Silent("it is answering no requests"))
         return _Turn(self, self.answers, store, method, url)
+
+    def admit(self, waiter: Waiter, times: int) -> None:
+        """Gives it so many slots, each as it comes free, until it is done."""
+        while times and self._free and not waiter.done():
+            self._free, times = self._free - 1, times - 1
+            waiter.set_result(None)
+        if not waiter.done():
+            self._waiting += [waiter] * times
 
     async def _wait(self) -> bool:
         """Returns with a slot, and says whether the store has kept answering."""
@@ -77,7 +93,7 @@ class _Lane:
 class _Turn(Struct, gc=False):
     """Use it in a `with` block, which frees the slot and makes errors name the store."""
 
-    lane: _Lane
+    lane: Lane
     earlier_answers: int
     store: Store
     method: str
@@ -112,11 +128,11 @@ class _Opened(Struct, gc=False):
         self.turn.__exit__(kind, error, trace)
 
 
-def _lane_to(store: Store, lanes: dict[int, _Lane]) -> _Lane:
+def _lane_to(store: Store, lanes: dict[int, Lane]) -> Lane:
     """Each copy ends with a call, so a store that takes more copies gets more calls. Else their checks would queue."""
     size = max(_CALLS_AT_ONCE, store.max_inbound // _COPIES_A_CALL)
     if store.id not in lanes or lanes[store.id].size != size:
-        lanes[store.id] = _Lane(size)
+        lanes[store.id] = Lane(size)
     return lanes[store.id]
 
 
@@ -158,12 +174,12 @@ class Session:
         self.busy = busy
         self.http = Http(ca_file, gathering)
         self.timeout = timeout
-        self._calls: dict[int, _Lane] = {}
-        self._downloads: dict[int, _Lane] = {}  # Apart, so that long ones hold up no call.
-        self._carried: dict[int, dict[int, _Lane]] = {}  # Downloads for a copy, by its destination.
-        self._uploads: dict[int, _Lane] = {}
-        self._checks: dict[int, _Lane] = {}
-        self._lines: dict[int, _Lane] = {}
+        self._calls: dict[int, Lane] = {}
+        self._downloads: dict[int, Lane] = {}  # Apart, so that long ones hold up no call.
+        self._carried: dict[int, dict[int, Lane]] = {}  # Downloads for a copy, by its destination.
+        self._uploads: dict[int, Lane] = {}
+        self._checks: dict[int, Lane] = {}
+        self._lines: dict[int, Lane] = {}
         self._lines_in_use: set[tuple[str, int]] = set()
         self._tokens: dict[tuple[object, ...], tuple[str, Signer | None, float]] = {}
         self._sharing: dict[tuple[str, Operation, int, str], SharedToken] = {}
@@ -181,6 +197,12 @@ class Session:
             finally:
                 self._lines_in_use.remove((host, line))
                 LINE.reset(outer)
+
+    def lane_for_calls(self, store: Store) -> Lane:
+        return _lane_to(store, self._calls)
+
+    def lane_for_checks(self, store: Store) -> Lane:
+        return _lane_to(store, self._checks)
 
     def store_wide(self, store: Store, operation: Operation) -> str:
         """An Authorization value for the whole store. Only that store sees it, so it is reused, and checked once."""
@@ -269,7 +291,7 @@ class Session:
         return self._opened(self._checks, store, method, url, headers, timeout)
 
     async def _opened(
-        self, lanes: dict[int, _Lane], store: Store, method: str, url: str, headers: Mapping[str, str], timeout: float
+        self, lanes: dict[int, Lane], store: Store, method: str, url: str, headers: Mapping[str, str], timeout: float
     ) -> _Opened:
         give_up, plain = None, may_go_plain(store)
         while True:
