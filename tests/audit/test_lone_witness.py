@@ -19,6 +19,7 @@ from kestrel.storage.errors import Failure, StorageError
 from kestrel.verification import scratch
 from tests.support.rig import did, eventually
 from tests.support.trust import Doubts
+from tests.support.watching import each_request
 
 LARGE = os.urandom(3000)
 
@@ -32,13 +33,7 @@ async def doubts(rig):
 @pytest.fixture
 def calls(rig, monkeypatch):
     http, sent = rig.context.driver.webdav.session.http, []
-    send = http.send
-
-    async def noted(method, *arguments):
-        sent.append(method)
-        return await send(method, *arguments)
-
-    monkeypatch.setattr(http, "send", noted)
+    each_request(monkeypatch, lambda method, *_: sent.append(method), http)
     return sent
 
 

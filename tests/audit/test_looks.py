@@ -93,6 +93,7 @@ def two_doors(rig, monkeypatch):
     """Every other connection leads to a door that has lost its mount."""
     send_once, doors = Http._send_once, {}
     monkeypatch.setattr("kestrel.storage.webdav.mounts.LONGEST_TURN", 0)  # So that more than one is opened.
+    monkeypatch.setattr("kestrel.storage.webdav.lists.Lists.avoids", lambda *_: True)  # A list would pass these doors.
 
     async def through_a_door(http, method, url, *arguments):
         reply = await send_once(http, "PROPFIND" if method == "DELETE" else method, url, *arguments)

@@ -16,6 +16,7 @@ from kestrel.standin.faults import set_fault
 from kestrel.storage.errors import StorageError
 from tests.support.rig import eventually
 from tests.support.trust import Doubts
+from tests.support.watching import each_request
 
 LARGE = os.urandom(3000)
 
@@ -104,13 +105,7 @@ async def test_a_witness_that_was_just_read_proves_itself_in_one_request(rig, do
     await audit.sql("UPDATE replicas SET read_at = catalogue_now()")
     await rig.context.driver.webdav.mounts.require_lately(rig.store("A"))  # One look serves all its deletions.
     session, calls = rig.context.driver.webdav.session, []
-    send = session.http.send
-
-    async def counted(method, *arguments):
-        calls.append(method)
-        return await send(method, *arguments)
-
-    monkeypatch.setattr(session.http, "send", counted)
+    each_request(monkeypatch, lambda method, *_: calls.append(method), session.http)
     await reaper.Reaper(rig.context).reap(doubts.task("reap", "A", file), file.id)
     assert calls == ["GET", "DELETE"]
 

@@ -24,14 +24,13 @@ from kestrel.model.attempts import Stage
 from kestrel.model.errors import FileConsistencyMismatch, InvalidObject
 from kestrel.model.stores import Store
 from kestrel.model.tasks import Later
-from kestrel.net.client import Http
-from kestrel.net.volleys import Volley
 from kestrel.standin.power import LOSSES, cut_power
 from kestrel.standin.spec import TapeSpec
 from kestrel.storage.errors import StorageError
 from kestrel.storage.webdav.driver import WebDav
 from tests.support.rig import did, eventually, only
 from tests.support.standins import speaking
+from tests.support.watching import each_request
 from tests.transfers.test_upload_copies import kinds, tickets_for
 from tests.transfers.test_upload_troubles import free, unclaimed
 
@@ -95,18 +94,8 @@ async def settle_until_one_is_left(rig):
 @pytest.fixture
 def calls(monkeypatch):
     """The method and URL of each request to a store."""
-    seen, request, in_list = [], Http.send, Volley.send
-
-    def listed(self, key, url, headers):
-        seen.append((self._method, url))
-        in_list(self, key, url, headers)
-
-    def counted(self, method, url, *arguments, **options):
-        seen.append((method, url))
-        return request(self, method, url, *arguments, **options)
-
-    monkeypatch.setattr(Http, "send", counted)
-    monkeypatch.setattr(Volley, "send", listed)
+    seen = []
+    each_request(monkeypatch, lambda method, url, _: seen.append((method, url)))
     return seen
 
 

@@ -23,6 +23,7 @@ from kestrel.verification.scratch import Scratches
 from tests.audit.test_lone_witness import rot
 from tests.support.standins import speaking
 from tests.support.trust import Doubts
+from tests.support.watching import each_request
 from tests.transfers.test_recalls import archive, stagings, until_released  # noqa: F401
 
 LARGE = os.urandom(3000)
@@ -34,13 +35,7 @@ SYNCED = speaking("xrootd-synced") | {"kind": "xrootd"}
 def noting(rig, monkeypatch):
     """The requests that the test's own process sends from now on, and whether each asks for a checksum."""
     http, sent = rig.context.driver.webdav.session.http, []
-    send = http.send
-
-    async def noted(method, url, headers, *rest):
-        sent.append(method + "?" * ("Want-Digest" in headers))
-        return await send(method, url, headers, *rest)
-
-    monkeypatch.setattr(http, "send", noted)
+    each_request(monkeypatch, lambda method, _, headers: sent.append(method + "?" * ("Want-Digest" in headers)), http)
     return sent
 
 

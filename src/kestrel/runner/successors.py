@@ -62,7 +62,9 @@ class Successors:
         while time.monotonic() - self._heard_at > SEEN_FOR:
             await asyncio.shield(self._asking())
             self._heed_notices()
-            self._outlasts_tokens |= clock.seconds() > expires
+            if clock.seconds() > expires:
+                self._outlasts_tokens = True
+                self._asking()
             _require_alive(expires)
         self._heed_notices()
         if (known := self._db.grid.stores.get(store.id)) and known.marker and not self._is_clear(known):

@@ -46,7 +46,7 @@ from kestrel.storage.tokens import Operation, Signer, url_of
 from kestrel.storage.webdav import relaying, sealing, space
 from kestrel.storage.webdav.abilities import abilities_of
 from kestrel.storage.webdav.digests import SUMMING_RATE, adler32_in, facts_in
-from kestrel.storage.webdav.lists import Lists
+from kestrel.storage.webdav.lists import FOUND, Lists
 from kestrel.storage.webdav.mounts import Mounts
 from kestrel.storage.webdav.redirectors import Redirectors, at_server
 from kestrel.storage.webdav.selftest import check_store
@@ -293,11 +293,11 @@ class WebDav:
 
     async def delete(self, store: Store, path: str, expires: float) -> bool:
         require_file_path(store, path)
-        if await self._lists.delete(store, path, expires):
+        if (found := await self._lists.delete(store, path, expires)) is None:
+            found = await self._delete(await self.cleared(store, expires), path, expires)
+        if found:
             return True
-        if await self._delete(store := await self.cleared(store, expires), path, expires):
-            return True
-        if store.marker:
+        if (store := await self._marked(store)).marker:
             async with self.mounts.shown(store):
                 if await self._delete(store, path, expires):  # The mount may have come back just before that look.
                     return True
@@ -346,9 +346,9 @@ class WebDav:
         url = url_of(store, path)
         token = await self.session.for_path(store, "delete", path, expires, store)
         answer = await self.session.call(store, "DELETE", url, {"Authorization": token}, not_after=expires)
-        if answer.status not in (200, 204, 404):
+        if answer.status not in FOUND:
             raise refusal(store, "DELETE", url, answer)
-        return answer.status != 404
+        return FOUND[answer.status]
 
     def get(self, store: Store, path: str, to: Store | None = None) -> AsyncGenerator[bytes]:
         return self.session.download(store, url_of(store, path), self.stall, to)

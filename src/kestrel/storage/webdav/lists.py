@@ -35,6 +35,7 @@ PATIENCE = 3.0  # Seconds, for a request that changes nothing. It is then made a
 WARY_FOR = 10.0  # Seconds for which a store gets no lists, since each unusual outcome costs it a request twice.
 MOST_MISSES = 8  # Unusual answers in a row that bring that about. One that does not come, or is an error, is enough.
 AT_ONE_DOOR = 8  # Files that follow one look at the marker, in turn, where a look speaks only for its connection.
+FOUND = {200: True, 204: True, 404: False}  # By the status of a DELETE.
 
 
 class _Asked(Struct, gc=False):
@@ -71,7 +72,7 @@ class Lists:
         return self._join(self._stat, store, path, facts, suits=suits)
 
     def delete(self, store: Store, path: str, expires: float) -> Awaitable[bool | None]:
-        """Whether the store says that it has deleted the file. What `WebDav.cleared` raises is raised."""
+        """Whether the store found the file, if it has said. What `WebDav.cleared` raises is raised."""
         return self._join(self._delete, store, path, _UNKNOWN, expires, suits=not needs_decoding(path))
 
     def avoids(self, store: Store) -> bool:
@@ -151,7 +152,7 @@ class Lists:
         store = await self._driver.cleared(store, expires)
         for one in listed:
             one.token = self._session.share(store, "delete", one.path, expires, store)
-        asking = _Asking(self, store, listed, lambda _, reply: reply.status in (200, 204), {}, expires)
+        asking = _Asking(self, store, listed, lambda _, reply: FOUND.get(reply.status), {}, expires)
         await asking.run(self._driver, "DELETE", self._session.lane_for_calls(store), self._session.timeout)
 
     def _headers(self, store: Store, digests: str) -> dict[str, str]:
