@@ -88,6 +88,7 @@ async def test_nor_if_one_name_lacks_its_mount_for_a_few_questions(rig, audit, m
         return await call(store, method, *arguments, **options)
 
     monkeypatch.setattr(rig.context.driver.webdav.session, "call", unmounted_at_first)
+    monkeypatch.setattr("kestrel.storage.webdav.lists.Lists.avoids", lambda *_: True)  # So each request is a call.
     await reap(rig, "A")
     assert "A" in asked and only_copy.exists()
 

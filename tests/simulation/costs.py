@@ -1,7 +1,7 @@
 """Counts what a copy and a deletion cost the daemons: `python -m tests.simulation.costs [--functions]`.
 
 Nothing here goes by the real time, so the counts are the same in each run. Calls are those of Python functions, and
-each resumption of a coroutine or generator is one too. In the mix one takes about 0.7 µs: see journal/lists-at-stores.md.
+each resumption of a coroutine or generator is one too. In the mix one takes about 0.7 µs.
 """
 
 import asyncio

@@ -1,7 +1,8 @@
-"""The three requests that nearly every file needs, sent for all that ask at one store together. See journal/lists-at-stores.md.
+"""The three requests that nearly every file needs, sent for all that ask at one store together.
 
 A list knows only the usual outcome. Any other file gets a false one, and its caller then asks the driver for it alone.
 Each file has its outcome as soon as its own answer has come, so a slow one goes on with a later wave.
+See journal/lists-at-stores.md.
 """
 
 import asyncio
