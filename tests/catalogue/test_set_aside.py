@@ -65,6 +65,7 @@ WITHOUT_ITEMS = {
     "plain_redirects.step": "stores, side by side",
     "era_signs.leave": "stores, side by side",
     "era_signs.look": "a few stores, side by side",
+    "successors.ask_ahead": "It only starts a round of questions to the stores.",
     "returns.step": "stores",
     "unseen_cuts.step": "a new sample each time",
     "expirer.end_subscriptions": "one statement",
