@@ -4,16 +4,20 @@ import json
 import re
 import socket
 import ssl
+import uuid
 import zlib
 from collections import Counter
+from contextlib import ExitStack
 from http.client import HTTPResponse
 from itertools import count
 from urllib.parse import urlsplit
 
+import psycopg
 import pytest
 import requests
 from prometheus_client.parser import text_string_to_metric_families
 
+from tests.support.api import WAITING
 from tests.support.cluster import Cluster, wait_until
 
 NUMBERS = count()
@@ -148,3 +152,78 @@ def test_the_usual_calls_are_answered_in_lists_and_all_are_counted(cluster, api)
     assert more["kestrel_api_calls_total", route, "200"] == more["kestrel_api_listed_calls_total", route] == 3
     assert more["kestrel_api_call_seconds_count", route] == more["kestrel_api_call_seconds_bucket", "+Inf", route] == 4
     assert more["kestrel_api_listed_calls_total", "POST /replicas/list"] == 3
+
+
+@pytest.mark.parametrize("sent", [BYTES, BYTES.upper(), BYTES[1:], None], ids=["right", "wrong", "short", "missing"])
+def test_an_upload_ends_alike_either_way(cluster, api, sent):
+    def ending(alone):
+        name, finished = upload(cluster, api, sent, alone=alone)
+        return finished["state"], re.sub(f"{name}|[0-9a-f]{{16}}", "", json.dumps(finished["error"]))
+
+    assert (in_list := ending(False)) == ending(True)
+    assert in_list[0] == ("available" if sent == BYTES else "failed")
+
+
+def test_a_start_that_is_refused_or_repeated_is_told_the_same_either_way(cluster, api):
+    name, _ = upload(cluster, api)
+    other_bytes = starting(name, files=[{"did": f"demo:{name}", "bytes": 1, "adler32": "1"}])
+    refused = starting("x", store="C"), starting("x", dataset="demo:none"), starting("x", dataset="?"), starting("?")
+    for body in (starting(name), other_bytes, *refused):
+        assert api.call("/v1/uploads", body) == api.call("/v1/uploads", body, alone=True)
+    assert api.call("/v1/uploads", starting("x"), "X-Kestrel-Try: first")[0] == 400
+
+
+def test_only_a_writer_finishes_an_upload_and_only_that_of_the_file_that_it_names(cluster, api):
+    ticket = api.one("/v1/uploads", starting(f"file{next(NUMBERS)}"))
+    requests.put(ticket["url"], BYTES, verify=cluster.ca_file).raise_for_status()
+    cluster.cli("account", "add", account := f"stranger{next(NUMBERS)}")
+    token = cluster.client.post("/v1/tokens", {"accounts": [account]})["tokens"][account]
+    with (stranger := Connection(cluster, token)).socket:
+        assert stranger.one("/v1/uploads/finish", {"attempts": [ticket["attempt"]]})["state"] == "failed"
+    parts = ticket["attempt"].split("-")
+    assert (
+        api.one("/v1/uploads/finish", {"attempts": ["-".join([*parts[:3], "0" * 16, parts[4]])]})["state"] == "failed"
+    )
+    assert api.one("/v1/uploads/finish", {"attempts": [ticket["attempt"]]})["state"] == "available"
+
+
+def test_a_try_that_a_later_one_has_replaced_opens_nothing(cluster, api):
+    call = uuid.uuid4().hex
+    assert api.one("/v1/uploads", starting("replaced", dataset="demo:none"), f"X-Kestrel-Try: {call}/1")["error"]
+    api.call("/v1/uploads", starting("replaced"), f"X-Kestrel-Try: {call}/0")
+    assert api.call("/replicas/list", named("replaced", all_states=True))[0] == 404
+
+
+def test_a_start_whose_client_has_hung_up_does_not_commit(cluster, api):
+    upload(cluster, api)
+    with ExitStack() as held:
+        for cell in range(cluster.cells):
+            held.enter_context(psycopg.connect(cluster.url_of(cell))).execute("LOCK TABLE replica_notes IN SHARE MODE")
+        api.socket.sendall(api.text("/v1/uploads", starting("forsaken")))
+        waiting = f"{WAITING} AND pid IN (SELECT pid FROM pg_stat_activity WHERE application_name LIKE 'api@%%')"
+        wait_until(lambda: any(cluster.sql(waiting, [], cell=cell)[0]["count"] for cell in range(cluster.cells)))
+        api.socket.close()
+    with (later := Connection(cluster)).socket:
+        upload(cluster, later)
+        assert later.call("/replicas/list", named("forsaken", all_states=True))[0] == 404
+
+
+def test_a_rule_is_placed_refused_or_repeated_alike_either_way(cluster, api):
+    def answers(alone):
+        name, _ = upload(cluster, api)
+        rule = {"did": f"demo:{name}", "where": "B", "id": str(uuid.uuid4())}
+        wishes = rule, rule, rule | {"id": str(uuid.uuid4())}, rule | {"did": "demo:none", "id": str(uuid.uuid4())}
+        placed = [api.one("/v1/rules", {"rules": [one]}, alone=alone) for one in wishes]
+        return [
+            (one["stores"], one["files"], one["notes"], (one["error"] or {}).get("ExceptionClass")) for one in placed
+        ]
+
+    assert (in_list := answers(False)) == answers(True)
+    assert [one[3] for one in in_list] == [None, None, "DuplicateRule", "DataIdentifierNotFound"]
+
+
+def test_uploads_and_rules_are_answered_in_lists(cluster, api):
+    """With several cells, a rule's answer has to read the quota that is left in the others."""
+    routes = ["POST /v1/uploads", "POST /v1/uploads/finish", *["POST /v1/rules"] * (cluster.cells == 1)]
+    api.call("/v1/rules", {"rules": [{"did": f"demo:{upload(cluster, api)[0]}", "where": "B"}]})
+    wait_until(lambda: all(map(counted(cluster).get, [("kestrel_api_listed_calls_total", one) for one in routes])))

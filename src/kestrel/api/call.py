@@ -77,6 +77,7 @@ class Call:
         self.context, self.request, self.route = context, request, route
         self.read_at = self._confirmed_at = time.monotonic()
         self._shared = shared
+        self.begun: dict[object, Any] = {}  # What a list has begun for it, by who would otherwise begin it.
         self.unbounded = route.unbounded  # Or it names very much, or its work has turned out lengthy.
 
     def act_as(self, sign_in: SignIn) -> None:

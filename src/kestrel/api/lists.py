@@ -11,14 +11,13 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from contextvars import Context as Variables
 from functools import partial
-from random import random
 from typing import Any, Protocol
 
 from kestrel.api import inputs, replies
 from kestrel.api.access import old_clients
 from kestrel.api.access.authentication import Authenticator
 from kestrel.api.batching import relaying
-from kestrel.api.batching.sheaves import LISTERS, Sheaf, Work
+from kestrel.api.batching.sheaves import LISTERS, Lister, Sheaf, Work
 from kestrel.api.call import CONFIRMED_FOR, Call
 from kestrel.api.gate.admission import FEW_VALUES, Admission, slowed
 from kestrel.api.gate.outages import from_stock_client, would_rather_wait
@@ -26,7 +25,6 @@ from kestrel.api.gate.refusals import USUAL, Refusals, usual_reply
 from kestrel.api.table import Route, Who, all_routes
 from kestrel.model.errors import KestrelError, ServiceUnavailable
 from kestrel.net.server import Request, Response
-from kestrel.net.siblings import Relayed
 from kestrel.runner.context import Context
 from kestrel.runner.pace import pressure
 
@@ -129,13 +127,14 @@ class Lists:
                 sheaf.bodies[call] = inputs.arguments(route, call.request, [], call.request.pieces[0])["body"]
             except Exception:  # It meets that again, and is told why.
                 self._leave_list(call)
+        lister = LISTERS.get(route.handler)
         try:
-            if route.cell and sheaf.bodies:
-                self._relay(sheaf)
+            if route.cell:
+                await self._relay(sheaf, lister)
             if route.adds:
                 self._slow_down(sheaf, route.adds)
-            if sheaf.bodies and (handler := LISTERS.get(route.handler)):
-                await handler(sheaf)
+            if sheaf.bodies and lister:
+                await lister.handler(sheaf)
         except Exception as error:
             if not isinstance(error, KestrelError):
                 log.exception("a list of %s failed, and its calls go on by themselves", route.path)
@@ -164,21 +163,21 @@ class Lists:
                 call.request.go_alone(partial(self._alone.answer, read_at=call.read_at))
         return allowed
 
-    def _relay(self, sheaf: Sheaf[Any]) -> None:
-        """Takes the calls that another process will answer out of the sheaf."""
-        calls = [call for call in sheaf.bodies if not isinstance(call.request, Relayed)]
-        if not (calls and relaying.may_relay(calls[0])):
+    async def _relay(self, sheaf: Sheaf[Any], lister: Lister | None) -> None:
+        """Leaves in the sheaf only the calls that this process is to answer."""
+        if not (bodies := {call: body for call, body in sheaf.bodies.items() if relaying.may_relay(call)}):
             return
-        if calls[0].grid.cells:  # Each must find its cell, and joins a list at that cell's registrar.
-            for call in calls:
-                del sheaf.bodies[call]
-                self._leave_list(call)
-        elif helper := calls[0].siblings.at(random(), min(call.read_at for call in calls)):
+        for helper, calls in (await relaying.helpers_for(bodies, lister.home if lister else None)).items():
             by_request = {call.request: call for call in calls}
             asked = [(call.request, call.read_at, call.leave_line, partial(self._relayed, call)) for call in calls]
-            for request in helper.ask_all(asked):
+            for request in helper.ask_all(asked) if helper else ():
                 del sheaf.bodies[call := by_request[request]]
                 self._admission.hand_over(call)
+            for call in calls:
+                del bodies[call]
+        for call in bodies:
+            del sheaf.bodies[call]
+            self._leave_list(call)
 
     def _relayed(self, call: Call, response: Response | None) -> None:
         if response:

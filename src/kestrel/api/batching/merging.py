@@ -11,6 +11,7 @@ from typing import Generic, TypeVar
 from weakref import WeakKeyDictionary
 
 from kestrel.api.batching import pooling
+from kestrel.api.batching.sheaves import Body, Sheaf
 from kestrel.api.call import HUNG_UP, Call, require_awaited
 from kestrel.catalogue.db import tries
 from kestrel.catalogue.db.connections import is_lost
@@ -95,6 +96,8 @@ class Merged(Generic[Item, Result]):
         return batched_writes(context.db, _briefly(context.db, work), context.patience)
 
     def one(self, call: Call, item: Item, at: int | None = None) -> Awaitable[Result]:
+        if call.begun and self in call.begun:
+            return self._unless_overrun(call, *call.begun.pop(self))
         if at is None:
             at = self._cell_of(item) if self._cell_of else 0
         if self._weigh and self._weigh(item) > MOST_MERGED:
@@ -112,21 +115,41 @@ class Merged(Generic[Item, Result]):
             call.shared(self._reader).hurry()
         return reading
 
-    async def _unless_overrun(self, call: Call, item: Item, at: int) -> Result:
+    def begin(
+        self, sheaf: Sheaf[Body], call: Call, item: Item, at: int, step: Callable[[Call, Body, Result], None]
+    ) -> None:
+        """Like `one`, for a call in a list. If that is handed back, its next `one` gets this outcome."""
+        if call.party in self._apart_for or not call.reaches(at):
+            return
+
+        def succeeded(call: Call, body: Body, result: Result) -> None:
+            if self._writes:
+                call.committed |= {at}
+            step(call, body, result)
+
+        call.begun[self] = item, at, (future := asyncio.ensure_future(self._join(call, item, at)))
+        sheaf.then(call, future, succeeded)
+
+    def _join(self, call: Call, item: Item, at: int) -> Awaitable[Result]:
+        if not self._writes:
+            return self._read(call, at, item)
+        call.tried_to_write |= {at}
+        return call.shared(self._writer, at)((item, call, call.numbered_try))
+
+    async def _unless_overrun(self, call: Call, item: Item, at: int, begun: Awaitable[Result] | None = None) -> Result:
         try:
-            return await self._merged(call, item, at)
+            return await self._merged(call, item, at, begun)
         except Overran:
             with self._out_of_batches(call):
                 return await self._unmerged(call, item, at)
 
-    async def _merged(self, call: Call, item: Item, at: int) -> Result:
-        at = at and await call.reach(at)
+    async def _merged(self, call: Call, item: Item, at: int, begun: Awaitable[Result] | None = None) -> Result:
+        if at and not begun:
+            at = await call.reach(at)
         try:
-            if not self._writes:
-                return await self._read(call, at, item)
-            call.tried_to_write |= {at}
-            result = await call.shared(self._writer, at)((item, call, call.numbered_try))
-            call.committed |= {at}
+            result = await (begun or self._join(call, item, at))
+            if self._writes:
+                call.committed |= {at}
             return result
         except Lengthy:
             call.unbounded = True

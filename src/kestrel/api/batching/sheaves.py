@@ -4,13 +4,16 @@ A list's handler knows only the usual outcome. It hands every other call back, a
 that from the start, as it would a repeat. So refusals, waits and rare options are written once. See journal/lists.md.
 """
 
+import asyncio
 from collections.abc import Awaitable, Callable, Iterable
-from typing import Any, Generic, Protocol, TypeVar
+from typing import Any, Generic, NamedTuple, Protocol, TypeVar
 
 from kestrel.api.call import Call
+from kestrel.decisions.files.births import Birth
 from kestrel.net.server import Response
 
 Body = TypeVar("Body")
+T = TypeVar("T")
 Work = Callable[[], Awaitable[object]]  # It gives what the route's own handler would.
 
 
@@ -32,6 +35,24 @@ class Sheaf(Generic[Body]):
         if self.bodies.pop(call, None) is not None:
             self._ending.answer(call, response)
 
+    def then(self, call: Call, future: asyncio.Future[T], step: Callable[[Call, Body, T], None]) -> None:
+        """Takes the step once the future has succeeded. Unless that ends the call or sets its next, it is handed back.
+
+        Put the future into the call's `begun`, so that the route's own handler takes it in place of beginning anew.
+        """
+        body = self.bodies.pop(call)
+
+        def done(_: object) -> None:
+            self.bodies[call] = body
+            try:
+                if not (future.cancelled() or future.exception()):
+                    step(call, body, future.result())
+            except Exception as error:
+                self.fail(call, error)
+            self.carry_on(call, None)
+
+        future.add_done_callback(done)
+
     def hand_back(self, calls: Iterable[Call]) -> None:
         for call in list(calls):
             self.carry_on(call, None)
@@ -50,15 +71,25 @@ class Sheaf(Generic[Body]):
         self.carry_on(call, raising)
 
 
+class Lister(NamedTuple):
+    handler: Callable[[Sheaf[Any]], Awaitable[None]]
+    home: Callable[[Any], Birth | int] | None
+
+
 Handler = TypeVar("Handler", bound=Callable[[Sheaf[Any]], Awaitable[None]])
-LISTERS: dict[Callable[..., Any], Callable[[Sheaf[Any]], Awaitable[None]]] = {}
+LISTERS: dict[Callable[..., Any], Lister] = {}
 
 
-def in_lists(alone: Callable[..., Any]) -> Callable[[Handler], Handler]:
-    """For the route whose own handler is `alone`, and takes only a body. What it leaves is handed back."""
+def in_lists(
+    alone: Callable[..., Any], home: Callable[[Any], Birth | int] | None = None
+) -> Callable[[Handler], Handler]:
+    """For the route whose own handler is `alone`, and takes only a body. What it leaves is handed back.
+
+    A route that is relayed by its `cell` gives the `home` of a body: that cell, or the name from which it is guessed.
+    """
 
     def add(handler: Handler) -> Handler:
-        LISTERS[alone] = handler
+        LISTERS[alone] = Lister(handler, home)
         return handler
 
     return add

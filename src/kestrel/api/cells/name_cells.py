@@ -1,5 +1,6 @@
 """Takes a call to the cells of its names. Calls that arrive together share their questions to the directory."""
 
+import asyncio
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
@@ -18,7 +19,7 @@ from kestrel.catalogue.names import claims, dids, homes
 from kestrel.catalogue.names.claims import Elsewhere
 from kestrel.decisions.files.births import Birth
 from kestrel.model.directory import key_of
-from kestrel.model.errors import KestrelError
+from kestrel.model.errors import KestrelError, ServiceUnavailable
 from kestrel.model.names import Did
 from kestrel.runner.batcher import Batcher, BatchWork
 from kestrel.runner.context import Context
@@ -30,6 +31,7 @@ Cells = Mapping[Did, int]
 Wishes = Mapping[N, int | None]
 
 FIRST_CREDIT, MOST_CREDIT = 1000, 10_000
+LIST_PATIENCE = 2.0  # Seconds.
 
 
 def _asker(patience: Patience, context: Context, partly: bool = True) -> Batcher[Wishes[Any], dict[Any, int] | None]:
@@ -108,8 +110,35 @@ def earn_credit(call: Call, paid_for: int) -> None:
     credit[call.caller.id] = min(MOST_CREDIT, credit[call.caller.id] + 2 * paid_for)
 
 
-async def guess(call: Call, birth: Birth) -> int:
-    return await homes.guess(call.context.db, birth, partial(_ask, call))
+async def claim_for_list(births: Mapping[Call, Birth]) -> dict[Call, int]:
+    """Like `claim_on_credit`, for calls that each make one name. It leaves out those that need more than a claim."""
+    if not (first := next(iter(births), None)) or not first.grid.cells:
+        return dict.fromkeys(births, 0)
+    credit, wanted = first.shared(_credit), dict[Call, Birth]()
+    for call, birth in births.items():
+        if credit[call.caller.id] > 0 and own_scopes.is_known_to_own(call, birth.did.scope):
+            credit[call.caller.id] -= 1
+            wanted[call] = birth._replace(call=len(wanted))
+    cells = await briefly(homes.claim(first.context.db, list(wanted.values()), partial(_ask, first))) if wanted else {}
+    return {call: cells[birth.did] for call, birth in wanted.items() if birth.did in cells}
+
+
+async def briefly(asking: Awaitable[dict[Did, int]]) -> dict[Did, int]:
+    """For a list, which one name must not hold up. It gives nothing if the directory fails or is slow."""
+    with suppress(ServiceUnavailable, TimeoutError):
+        async with asyncio.timeout(LIST_PATIENCE):
+            return await asking
+    return {}
+
+
+async def guess(call: Call, birth: Birth | int) -> int:
+    return birth if isinstance(birth, int) else (await guess_all(call, [birth]))[birth.did]
+
+
+async def guess_all(call: Call, births: Iterable[Birth]) -> dict[Did, int]:
+    """Each as if it were of another call."""
+    apart = [birth._replace(call=number) for number, birth in enumerate(births)]
+    return await homes.guess(call.context.db, apart, partial(_ask, call))
 
 
 async def seek(call: Call, names: Iterable[Did], look: Callable[[Cells], Awaitable[dict[Did, T]]]) -> dict[Did, T]:

@@ -24,12 +24,14 @@ def _known(context: Context) -> dict[tuple[int, str], float]:
     return {}
 
 
+def is_known_to_own(call: Call, scope: str) -> bool:
+    return call.caller.admin or call.shared(_known).get((call.caller.id, scope), 0) > time.monotonic()
+
+
 async def barred(call: Call, scopes: Iterable[str]) -> set[str]:
     """Those to which the caller may not add, by a reading that is made now."""
-    if call.caller.admin:
-        return set()
     known, account, now = call.shared(_known), call.caller.id, time.monotonic()
-    if not (unsure := [scope for scope in set(scopes) if known.get((account, scope), 0) <= now]):
+    if not (unsure := [scope for scope in set(scopes) if not is_known_to_own(call, scope)]):
         return set()
     own = [scope for scope, owner in zip(unsure, await _OWNERS.together(call, unsure), strict=True) if owner == account]
     known.update(((account, scope), now + REMEMBERED) for scope in own)

@@ -5,15 +5,25 @@ from collections.abc import Collection, Iterable
 from kestrel.api.call import Call
 from kestrel.model.errors import ServiceUnavailable, UnsupportedOperation
 from kestrel.model.settings import RESTORED_AT
+from kestrel.model.stores import Store
 from kestrel.net.clock import clock
 from kestrel.storage.errors import OffMarker, StorageError
 from kestrel.verification.markers import Renewal
 
 
+def _is_owed_a_marker(store: Store) -> bool:
+    return store.awaits_marker and store.writable(clock.now())
+
+
+def is_ready(call: Call, store: Store) -> bool:
+    """Whether `require_ready` would have nothing to do."""
+    return not (_is_owed_a_marker(store) or (call.grid[RESTORED_AT] and call.shared(Renewal).owes_notice(store)))
+
+
 async def require_ready(call: Call, stores: Collection[str]) -> None:
     """For an upload. Until a store shows its marker, the bytes could land on a bare mount point."""
     for store in call.grid.stores.values():
-        if store.awaits_marker and store.name in stores and store.writable(clock.now()):
+        if store.name in stores and _is_owed_a_marker(store):
             call.stand_aside()
             try:
                 await call.context.new_markers(call.context.driver, store)

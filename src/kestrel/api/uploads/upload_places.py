@@ -3,18 +3,19 @@
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from dataclasses import replace
 from functools import partial
 
 from kestrel.api.batching.merging import Merged, for_each, without_refusals
+from kestrel.api.batching.sheaves import Body, Sheaf
 from kestrel.api.call import Call
 from kestrel.api.cells import name_cells
 from kestrel.api.cells.name_cells import Cells, presenting
 from kestrel.api.gate.outages import RUCIOS_PATIENCE
 from kestrel.api.uploads import writer_marks
 from kestrel.api.uploads.claims import claims_on
-from kestrel.api.uploads.new_files import require_ready
+from kestrel.api.uploads.new_files import is_ready, require_ready
 from kestrel.catalogue.db.database import side_by_side
 from kestrel.catalogue.lifecycle import signed_uploads, spread_uploads, upload_steps, uploads
 from kestrel.catalogue.lifecycle.upload_steps import Step
@@ -33,6 +34,7 @@ from kestrel.model.attempts import HOLD
 from kestrel.model.cells import home_of
 from kestrel.model.errors import KestrelError, ServiceUnavailable, UnsupportedOperation
 from kestrel.model.files import File, Replica
+from kestrel.model.names import Did
 from kestrel.model.stores import Store
 from kestrel.storage.driver import Sums
 from kestrel.storage.errors import CanOverwrite, StorageError
@@ -85,6 +87,39 @@ async def start_each(call: Call, wanted: Sequence[Upload | KestrelError]) -> lis
     return await _past_earlier_tries(
         call, wanted, [next(started) if isinstance(one, Upload) else one for one in wanted]
     )
+
+
+async def start_in_list(
+    sheaf: Sheaf[Body], wanted: Mapping[Call, Upload], tell: Callable[[Call, Body, Opening], None]
+) -> None:
+    """Like `start_each` and `prepared`, for calls with one upload each. It tells of those that were simply opened."""
+    if not (first := next(iter(wanted), None)):
+        return
+    names = {upload.store for upload in wanted.values()}
+    stores = {
+        store.name: store for store in first.grid.stores.values() if store.name in names and is_ready(first, store)
+    }
+    births = {call: spread_uploads.birth(upload) for call, upload in wanted.items() if upload.store in stores}
+    grown: set[Did] = set()
+
+    def started(call: Call, body: Body, opening: Opening) -> None:
+        upload = wanted[call]
+        if type(opening) is Opening and not _needs_readying(stores[upload.store]):
+            name_cells.earn_credit(call, opening.is_to_be_written)
+            if upload.dataset:
+                grown.add(upload.dataset)
+            tell(call, body, opening)
+
+    for call, cell in (await name_cells.claim_for_list(births)).items():
+        _STARTS.begin(sheaf, call, (wanted[call], {wanted[call].did: cell}), cell, started)
+    if first.grid.cells and (begun := [call.begun[_STARTS][2] for call in wanted if call.begun]):
+        sheaf.hand_back(sheaf.bodies)
+        await asyncio.wait(begun)
+        await spread_uploads.widen(first.context.db, grown)
+
+
+def _needs_readying(store: Store) -> bool:
+    return needs_preparing(store) or needs_placing(store)
 
 
 async def start_all(call: Call, wanted: list[Upload]) -> list[Opening]:
@@ -177,7 +212,7 @@ async def placed(call: Call, file: File, upload: Replica) -> Replica:
 async def prepared(call: Call, outcomes: list[Opened]) -> list[Opened]:
     """They are all at one store. A new attempt that cannot be prepared is given up: nobody has had a URL for it."""
     first = next((one for one in outcomes if isinstance(one, Opening)), None)
-    if not first or not (needs_preparing(store := call.grid.stores[first.replica.store]) or needs_placing(store)):
+    if not first or not _needs_readying(store := call.grid.stores[first.replica.store]):
         return outcomes
     failed: dict[int, list[Step]] = defaultdict(list)  # By cell.
     obstacles: list[KestrelError] = []

@@ -45,7 +45,7 @@ async def start(db: Database, wanted: Sequence[Upload], make: Make | None = None
     if not db.grid.cells:
         return outcomes
     pairs = zip(wanted, outcomes, strict=True)
-    await _widen(db, {one.dataset for one, outcome in pairs if one.dataset and isinstance(outcome, Opening)})
+    await widen(db, {one.dataset for one, outcome in pairs if one.dataset and isinstance(outcome, Opening)})
     missed = {n: wanted[n] for n, outcome in enumerate(outcomes) if isinstance(outcome, DataIdentifierNotFound)}
     if not missed:
         return outcomes
@@ -76,7 +76,7 @@ async def start(db: Database, wanted: Sequence[Upload], make: Make | None = None
     return outcomes
 
 
-async def _widen(db: Database, grown: set[Did]) -> None:
+async def widen(db: Database, grown: set[Did]) -> None:
     """Begins to give each busy one its next part. No upload waits for that, since the parts come one at a time."""
     if not grown or db.grid[BIRTHS] == "random":
         return

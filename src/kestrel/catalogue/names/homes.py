@@ -50,9 +50,9 @@ async def wishes(db: Database, wanted: Sequence[Birth], asking: Ask[Did]) -> dic
     return await _wishes(db, wanted, {birth.beside for birth in wanted if birth.beside}, asking)
 
 
-async def guess(db: Database, birth: Birth, asking: Ask[Did]) -> int:
-    """Where the name is, or would be born. Nothing is claimed."""
-    return (await _wishes(db, [birth], {birth.beside or birth.did}, asking))[birth.did]
+async def guess(db: Database, wanted: Sequence[Birth], asking: Ask[Did]) -> dict[Did, int]:
+    """Where each name is, or would be born. Nothing is claimed."""
+    return await _wishes(db, wanted, {birth.beside or birth.did for birth in wanted}, asking)
 
 
 async def in_use(db: Database) -> list[int]:
