@@ -35,3 +35,10 @@ Its transport knew about lists, and a call that was handed back was parsed, char
 - **A call that is handed back keeps what it has.** Its connection's task takes it on from the stage that it had reached.
 - **Ticks are only a transport.** Lists work on any, and the fuzz test compares the two byte for byte. It found that a TLS close could lose the last answer, and an old fault: a request that offered HTTP/2 seemed to follow itself.
 - **Relayed calls use the old messages,** many to a write. So any relayed call can join a list at its registrar.
+- **A list begins work, and the route's handler may end it.** `Call.begun` has the future of the call's share of a batch, or of its check. If the outcome is unusual, the handler runs from its start and meets that future in place of a new one. So no error is classified twice, and no transaction is repeated.
+- **Finishes go through `Sealer` and the drivers.** The prototype had a second judge, for stand-ins and dCache only.
+
+## Overload
+
+A line refuses a call as it arrives, from the time that its calls have lately taken. In a model of three times the limit, that still refused 110 to 970 calls late, all in the first seconds:
+the estimate assumes that a line of quick calls will widen, and a full server gains nothing by that. Without the assumption, bursts that clear would be refused. So the estimate stays, and a call that waits is refused only if its queue stands still.

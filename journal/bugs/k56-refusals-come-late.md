@@ -1,18 +1,14 @@
-# Past its limit the API refuses only after seconds (K56)
-
-**Known issue (stuck or slow).** Past its limit the API can take 6 to 9 s to refuse a call. A client that gives up sooner sees only a timeout.
-
-**Open.**
+# Past its limit the API refused only after seconds (K56)
 
 **Found by** a review of the documented limits, by a model.
 
-**How it shows.** The first refusals come after 3 s or more, and from a saturated process after [6 to 9 s](../../docs/performance/overload.md). A call that fans out over cells can be refused later still. A client that gives up sooner sees a timeout.
+**How it showed.** The first refusals came after 3 s or more, and from a saturated process after 6 to 9 s. A client that gave up sooner saw a timeout.
 
-**Cause.** A line waits through a burst before it counts as swamped. A saturated process is also late to read a call, and limits the time that it spends on refusals.
+**Cause.** A line took in every call and refused those that had waited through a burst. Refusals then queued, since a process could afford only 1,500 a second.
 
-**Weighed.** Refusing at once would fail bursts that now succeed. [Quicker refusals were tried](../lines.md#with-registrars), and cost as many answered calls.
+**Fix.** A line knows how long its calls take, and refuses as it arrives a call that it could not let in soon enough. One that waits is served, unless its queue stands still.
+A refusal [in a list](../lists.md#overload) is cheap, and ten times as many may leave.
 
-**Tried.** With a burst of 1.4 s in place of 3, the test below passes. But of 70 calls that waited 2.5 s for a lock, 20 were then refused, in each of three runs, where now all succeed.
-A line cannot know at 2 s whether a stall will clear, nor how long its clients wait. So it was left as it is.
+**Cost.** If a route's reads are stuck behind a lock for 1.5 s, those that wait outside its line are now refused. They had 3 s, as writes still have.
 
-**Test.** `test_a_call_past_the_limit_is_refused_before_a_client_gives_up_after_two_seconds` in `tests/known/test_overload.py` is expected to fail.
+**Test.** `tests/unit/test_lines.py` has a line at three times its limit, and `tests/api/test_lines.py` one that stands still.

@@ -1,16 +1,13 @@
-# A proxy hides the distance to the catalogue, and the API takes that for overload (K57)
-
-**Known issue (stuck or slow).** With a proxy between the API and a distant catalogue, the distance is taken for overload. Calls are slow, and some fail.
-
-**Open.**
+# A proxy hid the distance to the catalogue, and the API took that for overload (K57)
 
 **Found by** a review of the documented limits, by a model.
 
-**How it shows.** At 100 ms, calls took up to a minute, and in one run of two 21 of 200 jobs failed. See [lines.md](../lines.md).
+**How it showed.** At 100 ms, calls took up to a minute, and in one run of two 21 of 200 jobs failed. See [lines.md](../lines.md).
 
-**Cause.** Lines and deadlines allow for the round trip as the kernel has timed it, which is that to the proxy.
+**Cause.** Lines and deadlines allowed for the round trip as the kernel had timed it, which is that to the proxy.
 
-**Weighed.** Timing a statement instead. That grows when either end is busy, so overload would pass for distance, and widen the lines. The least time ever seen has that flaw in a process that starts under load. Not built. Naming the catalogue's own hosts avoids the bug.
+**Fix.** A process also times an empty statement at each server, and takes the least time ever seen. Overload cannot raise that. One that starts under load may begin too high, so a time counts only if the process was idle meanwhile, and every heartbeat can lower it.
 
-**Test.** `test_the_distance_to_the_catalogue_is_known_behind_a_proxy` in `tests/known/test_overload.py` is expected to fail.
-It shows the wrong distance, and not the slow calls.
+**Cost.** One more statement for each process and start of a server, or three if it is far. Under 10 ms is taken for none.
+
+**Test.** `tests/api/test_lines.py`. It shows the right distance. The slow calls were not run again.

@@ -1,13 +1,15 @@
 """Calls that are answered a list at a time must not be told from those that go by themselves."""
 
+import asyncio
 import json
 import re
 import socket
 import ssl
+import time
 import uuid
 import zlib
 from collections import Counter
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from http.client import HTTPResponse
 from itertools import count
 from urllib.parse import urlsplit
@@ -17,6 +19,8 @@ import pytest
 import requests
 from prometheus_client.parser import text_string_to_metric_families
 
+from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.people import access
 from tests.support.api import WAITING
 from tests.support.cluster import Cluster, wait_until
 
@@ -136,6 +140,22 @@ def test_a_token_that_is_signed_out_gets_no_more_answers(cluster, api):
         assert own.call("/replicas/list", named(name))[0] == 200
         own.call("/v1/logout", {})
         wait_until(lambda: own.call("/replicas/list", named(name))[0] == 401)
+
+
+def test_a_token_that_is_revoked_while_the_api_is_paused_gets_no_answer(cluster, api):
+    name, token = upload(cluster, api)[0], cluster.client.post("/v1/tokens", {"accounts": ["root"]})["tokens"]["root"]
+    with (own := Connection(cluster, token)).socket:
+        assert own.call("/replicas/list", named(name))[0] == 200
+        with cluster.paused("api"):
+            asyncio.run(revoke(cluster.database_url, token))
+            time.sleep(1)  # As long as a revocation may take.
+            own.socket.sendall(own.text("/replicas/list", named(name)))
+        assert own.answer()[0] == 401
+
+
+async def revoke(url, token):
+    with closing(Database(url)) as db:
+        await db.run(lambda tx: access.revoke(tx, token))
 
 
 def test_the_usual_calls_are_answered_in_lists_and_all_are_counted(cluster, api):

@@ -8,12 +8,13 @@ import ssl
 import time
 from contextlib import ExitStack, closing, suppress
 from email.utils import parsedate_to_datetime
-from itertools import pairwise
+from itertools import filterfalse, pairwise
 
 import pytest
 
 from kestrel.launcher.planning.certificates import Authority
 from kestrel.launcher.processes.ports import free_ports
+from kestrel.net.listener import is_established
 from kestrel.net.server import MOST_PIPELINED, Response, Server
 
 
@@ -324,7 +325,7 @@ async def test_a_connection_is_greeted_though_newer_ones_keep_coming():
 async def test_a_flood_of_connections_from_one_address_neither_delays_nor_pushes_out_anothers(monkeypatch):
     server, (port,) = Server(handle, patience=60), free_ports(1)
     await server.listen("127.0.0.1", port, None, shared=False)
-    monkeypatch.setattr("kestrel.net.listener.BACKLOG", 150)
+    monkeypatch.setattr("kestrel.net.listener.MOST_WAITING", 150)
     greeted = []
 
     async def note(connection):
@@ -439,3 +440,15 @@ async def test_it_rests_while_it_is_out_of_descriptors_and_then_serves_those_who
             await asyncio.sleep(0.01)
     assert min(later - earlier for earlier, later in pairwise(tries)) > 0.05
     assert (await asking).endswith(b"</last>")
+
+
+async def test_a_flood_of_connections_pushes_out_no_other_from_its_address(monkeypatch):
+    server, (port,) = Server(handle, patience=60), free_ports(1)
+    await server.listen("127.0.0.1", port, None, shared=False)
+    monkeypatch.setattr("kestrel.net.listener.BACKLOG", 50)
+    with ExitStack() as clients:
+        made = [clients.enter_context(socket.create_connection(("127.0.0.1", port))) for _ in range(300)]
+        while len(server.connections) + len(closed := list(filterfalse(is_established, made))) < len(made):
+            await asyncio.sleep(0.01)
+        await server.close()
+    assert not closed

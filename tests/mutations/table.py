@@ -2174,6 +2174,30 @@ MUTATIONS = {
         "not is_established(self._client)",
         "unit/test_siblings.py::test_a_hang_up_is_seen_although_the_reading_process_is_frozen",
     ),
+    "stranger-finishes-in-list": Mutation(
+        "api/routes/copies/uploads.py",
+        "file.owner == call.caller.id and named[call]",
+        "named[call]",
+        "api/test_lists.py::test_only_a_writer_finishes_an_upload_and_only_that_of_the_file_that_it_names",
+    ),
+    "other-file-finished-in-list": Mutation(
+        "api/routes/copies/uploads.py",
+        "named[call].digest == _digest(file)",
+        "True",
+        "api/test_lists.py::test_only_a_writer_finishes_an_upload_and_only_that_of_the_file_that_it_names",
+    ),
+    "head-recognised-with-any-length": Mutation(
+        "net/heads.py",
+        "_GAP in key and ",
+        "",
+        "drivers/test_ticks.py::test_a_head_is_recognised_only_with_the_true_length_of_its_body",
+    ),
+    "list-trusts-old-tokens": Mutation(
+        "api/lists.py",
+        "call.signed_in and authenticator.vouches_for(call.request, call.signed_in)",
+        "True",
+        "api/test_lists.py::test_a_token_that_is_revoked_while_the_api_is_paused_gets_no_answer",
+    ),
     "stale-relayed-call": Mutation(
         "net/siblings.py",
         "time.monotonic() - message.read_at >= STALE_AFTER",

@@ -1,6 +1,8 @@
 import asyncio
 import time
-from collections import Counter
+from collections import Counter, deque
+
+import pytest
 
 from kestrel.api.gate import refusals
 from kestrel.api.gate.intake import READING, WRITING
@@ -49,9 +51,35 @@ async def test_a_swamped_line_refuses_at_once_but_not_a_newcomer_or_a_patient_ca
     assert all(line.join("flood", now + 2 + SWAMPED_FOR, patient=False) for _ in range(100))
 
 
-async def test_a_read_is_refused_only_when_it_has_waited():
-    now = swamp(line := Line(READING))
-    assert all(line.join("flood", now, patient=False) for _ in range(1000))
+@pytest.mark.parametrize(("aims", "took"), [(READING, 0.1), (READING, 0.5), (WRITING, 0.3), (WRITING, 1)])
+async def test_at_three_times_its_limit_it_stays_full_and_refuses_only_as_calls_arrive(aims, took):
+    """Those inside share a server, which takes `took` for a hundred."""
+    line, inside, waiting, served, refused = Line(aims), deque(), [], 0, 0
+    for step in range(1, 6000):
+        now = step * took / 100
+        for party in (step % 40, step % 3, 0) if step > 1000 else (step % 40,) * (step % 8 > 0):
+            if place := line.enter(party, now):
+                inside.append(place)
+            elif place := line.join(party, now, patient=False):
+                waiting.append((place, place.verdict))
+            else:
+                refused += 1
+        if inside and now - inside[0].since >= took / 2:
+            line.leave(inside.popleft(), now)
+            served += step > 1000
+        line.review(now)
+        assert all(verdict.result() for _, verdict in waiting if verdict.done())
+        inside += [place for place, verdict in waiting if verdict.done()]
+        waiting = [one for one in waiting if not one[1].done()]
+    assert served > 4900 and refused > 9000
+
+
+async def test_a_burst_of_quick_calls_waits():
+    line = Line(READING)
+    for _ in range(200):
+        line.leave(line.enter("one", 0), 0.05)
+    fill(line)
+    assert all(line.join("flood", 0, patient=False) for _ in range(5000))
 
 
 async def test_parties_are_let_in_by_rotation_and_one_that_has_left_takes_no_place():

@@ -10,6 +10,7 @@ import asyncio
 import errno
 import fcntl
 import math
+import resource
 import socket
 import ssl
 import sys
@@ -24,7 +25,7 @@ from operator import itemgetter
 from kestrel.net import kept_port
 from kestrel.net.ticks import Ticker
 
-BACKLOG = 4096
+BACKLOG, MOST_WAITING = 4096, 50_000  # In the kernel, and here.
 _IDLE_TURN = 0.0001  # Seconds. A turn of the loop that is this short had next to nothing to do.
 _LONGEST_GAP = 0.02  # Between handshakes on average, however busy the loop is.
 _MOST_OWED = 50  # Handshakes that one turn makes up for.
@@ -52,7 +53,7 @@ _Arrival = tuple[float, socket.socket]
 class _Backlog:
     def __init__(self) -> None:
         self._by_address: dict[str, tuple[deque[_Arrival], int]] = {}  # With the turns that each has had.
-        self.size = 0
+        self.size = self._swept = 0  # Now, and the least since the last sweep.
 
     def add(self, connection: socket.socket, address: str) -> None:
         self._by_address.setdefault(address, (deque(), 0))[0].append((time.monotonic(), connection))
@@ -69,15 +70,35 @@ class _Backlog:
         return connection
 
     def trim(self) -> None:
-        """Closes the oldest of the addresses that have the most."""
-        while self.size > BACKLOG:
+        """One that waits costs only a descriptor, and behind a gateway its address does not tell whose it is.
+
+        So one that is still there is closed only when descriptors run short: the oldest of those who have the most.
+        """
+        most = min(MOST_WAITING, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2)
+        self._swept = min(self._swept, self.size)
+        if self.size > self._swept + BACKLOG:
+            self._sweep()
+        while self.size > most:
             address = max(self._by_address, key=lambda each: len(self._by_address[each][0]))
             waiting = self._by_address[address][0]
-            for _ in range(min(self.size - BACKLOG, 1 + len(waiting) // 8)):
+            for _ in range(min(self.size - most, 1 + len(waiting) // 8)):
                 waiting.popleft()[1].close()
                 self.size -= 1
             if not waiting:
                 del self._by_address[address]
+
+    def _sweep(self) -> None:
+        """Closes those whose clients have gone."""
+        for address, (waiting, _) in list(self._by_address.items()):
+            for _ in range(len(waiting)):
+                if is_established((arrival := waiting.popleft())[1]):
+                    waiting.append(arrival)
+                else:
+                    arrival[1].close()
+                    self.size -= 1
+            if not waiting:
+                del self._by_address[address]
+        self._swept = self.size
 
 
 def _listening(host: str, port: int, shared: bool) -> list[socket.socket]:

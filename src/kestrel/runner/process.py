@@ -6,6 +6,7 @@ import logging
 import os
 import signal
 import socket
+import time
 from collections.abc import Callable, Coroutine
 from pathlib import Path
 
@@ -115,7 +116,9 @@ async def beat(context: Context, *, counts: bool = True) -> None:
     await context.db.keep_time()
     own = context is context.own
     busy, rates = _effort(context) if counts else (0.0, (0.0, 0.0, 0.0))
+    asked = time.monotonic()
     pulse = await context.db.peek(lambda tx: workers.beat(tx, *who, busy, context.failing, own=own, rates=rates))
+    context.db.pool.distance.at_most(time.monotonic() - asked)
     context.note_pulse(pulse)
     if pulse.grid_version != context.db.grid.version:
         await context.db.refresh_grid()

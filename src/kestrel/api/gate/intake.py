@@ -10,7 +10,7 @@ from collections import Counter
 from collections.abc import Hashable
 from typing import TYPE_CHECKING
 
-from kestrel.api.gate.lines import BURST, Aims, Line
+from kestrel.api.gate.lines import Aims, Line
 from kestrel.api.gate.outages import would_rather_wait
 from kestrel.api.gate.refusals import busy
 from kestrel.api.table import Route
@@ -22,8 +22,8 @@ if TYPE_CHECKING:
     from kestrel.api.call import Call
 
 
-# A write may spend 0.3 s waiting for company. A read is not worth refusing early: that costs half of a look-up.
-READING, WRITING = Aims(inside=0.2, waiting=BURST), Aims(inside=0.75, waiting=1.0)
+# A write may spend 0.3 s waiting for company.
+READING, WRITING = Aims(inside=0.2, waiting=1.0, longest=1.5), Aims(inside=0.75, waiting=1.0)
 RULING = Aims(inside=0.25, waiting=1.0)  # A rule brings the work of ten uploads, so this gives it a ninth of the width.
 # A look-up takes some turns of the loop however few others there are, so a narrow line would only leave batches empty.
 LOOKING_UP = READING._replace(narrowest=1000)
@@ -48,7 +48,9 @@ class Intake:
         self.someone_waits = asyncio.Event()
 
     def turns_away(self, route: Route, party: Hashable, now: float) -> bool:
-        return (line := self._lines.get((route.handler, 0, False))) is not None and line.turns_away(party, now)
+        """Whether a look-up is a light one, which is never refused, is not known yet."""
+        line = None if route.looks_up else self._lines.get((route.handler, 0, False))
+        return line is not None and line.is_swamped(now) and line.turns_away(party, now)
 
     def enter(self, call: "Call", cell: int) -> bool:
         """Moves it to that cell's line. Returns False if it must `wait` there."""
@@ -99,6 +101,7 @@ class Intake:
             self.someone_waits.set()
         else:
             (verdict := asyncio.get_running_loop().create_future()).set_result(False)
+            self.swamped |= line.is_swamped(time.monotonic())
         return verdict
 
     def _line(self, call: "Call", cell: int) -> Line:

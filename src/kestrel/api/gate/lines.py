@@ -22,7 +22,8 @@ class Aims(NamedTuple):
     """In seconds."""
 
     inside: float  # At the usual width. A narrower line aims at more, so lines that slow each other all get a share.
-    waiting: float  # If less than a burst, a swamped line refuses at once what it could not let in by then.
+    waiting: float  # A swamped line refuses at once what it could not let in by then.
+    longest: float = BURST  # Any line does so for this. Only a queue that stands still for as long is refused later.
     narrowest: int = NARROWEST
 
 
@@ -33,19 +34,22 @@ class Place:
     since: float  # When it began to wait, and then when it was let in.
     inside: bool = False
     verdict: asyncio.Future[bool] | None = None  # While it waits. It is told whether it was let in.
+    moved_at: float = -math.inf  # When the one before it was let in.
 
 
 class Line:
     """For calls of one kind. It widens while they are quicker than its aim, and narrows while they are slower.
 
     Waiting parties are let in by rotation. One that has less than its share inside need not wait for the others' calls.
-    A line whose waits stay long is swamped: it keeps as many waiting as it can serve in time, and refuses the rest.
+    A call that could not be let in soon enough is refused as it arrives, so one that waits is served. The line is then
+    swamped, as it is if its waits stay long: it keeps few waiting, and refuses the rest.
     """
 
     def __init__(self, aims: Aims) -> None:
         self._aims, self.width = aims, float(aims.narrowest)
         self.distance = 0.0  # Seconds that a far catalogue may add.
         self.inside = 0
+        self._usual = 0.0  # Seconds that a call has lately stayed inside.
         self._held: dict[Hashable, int] = {}
         self._queues: dict[tuple[Hashable, bool], deque[Place]] = {}  # By party, and by whether they are patient.
         self._swamped_until, self._slow_since = -math.inf, math.inf
@@ -61,11 +65,10 @@ class Line:
         return place
 
     def turns_away(self, party: Hashable, now: float) -> bool:
-        """Whether it is swamped, and the party has its share of the calls that wait. The caller must then refuse."""
-        if now >= self._swamped_until or self._aims.waiting >= BURST:
-            return False
-        rounds = len(self._queues.get((party, False), ())) * len(self._queues) / self.width
-        if refused := rounds * self._aim() >= self._aims.waiting / 2:
+        """Whether a further call of that party would wait too long. The caller must then refuse it."""
+        own, parties = len(self._queues.get((party, False), ())), len(self._queues)
+        refused = now < self._swamped_until and own * parties / self.width * self._aim() >= self._aims.waiting / 2
+        if refused := refused or self._wait_behind((own + 1) * parties) > self._aims.longest:
             self._swamped_until = now + SWAMPED_FOR
         return refused
 
@@ -86,7 +89,10 @@ class Line:
                 verdict.set_result(True)  # Whatever of its call still waits goes on without a place.
             return
         if timed:
-            if (took := now - place.since) > (aim := self._aim()):
+            took, aim = now - place.since, self._aim()
+            # One stall says little of the next calls.
+            self._usual += (min(took, 2 * self._usual + aim) - self._usual) / (self.width if took > self._usual else 10)
+            if took > aim:
                 self.width = max(self._aims.narrowest, self.width - _GAIN * (1 - aim / took))
             elif self.width < 2 * self.inside:
                 self.width += _GAIN * (1 - took / aim)
@@ -101,21 +107,28 @@ class Line:
                 self._call_up((place.party, patient), now)
 
     def review(self, now: float) -> None:
-        """Finds out whether it is swamped, and if so refuses those who have waited too long."""
-        overdue = now - self._aims.waiting
+        """Finds out whether its waits stay long, and if so refuses those who have long waited in vain."""
+        overdue, longest = now - self._aims.waiting, self._aims.longest
         slow = {key: queue for key, queue in self._queues.items() if not key[1] and queue[0].since < overdue}
         self._slow_since = min(self._slow_since, overdue) if slow else math.inf
-        if slow and (self.is_swamped(now) or now - self._slow_since >= BURST):
-            self._swamped_until, self._slow_since = now + SWAMPED_FOR, math.inf
+        if now - self._slow_since >= longest:
+            self._swamped_until = now + SWAMPED_FOR
             for key, queue in slow.items():
-                while queue and queue[0].since < overdue:
+                while queue and max(queue[0].since, queue[0].moved_at) <= now - longest:
                     self._decide(queue.popleft(), False)
                 if not queue:
                     del self._queues[key]
 
     def excuse(self) -> None:
         """Its waits so far say nothing of the load."""
-        self._slow_since = math.inf
+        self._slow_since, self._usual = math.inf, 0.0
+
+    def _wait_behind(self, calls: int) -> float:
+        """In seconds. A line whose calls are quick widens as they pass."""
+        rounds, growth = calls / self.width, _GAIN * (1 - self._usual / self._aim())
+        if growth > 0:
+            rounds = math.log1p(growth * rounds) / math.log1p(growth)
+        return rounds * self._usual - self.distance
 
     def _is_owed(self, party: Hashable) -> bool:
         """Shares may take it to twice its width, and parties' first calls to three times."""
@@ -126,7 +139,7 @@ class Line:
     def _call_up(self, key: tuple[Hashable, bool], now: float) -> None:
         following = (queue := self._queues.pop(key)).popleft()
         if queue:
-            self._queues[key] = queue
+            self._queues[key], queue[0].moved_at = queue, now
         following.since = now
         self._decide(following, True)
 
