@@ -25,8 +25,8 @@ if TYPE_CHECKING:
 # A write may spend 0.3 s waiting for company.
 READING, WRITING = Aims(inside=0.2, waiting=1.0, longest=1.5), Aims(inside=0.75, waiting=1.0)
 RULING = Aims(inside=0.25, waiting=1.0)  # A rule brings the work of ten uploads, so this gives it a ninth of the width.
-# A look-up takes some turns of the loop however few others there are, so a narrow line would only leave batches empty.
-LOOKING_UP = READING._replace(narrowest=1000)
+# A narrower line would leave batches empty. A wider one makes each turn of the loop long, and an upload needs dozens.
+LOOKING_UP = READING._replace(inside=0.04, narrowest=200)
 REVIEW_EVERY = 0.2
 WAITING_SHARE = 0.25  # Of the room, for the calls that wait for one cell.
 _PASSING = 0.002  # Seconds. A call that leaves for another cell so soon has asked nothing of this one.

@@ -7,7 +7,7 @@ from contextlib import suppress
 from functools import lru_cache, partial
 from operator import attrgetter
 from random import random
-from typing import TypeVar
+from typing import Generic, TypeVar
 
 from msgspec import Struct
 
@@ -83,46 +83,60 @@ async def answer_each(
     named = {call: name for call, body in sheaf.bodies.items() if (name := name_in(body))}
     if len(named) < len(sheaf.bodies):
         sheaf.hand_back(sheaf.bodies.keys() - named)
-    if not (first := next(iter(named), None)):
-        return
-    db, families = first.context.db, first.shared(Families)
+    if first := next(iter(named), None):
+        await _Seeking(sheaf, first, named, reply).run()
 
-    async def in_cell(asked: dict[Call, Did], cell: int) -> None:
-        files, _ = await _BY_NAME.for_list(first, list(set(asked.values())), cell)
+
+class _Seeking(Struct, Generic[Body]):
+    sheaf: Sheaf[Body]
+    first: Call  # It stands for all, in what they share.
+    named: dict[Call, Did]
+    reply: Callable[[Call, Body, Grid, Listed], Response]
+
+    def run(self) -> Awaitable[None]:
+        if not self.first.grid.cells:
+            return self._in_cell(self.named, 0)
+        hint, family = self.first.context.db.directory.hint, self.first.shared(Families).cell_of
+        return self._in_cells(
+            {call: family(did) if (at := hint(did)) is None else at for call, did in self.named.items()}
+        )
+
+    async def _in_cell(self, asked: dict[Call, Did], cell: int) -> None:
+        files, _ = await _BY_NAME.for_list(self.first, list(set(asked.values())), cell)
+        db, sheaf, reply = self.first.context.db, self.sheaf, self.reply
         grid, found = db.cell(cell).grid, {(file.scope, file.name): file for file in files}
         if grid.cells:
             db.directory.note({name: cell for name in asked.values() if name in found})
         for call, name in asked.items():
             if file := found.get(name):
-                with suppress(KestrelError):
+                try:
                     sheaf.answer(call, reply(call, sheaf.bodies[call], grid, file))
+                except KestrelError:
+                    sheaf.hand_back([call])
 
-    async def on_a_guess(asked: dict[Call, Did], cell: int | None) -> None:
-        with suppress(ServiceUnavailable, TimeoutError):
-            async with asyncio.timeout(GUESS_PATIENCE):
-                if cell is not None:
-                    await in_cell(asked, cell)
-                else:
-                    located = await name_cells.locate(first, asked.values())
-            if cell is None:
-                for name, home in located.items():
-                    families.note(name, home)
-                await in_cells({call: located[name] for call, name in asked.items() if name in located})
-        sheaf.hand_back(asked)
-
-    async def in_cells(cells: dict[Call, int | None]) -> None:
+    async def _in_cells(self, cells: dict[Call, int | None]) -> None:
         groups: dict[int | None, dict[Call, Did]] = defaultdict(dict)
         for call, cell in cells.items():
-            if cell is None or (cell in db.grid.cells and call.reaches(cell)):
-                groups[cell][call] = named[call]
+            if cell is None or (cell in call.grid.cells and call.reaches(cell)):
+                groups[cell][call] = self.named[call]
             else:
-                sheaf.hand_back([call])
-        await side_by_side(on_a_guess(asked, cell) for cell, asked in groups.items())
+                self.sheaf.hand_back([call])
+        await side_by_side(
+            self._by_directory(asked) if at is None else self._on_a_guess(asked, at) for at, asked in groups.items()
+        )
 
-    if not db.grid.cells:
-        return await in_cell(named, 0)
-    hint = db.directory.hint
-    await in_cells({call: families.cell_of(name) if (at := hint(name)) is None else at for call, name in named.items()})
+    async def _on_a_guess(self, asked: dict[Call, Did], cell: int) -> None:
+        with suppress(ServiceUnavailable, TimeoutError):
+            async with asyncio.timeout(GUESS_PATIENCE):
+                await self._in_cell(asked, cell)
+        self.sheaf.hand_back(asked)
+
+    async def _by_directory(self, asked: dict[Call, Did]) -> None:
+        located = await name_cells.briefly(name_cells.locate(self.first, asked.values()))
+        for name, cell in located.items():
+            self.first.shared(Families).note(name, cell)
+        self.sheaf.hand_back(call for call, name in asked.items() if name not in located)
+        await self._in_cells({call: located[name] for call, name in asked.items() if name in located})
 
 
 async def _in_cell(call: Call, names: list[Did], cell: int) -> lookups.Found:
