@@ -344,6 +344,8 @@ async def _claim(db, names, cell):
     async def entered(directory, lines):
         try:
             async with _connected(db, directory) as connection:
+                if await connection.fetchval("SELECT EXISTS (SELECT FROM directory_runs)"):  # These raise no error.
+                    return False
                 await _copy(connection, "directory", lines, ["key", "cell"])
         except asyncpg.UniqueViolationError:
             return False

@@ -24,6 +24,7 @@ from tests.support.cluster import Cluster
 SOURCE = "GENEVA_DISK"
 WHERE = f"type=disk\\{SOURCE}"
 FILES_A_DATASET = 12
+LOOSE = "SELECT FROM file_states LIMIT 1"
 USED = """SELECT (SELECT coalesce(sum(bytes), 0) FROM counters WHERE kind = 'usage')
     + (SELECT coalesce(sum(bytes), 0) FROM reservations) AS bytes, (SELECT count(*) FROM rules) AS rules"""
 
@@ -83,6 +84,15 @@ def measure(cluster, did, files, **options):
     )
 
 
+def pack_all(cluster):
+    """And no more afterwards, so that a rule meets only packed files, and is timed without the packer."""
+    cluster.client.post("/v1/apply", {"grid": '[settings]\n"files.pack_after" = "0s"'})
+    _, seconds = timed(lambda: cluster.wait_until(lambda: not cluster.sql(LOOSE), 3600, every=1))
+    cluster.client.post("/v1/apply", {"grid": '[settings]\n"files.pack_after" = "never"'})
+    cluster.sql("VACUUM ANALYZE")
+    print(f"packed in {seconds:.0f} s", flush=True)
+
+
 def time_reads(cluster, files):
     def search(kind, **wanted):
         return len(cluster.client.get("/dids/demo/dids/search", type=kind, filters=repr([wanted])))
@@ -130,8 +140,9 @@ def time_packing(cluster, files):
 @click.option("--datasets", default=25_000)
 @click.option("--cores", default=8)
 @click.option("--alone", is_flag=True, help="Also time a rule with grouping NONE.")
+@click.option("--packed", is_flag=True, help="Pack all files first.")
 @click.option("--set", "settings", multiple=True, help="KEY=VALUE, as for `kestrel up`.")
-def main(files, datasets, cores, alone, settings):
+def main(files, datasets, cores, alone, packed, settings):
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-cores:])
     defaults = {"standin.synthetic": "true", "catalogue.memory": "8GB", "processes.evaluator": max(1, cores * 3 // 4)}
     with (
@@ -146,6 +157,8 @@ def main(files, datasets, cores, alone, settings):
                 {"scope": "demo", "name": f"set{n:05d}", "meta": {"run": n}} for n in range(start, datasets)[:1000]
             ]
             cluster.client.post("/dids/bulkdidsmeta", {"dids": named})
+        if packed:
+            pack_all(cluster)
         peaks, stop = {}, threading.Event()
         threading.Thread(target=watch_memory, args=(processes_of(cluster), peaks, stop), daemon=True).start()
         time_reads(cluster, files)

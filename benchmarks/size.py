@@ -93,10 +93,17 @@ def upload(cluster, dataset):
     return cluster.client.add_rule(dataset.did, where="|".join(STORES), copies=2)
 
 
+def pack(cluster):
+    """Whatever is loose, if the cluster packs at all."""
+    if cluster.sql("SELECT FROM settings WHERE key = 'files.pack_after'"):
+        cluster.wait_until(lambda: not cluster.sql("SELECT FROM file_states LIMIT 1"), timeout=3600, every=1)
+
+
 def at_rest(cluster):
     """Bytes by table, in all cells."""
     cluster.advance(A_REST)
     cluster.wait_until(lambda: not cluster.sql(BUSY), timeout=3600, every=1)
+    pack(cluster)
     sizes = Counter()
     for cell in cluster.cell_numbers:
         for row in cluster.sql(SIZES, cell=cell):
@@ -125,10 +132,12 @@ def bytes_a_file(cluster, add, datasets):
 @click.option("--files", default=100_000, type=click.IntRange(A_DATASET), help="Of each kind.")
 @click.option("--cells", default=1, type=click.IntRange(1))
 @click.option("--seed", default=0)
-def main(files, cells, seed):
+@click.option("--packed", is_flag=True, help="With `files.pack_after`.")
+def main(files, cells, seed, packed):
+    settings = SETTINGS | ({"files.pack_after": "2min"} if packed else {})
     count = files // A_DATASET
     datasets = [Dataset(number, seed) for number in range(2 * count)]
-    with tempfile.TemporaryDirectory() as folder, Cluster(Path(folder, "cluster"), SETTINGS, cells=cells) as cluster:
+    with tempfile.TemporaryDirectory() as folder, Cluster(Path(folder, "cluster"), settings, cells=cells) as cluster:
         cluster.client.call("POST", "/v1/apply", {"grid": GRID})
         print("Uploaded, in bytes a file:")
         uploaded = bytes_a_file(cluster, upload, datasets[:count])

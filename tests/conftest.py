@@ -7,7 +7,7 @@ import hypothesis
 import pytest
 
 from kestrel.net.clock import clock
-from tests.support import clocks
+from tests.support import clocks, packing
 from tests.support.cluster import Cluster
 from tests.support.database import fresh_database, running_server
 
@@ -28,10 +28,12 @@ pytest_plugins = ["tests.support.longest_first"]
 
 def pytest_addoption(parser):
     parser.addoption("--cells", type=int, default=1, help="Give each cluster and API so many cells, and random births.")
+    parser.addoption("--packed", action="store_true", help="Pack files as soon as can be, in clusters and in rigs.")
 
 
 def pytest_configure(config):
     Cluster.cells = config.getoption("cells")
+    Cluster.usual = packing.EAGER if config.getoption("packed") else {}
     if hasattr(config, "workerinput"):
         # Linux shares the cores out among sessions, and each daemon and each PostgreSQL backend has its own.
         # All the workers, with their stores and clients, would else get as much together as one of those.
@@ -51,6 +53,15 @@ def pytest_collection():
         return (yield)
     finally:
         os.umask(mask)
+
+
+@pytest.fixture(autouse=True)
+def eager_packing(request):
+    with ExitStack() as stack:
+        if request.config.getoption("packed") and not request.node.get_closest_marker("loose"):
+            stack.enter_context(packing.after_each_transaction())
+            stack.enter_context(packing.seeing_all())
+        yield
 
 
 @pytest.fixture(autouse=True)

@@ -37,6 +37,7 @@ WITHOUT_ITEMS = {
     "erasing.forget_restarts": "one statement",
     "hearing.listen": "it has no queue, and each cell is heard by itself",
     "by_store.fold": "one statement, whose rows must go in order",
+    "packer.pack_if_due": "it changes no answer, and nothing waits for it",
     "following.end_if_unused": "one statement",
     "expirer.trim_events": "one statement",
     "matching.forget_states": "one statement",

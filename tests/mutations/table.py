@@ -26,7 +26,9 @@ def skipping(file: str, condition: str, caught_by: str) -> Mutation:
 DOOMING = "decisions/deletion/dooming.py"
 OF_COMPLETION = "cells/test_completion.py::test_"
 OF_DOOMING = "unit/test_dooming.py::test_"
-NAMES_GUARD, OF_DIRECTORY = "catalogue/migrations/0620_directory.sql", "cells/test_directory.py::test_"
+OF_DIRECTORY = "cells/test_directory.py::test_"
+CLAIMS = "catalogue/migrations/4401_packed_claims.sql"
+PACKS, OF_PACKS = "catalogue/migrations/4400_packs.sql", "catalogue/test_packs.py::test_"
 STARTS, OF_VOUCHING = "catalogue/migrations/2500_vouched_starts.sql", "cells/test_vouching.py::test_"
 PUT_BACK = f"{OF_VOUCHING}a_directory_that_went_back_gives_no_name_out_twice_so_no_upload_joins_a_hidden_dataset"
 NO_PATH = f"{OF_VOUCHING}no_path_is_given_out_and_the_directorys_cells_are_not_fixed_meanwhile"
@@ -722,12 +724,41 @@ MUTATIONS = {
         f"{OF_DIRECTORY}two_cells_claim_one_name_as_file_and_as_dataset",
     ),
     "name-from-before-the-join": skipping(
-        "catalogue/migrations/2200_lasting_early_paths.sql",
+        PACKS,
         "unwon IS NOT NULL",
         f"{OF_DIRECTORY}a_transaction_from_before_the_join_cannot_make_a_name_that_another_cell_has_won",
     ),
+    "name-of-a-packed-file": skipping(
+        PACKS, "taken IS NOT NULL", f"{OF_PACKS}a_name_is_not_free_while_its_file_is_being_packed_or_afterwards"
+    ),
+    "packing-a-held-file": Mutation(
+        PACKS, " WHERE pg_try_advisory_xact_lock(id));", ");", f"{OF_PACKS}a_held_file_is_passed_over"
+    ),
+    "packing-under-a-reservation": Mutation(
+        PACKS,
+        "NOT near && reserved.dids",
+        "true",
+        f"{OF_PACKS}a_file_that_waits_for_a_copy_or_for_its_rules_reservation_stays_loose",
+    ),
+    "leaving-a-rewritten-run": Mutation(
+        PACKS,
+        "PERFORM pg_advisory_xact_lock_shared(64, 0);",
+        "",
+        f"{OF_PACKS}a_file_leaves_a_run_that_the_packer_is_rewriting",
+    ),
+    "loosening-without-the-hold": Mutation(
+        PACKS,
+        "pg_advisory_xact_lock(id)) FROM (SELECT id",
+        "id) FROM (SELECT id",
+        f"{OF_PACKS}a_guid_is_given_to_a_file_that_is_being_packed",
+    ),
+    "second-claim-of-a-packed-key": skipping(
+        CLAIMS,
+        "p.cell IS NOT NULL",
+        f"{OF_PACKS}a_claim_that_waits_for_the_packer_does_not_win",
+    ),
     "vacant-name": Mutation(
-        NAMES_GUARD,
+        PACKS,
         "name = of_scope || ':' || own_name",
         "false",
         f"{OF_DIRECTORY}an_old_name_whose_row_goes_while_cell_0_relies_on_it_stays_cell_0s",
@@ -739,7 +770,7 @@ MUTATIONS = {
         f"{OF_DIRECTORY}a_deposed_directory_or_cell_cannot_say_that_there_is_no_such_name",
     ),
     "unvouched-denies": skipping("catalogue/db/directory.py", "awaited is not None and None in homes", PUT_BACK),
-    "unvouched-grants": Mutation(STARTS, "'{}' AND (SELECT awaited IS NULL FROM this_start)", "'{}'", PUT_BACK),
+    "unvouched-grants": Mutation(CLAIMS, "'{}' AND (SELECT awaited IS NULL FROM this_start)", "'{}'", PUT_BACK),
     "unvouched-fixes-cells": Mutation(STARTS, "cells) AND (SELECT awaited IS NULL FROM this_start)", "cells)", NO_PATH),
     "unvouched-gives-paths": Mutation(
         "catalogue/copies/path_cells.py",

@@ -13,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from functools import cached_property
 from pathlib import Path
+from types import MappingProxyType
 from urllib.parse import urlsplit
 
 import msgspec
@@ -104,11 +105,13 @@ class Cluster:
     ahead = None  # By how much its catalogue's clock is advanced at the start. Each further cell's is by as much more.
     cells = 1  # Unless it is told otherwise.
 
+    usual = MappingProxyType({})  # Settings that every cluster of this run gets.
+
     def __init__(self, folder, settings=None, *, grid=None, ha=False, database_url=None, cells=None):
         self.dir = Path(folder).resolve()
         self.directory = Directory(self.dir)
         self.home = Directory(self.dir.parents[1]) if self.dir.parent.name == "machines" else None  # Its deployment's.
-        self._settings = {"standin.stores_per_process": 8} | (settings or {})
+        self._settings = {"standin.stores_per_process": 8} | self.usual | (settings or {})
         self._options, self._variables = ["--ha"] if ha else [], {}
         self.cells = cells or (1 if database_url else self.cells)
         if self.cells > 1:

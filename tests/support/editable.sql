@@ -2,6 +2,7 @@
 
 CREATE FUNCTION edit_replica() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
+    PERFORM loosen(ARRAY[coalesce(OLD.file, NEW.file)]);
     INSERT INTO file_states SELECT NEW.file, false, '', '', '' WHERE TG_OP = 'INSERT' ON CONFLICT DO NOTHING;
     UPDATE file_states f SET replicas = coalesce(
         (SELECT string_agg(packed_replica(incarnation, store, state, verified_at, read_at, keep_until), '')
@@ -16,6 +17,7 @@ CREATE TRIGGER edit INSTEAD OF INSERT OR UPDATE OR DELETE ON replicas FOR EACH R
 
 CREATE FUNCTION edit_lock() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
+    PERFORM loosen(ARRAY[coalesce(OLD.file, NEW.file)]);
     UPDATE file_states f SET locks = coalesce(
         (SELECT string_agg(packed_lock(rule, store, account, leaving), '')
          FROM unpacked_locks(f.locks) WHERE (rule, store) IS DISTINCT FROM (OLD.rule, OLD.store)), '')

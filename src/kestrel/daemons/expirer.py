@@ -1,23 +1,24 @@
 """The expirer: ends the rules whose time has come, carries out erasures and drains, and trims history.
 
-It also folds the stores' lists of files, keeps the accounts, fills in after migrations, and sends the cell's events
-to the webhooks.
+It also folds the stores' lists of files, packs files at rest, keeps the accounts, fills in after migrations, and sends
+the cell's events to the webhooks.
 """
 
 import asyncio
 from collections.abc import Awaitable, Callable, Coroutine
+from datetime import timedelta
 from functools import partial
 from typing import Any, get_args
 
 from kestrel.catalogue.accounting import counting
 from kestrel.catalogue.admin import draining
 from kestrel.catalogue.audit import following
-from kestrel.catalogue.copies import by_store
+from kestrel.catalogue.copies import by_store, packer
 from kestrel.catalogue.db import tries
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import erasing
-from kestrel.catalogue.filling import fills
+from kestrel.catalogue.filling import fills, indexes
 from kestrel.catalogue.grid import hearing
 from kestrel.catalogue.lifecycle import write_offs
 from kestrel.catalogue.names import metadata_blocks, reads
@@ -77,6 +78,11 @@ async def fold_reads(db: Database) -> None:
     await asyncio.sleep(min(written / DATASETS_A_SECOND, LONGEST_GATHERING))
 
 
+async def pack_files(db: Database, rest: timedelta) -> None:
+    await packer.pack_idle(db, rest)
+    await indexes.shrink(db, packer.LOOSE_TABLES)
+
+
 async def end_subscriptions(db: Database) -> None:
     if len(db.grid.cells) > 1 and await db.peek(subscriptions.any_expired):
         await db.run(subscriptions.expire)
@@ -109,6 +115,7 @@ async def main(context: Context) -> None:
         poll(partial(steps.attempt, context.db, ENDING_MOVES), every=1),
         poll(partial(context.db.run, erasing.forget_restarts), every=10),
         poll(partial(by_store.fold, context.db), every=3),
+        poll(packer.Packer(context.db, pack_files).pack_if_due, every=1),
         poll(partial(following.end_if_unused, context.db), every=10),
         poll(partial(trim_events, context.db), every=1),
         poll(partial(fold_reads, context.db), every=2),

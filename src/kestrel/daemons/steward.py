@@ -8,6 +8,7 @@ from functools import partial
 import asyncpg
 
 from kestrel.catalogue.cells import bulletins, following, lending, tallies
+from kestrel.catalogue.copies import packer
 from kestrel.catalogue.db import verdicts
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.verdicts import Branch, Verdict
@@ -36,6 +37,7 @@ async def main(context: Context) -> None:
         context.repeat(partial(find_adoptions, context.db), every=EVERY),
         context.repeat(partial(send_owed, context.db), every=5 * EVERY),
         context.repeat(partial(following.trim, context.db), every=3600),
+        context.repeat(packer.Packer(context.db, packer.pack_claims).pack_if_due, every=EVERY),
     )
 
 

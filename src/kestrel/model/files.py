@@ -115,6 +115,7 @@ class File(Struct, array_like=True, gc=False):
     keeper: int | None = None  # Pays for a held copy in the owner's place. See `decisions.payers.keeper_of`.
     written_off: bool = False  # Until it has a copy again and is back in its datasets, or is erased.
     counted: bool = True  # False if it has not changed since 0.5. See `decisions.payers.kept_waiting`.
+    packed: bool = False  # Only `files.hold` cares: it may have no row yet that could be changed in part.
 
     @property
     def did(self) -> Did:

@@ -244,6 +244,9 @@ BIRTHS = _define(
 )
 
 HISTORY_KEEP = _define("history.keep", "90d", read_duration, "How long events stay in the feed and the history.")
+# With "1d", a file at rest takes about a quarter of the room. It is off until the fault test has run long enough with
+# it. Turn it on when the catalogue's disk is the limit. See journal/packs.md.
+PACK_AFTER = _define("files.pack_after", "never", parse_period, "How long a file rests before it is packed, or never.")
 USAGE_KEEP = _define("usage.keep", "730d", read_duration, "How long the daily figures of usage and traffic are kept.")
 METRICS_NAMES = _define(
     "metrics.names",

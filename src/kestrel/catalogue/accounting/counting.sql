@@ -32,7 +32,7 @@ SELECT * FROM edge LEFT JOIN (
 -- name: of_datasets
 SELECT * FROM edge LEFT JOIN (
     SELECT (SELECT name FROM stores WHERE id = part) AS store, scope, sum(files)::bigint AS files, sum(bytes)::bigint AS bytes
-    FROM (SELECT part, (SELECT scope FROM dids WHERE id = subject), sum(files) AS files, sum(bytes) AS bytes
+    FROM (SELECT part, (SELECT scope FROM did(subject)), sum(files) AS files, sum(bytes) AS bytes
           FROM page GROUP BY subject, part HAVING sum(files) > 0) datasets
     GROUP BY part, scope) found ON true;
 
@@ -43,25 +43,24 @@ page AS (
     SELECT DISTINCT did FROM rules WHERE NOT ended AND did > $1 AND did <= (SELECT coalesce(last, 9223372036854775807) FROM edge))
 SELECT * FROM edge LEFT JOIN (
     SELECT (SELECT name FROM stores WHERE id = r.store), scope, count(*), sum(bytes)::bigint
-    FROM page, LATERAL (SELECT file, replicas FROM file_states WHERE file = did AND datasets = '' OFFSET 0) f,
-        LATERAL (SELECT scope, bytes FROM dids WHERE id = f.file OFFSET 0) d, unpacked_replicas(f.replicas) r
+    FROM page, LATERAL (SELECT file, replicas FROM state_of(did) WHERE datasets = '' OFFSET 0) f,
+        LATERAL (SELECT scope, bytes FROM did(f.file) OFFSET 0) d, unpacked_replicas(f.replicas) r
     WHERE r.state = 'available' GROUP BY r.store, scope) found ON true;
 
 -- name: of_shared_files
 -- Likewise, and below zero: what a scope's datasets have counted more than once.
 WITH edge AS MATERIALIZED (
-    SELECT (SELECT file FROM file_states WHERE length(datasets) > 8 AND file > $1 ORDER BY file OFFSET $2 LIMIT 1) AS last),
+    SELECT (SELECT file FROM page_of_shared($1, $2::bigint + 1) ORDER BY file OFFSET $2) AS last),
 page AS (
-    SELECT * FROM file_states
-    WHERE length(datasets) > 8 AND file > $1 AND file <= (SELECT coalesce(last, 9223372036854775807) FROM edge))
+    SELECT f.* FROM page_of_shared($1, $2 + 1) shared, state_of(shared.file) f WHERE length(datasets) > 8)
 SELECT * FROM edge LEFT JOIN (
     SELECT (SELECT name FROM stores WHERE id = r.store), scope, sum(1 - times)::bigint, sum((1 - times) * bytes)::bigint
     FROM page, LATERAL (
-            SELECT (SELECT scope FROM dids WHERE id = dataset), count(*) AS times
+            SELECT (SELECT scope FROM did(dataset)), count(*) AS times
             FROM generate_series(1, length(datasets), 8) start,
                 LATERAL (SELECT ('x' || encode(substr(datasets, start, 8), 'hex'))::bit(64)::bigint) one (dataset)
             GROUP BY 1 HAVING count(*) > 1) scopes,
-        LATERAL (SELECT bytes FROM dids WHERE id = file OFFSET 0) d, unpacked_replicas(replicas) r
+        LATERAL (SELECT bytes FROM did(file) OFFSET 0) d, unpacked_replicas(replicas) r
     WHERE r.state = 'available' GROUP BY r.store, scope) found ON true;
 
 -- name: counted

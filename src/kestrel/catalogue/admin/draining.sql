@@ -76,7 +76,7 @@ SELECT EXISTS (SELECT FROM drifts WHERE store = $1) OR EXISTS (SELECT FROM set_a
 -- A move is over when its file has left, its rule has ended, or its drain has been cancelled.
 -- With EXISTS in place of the arrays, the planner may read all replicas for each page.
 SELECT m.file, m.rule, coalesce(r.ended, true) OR d.store IS NULL
-    OR m.store <> ALL(ARRAY(SELECT store FROM replicas WHERE file = m.file AND state = 'available')),
+    OR m.store <> ALL(ARRAY(SELECT store FROM replicas_of(m.file) WHERE state = 'available')),
     r.clauses -> 0 ->> 'expression', m.store, d.destination
 FROM (SELECT * FROM drain_moves WHERE file > $1 ORDER BY file LIMIT $2) m
 LEFT JOIN rules r ON r.id = m.rule LEFT JOIN drains d ON d.store = m.store ORDER BY m.file;

@@ -26,10 +26,10 @@ INSERT INTO rights_given (account, kind) VALUES ($1, $2)
 ON CONFLICT (account, kind) DO UPDATE SET serial = excluded.serial RETURNING serial;
 
 -- name: own_collections
-SELECT id FROM dids WHERE kind <> 'file' AND owner = $1 AND owner > 0 AND id >> 48 = (SELECT id FROM this_cell) LIMIT $2;
+SELECT id FROM collection_dids WHERE kind <> 'file' AND owner = $1 AND owner > 0 AND id >> 48 = (SELECT id FROM this_cell) LIMIT $2;
 
 -- name: collections
-WITH given AS (UPDATE dids SET owner = $2, inherited = (SELECT coalesce($4::bigint, next_serial()))
+WITH given AS (UPDATE collection_dids SET owner = $2, inherited = (SELECT coalesce($4::bigint, next_serial()))
     WHERE kind <> 'file' AND owner = $1 AND owner > 0 AND ($3::bigint[] IS NULL OR id = ANY($3)) RETURNING 1),
 gained AS (
     INSERT INTO rights_given (account, kind) SELECT $2, 'collections' WHERE EXISTS (TABLE given)
@@ -37,21 +37,21 @@ gained AS (
 SELECT count(*) FROM given;
 
 -- name: doubt_keepers
-INSERT INTO keeper_doubts (file) SELECT id FROM dids WHERE keeper = $1;
+INSERT INTO keeper_doubts (file) SELECT id FROM kept_dids WHERE keeper = $1;
 
 -- name: arriving
 -- Files that are being uploaded or are on their way to tape have no index by owner, but each is queued.
 SELECT queued.id FROM (
     SELECT unnest(files) FROM tasks WHERE job IN ('upload', 'archive') AND holder IS NULL
     UNION SELECT unnest(files) FROM tasks WHERE job IN ('upload', 'archive') AND holder IS NOT NULL) queued (id),
-    LATERAL (SELECT owner, state FROM dids WHERE id = queued.id OFFSET 0) f
+    LATERAL (SELECT owner, state FROM did(queued.id) OFFSET 0) f
 WHERE owner = $1 AND state = 'provisional';
 
 -- name: set_owner
 WITH gained AS (
     INSERT INTO rights_given (account, kind) VALUES ($2, 'files')
     ON CONFLICT (account, kind) DO UPDATE SET serial = excluded.serial RETURNING serial)
-UPDATE dids SET owner = $2, inherited = (SELECT coalesce($3::bigint, serial) FROM gained) WHERE id = ANY($1::bigint[]);
+SELECT give_files($1, $2, coalesce($3::bigint, serial)) FROM gained;
 
 -- name: rules
 SELECT id, uuid FROM rules WHERE (account, id) > ($1, $2) AND account <= $1 AND ended IS NOT TRUE
@@ -60,8 +60,8 @@ ORDER BY account, id LIMIT $3;
 -- name: inventory
 -- What this cell has only a copy of is left out.
 SELECT (SELECT count(*) FROM rules WHERE account = $1 AND NOT ended AND id >> 48 = here.id),
-    (SELECT count(*) FROM dids WHERE kind <> 'file' AND owner = $1 AND owner > 0 AND id >> 48 = here.id),
-    (SELECT count(*) FROM dids WHERE owner = $1 AND kind = 'file' AND state = 'registered'),
+    (SELECT count(*) FROM collection_dids WHERE kind <> 'file' AND owner = $1 AND owner > 0 AND id >> 48 = here.id),
+    (SELECT count(*) FROM owned_files($1)),
     (SELECT count(*) FROM subscriptions WHERE account = $1 AND here.id = 0),
     (SELECT count(*) FROM erasures WHERE account = $1 AND stage <> 'final' AND did >> 48 = here.id)
 FROM this_cell here;

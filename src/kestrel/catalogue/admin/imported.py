@@ -22,8 +22,7 @@ NOTE = """INSERT INTO imported_values SELECT * FROM unnest($1::text[], $2::text[
 NOTE_DIDS = """INSERT INTO imported_dids AS old
     SELECT did, at, taken::jsonb FROM unnest($1::bigint[], $2::timestamptz[], $3::text[]) new (did, at, taken)
     ON CONFLICT (did) DO UPDATE SET metadata = excluded.metadata"""
-GIVE_GUIDS = """UPDATE dids d SET guid = new.guid FROM unnest($1::bigint[], $2::uuid[]) new (id, guid)
-    WHERE d.id = new.id AND d.kind = 'file' AND d.guid IS NULL"""
+GIVE_GUIDS = "SELECT give_guids($1::bigint[], $2::uuid[])"
 
 
 class Description(NamedTuple):

@@ -2,26 +2,27 @@
 -- The ends of the next $3 ranges of $2 ids each, from $1 on. There are fewer if the last range is among them.
 WITH RECURSIVE cuts (id, n) AS (
     SELECT $1::bigint, 0
-    UNION ALL SELECT (SELECT id FROM dids WHERE id >= cuts.id ORDER BY id OFFSET $2 LIMIT 1), n + 1
+    UNION ALL SELECT (SELECT id FROM page_of_ids(cuts.id, 9223372036854775807, $2::bigint + 1) OFFSET $2), n + 1
     FROM cuts WHERE id IS NOT NULL AND n < $3)
 SELECT id FROM cuts WHERE id IS NOT NULL AND n > 0 ORDER BY n
 
 -- name: among
 -- Stands before `recount` in place of `in_range`, for the files whose ids are in $1.
-WITH files AS NOT MATERIALIZED (SELECT * FROM dids WHERE id = ANY($1::bigint[])),
-replicas AS (SELECT file, incarnation, store, state, verified_at, read_at, keep_until, cached_at FROM replicas WHERE file = ANY($1)),
-locks AS (SELECT * FROM locks WHERE file = ANY($1)),
-contents AS NOT MATERIALIZED (SELECT * FROM contents WHERE file = ANY($1))
+WITH files AS (SELECT * FROM dids_of($1::bigint[])),
+replicas AS (SELECT file, incarnation, store, state, verified_at, read_at, keep_until, cached_at FROM replicas_of_all($1)),
+locks AS (SELECT * FROM locks_of_all($1)),
+contents AS (SELECT * FROM datasets_of_all($1))
 
 -- name: in_range
 -- Stands before each statement below, and narrows its per-file tables to the ids from $1 up to $2.
 -- `replicas` and `locks` have no index, so an EXISTS on them must not stand under an OR, where it cannot be a join.
-WITH files AS NOT MATERIALIZED (SELECT * FROM dids WHERE id >= $1::bigint AND id < $2::bigint),
+WITH files AS MATERIALIZED (SELECT * FROM dids_between($1, $2::bigint - 1)),
+states AS MATERIALIZED (SELECT * FROM states_between($1, $2 - 1)),
 replicas AS (
-    SELECT file, incarnation, store, state, verified_at, read_at, keep_until, cached_at FROM replicas
-    WHERE file >= $1 AND file < $2),
-locks AS (SELECT * FROM locks WHERE file >= $1 AND file < $2),
-contents AS NOT MATERIALIZED (SELECT * FROM contents WHERE file >= $1 AND file < $2),
+    SELECT f.file, incarnation, store, state, verified_at, read_at, keep_until, cached_at
+    FROM states f, replicas_in(f.file, noted, f.replicas)),
+locks AS (SELECT file, l.* FROM states f, unpacked_locks(f.locks) l),
+contents AS MATERIALIZED (SELECT * FROM contents_between($1, $2 - 1)),
 queued AS NOT MATERIALIZED (
     SELECT job, store, rule, file FROM tasks, unnest(tasks.files) file
     WHERE $1 <= ANY(tasks.files) AND $2 > ANY(tasks.files) AND file >= $1 AND file < $2),
@@ -124,10 +125,13 @@ SELECT file, store FROM replicas WHERE state = 'available' GROUP BY file, store 
 
 -- name: every_file_has_a_state_that_names_its_datasets
 SELECT coalesce(id, s.file, c.file) AS file FROM (SELECT id FROM files WHERE kind = 'file') f
-FULL JOIN (SELECT file, datasets FROM file_states WHERE file >= $1 AND file < $2) s ON s.file = id
+FULL JOIN states s ON s.file = id
 FULL JOIN (SELECT file, string_agg(int8send(dataset), '' ORDER BY dataset) AS datasets FROM contents GROUP BY file) c
     ON c.file = s.file
 WHERE id IS NULL OR s.datasets IS DISTINCT FROM coalesce(c.datasets, '')
+
+-- name: every_packed_file_is_found_by_each_way
+SELECT * FROM faults_of_packs($1, $2 - 1)
 
 -- name: every_replica_is_in_the_list_of_its_store
 SELECT file, store FROM replicas r LEFT JOIN (

@@ -50,7 +50,7 @@ UPDATE losses SET sought = true WHERE id = ANY(ARRAY(
 RETURNING file;
 
 -- name: names_and_sizes
-SELECT name, bytes FROM dids WHERE id = ANY($1::bigint[]);
+SELECT name, bytes FROM dids_of($1::bigint[]);
 
 -- name: sight_again
 WITH alike AS MATERIALIZED (

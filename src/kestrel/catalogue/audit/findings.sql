@@ -35,7 +35,7 @@ SELECT * FROM dark_files WHERE store = $1 AND state = $2 AND key > $3 ORDER BY k
 -- name: losses_page
 SELECT l.id, coalesce(f.scope || ':' || f.name, '') AS did, (SELECT name FROM stores WHERE id = l.store) AS store,
     coalesce((SELECT name FROM accounts WHERE id = f.owner), '') AS owner, l.bytes, outcome, found_at, dump, evidence
-FROM losses l LEFT JOIN dids f ON f.id = l.file
+FROM losses l LEFT JOIN did(l.file) f ON true
 WHERE l.store = $1 AND outcome = $2 AND l.id > $3 ORDER BY l.id LIMIT $4;
 
 -- name: lost_page
@@ -43,21 +43,21 @@ WHERE l.store = $1 AND outcome = $2 AND l.id > $3 ORDER BY l.id LIMIT $4;
 WITH listed AS (
     (SELECT DISTINCT ON (l.file) l.file, l.store, l.bytes, found_at, dump, evidence FROM losses l
      WHERE NOT $4::boolean AND outcome <= 'lost' AND l.file > $3 AND ($2::int IS NULL OR l.store = $2)
-         AND EXISTS (SELECT FROM dids WHERE id = l.file AND state::text = 'registered'
+         AND EXISTS (SELECT FROM did(l.file) WHERE state::text = 'registered'
                      AND ($1::text IS NULL OR owner = (SELECT id FROM accounts WHERE name = $1)) OFFSET 0)
-         AND NOT EXISTS (SELECT FROM replicas WHERE file = l.file AND state = 'available')
+         AND NOT EXISTS (SELECT FROM replicas_of(l.file) WHERE state = 'available')
          AND NOT EXISTS (SELECT FROM write_offs WHERE file = l.file OFFSET 0)
      ORDER BY l.file, l.id DESC LIMIT $5)
     UNION ALL
     (SELECT w.file, r.store, w.bytes, at, NULL, 'it was written off' || CASE WHEN wanted THEN ', and is wanted again' ELSE '' END
      FROM (SELECT * FROM write_offs WHERE $4 UNION ALL SELECT * FROM write_offs WHERE NOT $4 AND wanted) w, LATERAL (
          SELECT min(store) FILTER (WHERE store = coalesce($2, store)) AS store, bool_or(state = 'available') AS back
-         FROM replicas WHERE file = w.file) r
+         FROM replicas_of(w.file)) r
      WHERE w.file > $3 AND back IS NOT TRUE AND ($2 IS NULL OR r.store IS NOT NULL)
-         AND ($1 IS NULL OR (SELECT owner FROM dids WHERE id = w.file) = (SELECT id FROM accounts WHERE name = $1))
+         AND ($1 IS NULL OR (SELECT owner FROM did(w.file)) = (SELECT id FROM accounts WHERE name = $1))
      ORDER BY w.file LIMIT $5))
 SELECT file, f.did, f.owner, coalesce((SELECT name FROM stores WHERE id = l.store), '') AS store, l.bytes,
     CASE WHEN $4 THEN 'written_off' ELSE 'lost' END AS outcome, found_at, dump, evidence
 FROM listed l, LATERAL (
-    SELECT scope || ':' || name AS did, (SELECT name FROM accounts WHERE id = owner) AS owner FROM dids WHERE id = l.file LIMIT 1) f
+    SELECT scope || ':' || name AS did, (SELECT name FROM accounts WHERE id = owner) AS owner FROM did(l.file) LIMIT 1) f
 ORDER BY file LIMIT $5;

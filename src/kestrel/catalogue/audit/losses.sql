@@ -11,13 +11,13 @@ SELECT max(file) FROM (SELECT file FROM losses WHERE outcome <= 'lost' AND file 
 -- name: follow_up
 WITH seen AS MATERIALIZED (
     SELECT id, outcome AS was, CASE
-        WHEN NOT EXISTS (SELECT FROM dids WHERE id = l.file AND state = 'registered') THEN 'written_off'
+        WHEN NOT EXISTS (SELECT FROM did(l.file) WHERE state = 'registered') THEN 'written_off'
         WHEN l.store = ANY(present) THEN 'repaired'
         WHEN present = '{}' AND sought AND EXISTS (SELECT FROM write_offs WHERE file = l.file) THEN 'written_off'
         WHEN present = '{}' THEN 'lost'
-        WHEN EXISTS (SELECT FROM locks k WHERE k.file = l.file AND k.store <> ALL(present)) THEN 'repairing'
+        WHEN EXISTS (SELECT FROM locks_of(l.file) k WHERE k.store <> ALL(present)) THEN 'repairing'
         ELSE 'unneeded' END::loss_outcome AS outcome
     FROM losses l, LATERAL (
-        SELECT coalesce(array_agg(store), '{}') AS present FROM replicas WHERE file = l.file AND state = 'available') r
+        SELECT coalesce(array_agg(store), '{}') AS present FROM replicas_of(l.file) WHERE state = 'available') r
     WHERE outcome <= 'lost' AND file > $1 AND file <= $2)
 UPDATE losses l SET outcome = seen.outcome FROM seen WHERE l.id = seen.id AND seen.outcome <> was AND l.outcome = was;

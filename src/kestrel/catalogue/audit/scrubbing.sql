@@ -1,11 +1,11 @@
 -- name: position
 -- It skips ids that are not in use, such as those below the cell's own.
-SELECT coalesce((SELECT min(file) - 1 FROM file_states WHERE file > after_file), after_file),
-    coalesce((SELECT max(file) FROM file_states), 0), moved_at, catalogue_now() FROM scrubber FOR UPDATE SKIP LOCKED;
+SELECT coalesce((SELECT file - 1 FROM page_of_files(after_file, 1)), after_file),
+    coalesce(last_file(), 0), moved_at, catalogue_now() FROM scrubber FOR UPDATE SKIP LOCKED;
 
 -- name: old_replicas
-SELECT store, file, (SELECT bytes FROM dids WHERE id = r.file) FROM replicas r
-WHERE file > $1 AND file <= $2 AND state = 'available' AND coalesce(read_at, verified_at) < $3
+SELECT store, file, (SELECT bytes FROM did(r.file)) FROM replicas_between($1::bigint + 1, $2) r
+WHERE state = 'available' AND coalesce(read_at, verified_at) < $3
 ORDER BY read_at NULLS FIRST;
 
 -- name: not_behind

@@ -1,5 +1,5 @@
 -- name: files
-SELECT count(*) FROM (SELECT FROM dids WHERE kind = 'file' AND state = 'registered' ORDER BY owner, id LIMIT $1) some_;
+SELECT count_of_files($1);
 
 -- name: estimated_files
 SELECT reltuples::bigint FROM pg_class WHERE oid = 'dids_owner'::regclass;

@@ -11,7 +11,7 @@ SELECT name FROM migrations ORDER BY name;
 SELECT id FROM this_cell;
 
 -- name: is_used
-SELECT EXISTS (SELECT FROM dids) OR EXISTS (SELECT FROM accounts) OR EXISTS (SELECT FROM stores) OR EXISTS (SELECT FROM cells);
+SELECT has_dids() OR EXISTS (SELECT FROM accounts) OR EXISTS (SELECT FROM stores) OR EXISTS (SELECT FROM cells);
 
 -- name: become
 UPDATE this_cell SET id = $1;

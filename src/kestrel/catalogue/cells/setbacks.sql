@@ -9,7 +9,7 @@ SELECT restored_with IS NOT NULL FROM this_cell;
 
 -- name: names
 SELECT id, scope, name, state <> 'abandoned' AS claimed
-FROM (SELECT * FROM dids WHERE id >= $1 AND id < $2 ORDER BY id DESC LIMIT $3) newest
+FROM (SELECT d.* FROM last_ids($1, $2::bigint - 1, $3) page, did(page.id) d) newest
 WHERE created_at > coalesce($4::timestamptz, '-infinity') ORDER BY id DESC;
 
 -- name: rule_ids
@@ -27,4 +27,4 @@ WHERE NOT EXISTS (SELECT FROM path_cells p WHERE (p.key, p.store) = (asked.key, 
 -- name: unclaimed_rule_ids
 -- Any cell may have won one.
 SELECT key FROM unnest($1::bigint[], $2::text[]) asked (key, id)
-WHERE NOT EXISTS (SELECT FROM directory d WHERE d.key = asked.key) AND NOT is_of_cell_0(NULL, id);
+WHERE (SELECT cell FROM claimed_cell(key)) IS NULL AND NOT is_of_cell_0(NULL, id);

@@ -1,17 +1,17 @@
 -- name: born
-SELECT id, scope, name FROM dids WHERE id >= $1 AND id < $2 AND state::text <> 'abandoned' ORDER BY id LIMIT $3;
+SELECT page.id, scope, name FROM page_of_ids($1, $2::bigint - 1, $3) page, did(page.id) ORDER BY page.id;
 
 -- name: not_led_to
 SELECT key FROM unnest($1::bigint[]) asked (key)
-WHERE (SELECT cell FROM directory d WHERE d.key = asked.key) IS DISTINCT FROM $2;
+WHERE (SELECT cell FROM claimed_cell(asked.key)) IS DISTINCT FROM $2;
 
 -- name: has_rows_of_cell_0
-SELECT (SELECT min(id) FROM dids) >> 48 = 0 OR EXISTS (SELECT FROM early_paths UNION ALL SELECT FROM vacant_names);
+SELECT EXISTS (SELECT FROM last_ids(0, (1::bigint << 48) - 1, 1)) OR EXISTS (SELECT FROM early_paths UNION ALL SELECT FROM vacant_names);
 
 -- name: of_cell_0
 -- `is_of_cell_0` for a set.
 SELECT scope, name FROM unnest($1::text[], $2::text[]) a (scope, name), LATERAL (
-    SELECT FROM dids WHERE (scope, name) = (a.scope, a.name) AND state <> 'abandoned' AND id >> 48 = 0
+    SELECT FROM did_named(a.scope, a.name) WHERE id >> 48 = 0
     UNION ALL SELECT FROM early_paths WHERE (scope, name) = (a.scope, a.name) AND EXISTS (TABLE early_paths)
     UNION ALL SELECT FROM vacant_names WHERE name = a.scope || ':' || a.name AND EXISTS (TABLE vacant_names)
     LIMIT 1) own;

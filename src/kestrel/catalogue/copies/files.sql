@@ -4,6 +4,9 @@ SELECT busy, catalogue_clock(), (found_files).* FROM hold_and_look($1, $2);
 -- name: look
 SELECT catalogue_clock(), * FROM look_at($1);
 
+-- name: loosen
+SELECT loosen($1);
+
 -- name: set_states
 UPDATE dids SET state = new.state FROM unnest($1::bigint[], $2::did_state[]) new (id, state) WHERE dids.id = new.id;
 
@@ -33,10 +36,13 @@ SELECT * FROM unnest($1::bigint[], $2::boolean[], $3::bytea[], $4::bytea[], $5::
 
 -- name: change_rows
 -- A NULL keeps the old value, so that the locks of a popular file are not written again with each copy.
-UPDATE file_states f SET noted = new.noted, counted = true, replicas = coalesce(new.replicas, f.replicas),
+-- A packed file gets a loose state, and its name stays packed.
+MERGE INTO file_states f
+USING (SELECT * FROM unnest($1::bigint[], $2::boolean[], $3::bytea[], $4::bytea[], $5::bytea[])) new (file, noted, replicas, locks, datasets)
+ON f.file = new.file
+WHEN MATCHED THEN UPDATE SET noted = new.noted, counted = true, replicas = coalesce(new.replicas, f.replicas),
     locks = coalesce(new.locks, f.locks), datasets = coalesce(new.datasets, f.datasets)
-FROM unnest($1::bigint[], $2::boolean[], $3::bytea[], $4::bytea[], $5::bytea[]) new (file, noted, replicas, locks, datasets)
-WHERE f.file = new.file;
+WHEN NOT MATCHED THEN INSERT VALUES (new.file, new.noted, new.replicas, new.locks, new.datasets);
 
 -- name: put_notes
 INSERT INTO replica_notes (file, incarnation, store, cached_at, path, attempt)
@@ -51,8 +57,7 @@ WHERE (r.file, r.incarnation) = (old.file, old.incarnation);
 INSERT INTO contents (file, dataset) SELECT * FROM unnest($1::bigint[], $2::bigint[]);
 
 -- name: drop_contents
-DELETE FROM contents c USING unnest($1::bigint[], $2::bigint[]) old (file, dataset)
-WHERE (c.file, c.dataset) = (old.file, old.dataset);
+SELECT end_memberships($1::bigint[], $2::bigint[]);
 
 -- name: note_changed
 INSERT INTO changed_files (files) VALUES ($1::bigint[]);

@@ -9,7 +9,7 @@ from kestrel.model.attempts import Stage
 from kestrel.model.files import DidState, File, ReplicaState
 
 QUEUED = "SELECT DISTINCT unnest(files) FROM tasks WHERE job = 'upload'"  # Each has a task.
-NOT_GIVEN_UP = "SELECT id FROM dids WHERE id = ANY($1::bigint[]) AND state::text <> 'abandoned'"
+NOT_GIVEN_UP = "SELECT id FROM dids_of($1::bigint[]) WHERE state::text <> 'abandoned'"
 
 
 async def unconfirmed(tx: Tx, ids: Collection[int]) -> set[int]:

@@ -7,8 +7,8 @@ SELECT p.path FROM unnest($1::int[], $2::text[], $3::bigint[], $4::bigint[]) p (
 JOIN early_paths USING (file, incarnation, store) WHERE catalogue_now() - expires_at < '0';
 
 -- name: writers
-SELECT p.path, store, file FROM unnest($1::text[], $2::bigint[], $3::bigint[]) p (path, file, incarnation)
-JOIN replicas USING (file, incarnation);
+SELECT p.path, store, p.file FROM unnest($1::text[], $2::bigint[], $3::bigint[]) p (path, file, incarnation)
+JOIN replicas_of(p.file) r ON r.incarnation = p.incarnation;
 
 -- name: claim
 WITH new AS (
@@ -16,7 +16,7 @@ WITH new AS (
     FROM unnest($1::int[], $2::text[], $3::bigint[]) new (store, path, file)),
 won AS (
     INSERT INTO claimed_paths (store, key, file, bytes, adler32, own_suffix)
-    SELECT store, key, file, f.bytes, f.adler32, suffix_if_own(path, f.name) FROM new LEFT JOIN dids f ON f.id = new.file
+    SELECT store, key, file, f.bytes, f.adler32, suffix_if_own(path, f.name) FROM new LEFT JOIN did(new.file) f ON true
     ON CONFLICT DO NOTHING RETURNING key)
 SELECT path FROM new WHERE (key IN (SELECT key FROM won)) IS TRUE;
 

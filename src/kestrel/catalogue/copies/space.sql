@@ -44,11 +44,11 @@ SELECT (SELECT coalesce(sum(bytes), 0)::bigint FROM judged WHERE new),
 -- Of the replicas that have a copy at another store, not among $3. Those after the first $4 are taken to have one.
 -- It stops counting at $2.
 WITH cached AS NOT MATERIALIZED (
-    SELECT (SELECT bytes FROM dids WHERE id = file) AS bytes
+    SELECT (SELECT bytes FROM did(file)) AS bytes
     FROM (SELECT file, row_number() OVER (ROWS UNBOUNDED PRECEDING) AS place FROM replica_notes
           WHERE store = $1 AND cached_at > 'epoch') n
-    WHERE place > $4 OR EXISTS (SELECT FROM file_states f, unpacked_replicas(f.replicas) r
-        WHERE f.file = n.file AND r.state = 'available' AND r.store <> $1 AND r.store <> ALL($3::int[]) OFFSET 0))
+    WHERE place > $4 OR EXISTS (SELECT FROM state_of(n.file) f, unpacked_replicas(f.replicas) r
+        WHERE r.state = 'available' AND r.store <> $1 AND r.store <> ALL($3::int[]) OFFSET 0))
 SELECT coalesce(
     (SELECT total FROM (SELECT sum(bytes) OVER (ROWS UNBOUNDED PRECEDING) AS total FROM cached) running
      WHERE total >= $2::bigint LIMIT 1),

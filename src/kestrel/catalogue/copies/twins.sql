@@ -8,7 +8,7 @@ SELECT ARRAY(
         UNION ALL SELECT * FROM claimed_paths WHERE own_suffix = d.suffix AND (key, store) <> (md5(d.path)::uuid, d.store)) c
     WHERE c.bytes = d.bytes AND c.adler32 BETWEEN coalesce(d.adler32, 0) AND coalesce(d.adler32, 4294967295)
         AND c.store = ANY(string_to_array(d.near, ',')::int[]) AND EXISTS (
-            SELECT FROM replicas r WHERE r.file = c.file AND r.store = c.store AND r.state IN ('available', 'archiving'))
+            SELECT FROM replicas_of(c.file) r WHERE r.store = c.store AND r.state IN ('available', 'archiving'))
     LIMIT d.most)
 FROM unnest($1::text[], $2::int[], $3::text[], $4::bigint[], $5::bigint[], $6::text[], $7::int[])
     WITH ORDINALITY d (near, store, path, bytes, adler32, suffix, most, place)

@@ -71,6 +71,7 @@ class Gate(IntEnum):
     TURNSTILE = 292
     STORE_FILES = 62
     CHECK = 63
+    PACKING = 64  # See `schema/packer.sql`.
     WEBHOOKS = 86
     METADATA = 140
     METADATA_BLOCK = 141

@@ -29,7 +29,7 @@ WITH forgotten AS (DELETE FROM stated_rules WHERE uuid = ANY($1::uuid[]))
 UPDATE rules SET uuid = gen_random_uuid() WHERE uuid = ANY($1::uuid[]) AND ended IS TRUE;
 
 -- name: names
-SELECT id, scope, name FROM names WHERE id = ANY($1::bigint[]);
+SELECT id, scope, name FROM live_dids($1::bigint[]);
 
 -- name: regain
 UPDATE rules r SET gained = was.gained FROM unnest($1::uuid[], $2::bigint[]) was (uuid, gained)

@@ -1,12 +1,12 @@
 -- name: take_due
 -- With $3, only of what was born in that cell.
-SELECT did, person, (SELECT kind FROM dids WHERE id = did) FROM erasures
+SELECT did, person, (SELECT kind FROM did(did)) FROM erasures
 WHERE stage = $1 AND due <= catalogue_now() AND did >> 48 = $3::int IS NOT FALSE AND in_share(ARRAY[did], $4, $5)
     AND NOT EXISTS (SELECT FROM hearings WHERE away AND needs_cell(did, cell))
 ORDER BY due LIMIT $2 FOR UPDATE SKIP LOCKED;
 
 -- name: gates
-SELECT DISTINCT c.id FROM above($1::bigint[] || ARRAY(SELECT DISTINCT dataset FROM contents WHERE file = ANY($1))) up
+SELECT DISTINCT c.id FROM above($1::bigint[] || ARRAY(SELECT DISTINCT dataset FROM datasets_of_all($1))) up
 JOIN collections c ON c.id = up.ancestor;
 
 -- name: take_joined
@@ -48,7 +48,7 @@ RETURNING e.did, CASE WHEN later.restart > later.window_from THEN 'it changed, s
     WHEN later.lost > '0' THEN 'a cell that an undo needs was away' ELSE 'the window was made longer' END;
 
 -- name: erase_collections
-WITH erased AS (UPDATE dids SET state = 'erased' WHERE id = ANY($1::bigint[])),
+WITH erased AS (UPDATE collection_dids SET state = 'erased' WHERE id = ANY($1::bigint[])),
 final AS (UPDATE erasures SET stage = 'final', due = catalogue_now(), ended = '[]' WHERE did = ANY($1)),
 queued AS (DELETE FROM queued_orders WHERE did = ANY($1) AND begun IS NOT TRUE),
 placed AS (DELETE FROM ended_placements WHERE did = ANY($1)),
@@ -56,7 +56,7 @@ from_parents AS (DELETE FROM links WHERE child = ANY($1) AND parent <> ALL($1))
 DELETE FROM links WHERE parent = ANY($1) RETURNING child, (SELECT monotonic FROM collections WHERE id = parent);
 
 -- name: next_files
-SELECT file FROM contents WHERE dataset = $1 ORDER BY dataset, file LIMIT $2;
+SELECT file FROM page_of_members($1, 0, $2);
 
 -- name: lately_released
 SELECT did, max(at), max(until) FROM window_restarts, window_after(did, at, $2) until

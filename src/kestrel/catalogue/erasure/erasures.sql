@@ -62,7 +62,7 @@ UPDATE erasures e SET (serial, account, giver, person, cause, held_at, timed_at,
 FROM next n WHERE e.did = n.did AND e.did = ANY($1);
 
 -- name: was_erased
-SELECT state = 'erased' FROM dids WHERE (scope, name) = ($1, $2) AND state <> 'abandoned';
+SELECT state = 'erased' FROM did_named($1, $2);
 
 -- name: expiry
 SELECT did, CASE stage WHEN 'scheduled' THEN due ELSE asked_at END FROM erasures WHERE did = ANY($1::bigint[]);
@@ -83,7 +83,7 @@ ORDER BY account, did FETCH FIRST $4 ROWS WITH TIES;
 
 -- name: by_rules
 SELECT d.scope || ':' || d.name, d.kind::text, a.name, r.expires_at, r.uuid
-FROM rules r JOIN dids d ON d.id = r.did JOIN accounts a ON a.id = r.account
+FROM rules r CROSS JOIN did(r.did) d JOIN accounts a ON a.id = r.account
 WHERE r.uuid = ANY($1::uuid[]) AND r.expires_at IS NOT NULL ORDER BY r.expires_at;
 
 -- name: of_dids
@@ -92,7 +92,7 @@ SELECT d.id, d.scope || ':' || d.name AS did, d.kind, a.name AS account, e.cause
 FROM (SELECT did, account, cause, stage, ended, CASE stage WHEN 'window' THEN window_end(own, $2) ELSE due END AS due, 1 AS place
       FROM erasures own WHERE did = ANY($1::bigint[])
       UNION ALL SELECT did, account, cause, 'scheduled', '[]', due, 2 FROM queued_orders WHERE did = ANY($1) AND NOT begun OFFSET 0) e
-JOIN dids d ON d.id = e.did JOIN accounts a ON a.id = e.account WHERE d.id = ANY($1) ORDER BY d.id, place;
+CROSS JOIN did(e.did) d JOIN accounts a ON a.id = e.account WHERE d.id = ANY($1) ORDER BY d.id, place;
 
 -- name: take_rules
 SELECT * FROM rules WHERE id = ANY($1::bigint[]) AND ended IS NOT TRUE ORDER BY id FOR NO KEY UPDATE;
@@ -100,7 +100,7 @@ SELECT * FROM rules WHERE id = ANY($1::bigint[]) AND ended IS NOT TRUE ORDER BY 
 -- name: size
 SELECT coalesce(sum(files), 0)::bigint, coalesce(sum(bytes), 0)::bigint FROM (
     SELECT files, bytes FROM counters WHERE kind = 'content' AND subject = $1
-    UNION ALL SELECT 1, bytes FROM dids WHERE id = $1 AND kind = 'file') parts;
+    UNION ALL SELECT 1, bytes FROM did($1) WHERE kind = 'file') parts;
 
 -- name: ordered_by
 (SELECT did FROM erasures WHERE account = $1 AND stage <> 'final' AND did >> 48 = $3::int ORDER BY account, did LIMIT $2)

@@ -1,6 +1,5 @@
 -- name: emptying
-SELECT file, dataset, (SELECT scope || ':' || name FROM dids WHERE id = dataset) FROM contents
-WHERE file = ANY($1::bigint[]) AND (SELECT stage FROM erasures WHERE did = dataset) = 'final';
+SELECT file, dataset, (SELECT scope || ':' || name FROM did(dataset)) FROM datasets_of_all($1::bigint[]) WHERE (SELECT stage FROM erasures WHERE did = dataset) = 'final';
 
 -- name: any_order
 SELECT coalesce((SELECT min(did) FROM erasures), (SELECT did FROM rules WHERE erases AND NOT ended ORDER BY account, did LIMIT 1));
@@ -8,7 +7,7 @@ SELECT coalesce((SELECT min(did) FROM erasures), (SELECT did FROM rules WHERE er
 -- name: ordered_near
 -- Those with an order, or in a dataset that has one.
 SELECT id FROM unnest($1::bigint[]) asked (id) WHERE EXISTS (
-    SELECT FROM unnest(asked.id || ARRAY(SELECT dataset FROM contents WHERE file = asked.id)) near (id)
+    SELECT FROM unnest(asked.id || ARRAY(SELECT dataset FROM datasets_of(asked.id))) near (id)
     WHERE EXISTS (SELECT FROM erasures WHERE did = near.id OFFSET 0)
         OR EXISTS (SELECT FROM rules WHERE did = near.id AND NOT ended AND erases IS TRUE OFFSET 0));
 
@@ -17,7 +16,7 @@ SELECT id FROM unnest($1::bigint[]) asked (id) WHERE EXISTS (
 WITH below AS (SELECT top, did FROM unnest($1::bigint[]) top, beneath(top)),
 members AS MATERIALIZED (
     SELECT top, own.did FROM below,
-        LATERAL (SELECT below.did WHERE below.did <> top UNION ALL (SELECT file FROM contents WHERE dataset = below.did LIMIT $2)) own
+        LATERAL (SELECT below.did WHERE below.did <> top UNION ALL (SELECT file FROM members(below.did) LIMIT $2)) own
     LIMIT $2)
 SELECT top, did FROM members
 WHERE EXISTS (SELECT FROM erasures WHERE did = members.did OFFSET 0)
@@ -28,7 +27,7 @@ UNION ALL SELECT NULL, NULL FROM members HAVING count(*) = $2;
 WITH given AS MATERIALIZED (
     SELECT did FROM erasures UNION ALL (SELECT did FROM rules WHERE erases AND NOT ended ORDER BY account, did LIMIT $2) LIMIT $2)
 SELECT ancestor, given.did FROM given,
-    LATERAL (SELECT given.did || ARRAY(SELECT dataset FROM contents WHERE file = given.did) AS near OFFSET 0) own, above(near)
+    LATERAL (SELECT given.did || ARRAY(SELECT dataset FROM datasets_of(given.did)) AS near OFFSET 0) own, above(near)
 WHERE ancestor = ANY($1::bigint[]) AND ancestor <> given.did
 UNION ALL SELECT NULL, NULL FROM given HAVING count(*) = $2;
 
@@ -41,5 +40,5 @@ SELECT did FROM erasures WHERE did > $1 ORDER BY did LIMIT $2;
 -- name: among
 -- Those of $1 that lie beneath $2.
 SELECT DISTINCT given.did FROM unnest($1::bigint[]) given (did),
-    LATERAL (SELECT given.did || ARRAY(SELECT dataset FROM contents WHERE file = given.did) AS near OFFSET 0) own, above(near)
+    LATERAL (SELECT given.did || ARRAY(SELECT dataset FROM datasets_of(given.did)) AS near OFFSET 0) own, above(near)
 WHERE ancestor = $2 AND ancestor <> given.did;

@@ -24,7 +24,7 @@ SELECT id, did, uuid FROM rules WHERE did = ANY($1::bigint[]) AND NOT ended AND 
 SELECT asked.file, e.did, e.stage::text, e.ended,
     e.due
 FROM unnest($1::bigint[]) asked (file),
-    LATERAL (SELECT DISTINCT ancestor FROM above(asked.file || ARRAY(SELECT dataset FROM contents c WHERE c.file = asked.file))) up,
+    LATERAL (SELECT DISTINCT ancestor FROM above(asked.file || ARRAY(SELECT dataset FROM datasets_of(asked.file)))) up,
     LATERAL (SELECT * FROM erasures WHERE did = up.ancestor OFFSET 0) e
 WHERE e.stage <> 'scheduled' OR e.due <= catalogue_now();
 

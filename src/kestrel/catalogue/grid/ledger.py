@@ -14,8 +14,9 @@ ADD = """INSERT INTO restores (replaced, at, since, compared, covered, trusted, 
     SELECT *, next_serial()
     FROM unnest($1::text[], $2::timestamptz[], $3::timestamptz[], $4::bool[], $5::bool[], $6::bool[])
     ON CONFLICT (replaced) DO UPDATE SET covered = excluded.covered"""
-BORN_HERE = "id BETWEEN (SELECT id::bigint << 48 FROM this_cell) AND (SELECT id + 1::bigint << 48 FROM this_cell)"
-NEWEST_NAME = f"SELECT coalesce((SELECT created_at FROM dids WHERE {BORN_HERE} ORDER BY id DESC LIMIT 1), 'epoch')"
+BORN_HERE = "here.id::bigint << 48, here.id + 1::bigint << 48"  # The range of ids of `this_cell here`.
+NEWEST_NAME = f"""SELECT coalesce(
+    (SELECT created_at FROM this_cell here, last_ids({BORN_HERE}, 1) newest, did(newest.id)), 'epoch')"""
 COMPARED = "UPDATE restores SET compared = true WHERE replaced = ANY($1)"
 MISSING = " (missing)"  # Ends the name of a catalogue that went on after the backup, and that this server never had.
 

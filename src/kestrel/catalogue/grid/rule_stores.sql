@@ -11,7 +11,7 @@ SELECT digest, clauses FROM found WHERE clauses IS NOT NULL;
 -- name: rules
 -- With each wording: its rules that were worded since then, and perhaps those that are locked and had not gone to an
 -- heir of store $5 before.
-SELECT r.id, r.uuid, r.did, (SELECT scope || ':' || name FROM dids WHERE id = r.did)
+SELECT r.id, r.uuid, r.did, (SELECT scope || ':' || name FROM did(r.did))
 FROM unnest($1::text[], $2::timestamptz[], $3::boolean[]) wanted (digest, since, if_locked), LATERAL (
     SELECT * FROM rules WHERE md5(clauses::text) = digest AND NOT ended
         AND (stores IS NULL OR cardinality(stores) < (clauses -> 0 ->> 'copies')::int OR jsonb_array_length(clauses) > 1)

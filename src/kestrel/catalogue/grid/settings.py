@@ -41,7 +41,7 @@ T = TypeVar("T")
 NOTE_TOKEN_LIFE = """
     WITH over AS (DELETE FROM former_token_lives WHERE until < catalogue_now())
     INSERT INTO former_token_lives SELECT $1, catalogue_now() + $2
-    WHERE EXISTS (SELECT FROM dids) OR EXISTS (SELECT FROM cells)"""
+    WHERE has_dids() OR EXISTS (SELECT FROM cells)"""
 DROP_ISSUERS = "SELECT revoke_sign_ins(issuer, '') FROM unnest($1::text[]) issuer"
 REVOKE_ON_THEIR_WORD = """
     DELETE FROM tokens WHERE identity = ANY(ARRAY(SELECT id FROM identities WHERE name LIKE 'SUB=%')) OR minter = ANY(

@@ -26,10 +26,10 @@ SELECT rule ->> 'source_replica_expression', 'subscription', a.name, s.name
 FROM subscriptions s JOIN accounts a ON a.id = s.account, jsonb_array_elements(s.rules) rule
 WHERE rule ->> 'source_replica_expression' <> '' AND coalesce(s.expires_at > catalogue_now(), true)
 UNION ALL SELECT expression, 'rule', NULL, replace(uuid::text, '-', '') FROM found WHERE expression IS NOT NULL
-UNION ALL SELECT source, 'erasure', NULL, (SELECT scope || ':' || name FROM dids WHERE id = min(named.did)) FROM (
+UNION ALL SELECT source, 'erasure', NULL, (SELECT scope || ':' || name FROM did(first)) FROM (SELECT source, min(did) AS first FROM (
     SELECT did, jsonb_path_query(ended, '$[*].terms.source_expression ? (@ != null)') #>> '{}' AS source FROM erasures
     WHERE ended @? '$[*].terms.source_expression ? (@ != null)') named
-GROUP BY source;
+    GROUP BY source) firsts;
 
 -- name: clear
 WITH queued AS (DELETE FROM tasks WHERE store = $1),

@@ -5,7 +5,8 @@ WITH wanted AS (
         w (scope, name, kind, owner, monotonic, described, offered)),
 new AS (
     INSERT INTO dids (scope, name, kind, owner, state)
-    SELECT scope, name, kind::did_kind, owner, 'registered' FROM wanted ORDER BY scope, name
+    SELECT scope, name, kind::did_kind, owner, 'registered' FROM wanted w
+    WHERE (SELECT id FROM pack_for(w.scope, w.name)) IS NULL ORDER BY scope, name
     ON CONFLICT (scope, name) WHERE state <> 'abandoned' DO NOTHING RETURNING id, scope, name),
 offered AS (
     INSERT INTO unmatched (did, metadata)
@@ -23,7 +24,7 @@ UPDATE collections SET open = coalesce($2, open), monotonic = monotonic OR $3 WH
 SELECT ancestor FROM above(ARRAY[$1::bigint]);
 
 -- name: child_of_others
-SELECT (SELECT scope || ':' || name FROM dids WHERE id = child) FROM links
+SELECT (SELECT scope || ':' || name FROM did(child)) FROM links
 WHERE parent = $1 AND $2::int NOT IN (SELECT owners(child)) LIMIT 1;
 
 -- name: linked
@@ -38,9 +39,9 @@ DELETE FROM links WHERE parent = $1 AND child = ANY($2::bigint[]) RETURNING chil
 -- name: sample
 -- Only as many files are looked up as it takes. The lowest lots of all parts win.
 SELECT c.lot, f.scope, f.name
-FROM (SELECT file, random() AS lot FROM (SELECT DISTINCT file FROM beneath($1) b JOIN contents c ON c.dataset = b.did) c
+FROM (SELECT file, random() AS lot FROM (SELECT DISTINCT file FROM beneath($1) b CROSS JOIN members(b.did) c) c
       ORDER BY lot) c,
-    LATERAL (SELECT scope, name FROM dids WHERE id = c.file AND state::text = 'registered' OFFSET 0) f
+    LATERAL (SELECT scope, name FROM did(c.file) WHERE state::text = 'registered' OFFSET 0) f
 LIMIT $2;
 
 -- name: unfinished
@@ -48,6 +49,6 @@ LIMIT $2;
 SELECT f.scope || ':' || f.name FROM (
     SELECT unnest(files) FROM tasks WHERE job = 'upload' AND holder IS NULL
     UNION SELECT unnest(files) FROM tasks WHERE job = 'upload' AND holder IS NOT NULL) queued (id),
-    LATERAL (SELECT FROM contents WHERE (file, dataset) = (queued.id, $1) OFFSET 0) member,
-    LATERAL (SELECT scope, name FROM dids WHERE id = queued.id AND state::text = 'provisional' OFFSET 0) f
-WHERE NOT EXISTS (SELECT FROM replicas WHERE file = queued.id AND state = 'archiving') ORDER BY 1;
+    LATERAL (SELECT FROM membership(queued.id, $1) OFFSET 0) member,
+    LATERAL (SELECT scope, name FROM did(queued.id) WHERE state::text = 'provisional' OFFSET 0) f
+WHERE NOT EXISTS (SELECT FROM replicas_of(queued.id) WHERE state = 'archiving') ORDER BY 1;

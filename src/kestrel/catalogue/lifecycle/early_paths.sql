@@ -37,8 +37,8 @@ FROM unnest($1::bigint[], $2::bigint[], $3::bigint[], $4::bool[]) new (file, inc
 WHERE (e.file, e.incarnation) = (new.file, new.incarnation);
 
 -- name: namesakes
-SELECT id FROM unnest($1::text[], $2::text[]) wanted (scope, name) JOIN dids USING (scope, name)
-WHERE state <> 'abandoned' AND kind = 'file';
+SELECT id FROM unnest($1::text[], $2::text[]) wanted (scope, name), did_named(wanted.scope, wanted.name)
+WHERE kind = 'file';
 
 -- name: take_due
 -- Each is put off at once, by a quarter of its age.

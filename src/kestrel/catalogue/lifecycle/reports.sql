@@ -17,7 +17,7 @@ DELETE FROM suspicions WHERE (file, store) IN (
     FOR UPDATE SKIP LOCKED);
 
 -- name: suspicions
-SELECT d.scope, d.name, s.store, s.reports, s.first_at, s.last_at FROM suspicions s JOIN names d ON d.id = s.file
+SELECT d.scope, d.name, s.store, s.reports, s.first_at, s.last_at FROM suspicions s CROSS JOIN live_did(s.file) d
 WHERE s.last_at >= $1 AND s.reports >= $2 AND s.store = ANY($3::int[]) ORDER BY s.last_at DESC LIMIT $4;
 
 -- name: hide

@@ -16,8 +16,8 @@ SELECT final, server FROM signed_uploads WHERE (file, incarnation) = ($1, $2) AN
 
 -- name: unclaimed
 SELECT store FROM signed_uploads WHERE file = $1 AND account = $2 AND NOT answered AND deadline > catalogue_now()
-UNION SELECT e.store FROM dids d JOIN early_paths e USING (scope, name)
-WHERE d.id = $1 AND e.account = $2 AND catalogue_now() - e.expires_at < '0' AND e.path IS NULL AND NOT e.equal;
+UNION SELECT e.store FROM did($1) d, LATERAL (SELECT * FROM early_paths WHERE (scope, name) = (d.scope, d.name) OFFSET 0) e
+WHERE e.account = $2 AND catalogue_now() - e.expires_at < '0' AND e.path IS NULL AND NOT e.equal;
 
 -- name: forget_expired
 DELETE FROM signed_uploads WHERE (file, incarnation) IN (

@@ -1,7 +1,7 @@
 -- name: datasets
 SELECT p.rule, p.dataset, d.name,
     EXISTS (SELECT FROM above(ARRAY[p.dataset]) WHERE ancestor = (SELECT did FROM rules WHERE id = p.rule))
-FROM unnest($1::bigint[], $2::bigint[]) p (rule, dataset) JOIN dids d ON d.id = p.dataset;
+FROM unnest($1::bigint[], $2::bigint[]) p (rule, dataset) CROSS JOIN did(p.dataset) d;
 
 -- name: note_thinned
 -- Each deletion puts the look off, so a folder is listed once for a whole run of them.

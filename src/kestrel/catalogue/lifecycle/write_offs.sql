@@ -1,5 +1,5 @@
 -- name: erased
-SELECT scope, name FROM unnest($1::text[], $2::text[]) wanted (scope, name) JOIN dids USING (scope, name)
+SELECT scope, name FROM unnest($1::text[], $2::text[]) wanted (scope, name) JOIN unsettled_dids USING (scope, name)
 WHERE state <> 'abandoned' AND state = 'erased' AND kind = 'file';
 
 -- name: note
@@ -20,7 +20,7 @@ INSERT INTO past_write_offs SELECT file, serial FROM write_offs WHERE file = ANY
 ON CONFLICT (file) DO UPDATE SET serial = excluded.serial;
 
 -- name: live
-SELECT id, scope || ':' || name AS did FROM names WHERE id = ANY($1::bigint[]);
+SELECT id, scope || ':' || name AS did FROM live_dids($1::bigint[]);
 
 -- name: reopen_losses
 UPDATE losses SET outcome = 'repairing' WHERE file = ANY($1::bigint[]) AND outcome = 'written_off';

@@ -13,7 +13,7 @@ CREATE INDEX rule_scopes_scope ON rule_scopes (scope, rule);
 CREATE FUNCTION note_rule_scopes() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
     IF TG_OP = 'INSERT' THEN
-        INSERT INTO rule_scopes SELECT r.id, d.scope FROM changed r, LATERAL (SELECT scope FROM dids WHERE id = r.did OFFSET 0) d
+        INSERT INTO rule_scopes SELECT r.id, d.scope FROM changed r, did(r.did) d
         ON CONFLICT (rule) DO UPDATE SET scope = excluded.scope;
     ELSE
         DELETE FROM rule_scopes WHERE rule = ANY(ARRAY(SELECT id FROM changed));

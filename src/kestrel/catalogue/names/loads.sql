@@ -1,11 +1,11 @@
 -- name: size
-SELECT (SELECT last_value - (NOT is_called)::int FROM dids_id_seq), greatest(reltuples, 0)::bigint
+SELECT (SELECT last_value - (NOT is_called)::int FROM dids_id_seq), greatest(reltuples, 0)::bigint + packed_estimate()
 FROM pg_class WHERE oid = 'file_states'::regclass;
 
 -- name: grown
-SELECT (SELECT scope || ':' || name FROM dids WHERE id = dataset), count(*),
+SELECT (SELECT scope || ':' || name FROM did(dataset)), count(*),
     (SELECT coalesce(sum(files), 0)::bigint FROM counters WHERE (kind, subject, part) = ('content', dataset, 0))
-FROM (SELECT dataset FROM contents WHERE file > $1 AND file <= $2 ORDER BY file OFFSET 0) joined GROUP BY dataset;
+FROM states_between($1::bigint + 1, $2), datasets_in(datasets) GROUP BY dataset;
 
 -- name: post
 INSERT INTO cell_loads SELECT $1, catalogue_now(), $2 FROM set_config('synchronous_commit', 'off', true)

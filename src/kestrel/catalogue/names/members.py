@@ -7,9 +7,8 @@ from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.transaction import Tx
 
 # The datasets come sorted, and only the first has been begun.
-PAGE = """SELECT dataset, file FROM unnest($1::bigint[]) WITH ORDINALITY given (dataset, n), LATERAL (
-        SELECT file FROM contents c WHERE c.dataset = given.dataset AND file > CASE n WHEN 1 THEN $2::bigint ELSE 0 END
-        ORDER BY c.dataset, file LIMIT $3) member
+PAGE = """SELECT dataset, file FROM unnest($1::bigint[]) WITH ORDINALITY given (dataset, n),
+        page_of_members(given.dataset, CASE n WHEN 1 THEN $2::bigint ELSE 0 END + 1, $3) member
     ORDER BY n, file LIMIT $3"""
 
 

@@ -24,7 +24,7 @@ MOST_ADDED_UP = 250_000  # Files whose events are added up for an answer. That t
 EVENTS = """coalesce((SELECT number FROM metadata_at(d.id, 'events') LIMIT 1), (
     SELECT sum(number) FROM (
         SELECT DISTINCT file FROM beneath(d.id) b,
-            LATERAL (SELECT file FROM contents WHERE dataset = b.did OFFSET 0) c) f,
+            LATERAL (SELECT file FROM members(b.did) OFFSET 0) c) f,
         LATERAL (SELECT number FROM metadata_at(f.file, 'events') LIMIT 1) m
     WHERE d.kind <> 'file' AND (SELECT key_in_use('events'))))"""
 
@@ -38,7 +38,7 @@ async def of(tx: Tx, ids: Collection[int], keys: Collection[str] | None = None) 
 
 
 async def events_in(tx: Tx, ids: list[int]) -> list[int | None]:
-    rows = await tx.rows(f"SELECT id, {EVENTS} FROM dids d WHERE id = ANY($1::bigint[])", ids)
+    rows = await tx.rows(f"SELECT id, {EVENTS} FROM dids_of($1::bigint[]) d", ids)
     totals = {id_: int(total) for id_, total in rows if total is not None}
     return list(map(totals.get, ids))
 
@@ -46,7 +46,7 @@ async def events_in(tx: Tx, ids: list[int]) -> list[int | None]:
 async def events_in_parts(db: Database, ids: Collection[int]) -> dict[int, Decimal]:
     """Like `events_in`, for collections that may be spread. Those with no count are left out."""
     own = "(SELECT number FROM metadata WHERE did = d.id AND key || '' = 'events')"
-    statement = f"SELECT id, {own}, {EVENTS} FROM dids d WHERE id = ANY($1::bigint[])"
+    statement = f"SELECT id, {own}, {EVENTS} FROM dids_of($1::bigint[]) d"
     rows = list(chain(*await parts.read_at_rest(db, ids, lambda tx, some: tx.rows(statement, some))))
     totals: dict[int, Decimal] = {}
     for id_, _, count in rows:

@@ -21,11 +21,11 @@ SELECT dataset, reads, read_at FROM dataset_reads WHERE dataset = ANY($1::bigint
 
 -- name: most_read
 SELECT did, reads, read_at FROM (SELECT * FROM dataset_reads ORDER BY magnitude DESC, reads DESC OFFSET 0) r,
-    LATERAL (SELECT scope || ':' || name AS did FROM dids WHERE id = dataset AND state::text = 'registered' OFFSET 0) d
+    LATERAL (SELECT scope || ':' || name AS did FROM did(dataset) WHERE state::text = 'registered' OFFSET 0) d
 ORDER BY magnitude DESC, reads DESC LIMIT $1;
 
 -- name: most_read_in
 SELECT scope || ':' || name, reads, read_at
-FROM (SELECT id, scope, name, state FROM dids WHERE scope = $2 AND kind <> 'file' OFFSET 0) d,
+FROM (SELECT id, scope, name, state FROM collection_dids WHERE scope = $2 AND kind <> 'file' OFFSET 0) d,
     LATERAL (SELECT reads, read_at FROM dataset_reads WHERE dataset = d.id OFFSET 0) r
 WHERE state = 'registered' ORDER BY reads DESC LIMIT $1;

@@ -1,6 +1,7 @@
 """Finds DIDs by name and metadata. Users' text reaches the statement only as parameters."""
 
-from collections.abc import AsyncIterator, Callable, Collection, Iterable, Mapping, Sequence
+import sys
+from collections.abc import AsyncIterator, Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
 from decimal import Decimal
@@ -30,6 +31,7 @@ from kestrel.model.units import parse_flag
 
 PAGE = 2000
 PATIENCE = 20  # Seconds for one page.
+MOST_FETCHED = 100_000  # Packed files that are read by id for a page. If more may match, their scope is read by name.
 
 _KINDS = {
     "all": "true",
@@ -41,10 +43,11 @@ _KINDS = {
 # The array keeps the planner from reading all counters for each candidate.
 _TOTAL = """(SELECT coalesce(sum({}), 0) FROM counters WHERE kind = 'content'
     AND subject = ANY(CASE d.kind WHEN 'dataset' THEN ARRAY[d.id] ELSE ARRAY(SELECT beneath(d.id)) END))"""
-_BENEATH = """d.id IN (
-    SELECT member FROM names top, beneath(top.id) b,
-        LATERAL (SELECT b.did UNION ALL SELECT file FROM contents WHERE dataset = b.did AND {files}) m (member)
-    WHERE top.scope = {scope} AND {named})"""
+_BENEATH = """SELECT member FROM loose_names top, beneath(top.id) b,
+        LATERAL (SELECT b.did UNION ALL SELECT file FROM members(b.did) WHERE {files}) m (member)
+    WHERE top.scope = {scope} AND {named}"""
+_PACKED = "(SELECT ARRAY({ids}) AS ids OFFSET 0) wanted, packed_dids(ids) d"
+_AMONG, _LEADS = "d.id IN (", "d.id = ANY"  # Each begins a test that can list the ids which meet it.
 _SPREAD = "(SELECT true FROM parts WHERE collection = d.id LIMIT 1)"
 _FLAGS = {"true": True, "1": True, "false": False, "0": False}
 _RELATIONS = {"=": eq, "<>": ne, "<": lt, "<=": le, ">": gt, ">=": ge}
@@ -122,20 +125,21 @@ class _Statement:
         self.probed: list[list[Condition]] = []  # For each alternative, those that could lead.
         self.arguments: list[object] = []
         order, columns = f"ORDER BY scope, name LIMIT {PAGE}", "id, scope, name, bytes"
-        tests = list(map(self._all, search.alternatives or [()]))
-        if any(_SPREAD in test for test in tests):
-            branches = (f"(SELECT {columns}, {n} AS n FROM names d WHERE {one} {order})" for n, one in enumerate(tests))
+        ways = [(n, way) for n, one in enumerate(search.alternatives or [()]) for way in self._ways(one)]
+        if any(_SPREAD in way for _, way in ways):
+            branches = (f"(SELECT {columns}, {n} AS n FROM {way} LIMIT {PAGE})" for n, way in ways)
             self.text = f"""SELECT {columns}, CASE WHEN {_SPREAD} THEN array_agg(n) END AS but_for_totals
                 FROM ({" UNION ALL ".join(branches)}) d GROUP BY {columns} {order}"""
         else:
-            branches = (f"(SELECT {columns} FROM names d WHERE {one} {order})" for one in tests)
+            branches = (f"(SELECT {columns} FROM {way} LIMIT {PAGE})" for _, way in ways)
             self.text = f"SELECT * FROM ({' UNION '.join(branches)}) found {order}"
 
     def _given(self, value: object) -> str:
         self.arguments.append(value)
         return f"${len(self.arguments) + 2}"
 
-    def _all(self, conditions: Sequence[Condition]) -> str:
+    def _ways(self, conditions: Sequence[Condition]) -> Iterator[str]:
+        """From where to read the matches, loose and packed, each in order."""
         kinds = [self._kind(one) for one in conditions if one.key == "type"]
         kinds = kinds or [self._kind(Condition("type", "=", self._search.kind))]
         only_files = _KINDS["file"] in kinds
@@ -145,15 +149,59 @@ class _Statement:
         tests = [self._here(one, only_files) for one in conditions if one.key not in ("type", "name")]
         if self._grid.cells and not only_files:  # No part is listed. Put so, the planner expects nearly all to pass.
             tests.append(f"sign(abs((d.id >> {ID_BITS}) - {self._grid.cell:d})) <> 1")
-        top = "top" if self._search.recursive else "d"
-        named = " AND ".join(
-            [_text(f"{top}.name", one, self._given) for one in conditions if one.key == "name"] or ["true"]
-        )
+        # Without an index of the ids, an array of them would be gone through for each file.
+        hashed = [
+            f"d.id IN (SELECT unnest{one.removeprefix(_LEADS)})" if one.startswith(_LEADS) else one for one in tests
+        ]
+        met, packed_met, order = " AND ".join([*kinds, *tests]), " AND ".join([*kinds, *hashed]), "ORDER BY scope, name"
         if self._search.recursive:
-            beneath = _BENEATH.format(scope=self._given(self._search.scope), named=named, files=files)
+            scope = self._given(self._search.scope)
+            beneath = _BENEATH.format(scope=scope, named=self._named("top", conditions), files=files)
             # By the scope's statistics no name would be left, and each would then be sought among all the members.
-            return " AND ".join([beneath, "(d.scope || '', d.name) > ($1, $2)", *kinds, *tests])
-        return " AND ".join(["d.scope = $1 AND d.name > $2", named, *kinds, *tests])
+            later = "(d.scope || '', d.name) > ($1, $2)"
+            yield f"loose_names d WHERE d.id IN ({beneath}) AND {later} AND {met} {order}"
+            if files:  # One that has the name itself matches too.
+                met = f"{later} AND {packed_met}"
+                yield f"{_PACKED.format(ids=beneath)} WHERE {met} {order}"
+                after = f"CASE $1 WHEN {scope} THEN $2 ELSE '' END"
+                yield self._by_name(scope, after, conditions, f"{self._named('d', conditions)} AND {met}")
+            return
+        named = f"d.scope = $1 AND d.name > $2 AND {self._named('d', conditions)}"
+        if name := next(filter(_is_a_name, conditions), None):
+            yield f"live_named($1, {self._given(name.value)}) d WHERE {named} AND {met}"
+            return
+        yield f"loose_names d WHERE {named} AND {met} {order}"
+        if files:
+            yield from self._packed_ways(conditions, tests, " AND ".join([named, *kinds]), packed_met)
+
+    def _packed_ways(self, conditions: Sequence[Condition], tests: list[str], named: str, met: str) -> Iterator[str]:
+        """The planner sees no files in a pack, so it cannot choose between their ids and their names."""
+        met, order = f"{named} AND {met}", "ORDER BY scope, name"
+        if guid := next((one for one in conditions if (one.key, one.relation) == ("guid", "=")), None):
+            ids = f"SELECT id FROM ids_with_guid({self._parsed(guid, UUID)[1]})"
+            yield f"{_PACKED.format(ids=ids)} WHERE {met} {order}"
+        elif lead := next((test for test in tests if test.startswith(_LEADS)), None):
+            ids = f"SELECT unnest{lead.removeprefix(_LEADS)} WHERE has_packs()"
+            rest = " AND ".join([named, *(test for test in tests if test is not lead)])
+            yield f"{_PACKED.format(ids=ids)} WHERE {rest} {order}"
+        elif among := [test for test in tests if test.startswith(_AMONG)]:
+            first, rest = among[0].removeprefix("d.id IN "), " AND ".join(among[1:] or ["true"])
+            ids = f"SELECT id FROM {first} d (id) WHERE (SELECT has_packs()) AND {rest} LIMIT {MOST_FETCHED}"
+            yield f"{_PACKED.format(ids=ids)} WHERE cardinality(ids) < {MOST_FETCHED} AND {met} {order}"
+            yield self._by_name("$1", "$2", conditions, f"cardinality(ARRAY({ids})) = {MOST_FETCHED} AND {met}")
+        else:
+            yield self._by_name("$1", "$2", conditions, met)
+
+    def _named(self, alias: str, conditions: Sequence[Condition]) -> str:
+        return " AND ".join(
+            [_text(f"{alias}.name", one, self._given) for one in conditions if one.key == "name"] or ["true"]
+        )
+
+    def _by_name(self, scope: str, after: str, conditions: Sequence[Condition], met: str) -> str:
+        starts = [one.value.partition("*")[0] for one in conditions if (one.key, one.relation) == ("name", "=")]
+        start = max(starts, key=len, default="")
+        bounds = f"{self._given(start)}, {self._given(start + chr(sys.maxunicode))}"
+        return f"packed_names({scope}, {after}, {bounds}) d WHERE {met} ORDER BY last_name, name"
 
     def _kind(self, one: Condition) -> str:
         if one.value.lower() not in _KINDS or one.relation != "=":
@@ -180,7 +228,8 @@ class _Statement:
             test = f"coalesce((SELECT {in_rucio} FROM made_in_rucio(d.id)), {test})"
             if self._has_files or self._search.recursive:
                 return test
-            ours = f"SELECT id FROM dids WHERE kind <> 'file' AND scope = $1 AND created_at {one.relation} {given}"
+            made = f"created_at {one.relation} {given}"
+            ours = f"SELECT id FROM collection_dids WHERE kind <> 'file' AND scope = $1 AND {made}"
             return f"{test} AND d.id IN ({ours} UNION ALL SELECT did FROM imported_dids WHERE {in_rucio})"
         if one.key in self._search.keys_of_reads:
             column, parse = _OF_READS[one.key]

@@ -7,7 +7,7 @@ FROM (SELECT did FROM beneath($1) LIMIT $2) b,
 -- Nothing if no file is shared, unless $2.
 WITH listed AS MATERIALIZED (
     SELECT file, array_agg(b.did ORDER BY b.did) AS datasets
-    FROM beneath($1) b, LATERAL (SELECT file FROM contents WHERE dataset = b.did OFFSET 0) c GROUP BY file)
-SELECT datasets, ARRAY(SELECT store FROM replicas WHERE file = listed.file AND state = 'available' ORDER BY 1),
-    count(*), sum((SELECT bytes FROM dids WHERE id = listed.file))::bigint
+    FROM beneath($1) b, LATERAL (SELECT file FROM members(b.did) OFFSET 0) c GROUP BY file)
+SELECT datasets, ARRAY(SELECT store FROM replicas_of(listed.file) WHERE state = 'available' ORDER BY 1),
+    count(*), sum((SELECT bytes FROM did(listed.file)))::bigint
 FROM listed WHERE $2 OR EXISTS (SELECT FROM listed WHERE cardinality(datasets) > 1) GROUP BY 1, 2;

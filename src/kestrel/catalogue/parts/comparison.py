@@ -14,9 +14,9 @@ PAGE = 200
 NEXT = """(SELECT id FROM collections WHERE id > $1 AND id >> 48 <> $3 ORDER BY id LIMIT $2)
     UNION (SELECT DISTINCT collection FROM parts WHERE collection > $1 ORDER BY collection LIMIT $2)
     ORDER BY 1 LIMIT $2"""
-LIVE = "SELECT id FROM names WHERE id = ANY($1::bigint[])"
+LIVE = "SELECT id FROM live_dids($1::bigint[])"
 ORPHANS = """SELECT child, parent FROM links
-    WHERE child = ANY($1::bigint[]) AND NOT EXISTS (SELECT FROM names WHERE id = parent OFFSET 0)"""
+    WHERE child = ANY($1::bigint[]) AND NOT EXISTS (SELECT FROM live_did(parent) OFFSET 0)"""
 
 
 async def compare(db: Database) -> list[str]:

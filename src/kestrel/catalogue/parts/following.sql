@@ -5,7 +5,7 @@ DELETE FROM unsent WHERE collection > 0 RETURNING collection;
 SELECT set_config('kestrel.following', $1, true);
 
 -- name: forget_erased
-DELETE FROM parts WHERE collection = ANY(ARRAY(SELECT id FROM dids WHERE id = ANY($1::bigint[]) AND state::text = 'erased'));
+DELETE FROM parts WHERE collection = ANY(ARRAY(SELECT id FROM dids_of($1::bigint[]) WHERE state::text = 'erased'));
 
 -- name: endings
 SELECT id, purge, was IS NOT NULL FROM rules WHERE id = ANY($1::bigint[]);
@@ -27,7 +27,7 @@ UPDATE rules SET uuid = gen_random_uuid() WHERE uuid = ANY($1::text[]::uuid[]) A
 UPDATE rules r SET shortfall = new.shortfall FROM unnest($1::bigint[], $2::text[]) new (id, shortfall) WHERE r.id = new.id;
 
 -- name: erased
-SELECT id FROM dids WHERE id = ANY($1::bigint[]) AND state::text = 'erased';
+SELECT id FROM dids_of($1::bigint[]) WHERE state::text = 'erased';
 
 -- name: above
 SELECT DISTINCT ancestor FROM above($1::bigint[]);

@@ -1,5 +1,5 @@
 -- name: parts
-SELECT id FROM dids WHERE id > $1 AND id < $2 ORDER BY id LIMIT $3;
+SELECT id FROM collection_dids WHERE id > $1 AND id < $2 ORDER BY id LIMIT $3;
 
 -- name: spread
 SELECT DISTINCT collection FROM parts WHERE collection > $1 AND collection < $2 ORDER BY collection LIMIT $3;
@@ -9,14 +9,14 @@ SELECT DISTINCT collection FROM parts WHERE collection > $1 AND collection < $2 
 ORDER BY collection LIMIT $3;
 
 -- name: held
-SELECT id, scope || ':' || name, state = 'erased' FROM dids WHERE id = ANY($1::bigint[]);
+SELECT id, scope || ':' || name, state = 'erased' FROM dids_of($1::bigint[]);
 
 -- name: parents
 SELECT DISTINCT parent FROM links
-WHERE child = ANY($1::bigint[]) AND EXISTS (SELECT FROM names WHERE id = parent OFFSET 0);
+WHERE child = ANY($1::bigint[]) AND EXISTS (SELECT FROM live_did(parent) OFFSET 0);
 
 -- name: names
-SELECT scope || ':' || name FROM dids WHERE id = ANY($1::bigint[])
+SELECT scope || ':' || name FROM dids_of($1::bigint[])
 UNION ALL SELECT uuid::text FROM rules WHERE did = ANY($1) AND NOT ended;
 
 -- name: note_stated
@@ -38,7 +38,7 @@ DELETE FROM parts WHERE collection = ANY($1) AND (collection, cell) IN (SELECT *
 SELECT did || ' ' || serial FROM (
     SELECT did, serial FROM all_orders WHERE did = ANY($1::bigint[])
     UNION ALL SELECT did, coalesce(order_serial, 0) FROM rules WHERE did = ANY($1) AND erases AND NOT ended) given
-WHERE EXISTS (SELECT FROM contents WHERE dataset = did OFFSET 0);
+WHERE EXISTS (SELECT FROM members(did) OFFSET 0);
 
 -- name: final_orders
 SELECT to_jsonb(given) FROM (
@@ -49,7 +49,7 @@ SELECT to_jsonb(given) FROM (
 -- By the orders $2. One that no cell knows has no giver, and so takes no file.
 INSERT INTO erasures (did, account, giver, person, cause, serial, stage, due)
 SELECT id, coalesce(account, owner), coalesce(giver, 0), person, coalesce(cause, 'erase'), coalesce(serial, 0), 'final', catalogue_now()
-FROM dids d LEFT JOIN jsonb_populate_recordset(NULL::spent_orders, $2) given ON did = id
+FROM collection_dids d LEFT JOIN jsonb_populate_recordset(NULL::spent_orders, $2) given ON did = id
 WHERE id = ANY($1::bigint[]) AND state::text = 'erased' AND EXISTS (SELECT FROM collections WHERE id = d.id OFFSET 0)
 ON CONFLICT DO NOTHING;
 

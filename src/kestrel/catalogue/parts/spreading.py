@@ -18,7 +18,7 @@ NESTING = 0  # Among the gates of links.
 PLACING_GATES = 256  # As in the guard.
 LACKING = """SELECT id FROM unnest($1::bigint[]) id
     WHERE NOT EXISTS (SELECT FROM parts WHERE (collection, cell) = (id, $2) OFFSET 0)"""
-ADD = """WITH live AS (SELECT id FROM names WHERE id = ANY($1::bigint[]) AND kind::text <> 'file'),
+ADD = """WITH live AS (SELECT id FROM live_dids($1::bigint[]) WHERE kind::text <> 'file'),
     added AS (INSERT INTO parts SELECT id, $2 FROM live ON CONFLICT DO NOTHING)
     SELECT id, ARRAY(SELECT parent FROM links WHERE child = id) FROM live"""
 
@@ -46,7 +46,7 @@ async def spread(tx: Tx, ids: Collection[int], cell: int) -> None:
 
 async def _uncommitted(target: Tx, ids: set[int]) -> set[int]:
     """The parts that their homes list, and whose spreading is still prepared."""
-    return ids - {*await target.column("SELECT id FROM dids WHERE id = ANY($1::bigint[])", list(ids))} if ids else ids
+    return ids - {*await target.column("SELECT id FROM dids_of($1::bigint[])", list(ids))} if ids else ids
 
 
 async def _list(home: Tx, ids: list[int], cell: int) -> dict[int, list[int]]:

@@ -2,9 +2,9 @@
 SELECT id FROM tasks WHERE job = 'archive' AND holder IS NULL AND store = ANY($1::int[]);
 
 -- name: waiting
-SELECT l.rule, t.store, count(*), sum((SELECT bytes FROM dids WHERE id = t.file))::bigint, NULL::timestamptz
+SELECT l.rule, t.store, count(*), sum((SELECT bytes FROM did(t.file)))::bigint, NULL::timestamptz
 FROM (SELECT DISTINCT store, unnest(files) AS file FROM tasks WHERE id = ANY($1::bigint[])) t,
-    LATERAL (SELECT replicas, locks FROM file_states WHERE file = t.file OFFSET 0) f, unpacked_locks(f.locks) l
+    LATERAL (SELECT replicas, locks FROM state_of(t.file) OFFSET 0) f, unpacked_locks(f.locks) l
 WHERE l.store = t.store AND NOT l.leaving
     AND EXISTS (SELECT FROM unpacked_replicas(f.replicas) r WHERE r.store = t.store AND state = 'archiving')
 GROUP BY 1, 2;

@@ -10,22 +10,23 @@ SELECT DISTINCT (SELECT did FROM rules WHERE id = rule) FROM reservations WHERE 
 -- In one snapshot: all that account $2 pays for without a lock, what is spare of that, and the part of the rest that is
 -- beneath $1 and not beneath $3. The stores are those of `payers.unlocked_for`.
 WITH found AS MATERIALIZED (
-    SELECT ARRAY(SELECT dataset FROM contents WHERE file = f.id) AS datasets, l.own, u.store, sum(f.bytes) AS bytes
-    FROM (SELECT id, bytes, owner, keeper FROM dids WHERE kind::text = 'file' AND $2::int IN (owner + 0, keeper + 0)
-              AND id = ANY($1::bigint[] || ARRAY(SELECT file FROM unnest($1::bigint[]) top, beneath(top) b
-                                                 JOIN contents c ON c.dataset = b.did))
+    SELECT ARRAY(SELECT dataset FROM datasets_of(f.id)) AS datasets, l.own, u.store, sum(f.bytes) AS bytes
+    FROM (SELECT id, bytes, owner, keeper
+          FROM (SELECT $1::bigint[] || ARRAY(SELECT file FROM unnest($1::bigint[]) top, beneath(top) b, members(b.did)) AS ids
+                OFFSET 0) under, dids_of(ids)
+          WHERE kind::text = 'file' AND $2::int IN (owner + 0, keeper + 0)
               AND id NOT IN (SELECT unnest($3::bigint[])) OFFSET 0) f,
         LATERAL (SELECT coalesce(array_agg(store), '{}') AS stores, coalesce(bool_or(account = $2), false) AS own
-                 FROM locks WHERE file = f.id AND store > 0) l,
-        LATERAL (SELECT (SELECT store FROM replicas WHERE file = f.id AND state = 'available' AND l.stores = '{}'
+                 FROM locks_of(f.id) WHERE store > 0) l,
+        LATERAL (SELECT (SELECT store FROM replicas_of(f.id) WHERE state = 'available' AND l.stores = '{}'
                          ORDER BY cached_at <= 'epoch' NULLS FIRST, keep_until IS NULL, store LIMIT 1) AS held OFFSET 0) h,
         LATERAL (SELECT held AS store WHERE held IS NOT NULL AND coalesce(keeper, owner) = $2
                  UNION SELECT store FROM kept_waiting(ARRAY[f.id]) WHERE counted AND coalesce(keeper, owner) = $2
-                 UNION SELECT store FROM replicas WHERE file = f.id AND owner = $2 AND keep_until IS NOT NULL
+                 UNION SELECT store FROM replicas_of(f.id) WHERE owner = $2 AND keep_until IS NOT NULL
                      AND state NOT IN ('bad', 'leftover', 'deleting') AND store <> ALL(l.stores)
                      AND store IS DISTINCT FROM held
                      AND NOT (state = 'available' AND l.stores && ARRAY(
-                         SELECT store FROM replicas WHERE file = f.id AND state = 'available'))) u
+                         SELECT store FROM replicas_of(f.id) WHERE state = 'available'))) u
     GROUP BY 1, 2, 3)
 SELECT ARRAY(SELECT (store, sum(bytes)::bigint) FROM held_by($2, false) GROUP BY store),
     ARRAY(SELECT (part, sum(bytes)::bigint) FROM counters WHERE kind = 'spare' AND subject = $2 GROUP BY part),

@@ -30,7 +30,7 @@ GROUP BY destination, bucket;
 UNION (SELECT id FROM hindered_tasks($1, $2, $3) LIMIT $4);
 
 -- name: for_file
-SELECT t.id FROM locks l JOIN tasks t USING (rule, store) WHERE l.file = $1 AND l.store = $2 AND $1 = ANY(t.files);
+SELECT t.id FROM locks_of($1) l JOIN tasks t USING (rule, store) WHERE l.store = $2 AND $1 = ANY(t.files);
 
 -- name: on_link
 SELECT id FROM tickets WHERE store = $2 AND $1 = ANY(sources);

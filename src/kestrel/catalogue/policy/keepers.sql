@@ -6,7 +6,7 @@ RETURNING file;
 -- name: homes
 -- A dataset that has been erased and is still being emptied keeps nothing.
 SELECT d.id, owner, ARRAY(SELECT owners(d.id)), (SELECT name FROM accounts WHERE id = d.owner)
-FROM names d WHERE d.id = ANY($1::bigint[]);
+FROM live_dids($1::bigint[]) d;
 
 -- name: claims
 SELECT id, ARRAY(SELECT owners(id)), EXISTS (SELECT FROM erasures WHERE did = id AND stage = 'waiting')
@@ -15,7 +15,7 @@ FROM unnest($1::bigint[]) id;
 -- name: kept_at
 -- The stores at which these accounts have held copies, if they keep any file of another's.
 SELECT subject::int, part FROM unnest($1::int[]) account, totals
-WHERE EXISTS (SELECT FROM dids WHERE keeper = account) AND kind = 'held' AND subject = account AND bytes > 0;
+WHERE EXISTS (SELECT FROM kept_dids WHERE keeper = account) AND kind = 'held' AND subject = account AND bytes > 0;
 
 -- name: take_walk
 DELETE FROM keeper_walks WHERE id = (SELECT id FROM keeper_walks ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED)
@@ -23,12 +23,12 @@ RETURNING scope, after_name, dataset, after_file;
 
 -- name: walk_scope
 WITH page AS MATERIALIZED (
-    SELECT id, kind, name FROM dids WHERE scope = $1 AND name > $2 AND state <> 'abandoned' ORDER BY scope, name LIMIT $3),
+    SELECT id, kind, name FROM page_of_names($1, $2, $3)),
 files AS (INSERT INTO keeper_doubts (file) SELECT id FROM page WHERE kind = 'file'),
 datasets AS (INSERT INTO keeper_walks (dataset) SELECT id FROM page WHERE kind = 'dataset')
 INSERT INTO keeper_walks (scope, after_name) SELECT $1, max(name) FROM page HAVING count(*) = $3;
 
 -- name: walk_dataset
-WITH page AS MATERIALIZED (SELECT file FROM contents WHERE dataset = $1 AND file > $2 ORDER BY dataset, file LIMIT $3),
+WITH page AS MATERIALIZED (SELECT file FROM page_of_members($1, $2::bigint + 1, $3)),
 files AS (INSERT INTO keeper_doubts (file) SELECT file FROM page)
 INSERT INTO keeper_walks (dataset, after_file) SELECT $1, max(file) FROM page HAVING count(*) = $3;

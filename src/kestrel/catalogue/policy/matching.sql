@@ -18,8 +18,7 @@ WHERE in_share(ARRAY[did], $2, $3) ORDER BY id LIMIT $1 FOR UPDATE SKIP LOCKED;
 DELETE FROM unmatched WHERE id = ANY($1::bigint[]);
 
 -- name: candidates
-SELECT d.id, d.scope, d.name, d.kind::text, a.name FROM names d JOIN accounts a ON a.id = d.owner
-WHERE d.id = ANY($1::bigint[]);
+SELECT d.id, d.scope, d.name, d.kind::text, a.name FROM live_dids($1::bigint[]) d JOIN accounts a ON a.id = d.owner;
 
 -- name: as_offered
 SELECT id, (SELECT coalesce(jsonb_object_agg(key, value), '{}') FROM jsonb_each(metadata) WHERE key = ANY($2::text[]))
@@ -75,7 +74,7 @@ UPDATE matches SET due = coalesce(due, catalogue_now()), turn = catalogue_now() 
 WHERE subscription = $1 AND did = ANY($2::bigint[]) AND NOT made @> $3::bigint[];
 
 -- name: inherited
-SELECT id FROM dids WHERE id = ANY($1::bigint[]) AND inherited IS NOT NULL;
+SELECT id FROM dids_of($1::bigint[]) WHERE inherited IS NOT NULL;
 
 -- name: take_retroactive
 SELECT * FROM subscriptions WHERE id IN (SELECT id FROM live_subscriptions) AND next_did IS NOT NULL
@@ -95,7 +94,7 @@ UPDATE subscriptions SET next_did = $2 WHERE id = $1;
 SELECT m.did, m.subscription, d.scope, d.name, m.made, m.filter_version, m.on_record
 FROM (SELECT * FROM matches WHERE due IS NOT NULL AND due + '0' <= catalogue_now() AND in_share(ARRAY[did, subscription], $2, $3)
       ORDER BY turn LIMIT $1 FOR UPDATE SKIP LOCKED) m
-JOIN dids d ON d.id = m.did;
+CROSS JOIN did(m.did) d;
 
 -- name: conclude
 UPDATE matches m SET attempts = attempts + 1, error = new.error, made = new.made::bigint[], dropped = new.dropped,

@@ -10,7 +10,7 @@ FROM (
     FROM unnest($1::bigint[], $2::bigint[], $3::boolean[], $4::int[]) WITH ORDINALITY walk (did, rule, releasing, small, n),
         LATERAL (SELECT coalesce(sum(files), 1) AS size FROM counters WHERE kind = 'content' AND subject = did) content,
         LATERAL (SELECT coalesce((SELECT account FROM rules WHERE id = walk.rule),
-                                 (SELECT owner FROM dids WHERE id = walk.did)) AS account OFFSET 0) asker) walks
+                                 (SELECT owner FROM did(walk.did))) AS account OFFSET 0) asker) walks
 ORDER BY n;
 
 -- name: add_files
@@ -33,17 +33,17 @@ taken AS (
         ORDER BY turn, id LIMIT 1 FOR UPDATE SKIP LOCKED) following
     WHERE total < $1::int)
 DELETE FROM pending p WHERE id = ANY(ARRAY(SELECT id FROM taken))
-RETURNING *, (SELECT kind FROM dids WHERE id = p.did);
+RETURNING *, (SELECT kind FROM did(p.did));
 
 -- name: take_bulk
 DELETE FROM pending p WHERE id = ANY(ARRAY(
     SELECT id FROM pending WHERE bulk AND ($2::bigint IS NULL OR size <= $2)
         AND id NOT IN (SELECT item[1] FROM set_aside WHERE step = 'Evaluation')
     ORDER BY turn LIMIT $1 FOR UPDATE SKIP LOCKED))
-RETURNING *, (SELECT kind FROM dids WHERE id = p.did);
+RETURNING *, (SELECT kind FROM did(p.did));
 
 -- name: take_one
-DELETE FROM pending p WHERE id = $1 RETURNING *, (SELECT kind FROM dids WHERE id = p.did);
+DELETE FROM pending p WHERE id = $1 RETURNING *, (SELECT kind FROM did(p.did));
 
 -- name: put_back
 INSERT INTO pending (did, rule, releasing, files, size, bulk, turn)
@@ -56,8 +56,7 @@ SELECT coalesce(sum(size), 0) FROM pending WHERE NOT bulk AND turn < catalogue_n
     AND id NOT IN (SELECT item[1] FROM set_aside WHERE step = 'Evaluation');
 
 -- name: members
-SELECT ARRAY(SELECT file FROM contents WHERE dataset = did AND file BETWEEN first_file AND last_file
-             ORDER BY file LIMIT most)
+SELECT ARRAY(SELECT file FROM page_of_members(did, first_file, most, last_file))
 FROM unnest($1::bigint[], $2::bigint[], $3::bigint[], $4::int[]) WITH ORDINALITY r (did, first_file, last_file, most, n)
 ORDER BY n;
 
@@ -70,7 +69,7 @@ SELECT child, $2, $3, size, whole > $4, CASE WHEN whole <= $4 THEN $6::int END,
 FROM (SELECT child, size, sum(size + 1) OVER (ORDER BY child) AS total, sum(size + 1) OVER () AS whole
       FROM beneath($1) b (child),
           LATERAL (SELECT coalesce(sum(files), 1) AS size FROM counters WHERE kind = 'content' AND subject = child) c
-      WHERE (SELECT kind FROM dids WHERE id = child) = 'dataset') children;
+      WHERE (SELECT kind FROM did(child)) = 'dataset') children;
 
 -- name: expand_page
 -- At most $5 members of a wide container, after $4, take its place. Whatever is left stays one row.
@@ -79,10 +78,10 @@ WITH page AS MATERIALIZED (SELECT child FROM links WHERE parent = $1 AND child >
 members AS (
     SELECT child, CASE kind WHEN 'container' THEN $6::bigint ELSE (
         SELECT coalesce(sum(files), 1) FROM counters WHERE kind = 'content' AND subject = child) END AS size
-    FROM page, LATERAL (SELECT kind FROM dids WHERE id = child OFFSET 0) d
+    FROM page, LATERAL (SELECT kind FROM did(child) OFFSET 0) d
     WHERE CASE kind WHEN 'container' THEN NOT EXISTS (
             SELECT FROM pending WHERE did = child AND rule IS NOT DISTINCT FROM $2::bigint AND releasing = $3 AND after_child = 0 OFFSET 0)
-        ELSE (SELECT true FROM contents WHERE dataset = child ORDER BY dataset, file LIMIT 1) END)
+        ELSE (SELECT true FROM page_of_members(child, 0, 1)) END)
 INSERT INTO pending (did, rule, releasing, size, bulk, after_child, turn)
 SELECT child, $2, $3, size, true, 0, catalogue_now() + make_interval(secs => $7::float8 * sum(size + 1) OVER (ORDER BY child)) FROM members
 UNION ALL
@@ -95,7 +94,7 @@ FROM page HAVING count(*) = $5;
 WITH starts AS (
     SELECT min(file) AS file, count(*) AS size, n / $6::int AS part
     FROM (SELECT file, row_number() OVER (ORDER BY file) - 1 AS n
-          FROM (SELECT file FROM contents WHERE dataset = $1 AND file BETWEEN $4 AND $5 ORDER BY file LIMIT $7::int + 1) c) c
+          FROM page_of_members($1, $4, $7::int + 1, $5)) c
     GROUP BY part)
 INSERT INTO pending (did, rule, releasing, first_file, last_file, size, bulk, turn)
 SELECT $1, $2, $3, file, coalesce(lead(file) OVER (ORDER BY part) - 1, $5),

@@ -5,15 +5,15 @@ SELECT top, d.id, coalesce(content.files, 0)::bigint, coalesce(content.bytes, 0)
           GROUP BY part HAVING sum(files) > 0),
     (SELECT pg_current_snapshot()::text)
 FROM unnest($1::bigint[]) top, beneath(top) b,
-    LATERAL (SELECT id, kind FROM dids WHERE id = b.did OFFSET 0) d,
+    LATERAL (SELECT id, kind FROM did(b.did) OFFSET 0) d,
     LATERAL (SELECT sum(files) AS files, sum(bytes) AS bytes FROM counters WHERE kind = 'content' AND subject = d.id) content
 WHERE d.kind = 'dataset'
 UNION ALL
 SELECT id, id, 1, bytes,
     ARRAY(SELECT (store, f.bytes, state = 'archiving' AND bool_or(state = 'available') OVER ())
-          FROM replicas WHERE file = f.id AND state IN ('uploading', 'archiving', 'available')),
+          FROM replicas_of(f.id) WHERE state IN ('uploading', 'archiving', 'available')),
     NULL
-FROM dids f WHERE id = ANY($1::bigint[]) AND kind = 'file';
+FROM dids_of($1::bigint[]) f WHERE kind = 'file';
 
 -- name: widths
 -- Each counts itself. With $3, only those that were born in that cell count.
@@ -33,8 +33,8 @@ SELECT keep_grid(($1::bigint[])[1]);
 -- name: by_datasets
 -- The files beneath $1, by their datasets there.
 SELECT datasets AS keys, array_agg(file) AS ids FROM (
-    SELECT file, array_agg(dataset ORDER BY dataset) AS datasets
-    FROM beneath($1) b JOIN contents c ON c.dataset = b.did GROUP BY file
+    SELECT file, array_agg(b.did ORDER BY b.did) AS datasets
+    FROM beneath($1) b CROSS JOIN members(b.did) c GROUP BY file
     UNION ALL SELECT $1, ARRAY[$1::bigint]) c
 GROUP BY datasets;
 
@@ -42,7 +42,7 @@ GROUP BY datasets;
 -- The $5 files beneath $1, in $4 runs of ids, each known by its first file. Those in two datasets come twice.
 SELECT ARRAY[min(file)] AS keys, array_agg(file) AS ids FROM (
     SELECT file, (rank() OVER (ORDER BY file) - 1) * $4::int / greatest(1, $5::bigint) AS run
-    FROM beneath($1) b JOIN contents c ON c.dataset = b.did) c
+    FROM beneath($1) b CROSS JOIN members(b.did) c) c
 GROUP BY run;
 
 -- name: totals_of
@@ -52,11 +52,11 @@ GROUP BY run;
 SELECT keys, coalesce(held, '{{}}'), files, bytes, (SELECT pg_current_snapshot()::text), coalesce(unmet, '{{}}')
 FROM ({}) grouped, LATERAL (
     SELECT held, unmet, count(*) AS files, sum(bytes)::bigint AS bytes
-    FROM (SELECT id, bytes FROM dids WHERE id = ANY(ids) AND kind = 'file' OFFSET 0) f, LATERAL (
+    FROM (SELECT id, bytes FROM dids_of(ids) WHERE kind = 'file' OFFSET 0) f, LATERAL (
         SELECT array_agg(store) AS held, array_agg(store) FILTER (WHERE NOT EXISTS (
             SELECT FROM unpacked_replicas(s.replicas) r WHERE r.store = l.store AND state IN ('available', 'bad'))) AS unmet
-        FROM file_states s, unpacked_locks(CASE WHEN length(s.locks) > 17 * 8 THEN locks_of_rule(s.locks, $2) ELSE s.locks END) l
-        WHERE $2::bigint IS NOT NULL AND file = f.id AND rule = $2 AND store > 0 AND coalesce(account = $3, NOT leaving)) own
+        FROM state_of(f.id) s, unpacked_locks(CASE WHEN length(s.locks) > 17 * 8 THEN locks_of_rule(s.locks, $2) ELSE s.locks END) l
+        WHERE $2::bigint IS NOT NULL AND rule = $2 AND store > 0 AND coalesce(account = $3, NOT leaving)) own
     GROUP BY 1, 2) totals;
 
 -- name: reserved_runs

@@ -29,11 +29,10 @@ span AS MATERIALIZED (
     FROM plans HAVING count(*) > 0)
 SELECT ARRAY(SELECT (rule, store, bytes) FROM own),
     ARRAY(SELECT (rule, pg_snapshot_xmax(counted), ARRAY(SELECT pg_snapshot_xip(counted)::text::bigint), made_by,
-                  (SELECT recent_writer(d.xmin, since, upto) FROM rules r JOIN dids d ON d.id = r.did WHERE r.id = rule))
+                  (SELECT did_writer(r.did, since, upto) FROM rules r WHERE r.id = rule))
           FROM plans, span),
     ARRAY(SELECT (file, dataset, writer) FROM span,
-              LATERAL (SELECT file, dataset, recent_writer(xmin, since, upto) AS writer FROM contents
-                       WHERE file = ANY($3::bigint[]) OFFSET 0) c WHERE writer > 0),
+              membership_writers($3::bigint[], since, upto)),
     ARRAY(SELECT (child, parent, writer) FROM span,
               LATERAL (SELECT child, parent, recent_writer(xmin, since, upto) AS writer FROM links
                        WHERE child = ANY(ARRAY(SELECT DISTINCT ancestor FROM above($4::bigint[]))) OFFSET 0) l);

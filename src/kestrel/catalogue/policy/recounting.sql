@@ -1,2 +1,2 @@
 -- name: uncounted
-SELECT DISTINCT file FROM kept_waiting(ARRAY(SELECT file FROM file_states WHERE file > $1 AND file <= $2 AND NOT counted));
+SELECT DISTINCT file FROM kept_waiting(ARRAY(SELECT file FROM states_between($1::bigint + 1, $2) WHERE NOT counted));

@@ -33,4 +33,4 @@ SELECT shortfall FROM rules WHERE id = $1;
 SELECT coalesce(sum(files), 0)::bigint FROM counters WHERE kind = 'rule' AND subject = $1;
 
 -- name: kind
-SELECT kind FROM dids WHERE id = $1;
+SELECT kind FROM did($1);

@@ -23,8 +23,8 @@ SELECT store, awaited FROM stored_elsewhere WHERE store = ANY($1::int[]) AND awa
 -- name: evictable
 -- Last copies are not.
 SELECT s.store, coalesce((SELECT count(*) FROM replica_notes WHERE store = s.store AND cached_at > 'epoch') * (
-    SELECT avg(CASE WHEN EXISTS (SELECT FROM file_states f, unpacked_replicas(f.replicas) r
-        WHERE f.file = sample.file AND r.state = 'available' AND r.store <> s.store OFFSET 0)
-        THEN (SELECT bytes FROM dids WHERE id = file) ELSE 0 END)
+    SELECT avg(CASE WHEN EXISTS (SELECT FROM state_of(sample.file) f, unpacked_replicas(f.replicas) r
+        WHERE r.state = 'available' AND r.store <> s.store OFFSET 0)
+        THEN (SELECT bytes FROM did(file)) ELSE 0 END)
     FROM (SELECT file FROM replica_notes WHERE store = s.store AND cached_at > 'epoch' LIMIT $2) sample), 0)::bigint
 FROM unnest($1::int[]) s (store);

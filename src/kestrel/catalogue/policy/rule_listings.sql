@@ -7,18 +7,19 @@ ORDER BY r.id + 0;
 
 -- name: covering
 SELECT * FROM (
-    SELECT r.* FROM (SELECT DISTINCT ancestor FROM above($1::bigint || ARRAY(SELECT dataset FROM contents WHERE file = $1))) up
+    SELECT r.* FROM (SELECT DISTINCT ancestor FROM above($1::bigint || ARRAY(SELECT dataset FROM datasets_of($1)))) up
     JOIN rules r ON r.did = up.ancestor AND NOT r.ended OFFSET 0) r
 WHERE id > $2 ORDER BY id LIMIT $3;
 
 -- name: subjects
-SELECT id, scope, name, upper(kind::text) FROM dids WHERE id = ANY($1::bigint[]);
+SELECT id, scope, name, upper(kind::text) FROM dids_of($1::bigint[]);
 
 -- name: locks
 SELECT l.rule, l.file, l.store, coalesce(l.store = ANY(good.stores), false),
-    CASE WHEN good.stores IS NULL THEN (SELECT state::text = 'registered' FROM dids WHERE id = l.file) ELSE false END
-FROM locks l, LATERAL (SELECT array_agg(store) AS stores FROM replicas WHERE file = l.file AND state = 'available') good
-WHERE l.file = ANY($1::bigint[]) AND l.rule + 0 = ANY($2::bigint[]) AND l.account <> 0;
+    CASE WHEN good.stores IS NULL THEN (SELECT state::text = 'registered' FROM did(l.file)) ELSE false END
+FROM locks_of_all($1::bigint[]) l,
+    LATERAL (SELECT array_agg(store) AS stores FROM replicas_of(l.file) WHERE state = 'available') good
+WHERE l.rule + 0 = ANY($2::bigint[]) AND l.account <> 0;
 
 -- name: failing
 SELECT t.* FROM unnest($1::bigint[]) r (id), LATERAL (

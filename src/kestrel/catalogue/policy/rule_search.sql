@@ -68,5 +68,5 @@ ORDER BY id;
 -- name: note_scopes
 -- A rule that goes meanwhile may leave its row, which leads nowhere.
 INSERT INTO rule_scopes SELECT r.id, d.scope
-FROM (SELECT id, did FROM rules WHERE id > $1 AND id <= $2) r, LATERAL (SELECT scope FROM dids WHERE id = r.did OFFSET 0) d
+FROM (SELECT id, did FROM rules WHERE id > $1 AND id <= $2) r, did(r.did) d
 ON CONFLICT DO NOTHING;

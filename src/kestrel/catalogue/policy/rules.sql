@@ -10,7 +10,7 @@ UPDATE rules SET by_upload = false, updated_at = catalogue_now() WHERE id = ANY(
 SELECT DISTINCT r.id FROM unnest($1::bigint[], $2::bigint[], $3::text[]) joined (dataset, file, store),
     LATERAL (SELECT id, created_at FROM rules WHERE did = joined.dataset AND NOT ended AND awaits_upload
                  AND clauses -> 0 ->> 'expression' = joined.store OFFSET 0) r
-WHERE joined.file IS NULL OR r.created_at <= (SELECT created_at FROM dids WHERE id = joined.file);
+WHERE joined.file IS NULL OR r.created_at <= (SELECT created_at FROM did(joined.file));
 
 -- name: note_upload
 UPDATE rules SET awaits_upload = false WHERE id = ANY($1::bigint[]) AND awaits_upload;

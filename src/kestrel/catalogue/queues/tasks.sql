@@ -34,7 +34,7 @@ DELETE FROM tasks WHERE id = ANY($2::bigint[]) AND coalesce(holder, 0) = $1::big
 -- A copy's destination answers for the waits that follow its own failures, and for the tries between two of those.
 UPDATE tasks t SET holder = NULL, deaths = 0, files = new.files::bigint[], due = catalogue_now() + make_interval(secs => delay),
     bytes = CASE WHEN cardinality(new.files::bigint[]) = cardinality(t.files) THEN t.bytes
-        ELSE (SELECT coalesce(sum(d.bytes), 0) FROM dids d WHERE d.id = ANY(new.files::bigint[])) END,
+        ELSE (SELECT coalesce(sum(d.bytes), 0) FROM dids_of(new.files::bigint[]) d) END,
     attempts = attempts + failures,
     error = CASE WHEN failures <> 0 OR attempts = 0 THEN new.error ELSE t.error END,
     blamed = CASE WHEN failures <> 0 OR attempts = 0 THEN new.blamed ELSE t.blamed END,

@@ -28,48 +28,48 @@ FROM (
 ) stated (kind, relation, name, owner, terms, more);
 
 -- name: erased
-SELECT id, 0, scope, name FROM dids d WHERE (id, 0) > ($1, $2) AND state::text = 'erased' AND id >> 48 = (SELECT id FROM this_cell)
+SELECT id, 0, scope, name FROM unsettled_dids d WHERE (id, 0) > ($1, $2) AND state::text = 'erased' AND id >> 48 = (SELECT id FROM this_cell)
 ORDER BY id LIMIT $3;
 
 -- name: other_alive
 -- Unless its own order or its dataset's is to erase it again.
 SELECT d.scope || ':' || d.name, (SELECT name FROM accounts WHERE id = d.owner), 'carried out', false
-FROM unnest($1::text[], $2::text[]) w (scope, name) JOIN names d USING (scope, name)
-WHERE NOT EXISTS (SELECT FROM erasures WHERE did = ANY(d.id || ARRAY(SELECT dataset FROM contents WHERE file = d.id)));
+FROM unnest($1::text[], $2::text[]) w (scope, name) CROSS JOIN live_named(w.scope, w.name) d
+WHERE NOT EXISTS (SELECT FROM erasures WHERE did = ANY(d.id || ARRAY(SELECT dataset FROM datasets_of(d.id))));
 
 -- name: written_off
-SELECT d.id, 0, d.scope, d.name FROM write_offs w JOIN dids d ON d.id = w.file WHERE (w.file, 0) > ($1, $2) ORDER BY w.file LIMIT $3;
+SELECT d.id, 0, d.scope, d.name FROM write_offs w CROSS JOIN did(w.file) d WHERE (w.file, 0) > ($1, $2) ORDER BY w.file LIMIT $3;
 
 -- name: other_not_written_off
 SELECT d.scope || ':' || d.name, (SELECT name FROM accounts WHERE id = d.owner), '', false
-FROM unnest($1::text[], $2::text[]) w (scope, name) JOIN names d USING (scope, name)
+FROM unnest($1::text[], $2::text[]) w (scope, name) CROSS JOIN live_named(w.scope, w.name) d
 WHERE NOT EXISTS (SELECT FROM write_offs WHERE file = d.id);
 
 -- name: spread
 -- This cell's collections that have a part in one of the cells $4.
 SELECT DISTINCT p.collection, 0, d.scope || ':' || d.name, a.name
-FROM parts p JOIN names d ON d.id = p.collection JOIN accounts a ON a.id = d.owner
+FROM parts p CROSS JOIN live_did(p.collection) d JOIN accounts a ON a.id = d.owner
 WHERE (p.collection, 0) > ($1, $2) AND p.cell = ANY($4::int[]) AND p.collection >> 48 = (SELECT id FROM this_cell) ORDER BY 1 LIMIT $3;
 
 -- name: closed
-SELECT d.id, 0, d.scope, d.name FROM collections c JOIN names d USING (id)
+SELECT d.id, 0, d.scope, d.name FROM collections c, live_did(c.id) d
 WHERE (c.id, 0) > ($1, $2) AND NOT c.open ORDER BY c.id LIMIT $3;
 
 -- name: other_open
 SELECT d.scope || ':' || d.name, (SELECT name FROM accounts WHERE id = d.owner), '', false
-FROM unnest($1::text[], $2::text[]) w (scope, name) JOIN names d USING (scope, name) JOIN collections c USING (id) WHERE c.open;
+FROM unnest($1::text[], $2::text[]) w (scope, name) CROSS JOIN live_named(w.scope, w.name) d JOIN collections c USING (id) WHERE c.open;
 
 -- name: unarrived
-SELECT id, 0, scope, name FROM dids WHERE (id, 0) > ($1, $2) AND state::text = 'provisional' ORDER BY id LIMIT $3;
+SELECT id, 0, scope, name FROM unsettled_dids WHERE (id, 0) > ($1, $2) AND state::text = 'provisional' ORDER BY id LIMIT $3;
 
 -- name: other_arrived
 SELECT d.scope || ':' || d.name, (SELECT name FROM accounts WHERE id = d.owner), d.bytes || ' bytes', false
-FROM unnest($1::text[], $2::text[]) w (scope, name) JOIN names d USING (scope, name)
-WHERE d.state = 'registered' OR EXISTS (SELECT FROM replicas r WHERE r.file = d.id AND r.state = 'archiving');
+FROM unnest($1::text[], $2::text[]) w (scope, name) CROSS JOIN live_named(w.scope, w.name) d
+WHERE d.state = 'registered' OR EXISTS (SELECT FROM replicas_of(d.id) r WHERE r.state = 'archiving');
 
 -- name: older_rules
 -- Those of the backup that will not end by themselves at once.
-SELECT r.id, 0, r.uuid, d.scope || ':' || d.name, a.name FROM rules r JOIN dids d ON d.id = r.did JOIN accounts a ON a.id = r.account
+SELECT r.id, 0, r.uuid, d.scope || ':' || d.name, a.name FROM rules r CROSS JOIN did(r.did) d JOIN accounts a ON a.id = r.account
 WHERE (r.id, 0) > ($1, $2) AND NOT r.ended AND (r.expires_at IS NULL OR r.locked OR r.expires_at > catalogue_now())
     AND r.created_at < $4 AND r.did >> 48 = (SELECT id FROM this_cell)
 ORDER BY r.id LIMIT $3;
@@ -87,32 +87,31 @@ SELECT name FROM stores WHERE NOT can_delete;
 SELECT name FROM stores;
 
 -- name: monotonic
-SELECT d.id, 0, d.scope, d.name FROM collections c JOIN names d USING (id)
+SELECT d.id, 0, d.scope, d.name FROM collections c, live_did(c.id) d
 WHERE (c.id, 0) > ($1, $2) AND c.monotonic ORDER BY c.id LIMIT $3;
 
 -- name: make_monotonic
-UPDATE collections c SET monotonic = true FROM unnest($1::text[], $2::text[]) w (scope, name) JOIN names d USING (scope, name)
+UPDATE collections c SET monotonic = true FROM unnest($1::text[], $2::text[]) w (scope, name) CROSS JOIN live_named(w.scope, w.name) d
 WHERE c.id = d.id AND NOT c.monotonic AND c.id >> 48 = (SELECT id FROM this_cell) RETURNING c.id;
 
 -- name: metadata
 -- It has no key, but takes a first and a last id.
 SELECT d.scope, d.name, m.key, m.value::text
-FROM (SELECT * FROM metadata_between($1, $2) ORDER BY did, key OFFSET 0) m JOIN names d ON d.id = m.did;
+FROM (SELECT * FROM metadata_between($1, $2) ORDER BY did, key OFFSET 0) m, live_did(m.did) d;
 
 -- name: other_metadata
 SELECT d.scope || ':' || d.name, (SELECT name FROM accounts WHERE id = d.owner), w.key || ' = ' || w.value, m.value IS NULL
 FROM unnest($1::text[], $2::text[], $3::text[], $4::text[]) w (scope, name, key, value)
-JOIN dids d USING (scope, name) LEFT JOIN LATERAL metadata_at(d.id, w.key) m ON true
+CROSS JOIN did_named(w.scope, w.name) d LEFT JOIN LATERAL metadata_at(d.id, w.key) m ON true
 WHERE d.state <> 'abandoned' AND d.state <> 'erased' AND m.value IS DISTINCT FROM w.value::jsonb;
 
 -- name: contents
 SELECT c.dataset, c.file, p.scope, p.name, m.scope, m.name, false
-FROM contents c JOIN names p ON p.id = c.dataset JOIN names m ON m.id = c.file
-WHERE (c.dataset, c.file) > ($1, $2) ORDER BY c.dataset, c.file LIMIT $3;
+FROM page_of_contents($1, $2, '-infinity', $3) c, did(c.dataset) p, did(c.file) m ORDER BY c.dataset, c.file;
 
 -- name: links
 SELECT l.parent, l.child, p.scope, p.name, m.scope, m.name, true
-FROM links l JOIN names p ON p.id = l.parent JOIN names m ON m.id = l.child
+FROM links l CROSS JOIN live_did(l.parent) p CROSS JOIN live_did(l.child) m
 WHERE (l.parent, l.child) > ($1, $2) AND l.child >> 48 = (SELECT id FROM this_cell) ORDER BY l.parent, l.child LIMIT $3;
 
 -- name: unattached
@@ -120,10 +119,10 @@ WHERE (l.parent, l.child) > ($1, $2) AND l.child >> 48 = (SELECT id FROM this_ce
 -- file back into its datasets, but no newer dataset into its containers.
 SELECT w.scope, w.name, w.member_scope || ':' || w.member_name
 FROM unnest($1::text[], $2::text[], $3::text[], $4::text[], $5::boolean[]) w (scope, name, member_scope, member_name, linked)
-LEFT JOIN dids m ON (m.scope, m.name) = (w.member_scope, w.member_name) AND m.state <> 'abandoned'
-LEFT JOIN dids p ON (p.scope, p.name) = (w.scope, w.name) AND p.state <> 'abandoned'
+LEFT JOIN did_named(w.member_scope, w.member_name) m ON true
+LEFT JOIN did_named(w.scope, w.name) p ON true
 WHERE coalesce(m.state <> 'erased', linked)
-    AND NOT EXISTS (SELECT FROM contents WHERE (file, dataset) = (m.id, p.id))
+    AND NOT EXISTS (SELECT FROM membership(m.id, p.id))
     AND NOT EXISTS (SELECT FROM links WHERE (parent, child) = (p.id, m.id));
 
 -- name: account_names
@@ -132,9 +131,8 @@ SELECT id, name FROM accounts;
 -- name: other_members
 SELECT p.scope || ':' || p.name, (SELECT name FROM accounts WHERE id = p.owner), m.scope || ':' || m.name, true
 FROM unnest($1::text[], $2::text[], $3::text[], $4::text[], $5::boolean[]) w (scope, name, member_scope, member_name, linked)
-JOIN dids p USING (scope, name) JOIN dids m ON (m.scope, m.name) = (w.member_scope, w.member_name)
-WHERE p.state <> 'abandoned' AND p.state <> 'erased' AND m.state <> 'abandoned' AND m.state <> 'erased'
-    AND NOT EXISTS (SELECT FROM contents WHERE (file, dataset) = (m.id, p.id))
+CROSS JOIN live_named(w.scope, w.name) p CROSS JOIN live_named(w.member_scope, w.member_name) m
+WHERE NOT EXISTS (SELECT FROM membership(m.id, p.id))
     AND NOT EXISTS (SELECT FROM links WHERE (parent, child) = (p.id, m.id));
 
 -- name: memberless

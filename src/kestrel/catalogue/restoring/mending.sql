@@ -22,7 +22,7 @@ WHERE c.id = new.id AND (c.servers, c.database, c.system) <> (new.servers, new.d
 
 -- name: last_ids
 -- For each cell's first id, the highest of its DIDs and of its rules that are here.
-SELECT (SELECT coalesce(max(id), 0) FROM dids WHERE id > first AND id < first + (1::bigint << 48)),
+SELECT (SELECT coalesce(max(id), 0) FROM last_ids(first + 1, first + (1::bigint << 48) - 1, 1)),
     (SELECT coalesce(max(id), 0) FROM rules WHERE id > first AND id < first + (1::bigint << 48))
 FROM unnest($1::bigint[]) WITH ORDINALITY each (first, n) ORDER BY n;
 
@@ -35,8 +35,8 @@ WHERE used >= nextval(sequence);
 SELECT file, scope, name FROM early_paths WHERE file > $1 ORDER BY file LIMIT $2;
 
 -- name: names
-SELECT id, scope, name FROM dids
-WHERE id > $1 AND id < (SELECT id + 1::bigint << 48 FROM this_cell) AND state <> 'abandoned' ORDER BY id LIMIT $2;
+SELECT page.id, d.scope, d.name
+FROM this_cell here, page_of_ids($1::bigint + 1, (here.id + 1::bigint << 48) - 1, $2) page, did(page.id) d ORDER BY page.id;
 
 -- name: rule_ids
 SELECT uuid FROM stated_rules WHERE uuid > $1 ORDER BY uuid LIMIT $2;

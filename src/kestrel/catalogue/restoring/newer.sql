@@ -3,26 +3,25 @@
 SELECT d.id, d.kind::text, d.scope, d.name, a.name, d.bytes,
     ARRAY(SELECT ARRAY['metadata', key || ' = ' || value::text] FROM metadata_of(d.id)
           UNION ALL SELECT ARRAY['closing', ''] FROM collections WHERE id = d.id AND NOT open
-          UNION ALL SELECT ARRAY['attachment', m.scope || ':' || m.name] FROM links JOIN names m ON m.id = child WHERE parent = d.id)
-FROM dids d JOIN accounts a ON a.id = d.owner
-WHERE d.id > $1 AND d.created_at > $2 AND d.state IN ('provisional', 'registered') ORDER BY d.id LIMIT $3;
+          UNION ALL SELECT ARRAY['attachment', m.scope || ':' || m.name] FROM links CROSS JOIN live_did(child) m WHERE parent = d.id)
+FROM page_of_births($1, $2, $3) page CROSS JOIN did(page.id) d JOIN accounts a ON a.id = d.owner ORDER BY d.id;
 
 -- name: orders
 -- Giving one another date leaves `asked_at`. So all count that this catalogue did not begin with.
 SELECT e.did, e.serial, d.scope, d.name, a.name, e.cause, CASE WHEN NOT begun AND due > catalogue_now() THEN due END
-FROM all_orders e JOIN names d ON d.id = e.did JOIN accounts a ON a.id = e.account
+FROM all_orders e CROSS JOIN live_did(e.did) d JOIN accounts a ON a.id = e.account
 WHERE (e.did, e.serial) > ($1, $2) AND e.did >= $1 AND e.did >> 48 = (SELECT id FROM this_cell)
     AND (e.asked_at > $3 OR e.serial >= (SELECT coalesce(max(first_serial), 0) FROM restores))
 ORDER BY 1, 2 LIMIT $4;
 
 -- name: same_orders
 SELECT d.scope, d.name, e.cause, CASE WHEN NOT begun AND due > catalogue_now() THEN due END
-FROM unnest($1::text[], $2::text[]) w (scope, name) JOIN names d USING (scope, name),
+FROM unnest($1::text[], $2::text[]) w (scope, name) CROSS JOIN live_named(w.scope, w.name) d,
     LATERAL (SELECT * FROM all_orders WHERE did = d.id OFFSET 0) e;
 
 -- name: rules
 SELECT r.*, d.scope || ':' || d.name AS target, a.name AS owner
-FROM rules r JOIN dids d ON d.id = r.did JOIN accounts a ON a.id = r.account
+FROM rules r CROSS JOIN did(r.did) d JOIN accounts a ON a.id = r.account
 WHERE r.id > $1 AND r.updated_at > $2 AND NOT r.ended AND r.did >> 48 = (SELECT id FROM this_cell) ORDER BY r.id LIMIT $3;
 
 -- name: same_rules
@@ -45,24 +44,24 @@ UNION ALL SELECT 'store', name, '' FROM stores;
 -- This catalogue's clock has stopped, and an upload's URL expires by the time of day.
 SELECT r.file, r.incarnation, r.path, s.name AS store, f.scope, f.name, f.bytes, f.adler32, f.md5, f.guid, a.name AS owner,
     r.state::text, r.state = 'uploading' AND r.keep_until + (SELECT reading - moment FROM clock) > wall_now() AS writable,
-    r.keep_until IS NULL AND NOT EXISTS (SELECT FROM locks l WHERE l.file = r.file AND (l.store = r.store OR l.store < 0) OFFSET 0) AS unpaid
-FROM replicas r JOIN names f ON f.id = r.file JOIN stores s ON s.id = r.store JOIN accounts a ON a.id = f.owner
+    r.keep_until IS NULL AND NOT EXISTS (SELECT FROM locks_of(r.file) l WHERE (l.store = r.store OR l.store < 0) OFFSET 0) AS unpaid
+FROM page_of_arrivals($1, $3, $4::bigint + 1) page CROSS JOIN replicas_of(page.file) r CROSS JOIN did(r.file) f
+    JOIN stores s ON s.id = r.store JOIN accounts a ON a.id = f.owner
 WHERE r.file >= $1 AND (r.file, r.incarnation) > ($1, $2)
     AND (r.state = 'available' AND r.verified_at > $3 OR r.state IN ('archiving', 'uploading'))
 ORDER BY r.file, r.incarnation LIMIT $4;
 
 -- name: memberships
 SELECT c.dataset, c.file, d.scope, d.name, a.name, f.scope, f.name
-FROM contents c JOIN names d ON d.id = c.dataset JOIN names f ON f.id = c.file JOIN accounts a ON a.id = d.owner
-WHERE (c.dataset, c.file) > ($1, $2) AND greatest(d.created_at, f.created_at) > $3
-ORDER BY c.dataset, c.file LIMIT $4;
+FROM page_of_contents($1, $2, $3, $4) c CROSS JOIN did(c.dataset) d CROSS JOIN did(c.file) f JOIN accounts a ON a.id = d.owner
+ORDER BY c.dataset, c.file;
 
 -- name: members_among
-SELECT file FROM contents WHERE dataset = $1 AND file = ANY($2::bigint[])
+SELECT file FROM datasets_of_all($2::bigint[]) WHERE dataset = $1
 UNION ALL SELECT child FROM links WHERE parent = $1 AND child = ANY($2::bigint[]);
 
 -- name: erased
-SELECT scope, name FROM unnest($1::text[], $2::text[]) wanted (scope, name) JOIN dids USING (scope, name)
+SELECT scope, name FROM unnest($1::text[], $2::text[]) wanted (scope, name) JOIN unsettled_dids USING (scope, name)
 WHERE state <> 'abandoned' AND state = 'erased';
 
 -- name: accounts

@@ -7,7 +7,7 @@ SELECT (SELECT count(*) FROM origins),
 
 -- name: add_facts
 INSERT INTO origin_facts
-SELECT dataset, file >> 14, array_agg(file) FROM contents GROUP BY 1, 2
+SELECT dataset, file >> 14, array_agg(file) FROM all_contents GROUP BY 1, 2
 UNION ALL SELECT parent, child >> 14, array_agg(child) FROM links GROUP BY 1, 2
 UNION ALL SELECT did, -1, array_agg(hashtextextended(key || ' = ' || value::text, 0)) || array_agg(hashtextextended(split_part(key, ' = ', 1), 0))
     FROM metadata_between(0, 9223372036854775807) GROUP BY 1
@@ -26,9 +26,9 @@ SELECT grid FROM origins ORDER BY id DESC LIMIT 1;
 -- name: own
 -- What is gone must have been there at first, and what is there must not.
 SELECT w.* FROM unnest($1::text[], $2::text[], $3::text[], $4::text[]) w (kind, name, account, detail)
-LEFT JOIN dids d ON (d.scope, d.name) = (split_part(w.name, ':', 1), substr(w.name, strpos(w.name, ':') + 1)) AND d.state <> 'abandoned'
-LEFT JOIN dids m ON (m.scope, m.name) = (split_part(w.detail, ':', 1), substr(w.detail, strpos(w.detail, ':') + 1))
-    AND m.state <> 'abandoned' AND w.kind IN ('attachment', 'detachment')
+LEFT JOIN did_named(split_part(w.name, ':', 1), substr(w.name, strpos(w.name, ':') + 1)) d ON true
+LEFT JOIN did_named(split_part(w.detail, ':', 1), substr(w.detail, strpos(w.detail, ':') + 1)) m
+    ON w.kind IN ('attachment', 'detachment')
 LEFT JOIN origin_facts f ON f.did = d.id
     AND f.block = coalesce(m.id >> 14, CASE w.kind WHEN 'closing' THEN -3 WHEN 'reopening' THEN -3 WHEN 'rule removal' THEN -2 ELSE -1 END)
 WHERE (w.kind IN ('detachment', 'metadata removal', 'reopening', 'rule removal')) = coalesce(

@@ -21,7 +21,7 @@ from kestrel.model.names import Did
 
 RECOVERED = "SELECT file FROM recovered_members WHERE dataset = $1 AND file = ANY($2::bigint[])"
 REMEMBER = "INSERT INTO recovered_members SELECT unnest($2::bigint[]), $1 ON CONFLICT DO NOTHING"
-CLOSED = "SELECT NOT c.open FROM names JOIN collections c USING (id) WHERE (scope, name) = ($1, $2)"
+CLOSED = "SELECT NOT c.open FROM live_named($1, $2) JOIN collections c USING (id)"
 DETACHED = """SELECT file FROM unnest($1::bigint[]) file
     WHERE EXISTS (SELECT FROM events_of(file) WHERE kind = 'content.detached' AND detail = $2)"""
 

@@ -44,7 +44,7 @@ WHERE rules.id = later.id AND (rules.expires_at, rules.clause_ends, rules.locked
 RETURNING rules.id;
 
 -- name: datasets_of
-SELECT file, dataset FROM contents WHERE file = ANY($1::bigint[]);
+SELECT file, dataset FROM datasets_of_all($1::bigint[]);
 
 -- name: owners
-SELECT d.scope, d.name, a.id, a.name FROM names d JOIN accounts a ON a.id = d.owner WHERE d.id = ANY($1::bigint[]);
+SELECT d.scope, d.name, a.id, a.name FROM live_dids($1::bigint[]) d JOIN accounts a ON a.id = d.owner;

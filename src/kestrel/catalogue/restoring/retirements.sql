@@ -3,7 +3,7 @@ SELECT id, leaver, heir FROM handovers WHERE finished AND NOT done ORDER BY id;
 
 -- name: collections
 -- One with a part outside the cells $4 is as the mending has made it, and may be newer than the retirement.
-SELECT id FROM dids d WHERE kind <> 'file' AND owner = $1 AND owner > 0 AND id >> 48 = $2
+SELECT id FROM collection_dids d WHERE kind <> 'file' AND owner = $1 AND owner > 0 AND id >> 48 = $2
     AND NOT EXISTS (SELECT FROM parts WHERE collection = d.id AND cell <> ALL($4::int[]) OFFSET 0) LIMIT $3;
 
 -- name: rules

@@ -14,9 +14,8 @@ from kestrel.catalogue.restoring.replaced import Replaced
 from kestrel.model.errors import Conflict
 from kestrel.model.names import Did
 
-_IDS = """SELECT scope, name, id || coalesce((SELECT was FROM recovered_datasets WHERE id = d.id), '{}')
-    FROM unnest($1::text[], $2::text[]) wanted (scope, name) JOIN dids d USING (scope, name)
-    WHERE state <> 'abandoned'"""
+_IDS = """SELECT d.scope, d.name, id || coalesce((SELECT was FROM recovered_datasets WHERE id = d.id), '{}')
+    FROM unnest($1::text[], $2::text[]) wanted (scope, name), did_named(wanted.scope, wanted.name) d"""
 _REMEMBER = """INSERT INTO recovered_datasets AS r VALUES ($1, $2)
     ON CONFLICT (id) DO UPDATE SET was = ARRAY(SELECT DISTINCT unnest(r.was || excluded.was))"""
 

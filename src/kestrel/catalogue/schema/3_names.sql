@@ -1,4 +1,4 @@
--- Names, collections, membership and metadata.
+-- Names, collections, membership and metadata. `dids` and `contents` lack the packed files: read them through `doors.sql`.
 
 CREATE TYPE did_kind AS ENUM ('file', 'dataset', 'container');
 
@@ -88,10 +88,6 @@ CREATE TABLE imported_dids (
     metadata   jsonb NOT NULL  -- As an import last found it, so that a repeat can tell which side has changed a key.
 );
 
-CREATE VIEW names AS
-SELECT id, created_at, bytes, adler32, owner, kind, state, guid, md5, scope, name
-FROM dids WHERE state IN ('provisional', 'registered');
-
 -- Each of the given DIDs with itself and every container above it.
 CREATE FUNCTION above(bigint[]) RETURNS TABLE (did bigint, ancestor bigint) LANGUAGE sql STABLE AS $$
     WITH RECURSIVE up (did, ancestor) AS (
@@ -110,7 +106,7 @@ $$;
 
 -- The accounts that own a DID: its maker's and its scope's.
 CREATE FUNCTION owners(bigint) RETURNS SETOF integer LANGUAGE sql STABLE AS $$
-    SELECT unnest(ARRAY[d.owner, coalesce(s.account, d.owner)]) FROM dids d LEFT JOIN scopes s ON s.name = d.scope WHERE d.id = $1
+    SELECT unnest(ARRAY[d.owner, coalesce(s.account, d.owner)]) FROM did($1) d LEFT JOIN scopes s ON s.name = d.scope
 $$;
 
 -- Takes the gate of each collection among these, in the order and by the keys of `Tx.lock`, and then reads them all.
@@ -121,15 +117,14 @@ RETURNS TABLE (id bigint, scope text, name text, kind did_kind, owner integer, s
 DECLARE
     ids bigint[] := ARRAY(
         SELECT id FROM (
-            SELECT id, kind, (id & 2147483647)::int AS key FROM unnest(of_scopes, own_names) wanted (scope, name)
-            JOIN names USING (scope, name) ORDER BY key OFFSET 0) named
+            SELECT id, kind, (id & 2147483647)::int AS key FROM unnest(of_scopes, own_names) wanted (scope, name),
+                live_named(wanted.scope, wanted.name) ORDER BY key OFFSET 0) named
         WHERE kind = 'file' OR (CASE WHEN exclusive THEN pg_advisory_xact_lock(gate, key)
                                 ELSE pg_advisory_xact_lock_shared(gate, key) END)::text = '');
 BEGIN
     RETURN QUERY
     SELECT d.id, d.scope, d.name, d.kind, d.owner, (SELECT account FROM scopes s WHERE s.name = d.scope), c.open, c.monotonic
-    FROM dids d LEFT JOIN collections c ON c.id = d.id
-    WHERE d.id = ANY(ids) AND d.state::text IN ('provisional', 'registered');
+    FROM live_dids(ids) d LEFT JOIN collections c ON c.id = d.id;
 END $$;
 
 -- Only the planner can tell from the pattern whether that index helps, and only a bitmap scan can read it.
@@ -137,13 +132,14 @@ CREATE FUNCTION collections_like(of_scope text, pattern text, most integer) RETU
 SET plan_cache_mode = force_custom_plan SET enable_bitmapscan = on AS $$
 BEGIN
     RETURN QUERY SELECT id FROM (
-        SELECT id, state FROM dids WHERE kind <> 'file' AND (of_scope IS NULL OR scope = of_scope) AND name ILIKE pattern OFFSET 0) d
+        SELECT id, state FROM collection_dids WHERE kind <> 'file' AND (of_scope IS NULL OR scope = of_scope) AND name ILIKE pattern OFFSET 0) d
     WHERE state = 'registered' AND id >> 48 = (SELECT id FROM this_cell) ORDER BY id DESC LIMIT most;
 END $$;
 
 CREATE FUNCTION note_former_datasets() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
-    INSERT INTO former_parents (child, parent, joined_at) SELECT file, dataset, joined_at FROM ended;
+    INSERT INTO former_parents (child, parent, joined_at) SELECT file, dataset, joined_at FROM ended
+    WHERE current_setting('kestrel.packing', true) IS DISTINCT FROM 'on';
     RETURN NULL;
 END $$;
 

@@ -1,4 +1,4 @@
--- Files with their replicas and locks. Only `copies.files` writes these and `contents`, while it holds the file.
+-- Files with their replicas and locks. Only `copies.files` and the packer write these and `contents`, while they hold the file.
 -- Per-file tables have no foreign keys, which would cost a look-up and a row lock for each file; `kestrel check` tests those references.
 
 CREATE EXTENSION pg_trgm;
@@ -255,56 +255,38 @@ RETURN int8send($1) || int4send($2) || set_byte('\x00', 0, array_position(replic
 CREATE FUNCTION packed_lock(bigint, integer, integer, boolean) RETURNS bytea LANGUAGE sql STABLE
 RETURN int8send($1) || int4send($2) || int4send($3) || boolsend($4);
 
--- For questions in SQL. Narrow them by file, since no other column has an index.
-CREATE VIEW replicas AS
-SELECT file, r.*,
-    CASE WHEN noted THEN (SELECT cached_at FROM replica_notes n WHERE (n.file, n.incarnation) = (f.file, r.incarnation)) END
-        AS cached_at,
-    CASE WHEN noted THEN (SELECT path FROM replica_notes n WHERE (n.file, n.incarnation) = (f.file, r.incarnation)) END
-        AS path,
-    f.replicas AS packed
-FROM file_states f, unpacked_replicas(f.replicas) r;
-
-CREATE VIEW locks AS SELECT file, l.* FROM file_states f, unpacked_locks(f.locks) l;
-
 -- For these files, the stores of `payers.kept_waiting` that are not `unlocked`, whether or not the file is `counted`.
 CREATE FUNCTION kept_waiting(wanted bigint[]) RETURNS TABLE (file bigint, store integer, counted boolean)
 LANGUAGE sql STABLE AS $$
-    SELECT f.file, loose.store, counted FROM file_states f,
+    SELECT f.file, loose.store, counted FROM states_of(wanted) f,
         LATERAL (SELECT array_agg(store) FILTER (WHERE state = 'available') AS present,
                      array_agg(store) FILTER (WHERE keep_until IS NOT NULL AND state NOT IN ('bad', 'leftover', 'deleting')) AS fresh
                  FROM unpacked_replicas(f.replicas)) r,
         LATERAL (SELECT array_agg(store) AS locked, bool_or(account <> 0 AND store <> ALL(present)) AS waits
                  FROM unpacked_locks(f.locks)) l,
-        LATERAL (SELECT store, cached_at FROM replicas WHERE waits AND file = f.file AND state = 'available'
+        LATERAL (SELECT store, cached_at FROM replicas_in(f.file, f.noted, f.replicas) WHERE waits AND state = 'available'
                  ORDER BY cached_at <= 'epoch' NULLS FIRST, keep_until IS NULL, store
                  OFFSET (0 > ALL(locked))::int) loose  -- With no lock at any store, the first is held anyway.
-    WHERE f.file = ANY(wanted) AND f.locks <> '' AND loose.store <> ALL(locked || fresh)
+    WHERE f.locks <> '' AND loose.store <> ALL(locked || fresh)
         AND (cardinality(present) = 1 OR coalesce(cached_at = 'epoch', true))
 $$;
-
--- What a look-up needs. `paths` are those that Kestrel did not choose, and `hidden` are kept from readers for now.
-CREATE VIEW listed_replicas AS
-SELECT file, replicas,
-    CASE WHEN noted THEN (SELECT jsonb_agg(jsonb_build_array(incarnation, path)) FROM replica_notes n WHERE n.file = f.file)
-        END AS paths,
-    -- The least file is asked for once, and spares most probes.
-    CASE WHEN file >= (SELECT min(file) FROM outages)
-        THEN ARRAY(SELECT incarnation FROM outages o WHERE o.file = f.file AND until > catalogue_now()) END AS hidden,
-    datasets
-FROM file_states f;
 
 -- One row of columns, on which both ends spend less than on a row for each file.
 CREATE TYPE file_columns AS (
     ids bigint[], scopes text[], names text[], sizes bigint[], adler32s bigint[], owners integer[], states did_state[],
     replicas bytea[], locks bytea[], datasets bytea[], keepers integer[], notes replica_notes[], written_off bigint[],
-    uncounted bigint[]);
+    uncounted bigint[], packed bigint[]);
 
--- One pass of each table's index is cheaper than a join, which descends one of them for each file.
-CREATE FUNCTION look_at(wanted bigint[]) RETURNS SETOF file_columns LANGUAGE sql STABLE AS $$
+-- Most files that are looked at are loose. For them one pass of each table's index is cheaper than a join, which
+-- descends one of them for each file.
+CREATE FUNCTION look_at(wanted bigint[]) RETURNS file_columns LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    seen file_columns;
+BEGIN
     SELECT ids, scopes, names, sizes, adler32s, owners, states, replicas, locks, datasets, keepers,
         CASE WHEN noted IS NOT NULL THEN ARRAY(SELECT n FROM replica_notes n WHERE n.file = ANY(noted)) END,
         CASE WHEN noted IS NOT NULL THEN ARRAY(SELECT file FROM write_offs WHERE file = ANY(noted)) END, uncounted
+    INTO seen
     FROM (SELECT array_agg(file) AS ids, array_agg(replicas) AS replicas, array_agg(locks) AS locks,
               array_agg(datasets) AS datasets, array_agg(file) FILTER (WHERE noted) AS noted,
               array_agg(file) FILTER (WHERE NOT counted) AS uncounted
@@ -312,8 +294,25 @@ CREATE FUNCTION look_at(wanted bigint[]) RETURNS SETOF file_columns LANGUAGE sql
         LATERAL (SELECT array_agg(scope) AS scopes, array_agg(name) AS names, array_agg(bytes) AS sizes,
                      array_agg(adler32) AS adler32s, array_agg(owner) AS owners, array_agg(state) AS states,
                      array_agg(keeper) AS keepers
-                 FROM (SELECT * FROM dids WHERE id = ANY(s.ids) ORDER BY id) sorted) d
-$$;
+                 FROM (SELECT * FROM dids WHERE id = ANY(s.ids) ORDER BY id) sorted) d;
+    IF cardinality(seen.names) = cardinality(wanted) THEN
+        RETURN seen;
+    END IF;
+    SELECT ids, scopes, names, sizes, adler32s, owners, states, replicas, locks, datasets, keepers,
+        CASE WHEN noted IS NOT NULL THEN ARRAY(SELECT n FROM replica_notes n WHERE n.file = ANY(noted)) END,
+        CASE WHEN noted IS NOT NULL THEN ARRAY(SELECT file FROM write_offs WHERE file = ANY(noted)) END, uncounted,
+        ARRAY(SELECT unnest(ids) EXCEPT SELECT unnest(seen.ids))
+    INTO seen
+    FROM (SELECT array_agg(file) AS ids, array_agg(replicas) AS replicas, array_agg(locks) AS locks,
+              array_agg(datasets) AS datasets, array_agg(file) FILTER (WHERE noted) AS noted,
+              array_agg(file) FILTER (WHERE NOT counted) AS uncounted
+          FROM (SELECT * FROM states_of(wanted) ORDER BY file) sorted) s,
+        LATERAL (SELECT array_agg(scope) AS scopes, array_agg(name) AS names, array_agg(bytes) AS sizes,
+                     array_agg(adler32) AS adler32s, array_agg(owner) AS owners, array_agg(state) AS states,
+                     array_agg(keeper) AS keepers
+                 FROM (SELECT * FROM dids_of(s.ids) ORDER BY id) sorted) d;
+    RETURN seen;
+END $$;
 
 -- Waits for the holds on `awaited`, in their order, and takes those on `tried` that are free. An advisory lock, unlike
 -- a row lock, writes nothing.
@@ -326,7 +325,7 @@ BEGIN
     IF cardinality(tried) > 0 THEN
         busy := ARRAY(SELECT id FROM unnest(tried) id WHERE NOT pg_try_advisory_xact_lock(id));
     END IF;
-    SELECT * INTO found_files FROM look_at(awaited || tried);
+    found_files := look_at(awaited || tried);
 END $$;
 
 CREATE FUNCTION bit_of(file bigint) RETURNS bit LANGUAGE sql IMMUTABLE RETURN B'1'::bit(512) >> (file & 511)::int;
@@ -350,12 +349,6 @@ RETURN coalesce(
         FROM store_files WHERE store = wanted AND block > after_file >> 9) counted
      WHERE so_far >= files ORDER BY block LIMIT 1),
     9223372036854775807);
-
--- Most files that have no replica at the store are passed over without being unpacked.
-CREATE FUNCTION replicas_at(wanted integer, first_file bigint, last_file bigint) RETURNS SETOF replicas
-LANGUAGE sql STABLE AS $$
-    SELECT * FROM replicas WHERE file = ANY(ARRAY(SELECT * FROM files_at(wanted, first_file, last_file))) AND store = wanted
-$$;
 
 -- What `with_held` adds to `charges_of`.
 CREATE FUNCTION held_by(payer integer, in_total boolean) RETURNS TABLE (store integer, bytes bigint)

@@ -100,7 +100,7 @@ LANGUAGE plpgsql STABLE ROWS 2 AS $$
 BEGIN
     RETURN QUERY SELECT greatest(
         (SELECT max((SELECT max(at) FROM window_restarts WHERE did = up.ancestor AND at <= w.until))
-         FROM above(e.did || ARRAY(SELECT dataset FROM contents WHERE file = e.did)) up),
+         FROM above(e.did || ARRAY(SELECT dataset FROM datasets_of(e.did))) up),
         (SELECT max(at) FROM rights_given WHERE account = e.account AND at <= w.until),
         (SELECT restarted FROM clock WHERE restarted <= w.until)), w.length
     FROM (TABLE former_windows UNION ALL SELECT setting, 'infinity') w;

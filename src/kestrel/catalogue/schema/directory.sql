@@ -3,6 +3,60 @@
 -- The first claim wins, and never changes. Names with the same key share a cell.
 CREATE TABLE directory (key bigint PRIMARY KEY, cell integer NOT NULL);
 
+-- Claims that have left `directory` to save room, in runs that do not overlap. Read both with `claimed_cell`.
+CREATE TABLE directory_runs (
+    up_to bigint PRIMARY KEY,  -- The run's greatest key.
+    keys  bigint[] STORAGE MAIN COMPRESSION lz4 NOT NULL,
+    cells integer[] STORAGE MAIN COMPRESSION lz4 NOT NULL
+) WITH (toast_tuple_target = 128, autovacuum_vacuum_scale_factor = 0.02);
+
+CREATE FUNCTION packed_claim(wanted bigint) RETURNS TABLE (cell integer) LANGUAGE sql STABLE AS $$
+    SELECT cells[array_position(keys, wanted)] FROM directory_runs WHERE up_to >= wanted ORDER BY up_to LIMIT 1
+$$;
+
+-- One row, with NULL if the key has no claim.
+CREATE FUNCTION claimed_cell(wanted bigint) RETURNS TABLE (cell integer) LANGUAGE sql STABLE AS $$
+    SELECT coalesce((SELECT cell FROM directory WHERE key = wanted), (SELECT cell FROM packed_claim(wanted)))
+$$;
+
+-- Like `refuse_packed_names`. A claim that waited for the packer is taken back, since the packed one was first.
+CREATE FUNCTION drop_second_claims() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+    DELETE FROM directory WHERE key = ANY(ARRAY(SELECT key FROM born, packed_claim(key) p WHERE p.cell IS NOT NULL));
+    RETURN NULL;
+END $$;
+
+CREATE TRIGGER unpacked AFTER INSERT ON directory REFERENCING NEW TABLE AS born EXECUTE FUNCTION drop_second_claims();
+
+-- Goes through the next so many loose claims from a key on, and returns the key to go on from, or NULL. Keys fall at
+-- random, so a run is written anew only if it gains `fewest`.
+CREATE FUNCTION pack_claims(first_key bigint, most integer, fewest integer) RETURNS bigint LANGUAGE plpgsql AS $$
+DECLARE
+    longest constant integer := 300;
+    page constant bigint[] := ARRAY(SELECT key FROM directory WHERE key >= first_key ORDER BY key LIMIT most + 1);
+    run record;
+    was directory_runs;
+BEGIN
+    IF NOT pg_try_advisory_xact_lock(64, 1) THEN
+        RETURN NULL;
+    END IF;
+    FOR run IN
+        SELECT array_agg(key) AS keys, coalesce(
+            (SELECT min(up_to) FROM directory_runs WHERE up_to >= key), (SELECT max(up_to) FROM directory_runs)) AS up_to
+        FROM unnest(page[:most]) key GROUP BY 2 HAVING count(*) >= fewest
+    LOOP
+        DELETE FROM directory_runs WHERE up_to = run.up_to RETURNING * INTO was;
+        WITH gone AS (DELETE FROM directory WHERE key = ANY(run.keys) RETURNING key, cell)
+        INSERT INTO directory_runs SELECT max(key), array_agg(key ORDER BY key), array_agg(cell ORDER BY key) FROM (
+            SELECT *, (row_number() OVER (ORDER BY key) - 1) * ((count(*) OVER () - 1) / longest + 1) / count(*) OVER () AS piece
+            FROM (TABLE gone UNION ALL SELECT * FROM unnest(was.keys, was.cells)) whole) cut
+        GROUP BY piece;
+    END LOOP;
+    RETURN page[most + 1];
+END $$;
+
+CREATE VIEW all_claims AS SELECT * FROM directory UNION ALL SELECT unnest(keys), unnest(cells) FROM directory_runs;
+
 -- In cell 0, from the first claim on: the cells among which the keys are shared out.
 CREATE TABLE directory_cells (ids integer[] NOT NULL);
 CREATE UNIQUE INDEX directory_cells_once ON directory_cells ((true));
@@ -57,7 +111,7 @@ BEGIN
             UNION ALL SELECT FROM vacant_names WHERE name = own_name);
     END IF;
     RETURN EXISTS (
-        SELECT FROM dids WHERE (scope, name) = (of_scope, own_name) AND state <> 'abandoned' AND id >> 48 = 0
+        SELECT FROM did_named(of_scope, own_name) WHERE id >> 48 = 0
         UNION ALL SELECT FROM early_paths WHERE (scope, name) = (of_scope, own_name) AND file >> 48 = 0
         UNION ALL SELECT FROM vacant_names WHERE name = of_scope || ':' || own_name);
 END $$;
@@ -73,10 +127,11 @@ BEGIN
     IF array_remove(wishes, NULL) <> '{}' AND (SELECT awaited IS NULL FROM this_start) THEN
         -- In one order, so that two batches cannot deadlock.
         INSERT INTO directory SELECT key, wish FROM unnest(keys, wishes, olds) asked (key, wish, is_old)
-        WHERE wish IS NOT NULL AND NOT is_old ORDER BY key ON CONFLICT DO NOTHING;
+        WHERE wish IS NOT NULL AND NOT is_old AND (SELECT cell FROM packed_claim(key)) IS NULL
+        ORDER BY key ON CONFLICT DO NOTHING;
     END IF;
     RETURN ARRAY(
-        SELECT CASE WHEN is_old THEN 0 ELSE (SELECT cell FROM directory d WHERE d.key = asked.key) END
+        SELECT CASE WHEN is_old THEN 0 ELSE (SELECT cell FROM claimed_cell(key)) END
         FROM unnest(keys, olds) WITH ORDINALITY asked (key, is_old, n) ORDER BY n);
 END $$;
 
@@ -103,7 +158,8 @@ DECLARE
     unwon text;
 BEGIN
     IF TG_TABLE_NAME = 'dids' THEN
-        made := ARRAY(SELECT scope || ':' || name FROM born WHERE kind = 'file' OR id >> 48 = here);
+        made := ARRAY(SELECT scope || ':' || name FROM born
+                      WHERE (kind = 'file' OR id >> 48 = here) AND NOT EXISTS (SELECT FROM pack_of(id)));
     ELSIF TG_TABLE_NAME = 'early_paths' THEN
         made := ARRAY(SELECT scope || ':' || name FROM born WHERE path IS NULL);  -- Any other was a file's of this cell.
     ELSE
@@ -120,7 +176,7 @@ CREATE FUNCTION note_vacant_name() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
     IF TG_TABLE_NAME = 'stated_rules' THEN
         INSERT INTO vacant_names VALUES (OLD.uuid::text) ON CONFLICT DO NOTHING;
-    ELSE
+    ELSIF current_setting('kestrel.packing', true) IS DISTINCT FROM 'on' THEN
         INSERT INTO vacant_names VALUES (OLD.scope || ':' || OLD.name) ON CONFLICT DO NOTHING;
     END IF;
     RETURN NULL;
@@ -146,7 +202,7 @@ BEGIN
             WHEN (coalesce(OLD.did, 0) >> 48 = 0) EXECUTE FUNCTION note_vacant_name();
     END IF;
     fixed := coalesce((SELECT ids FROM directory_cells),
-        CASE WHEN EXISTS (SELECT FROM dids UNION ALL SELECT FROM early_paths UNION ALL SELECT FROM stated_rules
+        CASE WHEN has_dids() OR EXISTS (SELECT FROM early_paths UNION ALL SELECT FROM stated_rules
                           UNION ALL SELECT FROM vacant_names) THEN '{0}'::integer[] END);
     IF (SELECT id FROM this_cell) = 0 AND fixed <> named_directory_cells() THEN
         RAISE check_violation USING MESSAGE = 'The cells of the directory can be named only while the catalogue is empty.';

@@ -1,11 +1,11 @@
 -- name: subject
 -- An erased name stays taken, and keeps its history.
-SELECT id, kind::text, state::text = 'erased' FROM dids WHERE scope = $1 AND name = $2 AND state <> 'abandoned';
+SELECT id, kind::text, state::text = 'erased' FROM did_named($1, $2);
 
 -- name: names
 -- A file that never arrived has no row, and the event of its end spells its name.
 SELECT named.id, coalesce(
-    (SELECT scope || ':' || name FROM dids WHERE id = named.id),
+    (SELECT scope || ':' || name FROM did(named.id)),
     (SELECT left(detail, -length(' never arrived')) FROM events_of(named.id) WHERE kind = 'file.abandoned' LIMIT 1))
 FROM unnest($1::bigint[]) named (id);
 
@@ -15,10 +15,10 @@ SELECT * FROM events_of($1) WHERE id > $2 ORDER BY id LIMIT $3;
 -- name: up
 -- Opens the next two statements: the collections that the file has been in, and when.
 WITH RECURSIVE up (did, since, until) AS (
-    SELECT $1::bigint, (SELECT created_at FROM dids WHERE id = $1), 'infinity'::timestamptz
+    SELECT $1::bigint, (SELECT created_at FROM did($1)), 'infinity'::timestamptz
     UNION
     SELECT parent, greatest(up.since, p.since), least(up.until, p.until) FROM up, LATERAL (
-        SELECT dataset, joined_at, 'infinity'::timestamptz FROM contents WHERE file = up.did
+        SELECT dataset, joined_at, 'infinity'::timestamptz FROM datasets_of(up.did), membership(up.did, dataset)
         UNION ALL SELECT parent, joined_at, 'infinity' FROM links WHERE child = up.did
         UNION ALL SELECT parent, joined_at, until FROM former_parents WHERE child = up.did OFFSET 0)
         p (parent, since, until))
@@ -47,7 +47,7 @@ WHERE id > $2 ORDER BY id LIMIT $3;
 SELECT did FROM beneath($1) ORDER BY did <> $1, did;
 
 -- name: files
-SELECT file FROM contents WHERE (dataset, file) > ($1, $2) AND dataset <= $1 ORDER BY dataset, file LIMIT $3;
+SELECT file FROM page_of_members($1, $2::bigint + 1, $3);
 
 -- name: of_files
 SELECT e.* FROM unnest($1::bigint[]) file, events_of(file) e WHERE (did, id) > ($2, $3) ORDER BY did, id LIMIT $4;

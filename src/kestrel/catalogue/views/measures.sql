@@ -19,9 +19,9 @@ WITH queued AS MATERIALIZED (
         SELECT id, store, files, bytes, since FROM tasks WHERE job = 'upload' AND holder IS NULL AND (due <= catalogue_now() OR attempts > 0)
         UNION ALL SELECT id, store, files, bytes, since FROM tasks WHERE job = 'upload' AND holder IS NOT NULL) t)
 SELECT 'upload', sum(files)::bigint, sum(bytes)::bigint, extract(epoch FROM catalogue_now() - min(since))::float8 FROM (
-    SELECT 1, (SELECT bytes FROM dids WHERE id = q.file), since
+    SELECT 1, (SELECT bytes FROM did(q.file)), since
     FROM (SELECT store, file, min(since) AS since FROM queued, unnest(files) file WHERE examined GROUP BY 1, 2) q,
-        LATERAL (SELECT FROM replicas r WHERE (r.file, r.store) = (q.file, q.store) AND state = 'uploading' LIMIT 1) open
+        LATERAL (SELECT FROM replicas_of(q.file) r WHERE r.store = q.store AND state = 'uploading' LIMIT 1) open
     UNION ALL SELECT cardinality(files), bytes, since FROM queued WHERE NOT examined) counted (files, bytes, since)
 HAVING count(*) > 0;
 
@@ -49,14 +49,14 @@ WHERE attempts > 0 AND attempts >= $1 AND job::text NOT IN ('copy', 'rescue')
     AND (blamed IS NOT NULL OR starts_with(error, $2)) GROUP BY t.job, 2, 3;
 
 -- name: unevaluated
-SELECT (SELECT scope || ':' || name FROM dids WHERE id = did), min(error)
+SELECT (SELECT scope || ':' || name FROM did(did)), min(error)
 FROM set_aside, LATERAL (SELECT did FROM pending WHERE id = item[1] OFFSET 0) p WHERE kind = 'pending' AND failures > 0 GROUP BY did;
 
 -- name: set_aside
 -- For each step, the items that have failed alone, and the first few by name. Then the loops that keep failing.
 SELECT step, items, ARRAY(
     SELECT coalesce(CASE kind
-        WHEN 'did' THEN (SELECT scope || ':' || name FROM dids WHERE id = item[1])
+        WHEN 'did' THEN (SELECT scope || ':' || name FROM did(item[1]))
         WHEN 'rule' THEN (SELECT 'rule ' || replace(uuid::text, '-', '') FROM rules WHERE id = item[1])
         WHEN 'store' THEN (SELECT name FROM stores WHERE id = item[1])
         WHEN 'account' THEN (SELECT name FROM accounts WHERE id = item[1]) END, kind || ' ' || item[1])
@@ -82,7 +82,7 @@ SELECT name FROM drains JOIN stores ON id = store WHERE NOT emptied;
 SELECT (SELECT name FROM stores WHERE id = store), count(*)
 FROM (SELECT DISTINCT file FROM (SELECT file FROM outages WHERE until > catalogue_now() ORDER BY until DESC LIMIT $1) latest) h,
     LATERAL (
-        SELECT min(store) AS store FROM replicas r WHERE r.file = h.file AND state = 'available'
+        SELECT min(store) AS store FROM replicas_of(h.file) r WHERE state = 'available'
         HAVING bool_and(EXISTS (
             SELECT FROM outages o WHERE (o.file, o.incarnation) = (r.file, r.incarnation) AND until > catalogue_now()))) sole
 GROUP BY store;

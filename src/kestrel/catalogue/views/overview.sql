@@ -37,9 +37,9 @@ WHERE kind = 'lost' AND files > 0 ORDER BY files DESC;
 WITH datasets AS MATERIALIZED (SELECT did FROM beneath($1))
 SELECT count(*) FROM (
     SELECT DISTINCT l.file FROM (SELECT file FROM losses WHERE outcome <= 'lost' UNION ALL SELECT file FROM write_offs WHERE wanted) l,
-        LATERAL (SELECT dataset FROM contents WHERE file = l.file OFFSET 0) c
+        LATERAL (SELECT dataset FROM datasets_of(l.file) OFFSET 0) c
     WHERE c.dataset IN (SELECT did FROM datasets)
-        AND NOT EXISTS (SELECT FROM replicas WHERE file = l.file AND state = 'available' OFFSET 0) LIMIT $2) lost;
+        AND NOT EXISTS (SELECT FROM replicas_of(l.file) WHERE state = 'available' OFFSET 0) LIMIT $2) lost;
 
 -- name: active
 SELECT r.id, busy.files::bigint FROM (
@@ -62,7 +62,7 @@ ORDER BY account DESC, id DESC LIMIT $3;
 SELECT id, created_at FROM rules WHERE id < $1 AND id >= $3 AND ended IS NOT TRUE ORDER BY id DESC LIMIT $2;
 
 -- name: described
-SELECT r.*, (SELECT scope || ':' || name FROM dids WHERE id = r.did) AS did_name,
+SELECT r.*, (SELECT scope || ':' || name FROM did(r.did)) AS did_name,
     (SELECT name FROM accounts WHERE id = r.account) AS account_name
 FROM unnest($1::bigint[]) WITH ORDINALITY wanted (id, n) JOIN rules r USING (id) WHERE r.ended IS NOT TRUE ORDER BY n;
 
@@ -70,13 +70,13 @@ FROM unnest($1::bigint[]) WITH ORDINALITY wanted (id, n) JOIN rules r USING (id)
 -- A common pattern finds enough among the newest. A rare one costs as much as it has matches.
 WITH recent AS MATERIALIZED (
     SELECT d.id FROM (SELECT id FROM collections WHERE id >= $4 AND id < $5 ORDER BY id DESC LIMIT 10 * $3::int) c,
-        LATERAL (SELECT id, scope, name FROM names WHERE id = c.id OFFSET 0) d
+        LATERAL (SELECT id, scope, name FROM live_did(c.id) OFFSET 0) d
     WHERE d.scope = coalesce($1, d.scope) AND d.name ILIKE $2 ORDER BY c.id DESC LIMIT $3)
 SELECT d.id, d.created_at, d.scope || ':' || d.name, d.kind::text, (SELECT name FROM accounts WHERE id = d.owner),
     total.files, total.bytes
 FROM unnest(CASE (SELECT count(*) FROM recent) WHEN $3 THEN ARRAY(TABLE recent) ELSE ARRAY(SELECT collections_like($1, $2, $3)) END)
     found (id)
-JOIN dids d USING (id)
+CROSS JOIN did(found.id) d
 LEFT JOIN LATERAL (
     SELECT coalesce(sum(files), 0)::bigint AS files, coalesce(sum(bytes), 0)::bigint AS bytes
     FROM counters WHERE kind = 'content' AND subject = d.id) total ON d.kind = 'dataset'

@@ -25,10 +25,11 @@ from kestrel.model.stores import Downtime
 from kestrel.model.timeline import Timeline, WallTime
 from kestrel.storage.tokens import new_signing_key
 
-_NEWEST_NAME = f"SELECT id, created_at FROM dids WHERE state = 'registered' AND {BORN_HERE} ORDER BY id DESC LIMIT 1"
+_NEWEST_NAME = f"SELECT d.id, d.created_at FROM this_cell here, last_registered({BORN_HERE}) newest, did(newest.id) d"
 _NEWEST_ACCOUNT = "SELECT id, created_at FROM accounts ORDER BY id DESC LIMIT 1"
 _NEWEST_MARK = "SELECT id, created_at FROM dump_marks ORDER BY id DESC LIMIT 1"
 _HAS = "SELECT true FROM {} WHERE id = $1 AND created_at = $2"
+_HAS_DOORS = "SELECT to_regproc('did') IS NOT NULL"  # The live catalogue may be from before there were packs.
 _HAS_MARK = "SELECT true FROM dump_marks WHERE created_at = $1"  # One that was handed on has another id.
 _WENT_BACK = "SELECT restored_with = '{}' FROM this_cell"  # It was closed because it lacks a cell that has joined.
 _NAME_IDS = "pg_get_serial_sequence('dids', 'id')"
@@ -248,6 +249,8 @@ async def _newest(tx: Tx) -> dict[str, asyncpg.Record]:
 
 async def _lacked(tx: Tx, rows: dict[str, asyncpg.Record]) -> dict[str, asyncpg.Record]:
     async def has(table: str, row: asyncpg.Record) -> object:
-        return await (tx.value(_HAS_MARK, row[1]) if table == "dump_marks" else tx.value(_HAS.format(table), *row))
+        if table == "dump_marks":
+            return await tx.value(_HAS_MARK, row[1])
+        return await tx.value(_HAS.format("did($1)" if table == "dids" and await tx.value(_HAS_DOORS) else table), *row)
 
     return {table: row for table, row in rows.items() if not await has(table, row)}
