@@ -44,3 +44,10 @@ Hashing the existing pages was weighed: it needs no such argument, but still loo
 
 Both were timed on a busy machine. A row's `xmin` would be cheaper than its hash, but a failover can give one out again.
 Summing without any lock was weighed: every steward would read every cell's row, which is quadratic in the cells.
+
+## Dumps
+
+Every dump lay in cell 0's tables for its grace period: by estimate 720 GB a week through its WAL, standbys and backup. A collected dump can be had again, so it now lies in an unlogged table.
+A folder or bucket was weighed. It would also spare cell 0's disk, but every cluster would need one that all auditors reach.
+
+**Cost.** A failover begins the grace period of each open collected dump again, which puts off the cleaning of dark files. Dumps are still compared twice, and not staggered.

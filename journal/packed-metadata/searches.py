@@ -39,6 +39,8 @@ ASKED = [
 
 async def look(db, url):
     async with connected(url) as connection:
+        await connection.execute("VACUUM ANALYZE")  # It ends any autovacuum, whose snapshot would keep dead rows.
+        print(await connection.fetchval("SELECT count(*) FROM metadata"), "loose rows")
         await connection.execute("VACUUM (FULL, ANALYZE) metadata, imported_dids")
         await connection.execute("VACUUM ANALYZE")
         sizes = {name: round(size / FILES) for name, size in await connection.fetch(SIZES)}

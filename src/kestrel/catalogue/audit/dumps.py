@@ -22,6 +22,7 @@ CLOCK_SKEW = timedelta(minutes=5)
 ABANDONED_AFTER = timedelta(days=1)
 MOST_FAILURES = 5
 INCOMPLETE, REPEATED = "It is incomplete", "It is dump"  # How the notes begin on one that may lack files.
+LOST = "The catalogue's server has crashed or changed since it was collected. The store is asked again."
 
 
 class Tally(NamedTuple):
@@ -65,10 +66,11 @@ async def is_still(tx: Tx, id_: int, state: DumpState) -> bool:
     return bool(await tx.value(SQL.hold_state, id_) == state)
 
 
-async def add_part(tx: Tx, id_: int, number: int, data: bytes) -> None:
+async def add_part(tx: Tx, id_: int, number: int, data: bytes, *, collected: bool = False) -> None:
+    """One that is `collected` lasts only as long as this server runs."""
     if not await is_still(tx, id_, DumpState.RECEIVING):
         raise UnsupportedOperation(f"Dump {id_} is {(await get(tx, id_)).state}, so it takes no more parts.")
-    await tx.execute(SQL.add_part, id_, number, data)
+    await tx.execute(SQL.add_part.format(table="collected_parts" if collected else "dump_parts"), id_, number, data)
 
 
 async def finish(tx: Tx, id_: int, parts: int) -> Dump:
@@ -163,6 +165,7 @@ async def stores_to_collect(tx: Tx) -> list[int]:
     None is while an auditor is behind with the store's last, or they would pile up and every finding come ever later.
     """
     await tx.execute(SQL.schedule_new_stores)
+    await tx.execute(SQL.collect_lost_again, LOST)
     due = await tx.column(SQL.stores_to_collect, tx.grid[AUDIT_EVERY])
     behind = set(await stores_to_judge(tx)) if due else set()
     return [store for store in due if store not in behind]

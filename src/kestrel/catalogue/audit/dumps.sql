@@ -16,19 +16,28 @@ SELECT * FROM dumps WHERE id = $1;
 SELECT state FROM dumps WHERE id = $1 FOR SHARE;
 
 -- name: add_part
-INSERT INTO dump_parts VALUES ($1, $2, $3) ON CONFLICT (dump, number) DO UPDATE SET data = excluded.data;
+INSERT INTO {table} VALUES ($1, $2, $3) ON CONFLICT (dump, number) DO UPDATE SET data = excluded.data;
 
 -- name: finish
 UPDATE dumps SET state = 'received', received_at = catalogue_now(), parts = $2 WHERE id = $1 AND state = 'receiving' RETURNING id;
 
 -- name: part_numbers
-SELECT number FROM dump_parts WHERE dump = $1 ORDER BY number;
+SELECT number FROM dump_parts WHERE dump = $1 UNION ALL SELECT number FROM collected_parts WHERE dump = $1 ORDER BY number;
 
 -- name: part
-SELECT data FROM dump_parts WHERE dump = $1 AND number = $2;
+SELECT data FROM dump_parts WHERE dump = $1 AND number = $2 UNION ALL SELECT data FROM collected_parts WHERE dump = $1 AND number = $2;
 
 -- name: drop_parts
-DELETE FROM dump_parts WHERE dump = $1;
+WITH collected AS (DELETE FROM collected_parts WHERE dump = $1) DELETE FROM dump_parts WHERE dump = $1;
+
+-- name: collect_lost_again
+-- A table loses all its rows at once, so the first part tells.
+WITH lost AS (
+    UPDATE dumps d SET state = 'refused', note = $1 WHERE state > 'receiving' AND state < 'judged' AND parts > 0
+        AND (SELECT true FROM collected_parts WHERE (dump, number) = (d.id, 0)
+             UNION ALL SELECT true FROM dump_parts WHERE (dump, number) = (d.id, 0)) IS NULL
+    RETURNING store)
+UPDATE dump_collection SET wanted = true WHERE store = ANY(ARRAY(TABLE lost));
 
 -- name: stores_to_inspect
 SELECT DISTINCT store FROM dumps WHERE state = 'received';

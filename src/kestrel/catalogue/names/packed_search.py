@@ -11,7 +11,7 @@ from kestrel.model.metadata import NUMBER, Condition
 
 Given = Callable[[object], str]  # Makes a value a parameter.
 
-FEW = 100  # Blocks. To begin with them is quick, whatever else the search has.
+FEW = 250  # Blocks. To begin with them is quick, whatever else the search has.
 MOST_COUNTED = 20_000
 SECONDS_A_BLOCK = 1e-4
 _VALUES = """(SELECT place, value, value #>> '{}' AS text, number_in(value) AS number

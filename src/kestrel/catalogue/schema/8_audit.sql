@@ -38,6 +38,14 @@ CREATE TABLE dump_parts (
     PRIMARY KEY (dump, number)
 );
 
+-- The same for a dump that its store can give again. It reaches no WAL, standby or base backup, and a crash empties it.
+CREATE UNLOGGED TABLE collected_parts (
+    dump   bigint NOT NULL REFERENCES dumps ON DELETE CASCADE,
+    number integer NOT NULL,
+    data   bytea STORAGE EXTERNAL NOT NULL,
+    PRIMARY KEY (dump, number)
+);
+
 CREATE TABLE dump_collection (
     store    integer PRIMARY KEY REFERENCES stores ON DELETE CASCADE,
     tried_at timestamptz NOT NULL DEFAULT catalogue_now(),

@@ -48,7 +48,7 @@ async def _save(context: Context, store: Store, path: str, chunks: AsyncIterator
     id_, count = await db.run(lambda tx: dumps.begin(tx, store.id, path)), 0
     try:
         while part is not None:
-            await db.run(partial(dumps.add_part, id_=id_, number=count, data=part))
+            await db.run(partial(dumps.add_part, id_=id_, number=count, data=part, collected=True))
             part, count = await anext(parts, None), count + 1
     except Exception:
         await db.run(partial(dumps.abandon, id_=id_), long=True)
