@@ -182,6 +182,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [A mark for links that stand still](stalled-links.md)
 - [Switches in expressions](switches.md)
 - [Work that fills in while the cluster serves](filling-in.md)
+- [Files' metadata is packed by key and block](packed-metadata.md)
 - [Listings, sweeps and restores that read little](reading-little.md)
 - [Accounting beside the main job](accounting.md)
 - [Defaults that fit the machine](fitting.md)
