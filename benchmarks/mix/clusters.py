@@ -67,7 +67,7 @@ def layout(shape):
 
 
 @contextmanager
-def own_cluster(shape, given, folder, stores_folder, ha, python_stores=False, cells=1, cores=None):
+def own_cluster(shape, given, folder, stores_folder, ha, python_stores=False, cells=1, cores=None, more_grid=""):
     """Unless it is given a `folder`, nothing is left afterwards. If it is, the logs are."""
     settings, grid = layout(shape)
     if cells > 1:
@@ -88,7 +88,7 @@ def own_cluster(shape, given, folder, stores_folder, ha, python_stores=False, ce
         stores = _scratch(stack, stores_folder or folder)
         (folder / "cluster" / "stores").symlink_to(stores)
         several = {"cells": cells} if cells > 1 else {}  # The checkouts that other.py times may know of none.
-        cluster = Cluster(folder / "cluster", settings | given, grid=grid, ha=ha, **several)
+        cluster = Cluster(folder / "cluster", settings | given, grid=grid + more_grid, ha=ha, **several)
         stack.callback(cluster.cli, "down", check=False, timeout=600)
         yield cluster.__enter__()
 
