@@ -1907,6 +1907,18 @@ MUTATIONS = {
         "",
         "transfers/test_readers.py::test_a_reader_is_used_only_while_it_passes_its_trial",
     ),
+    "sum-at-the-last-look": Mutation(
+        "verification/last_look.py",
+        " and await self._has_its_sum(store, doomed)",
+        "",
+        "audit/test_last_look.py::test_the_reaper_leaves_what_has_taken_an_adopted_files_place",
+    ),
+    "look-begins-after-the-question": Mutation(
+        "verification/overlaps.py",
+        "    if (key := (driver, ways)) not in _next_looks:",
+        "    if (key := (driver, ways)) in _looks:\n        return await _looks[key]\n    if key not in _next_looks:",
+        "audit/test_imported_deletions.py::test_nobody_is_answered_by_a_look_that_began_before_they_asked",
+    ),
     "readers-nonce": Mutation(
         "runner/readers.py",
         "found.nonce != order.nonce",

@@ -7,7 +7,7 @@ import pytest
 
 from kestrel.catalogue.views import measures
 from kestrel.daemons import evaluator, mover, reaper, verifier
-from kestrel.runner.worker import outcome_of
+from kestrel.runner.worker import outcome_of, remainder_of
 from kestrel.standin.spec import TapeSpec
 from kestrel.storage.tape import Locality
 from kestrel.verification import tape
@@ -93,3 +93,21 @@ async def test_another_tape_bears_witness_while_one_brings_nothing(start, tapes)
     async with rig.running(reaper):
         await rig.until_true(lambda: not rig.files_at("A"))
     assert len(rig.files_at("T")) == len(rig.files_at("U")) == 3
+
+
+async def test_those_that_find_no_room_line_up_and_cost_no_commit(start, monkeypatch):
+    monkeypatch.setattr(tape, "MOST_FILES", 1)
+    monkeypatch.setattr(tape, "RETURNS_A_SECOND", 0.01)
+    first, *others = await spare_at_a(rig := await start(T=STALLED), 4, "T")
+    [asked] = await one_try(rig, by := reaper.Reaper(rig.context), [first])
+    by.proofs._commit = Mock(side_effect=AssertionError)
+    again, *waiting = await one_try(rig, by, [first, *others])
+    assert sorted(round(one.delay, -2) for one in waiting) == [100, 200, 300]
+    assert [remainder_of(1, 0, {1: one}).pressing for one in (asked, again, *waiting)] == [True] * 2 + [False] * 3
+
+
+async def test_a_task_whose_recall_has_begun_goes_ahead_of_the_backlog(start):
+    await spare_at_a(rig := await start(T=STALLED), 2, "T")
+    assert await rig.value("SELECT min(urgency) FROM tasks WHERE job = 'reap'")
+    async with rig.running(reaper):
+        await rig.until("SELECT min(urgency) = 0 FROM tasks WHERE job = 'reap'")

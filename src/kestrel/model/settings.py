@@ -261,6 +261,6 @@ AUDIT_EVERY = _define("audit.every", "7d", parse_period, "How often dumps are co
 AUDIT_DARK_SHARE = _define(
     "audit.dark_share", "5%", parse_share, "With more of a store's files dark, their clean-up waits for an operator."
 )
-SCRUB_EVERY = _define("scrub.every", "30d", parse_period, "How long the scrubber takes over all replicas, or never.")
+SCRUB_EVERY = _define("scrub.every", "30d", parse_period, "The scrubber's shortest round over all replicas, or never.")
 SCRUB_FILES = _define("scrub.files_per_day", "500000", parse_positive, "The most replicas checked at a store.")
 SCRUB_BYTES = _define("scrub.bytes_per_day", "1TB", parse_size, "The most bytes really read at a store.")

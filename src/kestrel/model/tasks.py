@@ -72,5 +72,9 @@ class Recalling(Later):
     """Nothing is failing, but what the tape brings leaves its buffer again unless the task comes back in time."""
 
 
+class Awaited(Later):
+    """What a tape brings for it keeps others out of the buffer, so its task goes ahead of those that have not begun."""
+
+
 class Obstructed(Later):
     """Trying again will not help until something changes, so its rule is stuck at once."""

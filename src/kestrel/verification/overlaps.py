@@ -1,9 +1,10 @@
 """Finds one storage under two names, by the marker folders that show through both."""
 
 import asyncio
+import contextvars
 import logging
 import time
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from itertools import combinations
@@ -23,6 +24,9 @@ RETRY = 60.0
 AT_ONCE = 16
 
 Place = tuple[Store, str]  # A store, and a path under its root.
+_Look = asyncio.Task[bool | None]
+_looks: dict[object, _Look] = {}  # Under way, by driver and question.
+_next_looks: dict[object, _Look] = {}  # Yet to begin.
 
 
 def ends_with(long: str, short: str) -> bool:
@@ -36,7 +40,34 @@ async def one_copy(driver: Driver, first: Place, second: Place) -> bool | None:
     told: only a marker that shows at its own store proves anything by not showing at the other, and only if the
     other has its mount. So it is asked for there both before and after a sign of that. Equal paths are tried both ways,
     since a door that caches folders may not yet show the newer marker.
+
+    The answer is the same for all such paths of two stores, so one look serves all who ask before it begins.
     """
+    ways = tuple(
+        (outer.id, outer.url, outer.marker or long.partition("/")[0], long.removesuffix(short), inner.url, inner.marker)
+        for (outer, long), (inner, short) in ((first, second), (second, first))
+        if outer.id != inner.id and ends_with(long, short)
+    )
+    if not ways:
+        return False
+    if (key := (driver, ways)) not in _next_looks:
+        look = _in_turn(key, _looks.get(key), partial(_look, driver, first, second))
+        _next_looks[key] = asyncio.create_task(look, context=contextvars.Context())
+    return await asyncio.shield(_next_looks[key])
+
+
+async def _in_turn(key: object, earlier: _Look | None, look: Callable[[], Awaitable[bool | None]]) -> bool | None:
+    try:
+        await (asyncio.wait([earlier]) if earlier else asyncio.sleep(0))
+    finally:
+        _looks[key] = _next_looks.pop(key)
+    try:
+        return await look()
+    finally:
+        del _looks[key]
+
+
+async def _look(driver: Driver, first: Place, second: Place) -> bool | None:
     unknown = apart = False
     for (outer, long), (inner, short) in ((first, second), (second, first)):
         if outer.id != inner.id and ends_with(long, short):

@@ -10,6 +10,7 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
+from kestrel.catalogue.audit import probes
 from kestrel.catalogue.lifecycle import deletion, replicas
 from kestrel.catalogue.lifecycle.replicas import Observation, Verdict
 from kestrel.decisions.deletion import dooming, sparing
@@ -53,6 +54,7 @@ class Proofs:
         self._record = batched_writes(context.db, on_free_files(replicas.record, attrgetter("file")), IN_WAVES)
         # It asks for as long as its doubt lasts, so a reading that has begun will do.
         self._suspect = batched_writes(context.db, partial(replicas.suspect, afresh=False))
+        self._have_read = batched_writes(context.db, probes.ask_as_witnesses)
 
     def _wait_for(self, store: int, sick_since: datetime) -> float:
         """Grows with the outage, which is timed here because the catalogue's clock may have jumped since it began."""
@@ -169,14 +171,15 @@ class Proofs:
         here = stores[witness.store].tape or self._is_read_here(file, witness, doomed)
         if not here and (copiable := [one for one in unread if self._can_be_copied(task, file, one)]):
             return Intent(file, doomed, (copiable[0],), await self._read_by_copy(task, file, doomed, copiable[0]))
-        if not await self._lacks_only_a_witness(file, doomed):
+        begins_no_recall = len(unread) == 1 and self.readings.recalls.would_not_ask(witness)
+        if not begins_no_recall and not await self._lacks_only_a_witness(file, doomed):
             return None
         for other in (one for one in unread if witness.store in stalled and stores[one.store].tape and one != witness):
             with suppress(Later):  # Any of them may be the first to bring its copy.
                 return await self._read(file, doomed, other)
         if here:
             return await self._read(file, doomed, witness)
-        await self._suspect((file.id, witness.store))
+        await self._have_read((file.id, witness.store))
         raise Later(dooming.READ_FIRST)
 
     def _has_reader(self, file: File, witness: Replica) -> bool:

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -13,7 +13,7 @@ from kestrel.catalogue.queues.stage_requests import Staging
 from kestrel.model.byte_scale import scaled
 from kestrel.model.files import File, Replica, ReplicaState
 from kestrel.model.settings import RELOCATE_AFTER
-from kestrel.model.tasks import Later, Recalling
+from kestrel.model.tasks import LONGEST_RETRY, Later, Recalling
 from kestrel.runner.batcher import Batcher
 from kestrel.runner.context import Context
 from kestrel.storage.errors import StorageError
@@ -26,6 +26,7 @@ GATHERING = 0.02  # Seconds in which the files of one task ask, which tend to sh
 LONGEST_TURN = 2.0  # Seconds for which a request waits to be made. Its task's other files are not read meanwhile.
 SHORTEST_WAIT, LONGEST_WAIT = 0.5, 30.0  # Seconds between looks at a file. The longest is well within its pin.
 LOOKS_A_SECOND = 100  # At the files that have waited for some time.
+RETURNS_A_SECOND = 1000  # Of the files for which a store had no room. No drives bring as many.
 SLOW_READING = scaled(10_000_000)  # Bytes a second.
 UNASKED_FOR = 900.0  # Seconds, after which a recall's task has ended, or gone to another verifier.
 
@@ -106,10 +107,12 @@ class SingleRecalls:
         self.stagings = Stagings(context)
         self._locality = Localities(context)
         self._requests: dict[int, dict[int, _Request]] = defaultdict(dict)  # By store and incarnation.
+        self._open_requests: Counter[int] = Counter()  # By store.
         self._asking: dict[int, dict[int, _Wanted]] = defaultdict(dict)  # Likewise, for the next request.
         self._wanted: dict[int, _Wanted] = {}  # By incarnation.
         self._turns: dict[int, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._advanced_at: dict[int, float] = defaultdict(float)  # When a store last had a file that was done with.
+        self._line_ends: dict[int, float] = defaultdict(float)  # When the last that was turned away comes back.
         self._owing_since: dict[int, float] = {}  # Since when a store has had requests, and brought no file.
         self.stalled: set[int] = set()  # The stores at which that has lasted too long, until they bring one.
 
@@ -126,6 +129,8 @@ class SingleRecalls:
             self._owing_since[replica.store] = now
         elif patience is not None and now - self._owing_since[replica.store] > patience.total_seconds():
             self.stalled.add(replica.store)
+        if replica.incarnation not in self._wanted and not self._has_room(replica.store):
+            raise self._turned_away(replica.store, now)
         wanted = self._wanted.setdefault(replica.incarnation, _Wanted(file.id, replica, file.path(replica), since=now))
         wanted.asked_at = now
         if replica.incarnation in open_ and now - wanted.polled_at >= min(LONGEST_WAIT, (now - wanted.since) / 4):
@@ -139,6 +144,19 @@ class SingleRecalls:
         delay = min(LONGEST_WAIT, max(SHORTEST_WAIT, quiet / 4, crowded))
         why = "Its bytes are being recalled from tape."
         raise Later(why) if wanted.failing else Recalling(why, delay=delay)
+
+    def _turned_away(self, store: int, now: float) -> Recalling:
+        """They come back one after another, however many they are, and cost nothing meanwhile."""
+        self._line_ends[store] = end = min(max(self._line_ends[store], now) + 1 / RETURNS_A_SECOND, now + LONGEST_RETRY)
+        return Recalling("Its recall from tape waits for its turn.", delay=max(SHORTEST_WAIT, end - now))
+
+    def would_not_ask(self, replica: Replica) -> bool:
+        """Whether its recall has begun, or cannot now."""
+        open_ = self._requests.get(replica.store)
+        return bool(open_ and (replica.incarnation in open_ or not self._has_room(replica.store)))
+
+    def is_under_way(self, replica: Replica) -> bool:
+        return replica.incarnation in self._requests[replica.store]
 
     def has_failed(self, replica: Replica) -> bool:
         return (wanted := self._wanted.get(replica.incarnation)) is not None and wanted.has_failed
@@ -175,12 +193,13 @@ class SingleRecalls:
 
     def _has_room(self, store: int) -> bool:
         open_ = self._requests[store]
-        return len(open_) < MOST_FILES and len(set(open_.values())) < MOST_OPEN
+        return len(open_) < MOST_FILES and self._open_requests[store] < MOST_OPEN
 
     async def _make(self, store: int, group: list[_Wanted]) -> None:
         paths = list(dict.fromkeys(one.path for one in group))
         staging = await self.stagings.make(store, paths, max(one.hold for one in group))
         request = _Request(self._context, staging, len(group))
+        self._open_requests[store] += 1
         for one in group:
             self._requests[store][one.replica.incarnation] = request
             self._wanted[one.replica.incarnation] = one
@@ -193,6 +212,7 @@ class SingleRecalls:
     async def _leave(self, replica: Replica, path: str) -> None:
         if request := self._requests[replica.store].pop(replica.incarnation, None):
             request.left -= 1
+            self._open_requests[replica.store] -= not request.left
             await (request.release(path) if request.left else self.stagings.end(request.staging))
 
     async def end_needless(self) -> None:

@@ -3,7 +3,7 @@
 from kestrel.decisions.deletion import sparing
 from kestrel.decisions.deletion.dooming import RECALLING
 from kestrel.model.files import File, Replica
-from kestrel.model.tasks import Later
+from kestrel.model.tasks import Awaited, Later
 from kestrel.runner.context import Context
 from kestrel.runner.readers import NoAnswer
 from kestrel.storage.driver import Checked
@@ -54,7 +54,8 @@ class Readings:
         except Later as wait:
             if wait.blamed is None and wait.delay is not None:
                 name = self._context.db.grid.stores[witness.store].name
-                raise Later(f"Its witness at {name} {RECALLING}.", delay=wait.delay) from None
+                kind = Awaited if self.recalls.is_under_way(witness) else Later
+                raise kind(f"Its witness at {name} {RECALLING}.", delay=wait.delay) from None
             if wait.blamed is None:
                 raise
             return wait.reason.rstrip(".")

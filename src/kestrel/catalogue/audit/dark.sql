@@ -98,7 +98,7 @@ SELECT coalesce(sum(files), 0)::bigint FROM counters WHERE kind = 'stored' AND s
 -- name: review
 -- One statement, so that it sees each dump whole or not at all. The other cells have $6 replicas there.
 -- A path for which the store has given an error counts as dark, and is not waited for.
-WITH survey AS (
+WITH survey AS MATERIALIZED (
     SELECT count(*) FILTER (WHERE state = 'sighted' AND note IS NULL) AS unprobed,
         count(*) FILTER (WHERE approved_at IS NULL) > greatest($3::bigint, $2::float8 * (
             SELECT coalesce(sum(files), 0) + $6::bigint FROM counters WHERE kind = 'stored' AND subject = $1::int AND part = 0)) AS too_many

@@ -14,6 +14,7 @@ SQL = statements_beside(__file__)
 
 _READ_FAILED = "a read failed"
 _ONE_OF_MANY = "it was reported among many"
+_A_WITNESS = "it was read before another copy's deletion"
 _NOT_TO_BE_READ = "it was reported"
 
 
@@ -28,6 +29,13 @@ async def add(
     await tasks.enqueue(tx, queued)
     if ordered:
         await tx.execute(SQL.add, *zip(*ordered, strict=True), reason, dump)
+
+
+async def add_for_dump(tx: Tx, files: Collection[int], store: int, job: Job, finding: str, dump: int) -> None:
+    """Those that wait on an earlier dump's same finding get no second task."""
+    reason = f"dump {dump} {finding}"
+    waiting = await tx.column(SQL.found_again, store, sorted(files), finding, reason, dump)
+    await add(tx, [(file, store) for file in {*files} - {*waiting}], job, Urgency.ORDINARY, reason, dump)
 
 
 async def add_unsettled(tx: Tx, store: int, start: datetime, end: datetime) -> None:
@@ -46,12 +54,20 @@ async def latest_listed(
     return [(store, file, at) for store, file, at in rows], view
 
 
-async def ask(tx: Tx, pairs: Collection[tuple[int, int]], job: Job, urgency: Urgency, *, afresh: bool) -> None:
+async def ask_as_witnesses(tx: Tx, pairs: Collection[tuple[int, int]]) -> list[None]:
+    """Nothing is held against these, so they come after those that someone could not read."""
+    await ask(tx, pairs, Job.PROBE, Urgency.ORDINARY, afresh=False, why=_A_WITNESS)
+    return [None] * len(pairs)
+
+
+async def ask(
+    tx: Tx, pairs: Collection[tuple[int, int]], job: Job, urgency: Urgency, *, afresh: bool, why: str = ""
+) -> None:
     """Queues a look at replicas that someone could not read, unless one that is as good is queued.
 
     With `afresh`, no look that has begun will do.
     """
-    reason = _READ_FAILED if urgency is Urgency.REPAIR else _ONE_OF_MANY
+    reason = why or (_READ_FAILED if urgency is Urgency.REPAIR else _ONE_OF_MANY)
     as_good = None if job is Job.CHECK else [reason, _READ_FAILED]
     rows = await tx.rows(SQL.repeat, *zip(*sorted(pairs), strict=True), as_good, afresh) if pairs else []
     new = set(pairs) - {(row["file"], row["store"]) for row in rows}

@@ -9,6 +9,11 @@ WHERE (p.store, p.file) = (old.store, old.file) AND p.store = ANY($2) AND p.file
     AND coalesce(reason = ANY($3::text[]), true)
 RETURNING p.file, p.store;
 
+-- name: found_again
+UPDATE probes SET asked = asked + 1, reason = $4, dump = $5
+WHERE store = $1 AND file = ANY($2::bigint[]) AND reason = 'dump ' || dump || ' ' || $3::text
+RETURNING file;
+
 -- name: note_failures
 INSERT INTO probes AS p (file, store, reason, failed_at)
 SELECT *, 'it was scrubbed', catalogue_now() FROM unnest($1::bigint[], $2::int[])

@@ -34,6 +34,7 @@ class Doomed(NamedTuple):
     writer: int | None = None  # The file for which Kestrel made the path, if it is that file's replica.
     listed_at: datetime | None = None  # When that became available, if that was as soon as it was written.
     just_made: bool = False  # A scratch copy, in the hands of its maker.
+    most: int | None = None  # To look at, if not `MOST`.
 
 
 def doomed(file: File, replica: Replica, store: Store) -> Doomed:
@@ -71,9 +72,9 @@ async def of(tx: Tx, doomed: Sequence[Doomed]) -> list[Twins]:
     """Among this cell's replicas."""
     near = {id_: _near(tx, id_) for id_ in {one.store for one in doomed}}
     spelt = {id_: ",".join(map(str, stores)) for id_, stores in near.items()}
-    wanted = [(spelt[one.store], *one[:4], _suffix(one.path), MOST) for one in doomed]
+    wanted = [(spelt[one.store], *one[:4], _suffix(one.path), one.most or MOST) for one in doomed]
     alike = [row[0] for row in await tx.for_all(SQL.same_content, wanted)]
-    complete = [len(ids) < MOST for ids in alike]
+    complete = [len(ids) < asked[-1] for ids, asked in zip(alike, wanted, strict=True)]
     for one, ids in zip(doomed, alike, strict=True):
         ids += [suffix[0]] if (suffix := incarnation_of(one.path)) else []
     known = await files.look(tx, {id_ for ids in alike for id_ in ids})

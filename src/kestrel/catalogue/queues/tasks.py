@@ -22,6 +22,7 @@ class Remainder(NamedTuple):
     failures: int = 0  # To add to its attempts.
     error: str | None = None
     blamed: int | None = None
+    pressing: bool = False  # It is to go first from now on.
 
 
 async def enqueue(tx: Tx, queued: Mapping[Queue, Mapping[int, int]]) -> None:

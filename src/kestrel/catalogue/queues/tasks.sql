@@ -35,7 +35,7 @@ DELETE FROM tasks WHERE id = ANY($2::bigint[]) AND coalesce(holder, 0) = $1::big
 UPDATE tasks t SET holder = NULL, deaths = 0, files = new.files::bigint[], due = catalogue_now() + make_interval(secs => delay),
     bytes = CASE WHEN cardinality(new.files::bigint[]) = cardinality(t.files) THEN t.bytes
         ELSE (SELECT coalesce(sum(d.bytes), 0) FROM dids_of(new.files::bigint[]) d) END,
-    attempts = attempts + failures,
+    attempts = attempts + failures, urgency = CASE WHEN pressing THEN 0 ELSE urgency END,
     error = CASE WHEN failures <> 0 OR attempts = 0 THEN new.error ELSE t.error END,
     blamed = CASE WHEN failures <> 0 OR attempts = 0 THEN new.blamed ELSE t.blamed END,
     (excused, excused_attempts) = (
@@ -45,8 +45,8 @@ UPDATE tasks t SET holder = NULL, deaths = 0, files = new.files::bigint[], due =
         FROM (SELECT (attempts > 0 AND t.blamed = store AND strpos(t.error, no_room) = 0) IS TRUE) earlier (was),
             LATERAL (SELECT CASE WHEN failures = 0 THEN was
                 ELSE new.blamed = store AND strpos(new.error, no_room) = 0 END) latest (stays))
-FROM unnest($1::bigint[], $2::bigint[], $3::text[], $4::float8[], $5::int[], $6::text[], $7::int[], $8::text[])
-    new (worker, id, files, delay, failures, error, blamed, no_room)
+FROM unnest($1::bigint[], $2::bigint[], $3::text[], $4::float8[], $5::int[], $6::text[], $7::int[], $8::bool[], $9::text[])
+    new (worker, id, files, delay, failures, error, blamed, pressing, no_room)
 WHERE t.id = new.id AND coalesce(t.holder, 0) = new.worker
 RETURNING t.rule, t.attempts;
 

@@ -109,6 +109,7 @@ def show(name: str) -> None:
         "Holds": holds,
         "On the way in or out": output.size(passing) if passing else None,
         "Capacity": "unlimited" if one["capacity"] is None else output.size(one["capacity"]),
+        "Scrubbing": None if one["files"] is None else _scrubbing(one),
         "Space report": _space_report(one),
         "Attributes": " ".join(f"{key}={value}" for key, value in sorted(one["attributes"].items())) or None,
     }
@@ -126,6 +127,20 @@ def uploads_at(one: dict[str, Any]) -> str:
 def _reader(found: tuple[str, str | None]) -> str:
     url, problem = found
     return f"{url}, not used: {problem}" if problem else url
+
+
+def _scrubbing(one: dict[str, Any]) -> str:
+    def every(days: float | None) -> str:
+        if days is None:
+            return "never"
+        return f"every {days / 365:,.0f} years" if days > 1000 else f"every {days:.3g} days" if days != 1 else "daily"
+
+    checked, read = every(one.get("checked_in_days")), every(one.get("read_in_days"))
+    return (
+        "never"
+        if checked == "never"
+        else f"each file is checked {checked}, and read {read}".replace("read never", "never read")
+    )
 
 
 def _space_report(one: dict[str, Any]) -> str | None:

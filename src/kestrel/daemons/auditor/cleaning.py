@@ -22,6 +22,7 @@ from kestrel.storage.errors import Failure, StorageError
 from kestrel.verification.last_look import Enclaves, Fate, Judged, LastLook
 
 PROBING_REST = 1.0  # Seconds. Another cell's last probe does not wake this one's auditors.
+PAGES_AT_ONCE = 4  # So that the store has work while others wait for the catalogue.
 _AFTER = {
     Fate.GONE: DarkState.DELETED,
     Fate.NOT_FOUND: DarkState.SUSPECTED,
@@ -56,12 +57,27 @@ class Cleaner:
 
     async def go_through(self, state: DarkState) -> None:
         """A file that the store refuses holds up no other. A store that does not answer ends the pass."""
-        after = UUID(int=0)
-        while page := await self._db.read(partial(dark.page, store=self._store.id, state=state, after=after)):
-            await self._deal_with(page)
+        after, pages = UUID(int=0), set[asyncio.Task[None]]()
+        try:
+            while page := await self._db.read(partial(dark.page, store=self._store.id, state=state, after=after)):
+                pages.add(asyncio.create_task(self._deal_with(page)))
+                await self._until_fewer(pages, PAGES_AT_ONCE)
+                after = page[-1].key
+            await self._until_fewer(pages, 1)
+        except Exception:
+            await asyncio.gather(*pages, return_exceptions=True)  # What they have deleted is to go on record.
+            raise
+        finally:
+            for unfinished in pages:
+                unfinished.cancel()
+
+    async def _until_fewer(self, pages: set[asyncio.Task[None]], than: int) -> None:
+        while len(pages) >= than:
+            done, _ = await asyncio.wait(pages, return_when=asyncio.FIRST_COMPLETED)
+            pages.remove(page := done.pop())
+            page.result()
             if self.failure and self.failure.kind in (Failure.UNREACHABLE, Failure.TIMEOUT):
                 raise self.failure
-            after = page[-1].key
 
     async def _deal_with(self, page: list[DarkFile]) -> None:
         sightings = await asyncio.gather(*(self._noting_failure(file, self._look_at(file)) for file in page))
@@ -103,8 +119,8 @@ class Cleaner:
         sighting = await self._sum(sighting) if may_be_a_copy else sighting
         if sighting.bytes is None or sighting.file.state is DarkState.SIGHTED:
             return sighting
-        doubt = await self._last_look.shared(self._doomed(sighting))
-        return sighting._replace(doubt=doubt or await self._enclaves.around(sighting.file.path))
+        doubt, adler32 = await self._last_look.shared(self._doomed(sighting))
+        return sighting._replace(adler32=adler32, doubt=doubt or await self._enclaves.around(sighting.file.path))
 
     def _doomed(self, one: Sighting) -> Doomed:
         return Doomed(self._store.id, one.file.path, one.bytes or 0, one.adler32, unapproved=not one.file.approved_at)

@@ -31,7 +31,7 @@ from kestrel.model.audit import UNFINISHED, Dump, DumpState, is_data_path, is_re
 from kestrel.model.errors import InvalidObject, NotFound
 from kestrel.model.files import ReplicaState
 from kestrel.model.stores import Store
-from kestrel.model.tasks import Job, Urgency
+from kestrel.model.tasks import Job
 from kestrel.runner.context import Context
 from kestrel.verification.checks import fault_of
 
@@ -125,8 +125,7 @@ class Judgement:
 
         async def add(tx: Tx, ids: list[int]) -> None:
             for there, own in (await parts.by_home(tx, ids, int)).items():
-                pairs = [(id_, dump.store) for id_ in own]
-                await probes.add(there, pairs, job, Urgency.ORDINARY, f"dump {dump.id} {finding}", dump.id)
+                await probes.add_for_dump(there, own, dump.store, job, finding, dump.id)
 
         return await self._record(pages, add)
 

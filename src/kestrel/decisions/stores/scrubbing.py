@@ -4,6 +4,24 @@ from collections.abc import Sequence
 from random import Random
 from typing import NamedTuple
 
+from kestrel.model.grid import Grid
+from kestrel.model.settings import SCRUB_BYTES, SCRUB_EVERY, SCRUB_FILES
+from kestrel.model.stores import Store
+
+
+class Rounds(NamedTuple):
+    """The days that the scrubber takes over all of a store's replicas, at its budgets. None for never."""
+
+    checking: float | None
+    reading: float | None
+
+
+def rounds(grid: Grid, store: Store, files: int, size: int) -> Rounds:
+    if not (every := grid[SCRUB_EVERY]) or not store.can_read:
+        return Rounds(None, None)
+    checking = max(every.total_seconds() / 86400, files / grid[SCRUB_FILES])
+    return Rounds(checking, None if store.tape or not grid[SCRUB_BYTES] else max(checking, size / grid[SCRUB_BYTES]))
+
 
 class Share(NamedTuple):
     """File ids."""

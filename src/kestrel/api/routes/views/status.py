@@ -15,6 +15,7 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.views import measures, summing
 from kestrel.decisions.reports.problems import Problem, problems
 from kestrel.decisions.reports.upload_waits import upload_waits
+from kestrel.decisions.stores import scrubbing
 from kestrel.decisions.stores.store_habits import is_asked_to_sync, move_problem, seal_of, syncs_pulls
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.grid import Grid
@@ -57,6 +58,8 @@ class StoreInfo(msgspec.Struct):
     uploads_wait: str | None  # Why an upload there waits out the settling, and what would end that.
     exclusive: bool
     readers: Mapping[str, str | None]  # By URL: why it is not used, or null if it is.
+    checked_in_days: float | None  # The scrubber's round over all its replicas, at its budgets. Null for never.
+    read_in_days: float | None  # The same for reading them, which alone finds rot. Both are null if the totals are.
     silent_cells: Sequence[int]  # For want of which its totals are null.
 
 
@@ -121,6 +124,7 @@ def _stores(grid: Grid, contents: Mapping[int, Contents], silent: Sequence[int],
             waits.get(store.id),
             bool(store.exclusive),
             {url: store.reader_tests.get(url, "it has not been tried yet") or None for url in store.readers},
+            *((None, None) if silent else scrubbing.rounds(grid, store, *contents[store.id][:2])),
             silent,
         )
         for store in sorted(grid.stores.values(), key=lambda store: store.name)
