@@ -12,12 +12,12 @@ A deleter says what it judged, commits, and hands that to `LastLook.delete`.
 | The path | Goes only if |
 |---|---|
 | Was made by Kestrel | No listed replica may be another name for it. It is made once, for one file, so its name proves whose bytes it has |
-| Is the site's, or dark | Also, the store is [exclusive](exclusive-stores.md), and now shows the size and date that it showed when the bytes were judged |
+| Is the site's, or dark | Also, the store is [exclusive](exclusive-stores.md), and now gives the file's checksum, or shows the size and date that it showed when the bytes were judged |
 | Is the site's, or has a twin, and is not found | Never: no DELETE is sent |
 
 | Question | Answer | Why not otherwise |
 |---|---|---|
-| When is the checksum asked for? | Before the witness, between two looks at size and date | After the commit, summing a large file would outlast the delete token each time |
+| When is the checksum asked for? | Just before the DELETE, [in one request](imported-deletions.md). Over 5 GB, or after a try that failed: before the witness, between two looks at size and date | After the commit, summing a large file would outlast the delete token each time |
 | Which stores are searched for links? | All but exclusive ones of another site, S3, and for a path on disk, tape | WebDAV gives a link and a mirror that kept its dates the same answers. Searching all would leave every mirrored tree undeletable. Searching only equal `site`s would miss stores that name none |
 | Could registration refuse a link to Kestrel's file? | No | It would need an index of all files by content, paid for by every upload |
 | Must each deletion ask every cell? | Only near a store with `adopts`, which cell 0 records before the first registration | Otherwise one absent cell would stop all deletion. After an upgrade cell 0's steward finds it out, since no cell's migration sees the others |

@@ -16,9 +16,12 @@ class Rounds(NamedTuple):
     reading: float | None
 
 
+NEVER = Rounds(None, None)
+
+
 def rounds(grid: Grid, store: Store, files: int, size: int) -> Rounds:
     if not (every := grid[SCRUB_EVERY]) or not store.can_read:
-        return Rounds(None, None)
+        return NEVER
     checking = max(every.total_seconds() / 86400, files / grid[SCRUB_FILES])
     return Rounds(checking, None if store.tape or not grid[SCRUB_BYTES] else max(checking, size / grid[SCRUB_BYTES]))
 

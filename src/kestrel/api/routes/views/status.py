@@ -124,7 +124,7 @@ def _stores(grid: Grid, contents: Mapping[int, Contents], silent: Sequence[int],
             waits.get(store.id),
             bool(store.exclusive),
             {url: store.reader_tests.get(url, "it has not been tried yet") or None for url in store.readers},
-            *((None, None) if silent else scrubbing.rounds(grid, store, *contents[store.id][:2])),
+            *(scrubbing.NEVER if silent else scrubbing.rounds(grid, store, *contents[store.id][:2])),
             silent,
         )
         for store in sorted(grid.stores.values(), key=lambda store: store.name)
