@@ -21,7 +21,11 @@ ROLES = ("reaper", "auditor", "verifier", "catalogue")
 SCOPE, SPARE, KEPT, TAPE = "expiry", "S0001", "S0002", "TAPE"
 DATASET = 100  # Files.
 LONG = 1200  # Seconds.
-_TAPE = f'[stores.{TAPE}]\ntype = "tape"\nsite = "archive"\nstandin = {{ drives = 64, mount_delay = "0.01s" }}\n'
+_TAPE = f"""[stores.{TAPE}]
+type = "tape"
+site = "archive"
+standin = {{ drives = 64, mount_delay = "0.01s", archive_delay = "0s" }}
+"""
 
 
 def plant(cluster, store, name):

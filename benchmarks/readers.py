@@ -49,9 +49,8 @@ async def measure(issuer, site, url, sums, processes):
         await asyncio.gather(*(read(path, md5) for path in sums))
         rate = sum(size for size, _ in sums.values()) / (time.monotonic() - began) / 1e6
         reader, store = ((after - then) / len(sums) for after, then in zip(cpu_of(processes), before, strict=True))
-        print(
-            f"{'with MD5' if md5 else 'adler32 '}: {rate:.0f} MB/s; CPU a file: reader {reader:.2f} s, XRootD {store:.2f} s"
-        )
+        sums_taken = "with MD5" if md5 else "adler32 "
+        print(f"{sums_taken}: {rate:.0f} MB/s; CPU a file: reader {reader:.2f} s, XRootD {store:.2f} s")
     await http.close()
     await driver.close()
 
