@@ -101,7 +101,7 @@ async def test_a_replica_that_shows_through_a_linked_folder_stays(rig, audit):
 
 async def test_the_reaper_deletes_no_leftover_that_may_be_its_own_witness(rig, audit, monkeypatch):
     """As one that version 0.2 adopted."""
-    monkeypatch.setattr(LastLook, "shared", AsyncMock(return_value=(None, None)))
+    monkeypatch.setattr(LastLook, "shared", AsyncMock(side_effect=lambda doomed: (None, doomed.adler32)))
     file, root = await rig.upload("f", "A"), rig.sites["A"].root
     (root / "link").symlink_to("t")
     path = file.path(file.replicas[0])
