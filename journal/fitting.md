@@ -18,6 +18,20 @@ The API gets more processes than it can fill, since look-ups queue in one that i
 | The WAL does not grow with the fitted memory | It follows a given `catalogue.memory`. By that rule 32 cores would keep 60 GiB, on a disk of which nothing is known |
 | A variable, beside the setting | Tests and the demo start `kestrel up` in many ways, and some of them an older release, which would refuse the setting |
 
+## Fewer processes, once look-ups went in lists
+The first rule gave 8 cores three API processes and no registrar. Three sizes ran side by side at K = 10, once, with the pauses of a busy cluster, on a machine with a load of 90. Figures are ms of CPU for K = 1.
+
+| API processes, registrars | All | API and registrar | PostgreSQL | Look-ups' p99 under 50 ms |
+|---|---|---|---|---|
+| 1, 0 | 106 | 38 | 32 | No, 84 |
+| 1, 1 | 106 | 21 and about 19 | 31 | Yes |
+| 3, 0 | 155 | 65 | 53 | Yes |
+
+So a registrar costs nothing and halves the API's share, while each further API process has batches of its own. A machine now has a registrar from 4 cores on, and one of each for every 5 cores.
+At 7 of K for each core, that leaves either about 70% busy. The larger sizes follow from these shares, and were not timed against others.
+
+The pauses were whole only once Kestrel's processes used 3 cores, which on a machine of 4 they never do. Below 12 cores that threshold now shrinks with the machine.
+
 ## Deployments
 `kestrel deploy` cannot see the machines, yet must fix the catalogue's connections, which only a restart raises.
 

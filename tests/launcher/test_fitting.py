@@ -37,7 +37,7 @@ def planned(**request):
 def test_the_manuals_table_is_what_a_machine_gets(machine):
     section = (Path(__file__).parents[2] / "docs/local-cluster.md").read_text().split("## Sizes")[1].split("##")[0]
     rows = [line.strip("| ").split(" | ") for line in section.splitlines() if line.startswith("| ")][1:]
-    assert len(rows) == 5
+    assert len(rows) == 6
     for cores, *counts, memory in rows:
         machine(int(cores.split()[-1]))
         plan, (amount, unit) = planned(), memory.split()
@@ -73,7 +73,7 @@ def test_what_is_given_wins(machine, monkeypatch):
     monkeypatch.setenv(fitting.CEILING, "2")
     assert set(planned().processes_in(0).values()) == {1}
     plan = planned(settings={"machine.cores": "16", "processes.reaper": "0", "catalogue.memory": "2GiB"})
-    assert (plan.processes_in(0)["api"], plan.processes_in(0)["reaper"]) == (5, 0)
+    assert (plan.processes_in(0)["api"], plan.processes_in(0)["reaper"]) == (3, 0)
     assert (plan.sizing.memory, plan.sizing.wal_megabytes) == (2 * GIB, 2048)
     monkeypatch.setenv(fitting.CEILING, "0")
     with pytest.raises(LaunchError, match="KESTREL_CORES is '0'"):
@@ -103,7 +103,7 @@ def test_a_deployed_catalogue_has_connections_for_machines_of_any_size(machine, 
     plans = [Plan.load(each) for each in deploy(tmp_path / "cluster.toml", Directory(tmp_path / "site"))]
     connections = plans[0].sizing.connections
     machine(cores)
-    assert [plan.processes_in(0)["api"] for plan in plans[3:]] == [2 if cores == 2 else 24, 38]
+    assert [plan.processes_in(0)["api"] for plan in plans[3:]] == [1 if cores == 2 else 16, 25]
     assert plans[1].sizing.connections == connections
     assert connections > CONNECTIONS_PER_PROCESS * sum(sum(plan.processes_in(0).values()) for plan in plans)
 
@@ -127,4 +127,4 @@ def test_a_cell_allows_the_connections_that_128_api_processes_were_seen_to_use(m
 
 def test_up_starts_the_processes_that_fit(start_cluster):
     cluster = start_cluster({"machine.cores": 5}, grid="[stores.A]")
-    assert (len(cluster.processes("api")), len(cluster.processes("expirer"))) == (2, cluster.cells)
+    assert (len(cluster.processes("registrar")), len(cluster.processes("expirer"))) == (1, cluster.cells)

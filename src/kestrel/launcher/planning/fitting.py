@@ -17,17 +17,21 @@ MEMORY_A_CORE = 2 << 30  # A core with less does not count, which keeps a laptop
 LEAST_MEMORY = 512 << 20
 SMALL = 8  # Cores. Each further one brings the catalogue `LEAST_MEMORY`.
 TENTHS = {"api": 4, "daemons": 3, "catalogue": 3}  # Of a cluster's CPU, under the daily mix.
-# On a machine that runs all three parts. An API process must stay a third idle, or look-ups queue in it.
-CORES_A_PROCESS = {"api": 2.5, REGISTRAR: 5, "mover": 6, "reaper": 6, "evaluator": 14, "verifier": 32}
+# On a machine that runs all three parts. Few, busy processes take far less CPU than many, since their batches are full.
+CORES_A_PROCESS = {"api": 5, REGISTRAR: 5, "mover": 6, "reaper": 6, "evaluator": 14, "verifier": 32}
+CORES_AN_API_WITH_CELLS = 3.5  # A call then costs it more.
+CORES_FOR_A_REGISTRAR = 4
 
 
-def processes(role: str, cores: int, parts: Collection[str] = tuple(TENTHS), cells: int = 1) -> int:
-    """For each of the `cells` that share a machine which runs those `parts`."""
+def processes(
+    role: str, cores: int, parts: Collection[str] = tuple(TENTHS), cells: int = 1, *, several: bool = False
+) -> int:
+    """For each of the `cells` that share a machine which runs those `parts`. The cluster may have `several`."""
     whole = cores * 10 / sum(TENTHS[part] for part in parts)
-    count = max(1, math.ceil(whole // CORES_A_PROCESS.get(role, math.inf) / cells))
-    if role == "api":  # Registrars take over half of their work.
-        return count - processes(REGISTRAR, cores, parts) // 2
-    return 0 if role == REGISTRAR and whole <= SMALL else count
+    each = CORES_AN_API_WITH_CELLS if role == "api" and several else CORES_A_PROCESS.get(role, math.inf)
+    if role == REGISTRAR and whole < CORES_FOR_A_REGISTRAR:
+        return 0
+    return max(1, round(whole / each) if role in ("api", REGISTRAR) else math.ceil(whole // each / cells))
 
 
 def catalogue_memory(cores: int, servers: int) -> int:

@@ -98,7 +98,8 @@ class Plan(msgspec.Struct, kw_only=True):
         parts = {"api" if each == "api" else "daemons" for each in self.roles}
         cells = set(self.cell_numbers if self.daemon_cells is None else self.daemon_cells) - set(self.directories)
         sharing = 1 if role in API_ROLES else max(1, len(cells))
-        return fitting.processes(role, cores, {*parts, "catalogue"} if self._servers else parts, sharing)
+        parts = {*parts, "catalogue"} if self._servers else parts
+        return fitting.processes(role, cores, parts, sharing, several=bool(self.cells))
 
     @property
     def sizing(self) -> Sizing:
