@@ -1,6 +1,7 @@
 """What a small cluster gets done at several times its limit, and how soon it is itself again.
 
     python -m benchmarks.overload [--times 3 10] [--failover] [--impatient] [--cells 3] [--only upload rule]
+    python -m benchmarks.overload --cores 3 --lose 1 --times 1
 
 Kestrel and its catalogue are confined to a few cores, so that ten times their limit is cheap to send. K = 1 is 100
 look-ups, 23 uploads (each copied once) and a rule on ten files a second, from 40 accounts by Zipf's law.
@@ -114,6 +115,25 @@ def confined(options):
         yield cluster
 
 
+@contextmanager
+def with_fewer_cores(cluster, lost):
+    own = psutil.Process(cluster.processes("api")[0]["pid"]).cpu_affinity()
+
+    def confine(cores):
+        for process in [each for row in cluster.processes() for each in _with_children(row["pid"])]:
+            with suppress(psutil.Error):
+                if set(process.cpu_affinity()) <= set(own):
+                    process.cpu_affinity(cores)
+
+    confine(own[lost:])
+    yield
+    confine(own)
+
+
+def _with_children(pid):
+    return [process := psutil.Process(pid), *process.children(recursive=True)]
+
+
 def fill(cluster):
     """Returns each account's token."""
     old = [background.Dataset(f"d{n}", users.OLD_FILES, (STORES[n % len(STORES)],)) for n in range(users.OLD_DATASETS)]
@@ -137,10 +157,12 @@ def find_limit(load, k):
 
 def flood(cluster, load, limit, times, options):
     flooding = dict.fromkeys(options.only, limit * times)
+    (starving := ExitStack()).enter_context(with_fewer_cores(cluster, options.lose))
     onset, _ = load.offer(SLICE, limit, **flooding)  # What is begun in a flood takes some seconds to end.
     began, _ = load.offer(options.seconds / 2, limit, **flooding)
     with cluster.held(*cluster.node(cluster.primary())) if options.failover else ExitStack():
         _, ended = load.offer(options.seconds / 2, limit, **flooding)
+        starving.close()
         slices, normal = [], 0
         while normal < 2 and len(slices) < options.recovery / SLICE:
             slices.append(span := load.offer(SLICE, limit / 2))
@@ -168,6 +190,7 @@ def verify(cluster, load):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--cores", type=int, default=2)
+    parser.add_argument("--lose", type=int, default=0, help="so many of those cores are gone during each flood")
     parser.add_argument("--cells", type=int, default=1)
     parser.add_argument("--limit", type=float, help="the K at which it just keeps up, if that is known")
     parser.add_argument("--first", type=float, default=4, help="the K from which the limit is sought")

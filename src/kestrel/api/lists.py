@@ -9,6 +9,7 @@ import logging
 import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from contextvars import Context as Variables
 from functools import partial
 from typing import Any, Protocol
@@ -20,8 +21,9 @@ from kestrel.api.batching import relaying
 from kestrel.api.batching.sheaves import LISTERS, Lister, Sheaf, Work
 from kestrel.api.call import CONFIRMED_FOR, Call
 from kestrel.api.gate.admission import FEW_VALUES, Admission, slowed
-from kestrel.api.gate.outages import from_stock_client, would_rather_wait
+from kestrel.api.gate.outages import from_stock_client
 from kestrel.api.gate.refusals import USUAL, Refusals, usual_reply
+from kestrel.api.router import Router
 from kestrel.api.table import Route, Who, all_routes
 from kestrel.model.errors import KestrelError, ServiceUnavailable
 from kestrel.net.server import Request, Response
@@ -34,6 +36,7 @@ log = logging.getLogger(__name__)
 class Alone(Protocol):
     """The path of a single call, by the stage at which it is joined."""
 
+    def is_one_too_many(self, request: Request, route: Route) -> bool: ...
     async def answer(self, request: Request, read_at: float = 0) -> Response: ...
     async def see_through(self, call: Call, work: Callable[[], Awaitable[Response]]) -> Response: ...
     async def after_line(self, call: Call, path_values: list[str], raw: bytes) -> Response: ...
@@ -47,6 +50,7 @@ class Lists:
         self._context, self._shared, self._alone = context, shared, alone
         self._admission, self._refusals = admission, refusals
         self._authenticator: Authenticator = shared[Authenticator]
+        self._router = Router(all_routes())
         self._routes = {
             (route.method, route.path): route
             for route in all_routes()
@@ -54,39 +58,48 @@ class Lists:
             and route.body
             and not (route.parameters or route.query or route.hashes or route.who in (Who.PUBLIC, Who.ADMIN))
         }
-        self._arrived: list[tuple[Route, Request, float]] = []
+        self._arrived: list[tuple[Route, Request, float, bool]] = []
         self._let_in: dict[str, list[Call]] = defaultdict(list)  # By path.
         self._tasks: set[asyncio.Task[None]] = set()
 
     def take(self, request: Request, read_at: float = 0) -> bool:
         """For a request that has come whole. False if it is none for a list."""
         route = self._routes.get((request.method, request.raw_path))
-        if not route or request.query or not inputs.small_body(request, route, FEW_VALUES):
+        if not (listed := bool(route and not request.query and inputs.small_body(request, route, FEW_VALUES))):
+            route = self._route_in_a_flood(request)
+        if not route:
             return False
         if not self._arrived:
             asyncio.get_running_loop().call_soon(self._admit_all, context=Variables())
         request.label = route.label
-        self._arrived.append((route, request, read_at))
+        self._arrived.append((route, request, read_at, listed))
         return True
+
+    def _route_in_a_flood(self, request: Request) -> Route | None:
+        """Any call is then taken, so that it can be refused with no task. One that is not goes on by itself."""
+        if self._admission.intake.swamped or self._admission.impatience.refuses_some:
+            with suppress(KestrelError):
+                return self._router.find(request.method, request.raw_path)[0]
+        return None
 
     def _admit_all(self) -> None:
         arrived, self._arrived, now = self._arrived, [], time.monotonic()
-        for route, request, read_at in arrived:
+        for route, request, read_at, listed in arrived:
             try:
-                self._admit(route, request, read_at, now)
+                self._admit(route, request, read_at, now, listed)
             except Exception:
                 log.exception("call %s was not let in", request.id)
                 request.answer(replies.error_reply(KestrelError(replies.OWN_ERROR)))
 
-    def _admit(self, route: Route, request: Request, read_at: float, now: float) -> None:
+    def _admit(self, route: Route, request: Request, read_at: float, now: float, listed: bool) -> None:
         admission, intake = self._admission, self._admission.intake
-        if not (known := self._authenticator.remembered(request, now)) or old_clients.is_too_old(request):
-            request.go_alone(partial(self._alone.answer, read_at=read_at))
-            return
-        if intake.swamped and not would_rather_wait(request) and intake.turns_away(route, known.caller.id, now):
+        if intake.swamped and self._alone.is_one_too_many(request, route):
             return self._refusals.in_list(USUAL, request.answer)
         if admission.impatience.turns_away(request):
             return request.answer(usual_reply(1))
+        if not (known := listed and self._authenticator.remembered(request, now)) or old_clients.is_too_old(request):
+            request.go_alone(partial(self._alone.answer, read_at=read_at))
+            return
         call = Call(self._context, self._shared, request, route)
         call.act_as(known)
         call.read_at, call.light = read_at or now, route.looks_up

@@ -34,6 +34,10 @@ class Impatience:
     def note_hang_up(self, request: Request) -> None:
         self._hang_ups[_client_of(request)] += 1
 
+    @property
+    def refuses_some(self) -> bool:
+        return bool(self._refused)
+
     def turns_away(self, request: Request) -> bool:
         if not self._refused or not 0 < request.number <= STALE_CALLS:  # One that was relayed has no number.
             return False

@@ -1,14 +1,22 @@
 """What a store needs before a user's new file is accepted there."""
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Iterator
+from contextlib import suppress
 
 from kestrel.api.call import Call
-from kestrel.model.errors import ServiceUnavailable, UnsupportedOperation
+from kestrel.model.errors import RSENotFound, ServiceUnavailable, UnsupportedOperation
 from kestrel.model.settings import RESTORED_AT
 from kestrel.model.stores import Store
 from kestrel.net.clock import clock
 from kestrel.storage.errors import OffMarker, StorageError
 from kestrel.verification.markers import Renewal
+
+
+def named(call: Call, names: Iterable[str]) -> Iterator[Store]:
+    """Those that are known. The upload's transaction refuses the others."""
+    for name in names:
+        with suppress(RSENotFound):
+            yield call.grid.store_named(name, hint=False)
 
 
 def _is_owed_a_marker(store: Store) -> bool:
@@ -22,8 +30,8 @@ def is_ready(call: Call, store: Store) -> bool:
 
 async def require_ready(call: Call, stores: Collection[str]) -> None:
     """For an upload. Until a store shows its marker, the bytes could land on a bare mount point."""
-    for store in call.grid.stores.values():
-        if store.name in stores and _is_owed_a_marker(store):
+    for store in named(call, stores):
+        if _is_owed_a_marker(store):
             call.stand_aside()
             try:
                 await call.context.new_markers(call.context.driver, store)

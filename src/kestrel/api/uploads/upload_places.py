@@ -15,7 +15,7 @@ from kestrel.api.cells.name_cells import Cells, presenting
 from kestrel.api.gate.outages import RUCIOS_PATIENCE
 from kestrel.api.uploads import writer_marks
 from kestrel.api.uploads.claims import claims_on
-from kestrel.api.uploads.new_files import is_ready, require_ready
+from kestrel.api.uploads.new_files import is_ready, named, require_ready
 from kestrel.catalogue.db.database import side_by_side
 from kestrel.catalogue.lifecycle import signed_uploads, spread_uploads, upload_steps, uploads
 from kestrel.catalogue.lifecycle.upload_steps import Step
@@ -96,9 +96,7 @@ async def start_in_list(
     if not (first := next(iter(wanted), None)):
         return
     names = {upload.store for upload in wanted.values()}
-    stores = {
-        store.name: store for store in first.grid.stores.values() if store.name in names and is_ready(first, store)
-    }
+    stores = {store.name: store for store in named(first, names) if is_ready(first, store)}
     births = {call: spread_uploads.birth(upload) for call, upload in wanted.items() if upload.store in stores}
     grown: set[Did] = set()
 
