@@ -1,6 +1,6 @@
 # Who pays for the copies that a waiting rule keeps
 
-**Status: built.** While any rule lacks a copy of a file, the file's owner or keeper pays for its copies that have no lock.
+**Status: built.** While any rule lacks a copy of a file, the file's owner or keeper pays for its copies that have no lock. If only other accounts' rules wait, one of those is the keeper.
 
 ## The problem
 
@@ -13,7 +13,7 @@ But a pause, or a `--source` with no copy, makes it endless. So [an account kept
 |---|---|
 | Give the copy a `keep_until`, so that it is paid for like an upload | Built, and taken back. That field also means "an upload" to claims, drains and the reaper. A stranger's rule was still free |
 | Hand the released lock to the waiting rule, as a `leaving` one | Built, and left out. If the old rule goes first, there is no lock to hand on. It also kept a tape copy for longer than before |
-| Charge the waiting rule's account | Not built. It may have no quota at that store, so the charge must pass a limit or be refused |
+| Charge the waiting rule's account | Left out at first, since it may have no quota at that store. But then [a stranger could block an owner's uploads](bugs/strangers-copy-uses-owners-quota.md), so it was built on top of the choice below |
 | Hold the copies while *no* lock is met | Written first, since that is the condition in `sparing.spare`. But the reaper also keeps a rule's only source, and copies at an unmet rule's stores. One met rule at a cheap store would have made tape free again |
 | Hold them while *any* lock is unmet | **Chosen.** It covers each of those reasons, and can be told from the file's row alone, as a counter must |
 
@@ -33,7 +33,6 @@ So each row has a flag, `counted`, which the migration adds in constant time. Th
 
 ## What it costs
 
-- A stranger's waiting rule keeps the owner paying, [even for copies that the stranger made](bugs/strangers-copy-uses-owners-quota.md).
 - A guard copy is paid for while a rule waits, as one for tape does. The file's row does not tell it from any other copy.
 - A spare copy that the reaper is free to take is also paid for until it has gone, if another copy of the file is still missing.
 - A rule's sources count against its account's other rules and uploads until they have been copied, as its uploads always did.

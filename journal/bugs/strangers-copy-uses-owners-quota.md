@@ -1,17 +1,18 @@
 # A copy that a stranger made, and keeps, uses the owner's quota
 
-**Known issue (broken promise).** While another account's rule waits, a file's owner pays for each copy that no rule locks, even those that the other account made. Only that account or an administrator can end the wait.
-
-**Open.** The owner's part came with [the charge for waits](../paying-for-waits.md). In 0.5 nobody paid for these copies.
+**Fixed.** It came with [the charge for waits](../paying-for-waits.md), and was in no release.
 
 **Found by** an independent test, by a model.
 
-**How it shows.** Ada keeps a file at A, and has room for one more. Bob has it copied to B, states a rule for C with `--source B`, pauses that, and removes his first rule.
-The copy at B stays, and counts against Ada, whose next upload is refused. Bob's limit at B is free again, so he can do the same with other files.
+**How it showed.** Ada keeps a file at A, and has room for one more. Bob has it copied to B, states a rule for C with `--source B`, pauses that, and removes his first rule.
+The copy at B stayed, and counted against Ada, whose next upload was refused. Only Bob or an administrator could end the wait.
 
-**Cause.** `payers.held_at` charges the owner or keeper, whoever's rule waits.
+**Cause.** The owner paid, whoever's rule waited.
 
-**What to try.** Charge the account of the unmet lock, which the file's row has. Like the owner, it may then be over a limit, but it can end the wait.
-`tallies`, `unlocked_for`, `narrowing.sorted_out`, `counting.sql`, `check.sql` and `held.sql` must agree, and the listing of held files must find other owners' files. No fix was tried.
+**Fix.** If only other accounts' rules wait, the oldest of those accounts becomes the file's keeper. The counters, `kestrel check`, the excuse for a rule's own sources and the listing of held files all follow the keeper already.
+Naming the payer from the locks in each of them was the other option. It takes five statements of one rule, and an index from accounts to waiting files that does not exist.
 
-**Test.** `tests/known/test_kept_copies.py`: `test_a_copy_that_a_stranger_made_and_keeps_takes_none_of_the_owners_quota` is expected to fail.
+**Cost.** The bill moves at the expirer's next round, and not while deletion is paused. Each move writes the file's row and an event.
+The waiting account may pay at a store where it has no limit. So two accounts together can keep a copy past the first one's limit, for as many files as the second has quota to wait for.
+
+**Test.** `tests/catalogue/test_waiting_copies.py`, and the model in `test_payers_model.py`.

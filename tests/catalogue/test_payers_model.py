@@ -133,11 +133,14 @@ class World:
         file.once_locked |= file.arrived & locked
         payers = [file.owner] * len(file.open.keys() - locked)
         waiting = [file.owner] * len(file.arrived - file.once_locked)
-        if any(lock.store not in file.arrived for lock in locks):  # No mover runs, so each such rule is as if paused.
-            waiting += [self.keeper(file)] * len(file.once_locked - locked)
+        keeper, kept = self.keeper(file), len(file.once_locked - locked)
+        unmet = {lock.account for lock in locks if lock.store not in file.arrived}  # No mover runs: as if paused.
+        if unmet and file.owner not in unmet and kept > (not locked and not waiting):
+            keeper = min(unmet)
+        waiting += [keeper] * kept if unmet else []
         if file.arrived and not locked:
-            waiting[:1] = [self.keeper(file)]
-            self.seen["kept by another"] += self.keeper(file) != file.owner
+            waiting[:1] = [keeper]
+            self.seen["kept by another"] += keeper != file.owner
         return payers + waiting
 
     def check_that_what_must_stay_is_paid(self, file):

@@ -4,7 +4,8 @@ import pytest
 
 from kestrel.catalogue.erasure import held
 from kestrel.catalogue.filling import backfills, fills
-from kestrel.catalogue.policy import keepers
+from kestrel.catalogue.names.dids import Author
+from kestrel.catalogue.policy import keepers, rules
 from kestrel.daemons import expirer
 from kestrel.model.errors import InsufficientAccountLimit
 from tests.catalogue.test_payers import TEN, bill
@@ -28,24 +29,62 @@ async def remove(rig, rules):
     await rig.evaluate()
 
 
-@pytest.mark.parametrize("whose", ["own", "a stranger's"])
 @pytest.mark.parametrize("stated", ["before the others end", "afterwards"])
-async def test_a_rule_that_never_gets_its_copy_passes_no_limit_at_its_sources(rig, whose, stated):
+async def test_a_rule_that_never_gets_its_copy_passes_no_limit_at_its_sources(rig, stated):
     await rig.set_quota("B", 10)
-    account = 1 if whose == "own" else await new_account(rig, "bob", {"*": None})
     old = await left_at(rig, "f", "AB")
     await remove(rig, old if stated == "afterwards" else [])
-    await add_as(rig, account, "f", "C")
+    await rig.add_rule("f", "C")
     await remove(rig, [] if stated == "afterwards" else old)
-    assert await bill(rig) == (10 * (whose == "own"), 20)
+    assert await bill(rig) == (10, 20)
     with pytest.raises(InsufficientAccountLimit):
         await rig.start_upload("g", "B", TEN)
     await rig.upload("g", "A", TEN)
     with pytest.raises(InsufficientAccountLimit):
         await rig.add_rule("g", "B")
     await rig.upload("f", "C", TEN)
-    assert await bill(rig) == (10 * (whose == "own"), 10)  # That is `g`.
+    assert await bill(rig) == (10, 10)  # That is `g`.
     await rig.add_rule("g", "B")
+
+
+@pytest.mark.parametrize("end", ["its copy arrives", "it is removed"])
+async def test_a_copy_that_a_stranger_made_and_keeps_takes_his_quota_and_none_of_the_owners(rig, end):
+    async def settle():
+        await rig.evaluate()
+        await rig.db.run(keepers.review)
+        return [(one.account, one.store) for one in await rig.db.read(lambda tx: held.totals(tx, None))]
+
+    await rig.set_quota("*", 20)
+    await left_at(rig, "f", "A")
+    bob = await new_account(rig, "bob", {"B": 10, "C": 10})
+    brought = await add_as(rig, bob, "f", "B")
+    await rig.evaluate()
+    await rig.upload("f", "B", TEN)
+    waiting = await add_as(rig, bob, "f", "C", source_expression="B")  # No mover runs, so it is as if paused.
+    await rig.evaluate()
+    await rig.db.run(lambda tx: rules.remove(tx, brought, Author(bob)))
+    assert await settle() == [("bob", "B")]
+    listed, _ = await rig.db.read(lambda tx: held.page(tx, held.Selection(bob), 0))
+    assert [(one.did, bool(one.kept_by)) for one in listed.values()] == [("t:f", True)]
+    await rig.upload("g", "A", TEN)
+    with pytest.raises(InsufficientAccountLimit):
+        await add_as(rig, bob, "g", "B")
+    if end == "it is removed":
+        await rig.db.run(lambda tx: rules.remove(tx, waiting, Author(bob)))
+    else:
+        await rig.upload("f", "C", TEN)
+    assert await settle() == [("root", "A")]  # That is `g`.
+    assert not await sql(rig, "SELECT FROM dids WHERE keeper IS NOT NULL")
+    await add_as(rig, bob, "g", "B")
+
+
+async def test_a_wait_for_others_files_does_not_stop_an_account_from_attaching_more(rig):
+    old, bob = await left_at(rig, "f", "A"), await new_account(rig, "bob", {"C": 10})
+    await add_as(rig, bob, "f", "C")
+    await remove(rig, old)
+    await rig.db.run(keepers.review)
+    assert [one.account for one in await rig.db.read(lambda tx: held.totals(tx, None))] == ["bob"]
+    assert not await rig.db.read(lambda tx: keepers.refusals(tx, [bob]))
 
 
 async def test_the_only_source_of_a_waiting_rule_is_paid_for_although_another_rule_is_met(rig):

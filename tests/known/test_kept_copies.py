@@ -2,13 +2,9 @@
 
 import pytest
 
-from kestrel.catalogue.names.dids import Author
-from kestrel.catalogue.policy import rules
 from kestrel.daemons import reaper
 from kestrel.model.errors import InsufficientAccountLimit
-from tests.catalogue.test_payers import TEN
 from tests.support.orders import erase
-from tests.support.rule_steps import add_as, new_account
 from tests.transfers import conftest
 from tests.transfers.test_leaving_copies import TAPE
 
@@ -20,24 +16,6 @@ async def kept_at(rig, name):
     async with rig.running(reaper):
         await rig.until("SELECT count(*) = 0 FROM tasks WHERE job = 'reap' AND due < catalogue_now() + '2s'")
     return "".join(sorted(rig.on_disk(name)))
-
-
-@pytest.mark.xfail(raises=InsufficientAccountLimit, strict=True, reason="strangers-copy-uses-owners-quota")
-async def test_a_copy_that_a_stranger_made_and_keeps_takes_none_of_the_owners_quota(start):
-    rig = await start()
-    await rig.set("upload.keep", "0s")
-    await rig.set_quota("*", 20)
-    await rig.upload("f", "A", TEN)
-    await rig.add_rule("f", "A")
-    bob = await new_account(rig, "bob", {"*": None})
-    brought = await add_as(rig, bob, "f", "B")
-    await rig.evaluate()
-    await rig.upload("f", "B", TEN)
-    await add_as(rig, bob, "f", "C", source_expression="B")  # No mover runs, so it is as if paused.
-    await rig.evaluate()
-    await rig.db.run(lambda tx: rules.remove(tx, brought, Author(bob)))
-    assert await kept_at(rig, "f") == "AB"
-    await rig.start_upload("g", "A", TEN)
 
 
 @pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="waiting-erasure-keeps-tape-for-free")

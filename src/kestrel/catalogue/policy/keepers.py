@@ -1,7 +1,8 @@
 """Moves the bill for a last copy to the account whose dataset keeps it, once its owner has let it go.
+The bill for the copies that another account's waiting rule keeps goes to that account.
 
-Whatever may change the answer queues the file: leaving a dataset, an erasure that starts or stops waiting, and a
-handover. A scope's is a walk, since it may hold millions. The expirer then decides afresh from how things stand.
+Whatever may change the answer queues the file: leaving a dataset, a rule or an erasure that starts or stops waiting,
+and a handover. A scope's is a walk, since it may hold millions. The expirer then decides afresh.
 """
 
 from collections.abc import Collection, Iterable
@@ -11,7 +12,7 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.policy import quotas
 from kestrel.catalogue.queues.aside import WHOLE, Share
-from kestrel.decisions.quota.payers import Home, keeper_of
+from kestrel.decisions.quota.payers import Home, keeper_of, stranger_waiting
 from kestrel.model.errors import InsufficientAccountLimit
 from kestrel.model.events import Event
 from kestrel.model.files import LIVE
@@ -48,17 +49,20 @@ async def _decide(tx: Tx, ids: list[int]) -> None:
     async with files.hold(tx, ids) as held:
         datasets = set[int]().union(*{file.datasets for file in held.values()})
         rows = await tx.rows(SQL.homes, datasets)
-        homes = {id_: Home(id_, maker, frozenset(owners)) for id_, maker, owners, _ in rows}
-        names = {maker: name for _, maker, _, name in rows}
+        homes = {id_: Home(id_, maker, frozenset(owners)) for id_, maker, owners in rows}
+        billed = []
         for id_, owners, waits in await tx.rows(SQL.claims, list(held)):
             file = held[id_]
             file.counted = True
             own = [homes[dataset] for dataset in file.datasets if dataset in homes]
             if (keeper := keeper_of(file, set(owners), own, erasure_waits=waits)) != file.keeper:
                 file.keeper = keeper
-                if file.state in LIVE:
-                    payer = f"{names[keeper]}, whose dataset keeps it," if keeper else "its owner"
-                    tx.events.append(Event("file.billed", id_, detail=f"{payer} pays for a copy that no rule wants"))
+                billed += [file] * (file.state in LIVE)
+        names = dict(map(tuple, await tx.rows(SQL.names, {file.keeper for file in billed}))) if billed else {}
+        for file in billed:
+            why = "rule waits for it" if stranger_waiting(file) else "dataset keeps it"
+            payer = f"{names[file.keeper]}, whose {why}," if file.keeper else "its owner"
+            tx.events.append(Event("file.billed", file.id, detail=f"{payer} pays for a copy that no rule wants"))
 
 
 async def refusals(tx: Tx, accounts: Collection[int]) -> dict[int, InsufficientAccountLimit]:

@@ -5,17 +5,21 @@ RETURNING file;
 
 -- name: homes
 -- A dataset that has been erased and is still being emptied keeps nothing.
-SELECT d.id, owner, ARRAY(SELECT owners(d.id)), (SELECT name FROM accounts WHERE id = d.owner)
-FROM live_dids($1::bigint[]) d;
+SELECT d.id, owner, ARRAY(SELECT owners(d.id)) FROM live_dids($1::bigint[]) d;
+
+-- name: names
+SELECT id, name FROM accounts WHERE id = ANY($1::int[]);
 
 -- name: claims
 SELECT id, ARRAY(SELECT owners(id)), EXISTS (SELECT FROM erasures WHERE did = id AND stage = 'waiting')
 FROM unnest($1::bigint[]) id;
 
 -- name: kept_at
--- The stores at which these accounts have held copies, if they keep any file of another's.
+-- The stores at which these accounts have held copies, if they keep any file of another's that no rule of theirs covers.
 SELECT subject::int, part FROM unnest($1::int[]) account, totals
-WHERE EXISTS (SELECT FROM kept_dids WHERE keeper = account) AND kind = 'held' AND subject = account AND bytes > 0;
+WHERE kind = 'held' AND subject = account AND bytes > 0 AND EXISTS (
+    SELECT FROM kept_dids d WHERE keeper = subject::int
+        AND NOT EXISTS (SELECT FROM locks_of(d.id) l WHERE l.account = d.keeper OFFSET 0));
 
 -- name: take_walk
 DELETE FROM keeper_walks WHERE id = (SELECT id FROM keeper_walks ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED)

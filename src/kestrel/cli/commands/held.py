@@ -40,7 +40,7 @@ def _noting(listed: Iterable[dict[str, Any]], kept: Remarks) -> Iterator[dict[st
 def held() -> None:
     """Review and erase last copies that no rule wants.
 
-    They count against their owner's quota. So do the copies that stay while a rule waits for its own, which are listed
+    They count against their owner's quota. Those that stay while a rule waits count against its account, and are listed
     and not erased. A PATTERN is matched against SCOPE:NAME, and * stands for any text.
     """
 

@@ -2,8 +2,8 @@
 
 A lock's account pays where it has a lock. The file's owner pays for whatever else stays: an upload from its start
 until a lock takes it over, the last copy that no rule wants, and the copies that stay while its rules wait. Those held
-copies fall to another account if only that account's dataset keeps the file. Nobody pays for what the reaper or a cache
-may drop once the file's rules are met.
+copies fall to another account if only that account's dataset keeps the file, or only others' rules wait.
+Nobody pays for what the reaper or a cache may drop once the file's rules are met.
 """
 
 from collections import Counter
@@ -82,17 +82,28 @@ class Home(NamedTuple):
     owners: frozenset[int]  # Its maker's account and its scope's.
 
 
+def stranger_waiting(file: File) -> int | None:
+    """An account whose rule keeps copies waiting, if none of the owner's does. The owner could not end that wait."""
+    if not (kept := kept_waiting(file)):
+        return None
+    held, fresh = unlocked(file)
+    present = set(file.holders)
+    waiting = {lock.account for lock in file.locks if lock.store not in present and not lock.at_stop}
+    return min(waiting) if kept - fresh - {held} and file.owner not in waiting else None
+
+
 def keeper_of(file: File, owners: Set[int], homes: Collection[Home], *, erasure_waits: bool) -> int | None:
-    """The account of the oldest dataset that keeps the file for none of its `owners`, if they no longer want it."""
+    """Failing a `stranger_waiting`: that of the oldest dataset that keeps the file, if its `owners` have let it go."""
     foreign = [home for home in homes if home.owners.isdisjoint(owners)]
     wanted = len(foreign) < len(homes) and not erasure_waits
-    return None if wanted or not foreign else min(foreign).maker
+    return stranger_waiting(file) or (None if wanted or not foreign else min(foreign).maker)
 
 
 def may_change_keeper(before: File, file: File) -> bool:
     if file.keeper:
-        return (before.owner, before.datasets) != (file.owner, file.datasets)
-    return bool(file.datasets) and not file.datasets >= before.datasets
+        moved = (before.owner, before.datasets) != (file.owner, file.datasets)
+        return moved or stranger_waiting(before) != stranger_waiting(file)
+    return (bool(file.datasets) and not file.datasets >= before.datasets) or bool(stranger_waiting(file))
 
 
 class CacheFull(UnsupportedOperation):
