@@ -42,6 +42,7 @@ from kestrel.model.cells import home_of
 from kestrel.model.counts import Counter, LockStatus, Occupancy
 from kestrel.model.directory import holder_of, key_of, marked
 from kestrel.model.files import DidKind, Lock, Replica, ReplicaState
+from kestrel.model.guids import new_guid
 from kestrel.model.names import Did, replica_path
 from kestrel.model.rules import DEFAULT_ACTIVITY
 from kestrel.standin import synthetic
@@ -49,7 +50,7 @@ from kestrel.standin import synthetic
 CHUNK = 50_000  # Files and datasets in one transaction.
 SPREAD_AT_ONCE = 100
 COLUMNS = {
-    "dids": "id created_at bytes adler32 owner kind state scope name",
+    "dids": "id created_at bytes adler32 owner kind state scope name guid",
     "collections": "id open",
     "links": "parent child",
     "contents": "file dataset",
@@ -261,7 +262,7 @@ class _Rows:
 
     def add_dataset(self, loaded, born, parent):
         dataset, id_, owner = loaded.dataset, loaded.id, loaded.owner
-        self.add("dids", id_, born, r"\N", r"\N", owner, "dataset", "registered", loaded.scope, dataset.name)
+        self.add("dids", id_, born, r"\N", r"\N", owner, "dataset", "registered", loaded.scope, dataset.name, r"\N")
         self.datasets.append(Did(loaded.scope, dataset.name))
         self.add("collections", id_, dataset.open)
         for cell in loaded.other_cells:
@@ -283,14 +284,14 @@ class _Rows:
         names = list(map(dataset.file, numbers))
         self.files += [Did(loaded.scope, name) for name in names]
         facts = list(map(synthetic.facts, names))
+        time = datetime.fromisoformat(born).replace(tzinfo=UTC)
         rest = f"{owner}\tfile\tregistered\t{loaded.scope}"
         self.text["dids"] += [
-            f"{id_}\t{born}\t{size}\t{adler32}\t{rest}\t{name}\n"
+            f"{id_}\t{born}\t{size}\t{adler32}\t{rest}\t{name}\t{new_guid(time.timestamp())}\n"
             for id_, name, (size, adler32) in zip(ids, names, facts, strict=True)
         ]
         if dataset.attached:
             self._add_for_each("contents", ids, [(loaded.id,)])
-        time = datetime.fromisoformat(born).replace(tzinfo=UTC)
         packed = (
             packing.pack_replicas(Replica(id_, id_, ReplicaState.AVAILABLE, time, time) for id_ in loaded.store_ids),
             packing.pack_locks(frozenset(Lock(loaded.rule, id_, owner) for id_ in loaded.store_ids if dataset.ruled)),

@@ -29,7 +29,7 @@ UNSETTLED = """SELECT FROM rules WHERE announced <> 'OK' UNION ALL SELECT FROM r
     UNION ALL SELECT FROM store_changes UNION ALL SELECT FROM pending"""
 # All but ids, moments and the optional MD5, which the mix's uploads lack too.
 ROWS = """
-    SELECT to_jsonb(d) - '{id, created_at, scope, md5}'::text[] AS did,
+    SELECT to_jsonb(d) - '{id, created_at, scope, md5, guid}'::text[] AS did, d.guid IS NULL AS no_guid,
         (SELECT to_jsonb(c) - 'id' FROM collections c WHERE c.id = d.id) AS collection,
         (SELECT (noted, length(datasets))::text FROM file_states WHERE file = d.id) AS state,
         ARRAY(SELECT name FROM contents JOIN dids ON id = dataset WHERE file = d.id) AS datasets,

@@ -30,12 +30,12 @@ def fs(cluster, monkeypatch):
 
 @pytest.fixture
 def name(cluster, tmp_path):
-    """Of a file at both stores. Its dataset has that name with .d, and also the empty file sub/NAME."""
+    """Of a file at both stores. Its dataset has that name with #d, and also the empty file sub/NAME."""
     (tmp_path / (name := uuid4().hex)).write_bytes(DATA)
     (tmp_path / "sub").mkdir()
     (tmp_path / "sub" / name).touch()
-    cluster.client.upload(tmp_path, to="NEAR", dataset=f"demo:{name}.d")
-    cluster.client.wait(cluster.client.add_rule(f"demo:{name}.d", where="FAR").id)
+    cluster.client.upload(tmp_path, to="NEAR", dataset=f"demo:{name}#d")
+    cluster.client.wait(cluster.client.add_rule(f"demo:{name}#d", where="FAR").id)
     return name
 
 
@@ -49,7 +49,7 @@ def is_reported(cluster, name):
 
 
 def test_a_dataset_is_a_folder_of_its_files(fs, name):
-    folder = f"demo/{name}.d"
+    folder = f"demo/{name}#d"
     assert fs.isdir(f"kestrel://{folder}") and fs.size(f"demo/{name}") == len(DATA)
     assert fs.cat(f"kestrel://{folder}/*") == {f"{folder}/demo~{name}": DATA, f"{folder}/demo~sub~{name}": b""}
     with fsspec.open_files(f"kestrel://{folder}/*sub*") as [opened]:
@@ -71,7 +71,7 @@ def test_what_cannot_be_done_is_refused_as_python_does(fs, name):
     with pytest.raises(FileNotFoundError):
         fs.open("demo/absent")
     with pytest.raises(IsADirectoryError):
-        fs.open(f"demo/{name}.d")
+        fs.open(f"demo/{name}#d")
     with pytest.raises(OSError, match="only reads"):
         fs.open("demo/new", "wb")
     with pytest.raises(ValueError, match="SCOPE/NAME"):

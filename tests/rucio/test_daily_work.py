@@ -318,7 +318,7 @@ def test_only_a_spare_replica_can_be_removed(cluster, mei, new_file):
     assert stored(cluster, "GENEVA_DISK", path) == [path.read_bytes()]
 
 
-@pytest.mark.parametrize("option", [{"ask_approval": True}, {"delay_injection": 5}, {"notify": "P"}])
+@pytest.mark.parametrize("option", [{"ask_approval": True}, {"delay_injection": 5}])
 def test_a_rule_option_that_kestrel_lacks_is_refused_by_name(mei, dataset, option):
     mei.add_dataset("mei", dataset)
     with pytest.raises(RucioError, match=rf"(?s)^UnsupportedOperation.*{min(option)}"):

@@ -5,6 +5,7 @@ import re
 import time
 from collections.abc import AsyncGenerator, Callable, Collection, Hashable
 from contextlib import aclosing, suppress
+from dataclasses import replace
 from functools import partial
 from typing import Any, TypeVar
 from uuid import UUID
@@ -82,6 +83,10 @@ class Call:
 
     def act_as(self, sign_in: SignIn) -> None:
         self.signed_in, self.caller, self.party = sign_in, sign_in.caller, sign_in.caller.id
+
+    def work_in_steps(self) -> None:
+        """For a call that asks for more than its route usually does. Call it before the first write."""
+        self.route = replace(self.route, whole=False)
 
     def stand_aside(self, *, timed: bool = True) -> None:
         """Gives up its place in line for good. Call it before waiting for a store, whose slowness is no overload."""

@@ -12,7 +12,7 @@ from pathlib import Path, PurePosixPath
 from typing import NamedTuple
 
 from kestrel.model.errors import InvalidObject
-from kestrel.model.names import Did, checked_did
+from kestrel.model.names import Did, check_file_name, checked_did
 
 SHOWN = 10
 LONGEST_LOCAL = 255  # Bytes in a file's name.
@@ -71,6 +71,7 @@ def name_files(
             name = prefix + within
             try:
                 did = checked_did(scope, _fitted(name) if rename else name)
+                check_file_name(did.name)
             except InvalidObject:
                 problems.append(f"{path}: {name!r} is {'too long' if rename else 'not a valid name'}.")
                 advice = [UNFIT]
@@ -90,7 +91,7 @@ def name_files(
 def _check_prefix(scope: str, prefix: str) -> None:
     try:
         if prefix:
-            checked_did(scope, prefix)
+            check_file_name(checked_did(scope, prefix).name)
     except InvalidObject as error:
         raise InvalidObject(f"Nothing was uploaded: the prefix {error.message}") from None
 

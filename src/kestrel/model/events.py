@@ -26,7 +26,7 @@ _BY_NOUN = {
     "quota": "set removed",
     "replica": "written uploaded registered copied archived rewritten suspected bad recovered hidden evicted released "
     "deleted forgotten",
-    "rule": "added ok complete stuck changed replaced expired removed erased abandoned refused",
+    "rule": "added progress ok complete stuck changed replaced expired removed erased abandoned refused",
     "scope": "assigned granted revoked",
     "setting": "changed",
     "link": "broken reset",

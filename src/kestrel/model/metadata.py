@@ -35,8 +35,9 @@ KEPT_BY_RUCIO = frozenset((
 ))  # fmt: skip
 FALSE_UNLESS_SET = frozenset(("hidden", "transient"))  # Of those, the flags that only a DID's owner sets.
 # And those that Rucio fills in and searches by. That a few DIDs here have one as a free key says nothing of the rest.
-WORKED_OUT_BY_RUCIO = frozenset(("access_cnt", "accessed_at", "closed_at", "deleted_at", "is_new"))
-_RESERVED = (*BUILT_IN, *_SYNONYMS, "scope", "expired_at", "purge_replicas")
+WORKED_OUT_BY_RUCIO = frozenset(("access_cnt", "accessed_at", "closed_at", "deleted_at", "is_new", "purge_replicas"))
+NEVER_INHERITED = KEPT_BY_RUCIO | {"events", "purge_replicas"}  # Each says something of one DID alone.
+_RESERVED = (*BUILT_IN, *_SYNONYMS, "scope", "expired_at")
 
 
 class Condition(NamedTuple):
@@ -55,6 +56,8 @@ def check_settable(key: str) -> None:
 def encoded(key: str, value: object) -> str:
     """The JSON of a value that may be stored under this key."""
     check_settable(key)
+    if key == "purge_replicas" and value is not None:
+        value = _not_purged(value)
     try:
         text = msgspec.json.encode(value)
     except RecursionError:
@@ -62,6 +65,13 @@ def encoded(key: str, value: object) -> str:
     if len(text) > LARGEST_VALUE or b"\\u0000" in text:
         raise InvalidObject(f"The value of {key} may have {LARGEST_VALUE:,} bytes, and no NUL.")
     return text.decode()
+
+
+def _not_purged(value: object) -> bool:
+    """Rucio's order that a DID's end shall not hasten the deletion of what other data needs. Here it never does."""
+    if as_text(value).lower() not in ("0", "false"):
+        raise UnsupportedOperation("A DID's purge_replicas can only be false. To empty caches, set it on its rules.")
+    return False
 
 
 def is_deeper(value: object, levels: int) -> bool:

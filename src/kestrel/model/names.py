@@ -8,7 +8,7 @@ from kestrel.model.errors import InvalidObject
 LONGEST_NAME = 250
 _SCOPE = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,24}")
 _STORE_WORD = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,254}")
-_NAME = re.compile(rf"[A-Za-z0-9/][A-Za-z0-9_./-]{{0,{LONGEST_NAME - 1}}}")
+_NAME = re.compile(rf"[A-Za-z0-9/][A-Za-z0-9_./#-]{{0,{LONGEST_NAME - 1}}}")
 _ADLER32 = re.compile(r"[0-9a-fA-F]{1,8}")
 _PRIME_OF_20_BITS = 1_048_573
 SIGNED = (1 << 20) - 1  # The last 20 bits of a path that is given to a client. No seal has that value.
@@ -42,10 +42,16 @@ def check_store_word(word: str) -> None:
 def checked_did(scope: str, name: str) -> Did:
     if not _NAME.fullmatch(name):
         raise InvalidObject(
-            f"{name!r} is not a valid name: use up to 250 letters, digits and _ . / -, "
+            f"{name!r} is not a valid name: use up to 250 letters, digits and _ . / - #, "
             "starting with a letter, a digit or /."
         )
     return Did(checked_scope(scope), name)
+
+
+def check_file_name(name: str) -> None:
+    """It becomes part of paths and URLs, where many programs would take a # for their end."""
+    if "#" in name:
+        raise InvalidObject(f"{name!r} cannot name a file: only datasets and containers may have # in their names.")
 
 
 def parse_did(text: str) -> Did:
@@ -82,7 +88,7 @@ def path_stem(scope: str, name: str, file_id: int) -> str:
 
 def dataset_folder(name: str, dataset_id: int) -> str:
     """Its id tells it from a namesake in another scope, and from a folder of `path_stem`."""
-    return f"{name[:200].replace('/', '~')}.{dataset_id:x}"
+    return f"{re.sub('[/#]', '~', name[:200])}.{dataset_id:x}"
 
 
 def folder_for(name: str, file_id: int, folder: str | None) -> str | None:

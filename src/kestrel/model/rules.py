@@ -23,8 +23,8 @@ DEFAULT_PRIORITY = 3
 LONG_AGO = datetime.fromtimestamp(0, UTC)  # For a rule of whose age nothing is known.
 LONGEST_META, DEEPEST_META = 4000, 20
 
-Notify = Literal["N", "Y", "C"]
-NOTIFICATIONS: dict[Notify, str] = {"N": "NO", "Y": "YES", "C": "CLOSE"}  # As Rucio shows them.
+Notify = Literal["N", "Y", "C", "P"]
+NOTIFICATIONS: dict[Notify, str] = {"N": "NO", "Y": "YES", "C": "CLOSE", "P": "PROGRESS"}  # As Rucio shows them.
 
 
 def meta_text(meta: object) -> str | None:
@@ -107,11 +107,12 @@ class Terms:
     locked: bool = False
     purge: bool = False
     comment: str | None = None
-    notify: Notify = "N"  # Only kept and shown: the feed tells of every rule.
+    notify: Notify = "N"  # The feed tells of every rule's states. With P, also of each tenth that is done.
     meta: str | None = None  # From `meta_text`.
     # How many of its copies are on tape. Its first placement sets it, and only new clauses change it.
     # None before that, for rules of earlier releases, and if its data lay on both media: see `Placer.tapes_for`.
     tapes: int | None = None
+    ignore_availability: bool = False  # If too few of its stores are open for writing, it waits for closed ones.
 
     @property
     def copies(self) -> int:
@@ -140,7 +141,8 @@ class Terms:
 
 
 SAME_END = timedelta(hours=1)  # Rules of one lifetime, made one after the other, end within this.
-OPTIONS = tuple(one.name for one in fields(Terms) if one.name not in ("clauses", "tapes"))  # Columns of `rules` too.
+FIXED = ("tapes", "ignore_availability")  # No change of a rule names them. They and the others are columns of `rules`.
+OPTIONS = tuple(one.name for one in fields(Terms) if one.name not in ("clauses", *FIXED))
 
 
 class CameBack(Struct, frozen=True):

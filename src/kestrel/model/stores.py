@@ -273,6 +273,11 @@ class Store:
         return set(self.unmarked) & set(self.marked_at) if self.kind is StoreKind.XROOTD_CLUSTER else set()
 
     @property
+    def is_only_closed(self) -> bool:
+        """Nothing but its switch for writing keeps new copies away."""
+        return not (self.can_write or self.draining or self.failed_test or self.redirects_plain)
+
+    @property
     def takes_rules(self) -> bool:
         """It may be chosen for new copies."""
         return self.can_write and not self.failed_test and not self.redirects_plain

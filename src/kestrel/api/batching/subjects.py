@@ -54,5 +54,6 @@ def date_made(one: Description) -> str | None:
 
 
 FILES: Merged[int, File | None] = Merged(files_by_id, writes=False, cell_of=home_of)
+PARENTS: Merged[int, list[int]] = Merged(listings.parents_of_each, writes=False, cell_of=home_of)
 ENTRIES: MergedByName[dids.Entry] = MergedByName(_entries)
 DESCRIPTIONS = _Descriptions(_descriptions)

@@ -1,6 +1,6 @@
 """A new rule as Rucio's client asks for it."""
 
-from typing import Any, Literal
+from typing import Any
 
 import msgspec
 
@@ -8,9 +8,18 @@ from kestrel.api.call import Call
 from kestrel.api.inputs import LARGEST_BODY, refuse_options
 from kestrel.api.table import Input
 from kestrel.catalogue.people import accounts
-from kestrel.model.errors import RequestTooLarge, UnsupportedOperation
+from kestrel.model.errors import RequestTooLarge
 from kestrel.model.names import Did
-from kestrel.model.rules import DEFAULT_ACTIVITY, DEFAULT_PRIORITY, Clause, Grouping, RuleRequest, Terms, meta_text
+from kestrel.model.rules import (
+    DEFAULT_ACTIVITY,
+    DEFAULT_PRIORITY,
+    Clause,
+    Grouping,
+    Notify,
+    RuleRequest,
+    Terms,
+    meta_text,
+)
 from kestrel.model.units import format_size, lifetime_of
 
 
@@ -27,7 +36,7 @@ class RucioRule(Input, kw_only=True):
     locked: bool | None = None
     purge_replicas: bool | None = None
     comment: str | None = None
-    notify: Literal["N", "Y", "C", "P"] | None = None
+    notify: Notify | None = None
     asynchronous: bool | None = None  # Locks always follow the answer.
     ask_approval: bool | None = None
     ignore_availability: bool | None = None
@@ -36,9 +45,7 @@ class RucioRule(Input, kw_only=True):
     meta: Any = None
 
     def terms(self) -> Terms:
-        refuse_options(self, "ask_approval", "ignore_availability", "split_container", "delay_injection")
-        if self.notify == "P":
-            raise UnsupportedOperation("Kestrel does not support the option notify=P, only N, Y and C.")
+        refuse_options(self, "ask_approval", "split_container", "delay_injection")
         return Terms(
             (Clause(self.copies, self.rse_expression),),
             self.grouping or Grouping.DATASET,
@@ -51,6 +58,7 @@ class RucioRule(Input, kw_only=True):
             self.comment,
             self.notify or "N",
             meta_text(self.meta),
+            ignore_availability=bool(self.ignore_availability),
         )
 
     async def requests(self, call: Call, dids: list[Did]) -> list[RuleRequest]:

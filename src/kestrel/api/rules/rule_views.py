@@ -148,6 +148,7 @@ def _info(rule: Rule, now: Progress, grid: Grid, account: str, did: Did, did_typ
         comments=terms.comment,
         notification=NOTIFICATIONS[terms.notify],
         meta=terms.meta,
+        ignore_availability=terms.ignore_availability,
         subscription_id=None if rule.subscription is None else rucio_id(rule.subscription),
         expires_at=rucio_date(rule.expires_at),
         created_at=rucio_date(rule.created_at),

@@ -21,6 +21,10 @@ class Registrar(NamedTuple):
         return Existing(replace(upload, by_grant=self.scopes is not None), path)
 
 
+async def may_register(call: Call, store: Store) -> bool:
+    return call.caller.admin or bool(await call.read(lambda tx: registrars.scopes_at(tx, call.caller.id, store)))
+
+
 async def registrar_at(call: Call, store: Store) -> Registrar:
     """Refuses a caller who may register nothing there."""
     scopes = None

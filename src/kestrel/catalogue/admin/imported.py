@@ -7,7 +7,7 @@ from uuid import UUID
 import msgspec
 
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.names import dids, metadata, metadata_blocks
+from kestrel.catalogue.names import descriptions, dids, metadata, metadata_blocks
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.names.metadata_blocks import Record
 from kestrel.model.errors import KestrelError, UnsupportedOperation
@@ -22,7 +22,6 @@ NOTE = """INSERT INTO imported_values SELECT * FROM unnest($1::text[], $2::text[
 NOTE_DIDS = """INSERT INTO imported_dids AS old
     SELECT did, at, taken::jsonb FROM unnest($1::bigint[], $2::timestamptz[], $3::text[]) new (did, at, taken)
     ON CONFLICT (did) DO UPDATE SET metadata = excluded.metadata"""
-GIVE_GUIDS = "SELECT give_guids($1::bigint[], $2::uuid[])"
 
 
 class Description(NamedTuple):
@@ -72,7 +71,7 @@ async def describe(tx: Tx, theirs: Mapping[Did, Description], author: Author) ->
     await metadata_blocks.pack(tx, files, of_files := {id_: changes[id_] for id_ in files}, records)
     metadata.note_changes(tx, of_files, author)
     await tx.for_all(NOTE_DIDS, sorted(notes))
-    await tx.for_all(GIVE_GUIDS, sorted((entry.id, guid) for did, entry in found.items() if (guid := theirs[did].guid)))
+    await descriptions.give_guids(tx, {one.id: guid for did, one in found.items() if (guid := theirs[did].guid)})
     return refusals
 
 

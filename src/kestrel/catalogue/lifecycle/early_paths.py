@@ -21,7 +21,7 @@ from kestrel.decisions.uploads import uploading
 from kestrel.model.attempts import Attempt
 from kestrel.model.errors import InsufficientAccountLimit, ReplicaNotFound
 from kestrel.model.files import File, Replica
-from kestrel.model.names import Did, incarnation_of, new_path
+from kestrel.model.names import Did, check_file_name, incarnation_of, new_path
 from kestrel.model.settings import UPLOAD_WINDOW
 from kestrel.model.stores import Store
 from kestrel.model.units import format_size
@@ -86,6 +86,7 @@ async def require_room(tx: Tx, account: int, store: Store, *, paid: int | None =
 
 async def reserve(tx: Tx, did: Did, store: Store, author: Author) -> str:
     """A new path each time, since the client cannot write where an earlier try has left bytes."""
+    check_file_name(did.name)
     dids.check_scope(await dids.scope_owners(tx, [did.scope]), did.scope, author)
     await require_room(tx, author.account, store)
     incarnation = client_incarnation()
@@ -136,6 +137,11 @@ async def take_back(tx: Tx, file: File, upload: Replica) -> None:
 async def of_name(tx: Tx, did: Did, store: int) -> list[Unregistered]:
     """Those that may have bytes, the latest first."""
     return await _found(tx, SQL.of_name, *did, store)
+
+
+async def written_among(tx: Tx, names: Iterable[Did], store: int) -> dict[Did, bool]:
+    """The names for which `of_name` has any."""
+    return {Did(*row): True for row in await tx.for_all(SQL.written_among, [(*name, store) for name in names])}
 
 
 async def shield(tx: Tx, source: Unregistered) -> None:

@@ -24,6 +24,10 @@ DELETE FROM early_paths WHERE file = $1 AND incarnation = ANY($2::bigint[]);
 -- name: of_name
 SELECT * FROM early_paths WHERE (scope, name, store) = ($1, $2, $3) AND signed ORDER BY expires_at DESC, incarnation;
 
+-- name: written_among
+SELECT scope, name FROM unnest($1::text[], $2::text[], $3::int[]) w (scope, name, store)
+WHERE (SELECT true FROM early_paths e WHERE (e.scope, e.name, e.store) = (w.scope, w.name, w.store) AND signed LIMIT 1);
+
 -- name: shield
 UPDATE early_paths SET expires_at = greatest(expires_at, catalogue_now() + $3::interval) WHERE (file, incarnation) = ($1, $2);
 

@@ -115,6 +115,12 @@ async def parents(tx: Tx, child: Entry) -> list[Relative]:
     return [Relative(*row) for row in await tx.rows(SQL.parents, child.id, bool(tx.grid.cells))]
 
 
+async def parents_of_each(tx: Tx, children: list[int]) -> list[list[int]]:
+    """In the order of `parents`."""
+    found = dict(map(tuple, await tx.rows(SQL.parents_of_each, children, bool(tx.grid.cells))))
+    return [found[child] for child in children]
+
+
 async def datasets_with(db: Database, guid: UUID) -> list[Did]:
     answers = await db.everywhere(lambda there: there.read(lambda tx: tx.rows(SQL.datasets_with, guid)))
     if not any(answers.values()):

@@ -24,6 +24,12 @@ SELECT d.id, d.scope, d.name, upper(d.kind::text), d.bytes, d.adler32, d.md5
 FROM (SELECT dataset FROM datasets_of($1) UNION ALL SELECT parent FROM links WHERE child = $1) p (id)
 CROSS JOIN did(p.id) d ORDER BY CASE WHEN $2 THEN d.created_at END, d.id;
 
+-- name: parents_of_each
+SELECT wanted, ARRAY(
+    SELECT d.id FROM (SELECT dataset FROM datasets_of(wanted) UNION ALL SELECT parent FROM links WHERE child = wanted) p (id)
+    CROSS JOIN live_did(p.id) d ORDER BY CASE WHEN $2 THEN d.created_at END, d.id)
+FROM unnest($1::bigint[]) wanted;
+
 -- name: presence
 -- One statement, so that a dataset is never shown complete on totals from two moments.
 -- One that is at no store has a row with none, since its other parts may be at some.

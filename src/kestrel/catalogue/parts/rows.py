@@ -59,10 +59,10 @@ RULES = Table(
     of="did = ANY($1) AND NOT ended",
     copied="""uuid did account clauses grouping stores weight source_expression activity priority locked purge comment
         subscription ended erases by_upload order_giver order_person order_serial gained wall_ahead notify meta
-        paused awaits_upload tapes""",
+        paused awaits_upload tapes ignore_availability""",
     moments="expires_at updated_at clause_ends timed_at",
     past="created_at worded_at moves",
-    local="shortfall announced stuck_since was completed",
+    local="shortfall announced stuck_since was completed tenths",
 )
 CLASHES = Table(
     "clashes",

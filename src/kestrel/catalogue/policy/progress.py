@@ -175,8 +175,14 @@ async def announce(tx: Tx, limit: int, share: Share = WHOLE) -> bool:
     return len(passed) == limit or len(stirred) >= ANNOUNCED_AT_ONCE
 
 
+def _tenths(progress: Progress) -> int | None:
+    """Of its copies that are there. It is unknown until all its locks are made."""
+    total = progress.ok + progress.replicating + progress.stuck
+    return 10 * progress.ok // total if total and not progress.pending else None
+
+
 async def _announce(tx: Tx, ids: list[int]) -> None:
-    changed, finished, walked, arrived = [], [], [], {}
+    changed, finished, walked, advanced, arrived = [], [], [], [], {}
     for row, progress in await _whole(tx, ids, news=True):
         if row["ended"]:
             if not row["walking"] and not any(files for _, files, _ in row["locks"]):
@@ -195,10 +201,14 @@ async def _announce(tx: Tx, ids: list[int]) -> None:
         completes = at_home and progress.complete and not row["completed"]
         if completes or progress.state != row["announced"] or short != bool(row["shortfall"]):
             changed.append((row["id"], progress.state, short, UNPLACED, row["shortfall"], completes))
+        if at_home and row["notify"] == "P" and (tenths := _tenths(progress)) not in (None, row["tenths"]):
+            advanced.append((row["id"], tenths))
+            tx.events.append(Event("rule.progress", row["did"], row["uuid"], detail=f"{10 * (tenths or 0)}%"))
         if at_home and progress.state != row["announced"] and progress.state is not RuleState.REPLICATING:
             tx.events.append(Event(f"rule.{progress.state.lower()}", row["did"], row["uuid"], detail=progress.error))
     told = await tx.for_all(SQL.announce, sorted(changed))
     tx.events += [Event("rule.complete", did, uuid, detail=meta) for complete, did, uuid, meta in told if complete]
+    await tx.for_all(SQL.note_tenths, sorted(advanced))
     await _end_moves(tx, arrived)
     await tx.for_all(SQL.forget_runs, walked)
     await tx.execute(SQL.refund, ids)

@@ -10,6 +10,7 @@ unsettled AS MATERIALIZED (
         SELECT FROM beneath(c.did) b, LATERAL (SELECT FROM pending WHERE did = b.did AND rule IS NULL LIMIT 1) p OFFSET 0)),
 closed AS MATERIALIZED (SELECT did FROM containers WHERE $7 AND all_closed(did))
 SELECT r.id, r.uuid, r.did, r.ended, r.announced, r.shortfall, r.grouping, r.moves, r.updated_at, r.completed, r.paused, r.activity,
+    r.notify, r.tenths,
     failures.files AS failing, failures.error AS failure,
     ARRAY(SELECT (part, sum(files)::bigint, sum(bytes)::bigint) FROM counters
           WHERE kind = 'rule' AND subject = r.id GROUP BY part) AS locks,
@@ -57,6 +58,9 @@ UPDATE rules r SET announced = state, shortfall = CASE WHEN short THEN coalesce(
 FROM unnest($1::bigint[], $2::text[], $3::boolean[], $4::text[], $5::text[], $6::boolean[])
     new (id, state, short, reason, seen, completes)
 WHERE r.id = new.id AND r.ended IS NOT TRUE RETURNING completes, r.did, r.uuid, r.meta;
+
+-- name: note_tenths
+UPDATE rules r SET tenths = new.tenths FROM unnest($1::bigint[], $2::smallint[]) new (id, tenths) WHERE r.id = new.id;
 
 -- name: refund
 DELETE FROM reservations r WHERE rule = ANY($1::bigint[]) AND NOT EXISTS (SELECT FROM pending p WHERE p.rule = r.rule);

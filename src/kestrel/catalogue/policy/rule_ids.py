@@ -28,6 +28,8 @@ class Stated(NamedTuple):
 def digest(request: RuleRequest) -> int:
     terms = msgspec.to_builtins(request.terms)
     del terms["tapes"]  # Nobody asks for it.
+    if not terms["ignore_availability"]:  # Stored digests are older.
+        del terms["ignore_availability"]
     if (terms["notify"], terms["meta"]) == ("N", None):  # Stored digests are older than these two.
         del terms["notify"], terms["meta"]
     asked = msgspec.json.encode((request.account, terms, request.sentence or request.lifetime, request.erases))

@@ -8,7 +8,7 @@ import msgspec
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.model.rules import OPTIONS, Clause, Grouping, Moves, Rule, Terms
+from kestrel.model.rules import FIXED, OPTIONS, Clause, Grouping, Moves, Rule, Terms
 
 SQL = statements_beside(__file__)
 
@@ -19,7 +19,7 @@ _SAME = (
 
 
 def from_row(row: asyncpg.Record) -> Rule:
-    grouping, *others = map(row.__getitem__, (*OPTIONS, "tapes"))
+    grouping, *others = map(row.__getitem__, (*OPTIONS, *FIXED))
     terms = Terms(tuple(Clause(**clause) for clause in row["clauses"]), Grouping(grouping), *others)
     stores = None if row["stores"] is None else tuple(row["stores"])
     columns = {name: row[name] for name in _SAME}

@@ -44,7 +44,9 @@ CREATE TABLE rules (
     paused            boolean NOT NULL DEFAULT false,  -- None of its copies begin, but for repairs.
     awaits_upload     boolean NOT NULL DEFAULT false,  -- `by_upload` is only presumed, and an erasure does not go by it.
     timed_at          timestamptz NOT NULL DEFAULT catalogue_now(),  -- Its ends allow for other cells' outages until then.
-    tapes             smallint  -- How many of its copies are on tape. NULL if each dataset or file keeps its own.
+    tapes             smallint,  -- How many of its copies are on tape. NULL if each dataset or file keeps its own.
+    ignore_availability boolean NOT NULL DEFAULT false,
+    tenths            smallint NOT NULL DEFAULT 0  -- With notify = P: as in its last `rule.progress`. Only its home knows.
 ) WITH (fillfactor = 80);
 CREATE UNIQUE INDEX rules_did ON rules (did, account, md5(clauses::text)) WHERE NOT ended;
 CREATE INDEX rules_account ON rules (account, id);

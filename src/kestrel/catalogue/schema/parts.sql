@@ -80,7 +80,7 @@ BEGIN
         CREATE TRIGGER guard AFTER UPDATE ON collections FOR EACH ROW EXECUTE FUNCTION guard_shared_row('id');
         CREATE TRIGGER guard AFTER INSERT OR UPDATE OR DELETE ON links FOR EACH ROW EXECUTE FUNCTION guard_shared_row('child');
         CREATE TRIGGER guard AFTER INSERT OR UPDATE OR DELETE ON rules FOR EACH ROW
-        EXECUTE FUNCTION guard_shared_row('did', 'shortfall', 'announced', 'stuck_since', 'was', 'completed');
+        EXECUTE FUNCTION guard_shared_row('did', 'shortfall', 'announced', 'stuck_since', 'was', 'completed', 'tenths');
         CREATE TRIGGER guard AFTER INSERT OR UPDATE OR DELETE ON clashes FOR EACH ROW EXECUTE FUNCTION guard_shared_row('rule');
         CREATE TRIGGER guard AFTER INSERT OR UPDATE OR DELETE ON placements FOR EACH ROW
         EXECUTE FUNCTION guard_shared_row('dataset');

@@ -35,7 +35,7 @@ SELECT did, min(since), nullif(max(until), 'infinity') FROM up WHERE did >> 48 <
     FROM unnest($4::bigint[], $5::timestamptz[], $6::timestamptz[]) told (did, since, until)),
 of_rules AS MATERIALIZED (
     SELECT e.* FROM spans a, events_of(a.did) e
-    WHERE kind LIKE 'rule.%' AND kind NOT IN ('rule.ok', 'rule.complete', 'rule.stuck') AND at <= until),
+    WHERE kind LIKE 'rule.%' AND kind NOT IN ('rule.ok', 'rule.complete', 'rule.stuck', 'rule.progress') AND at <= until),
 earlier AS (
     SELECT rule FROM of_rules JOIN spans USING (did) WHERE rule IS NOT NULL GROUP BY rule
     HAVING max(id) FILTER (WHERE kind IN ('rule.removed', 'rule.expired', 'rule.erased')) = max(id) AND max(at) < min(since))

@@ -41,9 +41,9 @@ KINDS = {
     "replica": Fields("scope name rses states", "bytes adler32 md5 pfns"),
     "rule": Fields(
         "id scope name account rse_expression source_replica_expression copies grouping weight locked activity "
-        "priority purge_replicas comments expires_at child_rule_id notification meta",
+        "priority purge_replicas comments expires_at child_rule_id notification meta ignore_availability",
         "did_type bytes state error stuck_at locks_ok_cnt locks_replicating_cnt locks_stuck_cnt updated_at",
-        dict.fromkeys(("split_container", "ignore_availability", "ignore_account_limit"), False),
+        dict.fromkeys(("split_container", "ignore_account_limit"), False),
     ),
     "subscription": Fields(
         "name account filter replication_rules state policyid comments lifetime",

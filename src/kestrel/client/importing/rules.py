@@ -165,6 +165,7 @@ class RuleImport:
             "purge": bool(rule["purge_replicas"]),
             "comment": rule["comments"],
             "lifetime": _lifetime(rule),
+            "ignore_availability": bool(rule.get("ignore_availability")),
             "paused": rule["state"] == SUSPENDED,
             **self._for_the_workflow(rule),
         }

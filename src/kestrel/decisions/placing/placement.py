@@ -158,6 +158,8 @@ class Placer:
             id_ for id_, store in self.stores.items() if id_ in reached and weight_of(store, self.terms.weight)
         }
         self.taking = {id_ for id_ in self._open if self.stores[id_].takes_rules}
+        if self.terms.ignore_availability and not self.could_hold(self.taking):
+            self.taking |= {id_ for id_ in self._open if self.stores[id_].is_only_closed}
 
     def place(self, unit: Unit, budget: Budget) -> Stores:
         """Returns the stores, or raises the refusal. Charges nothing.

@@ -7,7 +7,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 
 from kestrel.api.batching.merging import Merged, without_refusals
-from kestrel.api.batching.subjects import DESCRIPTIONS, date_made
+from kestrel.api.batching.subjects import DESCRIPTIONS, PARENTS, date_made
 from kestrel.api.call import Call
 from kestrel.api.cells import name_cells
 from kestrel.api.inputs import refuse_options
@@ -16,11 +16,11 @@ from kestrel.api.table import Input, Who, nothing, route
 from kestrel.api.uploads.rucio_repeats import hide_unfinished
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import erasures
-from kestrel.catalogue.names import dids, homes, listings, metadata, reads
+from kestrel.catalogue.names import descriptions, dids, homes, listings, metadata, reads
 from kestrel.catalogue.names.dids import Author
 from kestrel.model.cells import home_of
 from kestrel.model.errors import DataIdentifierNotFound, InvalidObject
-from kestrel.model.metadata import as_text
+from kestrel.model.metadata import NEVER_INHERITED, as_text
 from kestrel.model.names import Did
 from kestrel.model.units import lifetime_of, parse_flag
 
@@ -128,6 +128,29 @@ async def _shown(call: Call, described: list[listings.Description], plugin: Plug
     ]
 
 
+async def _inherited(call: Call, described: list[listings.Description]) -> list[Metadata]:
+    """The free keys of all that each lies in. A nearer collection's value wins, and of two as near the older one's."""
+    parents: dict[int, list[int]] = {}
+    level = [one.id for one in described]
+    while level:
+        parents.update(zip(level, await PARENTS.together(call, level), strict=True))
+        level = list({parent for id_ in level for parent in parents[id_]} - parents.keys())
+    above = list(set[int]().union(*parents.values()))
+    own = dict(zip(above, await _OWN.together(call, above), strict=True)) if above else {}
+
+    def gathered(child: int) -> Metadata:
+        values: Metadata = {}
+        seen, level = set[int](), parents[child]
+        while level:
+            for id_ in level:
+                values = own[id_][0] | values
+            seen.update(level)
+            level = list(dict.fromkeys(parent for id_ in level for parent in parents[id_] if parent not in seen))
+        return {key: value for key, value in values.items() if key not in NEVER_INHERITED}
+
+    return [gathered(one.id) for one in described]
+
+
 @route("GET", "/dids/{scope}/{name}/meta", Who.USER)
 async def show_metadata(call: Call, scope: str, name: str, query: PluginChoice) -> Metadata:
     described = await DESCRIPTIONS.one(call, did := Did(scope, name))
@@ -138,13 +161,14 @@ async def show_metadata(call: Call, scope: str, name: str, query: PluginChoice) 
 @route("POST", "/dids/bulkmeta", Who.USER)
 async def show_metadata_of_many(call: Call, body: ManyNames) -> AsyncIterator[list[Metadata]]:
     """As in Rucio, unknown names are passed over. It is an error only if no name is known."""
-    refuse_options(body, "inherit")
     outcomes = await DESCRIPTIONS.each(call, dict.fromkeys(one.did for one in body.dids))
     known = [one for one in outcomes if not isinstance(one, DataIdentifierNotFound)]
     described = without_refusals(known or outcomes)
     for start in range(0, len(described), PAGE):
         page = described[start : start + PAGE]
         shown = await _shown(call, page, body.plugin)
+        if body.inherit:
+            shown = [above | own for above, own in zip(await _inherited(call, page), shown, strict=True)]
         yield [values | {"scope": one.scope, "name": one.name} for one, values in zip(page, shown, strict=True)]
 
 
@@ -154,7 +178,7 @@ def _is_set(flag: object) -> bool:
 
 
 def _without_orders(values: Metadata) -> Metadata:
-    own = {key: values[key] for key in values.keys() - {"lifetime", "is_new"}}
+    own = {key: values[key] for key in values.keys() - {"lifetime", "is_new", "guid"}}
     metadata.check_count(sum(value is not None for value in own.values()))
     return own
 
@@ -165,6 +189,8 @@ async def change_metadata(tx: Tx, did: Did, values: Metadata, author: Author) ->
     tx = await homes.of(tx, did)
     entry = (await dids.find_part(tx, [did]))[did]
     await metadata.put(tx, entry, own, author)
+    if "guid" in values:
+        await descriptions.set_guid(tx, entry, values["guid"], author)
     if _is_set(values.get("is_new")):
         await metadata.offer_anew(tx, entry, author)
     if "lifetime" in values:

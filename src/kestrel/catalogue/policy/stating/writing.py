@@ -43,6 +43,7 @@ async def _store(tx: Tx, accepted: Sequence[Planned]) -> None:
             *((request.giver or request.account, request.actor) if request.erases else (None, None)),
             request.awaits_upload,
             plan.tapes,
+            request.terms.ignore_availability,
         )
         for request, target, plan in accepted
     ]

@@ -3,16 +3,17 @@ WITH stated AS (
     INSERT INTO stated_rules SELECT * FROM unnest($1::uuid[], $2::bigint[], $20::bigint[]) ON CONFLICT DO NOTHING RETURNING uuid)
 INSERT INTO rules (uuid, did, account, clauses, grouping, weight, source_expression, activity, priority, locked, purge,
                    comment, notify, meta, stores, subscription, expires_at, erases, by_upload,
-                   awaits_upload, order_giver, order_person, order_serial, tapes)
+                   awaits_upload, order_giver, order_person, order_serial, tapes, ignore_availability)
 SELECT uuid, did, account, clauses::jsonb, grouping, weight, source_expression, activity, priority, locked, purge,
     comment, notify, meta, stores::int[], subscription, catalogue_now() + lifetime, erases, by_upload, awaits_upload,
-    giver, person, CASE WHEN erases THEN next_serial() END, tapes
+    giver, person, CASE WHEN erases THEN next_serial() END, tapes, ignore_availability
 FROM unnest($1::uuid[], $2::bigint[], $3::int[], $4::text[], $5::text[], $6::text[], $7::text[], $8::text[],
             $9::smallint[], $10::boolean[], $11::boolean[], $12::text[], $13::text[], $14::text[], $15::text[],
             $16::bigint[], $17::interval[], $18::boolean[], $19::boolean[], $21::int[], $22::text[], $23::boolean[],
-            $24::smallint[])
+            $24::smallint[], $25::boolean[])
     new (uuid, did, account, clauses, grouping, weight, source_expression, activity, priority, locked, purge,
-         comment, notify, meta, stores, subscription, lifetime, erases, by_upload, giver, person, awaits_upload, tapes)
+         comment, notify, meta, stores, subscription, lifetime, erases, by_upload, giver, person, awaits_upload, tapes,
+         ignore_availability)
 WHERE uuid = ANY(ARRAY(SELECT uuid FROM stated))
 ON CONFLICT DO NOTHING RETURNING id, uuid;
 
