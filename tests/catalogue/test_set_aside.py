@@ -62,6 +62,7 @@ WITHOUT_ITEMS = {
     "abilities.step": "stores, side by side",
     "reader_trials.step": "stores, side by side",
     "overlaps.step": "stores",
+    "scratch.step": "pages of a walk, whose orders the steps of erasure then take",
     "doors.watch": "stores, side by side",
     "plain_redirects.step": "stores, side by side",
     "era_signs.leave": "stores, side by side",

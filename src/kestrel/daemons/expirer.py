@@ -17,7 +17,7 @@ from kestrel.catalogue.copies import by_store, packer
 from kestrel.catalogue.db import tries
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.erasure import erasing
+from kestrel.catalogue.erasure import erasing, scratch
 from kestrel.catalogue.filling import fills, indexes
 from kestrel.catalogue.grid import hearing
 from kestrel.catalogue.lifecycle import write_offs
@@ -114,6 +114,7 @@ async def main(context: Context) -> None:
         poll(partial(draining.advance, context.db), every=1),
         poll(partial(steps.attempt, context.db, ENDING_MOVES), every=1),
         poll(partial(context.db.run, erasing.forget_restarts), every=10),
+        poll(scratch.Sweeper(context.db).step, every=1),
         poll(partial(by_store.fold, context.db), every=3),
         poll(packer.Packer(context.db, pack_files).pack_if_due, every=1),
         poll(partial(following.end_if_unused, context.db), every=10),

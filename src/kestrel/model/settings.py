@@ -10,6 +10,7 @@ from kestrel.model.errors import InvalidObject
 from kestrel.model.expressions import StoreIndex
 from kestrel.model.groups import parse_groups
 from kestrel.model.links import parse_links
+from kestrel.model.scratch_marks import parse_marks
 from kestrel.model.spelling import suggestion
 from kestrel.model.units import (
     check_point,
@@ -211,6 +212,14 @@ CHECK_FOLLOWING = _define(
     "check.following", "false", parse_flag, "Set by Kestrel while a long `kestrel check` needs to know what changes."
 )
 ERASURE_WINDOW = _define("erasure.window", "3d", read_duration, "How long an erasure can be undone.")
+# It empties scratch space with nobody's further word. It is off because it erases last copies, so mark only what holds
+# data that can be made again. See journal/scratch-space.md.
+SCRATCH = _define(
+    "erasure.scratch",
+    "",
+    parse_marks,
+    "Where held copies are erased, and after how long, such as `scope:logs=14d store:LYON_SCRATCH=30d`.",
+)
 DELETE_TOKEN_LIFE = _define(
     "deletion.token_life", "60s", read_duration, "How long a decided deletion may take to land."
 )

@@ -20,6 +20,7 @@ CREATE TABLE erasures (
 CREATE INDEX erasures_due ON erasures (stage, due);
 CREATE INDEX erasures_account ON erasures (account, did);
 CREATE INDEX erasures_giver ON erasures (giver, did) WHERE giver <> account;
+CREATE INDEX erasures_of_scratch ON erasures (did) WHERE person = 'scratch policy';
 -- Only these keep copies on disk.
 CREATE INDEX erasures_with_sources ON erasures (did) WHERE ended @? '$[*].terms.source_expression ? (@ != null)';
 

@@ -10,11 +10,12 @@ from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.admin import apply
 from kestrel.catalogue.cells import checking
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.erasure import scratch
 from kestrel.catalogue.grid import settings
 from kestrel.catalogue.people import access
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.grid_file import parse_grid_file
-from kestrel.model.settings import OIDC_TRUST, SETTINGS, check_setting, require_settable
+from kestrel.model.settings import OIDC_TRUST, SCRATCH, SETTINGS, check_setting, require_settable
 from kestrel.runner.context import Context
 
 
@@ -68,6 +69,8 @@ async def change_settings(call: Call, body: dict[str, str]) -> None:
         require_settable(key)
 
     async def work(tx: Tx) -> None:
+        if SCRATCH.key in body:
+            await scratch.check_marks(tx, SCRATCH.parse(body[SCRATCH.key]))
         async with access.keeping_an_administrator(tx) if any(one.key in body for one in OIDC_TRUST) else nullcontext():
             await settings.change(tx, body)
 

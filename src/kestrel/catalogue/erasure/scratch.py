@@ -1,0 +1,114 @@
+"""Schedules the erasure of held copies in the scopes and stores that `erasure.scratch` marks.
+
+Each is an ordinary order for a held copy, in its owner's name. So it is listed, ends no rule, and can be undone.
+It is called off if its file is found to be no longer held there, and the time then starts anew.
+"""
+
+import asyncio
+import time
+from collections.abc import AsyncIterator, Collection
+from datetime import timedelta
+from functools import partial
+
+from kestrel.catalogue.copies import by_store, files
+from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.erasure import erasures, subjects
+from kestrel.catalogue.names import dids
+from kestrel.decisions.quota.payers import unlocked
+from kestrel.model.events import Event
+from kestrel.model.files import DISCARDED, DidState, File
+from kestrel.model.scratch_marks import Marks
+from kestrel.model.settings import DELETION_PAUSED, SCRATCH
+
+SQL = statements_beside(__file__)
+
+PERSON = "scratch policy"  # The statements and an index know these orders by it.
+PAGE = 1000
+LONGEST_REST = timedelta(hours=1)
+
+
+async def check_marks(tx: Tx, marks: Marks) -> None:
+    """A misspelt name would empty nothing, and nobody would notice."""
+    owners = await dids.scope_owners(tx, marks.scopes)
+    for scope in marks.scopes:
+        dids.owner_of(owners, scope)
+    for store in marks.stores:
+        tx.grid.store_named(store)
+
+
+async def _due(tx: Tx, ids: Collection[int]) -> dict[int, tuple[File, timedelta]]:
+    """Those of the files that are held where a mark applies, each with its time."""
+    marks, found = tx.grid[SCRATCH], {}
+    for id_, file in (await files.look(tx, ids)).items():
+        if file.state is DidState.REGISTERED and file.available and not file.locks:
+            places = (tx.grid.stores[one.store].name for one in file.replicas if one.state not in DISCARDED)
+            if wait := marks.time_for(file.scope, places):
+                found[id_] = file, wait
+    return {id_: found[id_] for id_, one in (await subjects.load(tx, found)).items() if not one.rules}
+
+
+async def schedule(tx: Tx, ids: list[int]) -> None:
+    """A file that has an order already is left to that."""
+    if tx.grid[DELETION_PAUSED] or tx.grid.protected:
+        return
+    found = await _due(tx, await tx.column(SQL.without_order, ids))
+    rows = [(id_, file.owner, unlocked(file).held, wait) for id_, (file, wait) in sorted(found.items())]
+    for id_, due in await tx.for_all(SQL.schedule, rows):
+        detail = f"as a held copy in scratch space; begins {tx.grid.timeline.to_wall(due):%F %T} UTC"
+        tx.events.append(Event("erasure.asked", id_, detail=detail, actor=PERSON))
+
+
+async def review(tx: Tx, after: int) -> int | None:
+    """Looks at a page of these orders. Returns where to go on, unless it was the last."""
+    orders = dict(map(tuple, await tx.rows(SQL.orders, after, PAGE)))
+    if void := orders.keys() - await _due(tx, orders):
+        serials = {orders[id_] for id_ in void}
+        for id_ in await erasures.take_back(tx, void, lambda order: order.serial in serials, None):
+            tx.events.append(Event("erasure.lapsed", id_, detail="it is no longer a held copy in scratch space"))
+    return max(orders) if len(orders) == PAGE else None
+
+
+async def _pages(db: Database, marks: Marks) -> AsyncIterator[list[int]]:
+    for scope in marks.scopes:
+        name = ""
+        while rows := await db.read(partial(_of_scope, scope=scope, after=name)):
+            yield [id_ for id_, _ in rows]
+            name = rows[-1][1]
+    for store in [one.id for one in db.grid.stores.values() if one.name in marks.stores]:
+        last = 0
+        while ids := await db.read(partial(by_store.page, store=store, after=last, most=PAGE)):
+            yield ids
+            last = max(ids)
+
+
+async def _of_scope(tx: Tx, scope: str, after: str) -> list[tuple[int, str]]:
+    return [(id_, name) for id_, name in await tx.rows(SQL.of_scope, scope, after, PAGE)]
+
+
+async def sweep(db: Database) -> None:
+    """It rests for as long as it works, and stops if the marks change."""
+    marks, after = db.grid[SCRATCH], 0 if await db.peek(lambda tx: tx.value(SQL.orders, 0, 1)) else None
+    while after is not None:
+        after = await db.run(partial(review, after=after))
+    async for ids in _pages(db, marks):
+        began = time.monotonic()
+        await db.run(partial(schedule, ids=ids))
+        if db.grid[SCRATCH] != marks:
+            return
+        await asyncio.sleep(time.monotonic() - began)
+
+
+class Sweeper:
+    """Sweeps when the marks change, and then ten times in the shortest of their times, and at least hourly."""
+
+    def __init__(self, db: Database) -> None:
+        self._db, self._next = db, 0.0
+        self._marks: Marks | None = None
+
+    async def step(self) -> None:
+        if (marks := self._db.grid[SCRATCH]) != self._marks or time.monotonic() >= self._next:
+            await sweep(self._db)
+            rest = min([LONGEST_REST, *(one / 10 for one in marks.times)])
+            self._marks, self._next = marks, time.monotonic() + rest.total_seconds()

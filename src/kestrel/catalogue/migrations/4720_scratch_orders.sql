@@ -1,0 +1,1 @@
+SELECT index_later('erasures_of_scratch', 'erasures', '(did) WHERE person = ''scratch policy''');

@@ -1,0 +1,126 @@
+"""Held copies in a marked scope or store are erased after a set time, and nothing else is."""
+
+from datetime import timedelta
+
+import pytest
+
+from kestrel.catalogue.erasure import erasures, held, scratch
+from kestrel.daemons import expirer
+from kestrel.model.errors import InvalidObject, RSENotFound, ScopeNotFound
+from kestrel.model.scratch_marks import parse_marks
+from tests.support.orders import DAY, attach_as, give_lifetime, second_account, under_way, wait_months
+from tests.support.rig import did, eventually
+from tests.support.rule_steps import expire, pass_time, sql
+
+
+async def stages(rig):
+    return {one.did.removeprefix("t:"): one.stage for one in await under_way(rig)}
+
+
+async def after(rig, days):
+    """Each of these would come long before the next."""
+    await rig.evaluate()
+    await scratch.sweep(rig.db)
+    await pass_time(rig, days * DAY)
+    await expire(rig)
+    return await stages(rig)
+
+
+@pytest.mark.parametrize("mark", ["scope:t=10d", "store:A=10d", "scope:t=10d store:A=99d"])
+async def test_a_held_copy_is_announced_and_then_has_the_usual_window(rig, mark, monkeypatch):
+    monkeypatch.setattr(scratch, "PAGE", 2)
+    await rig.create("logs")
+    for name in (names := ["a", "b", "c", "ruled"]):
+        await rig.upload(name, "A", dataset="logs")
+    await rig.add_rule(names.pop(), "A")
+    assert await after(rig, 99) == {}
+    await rig.set("erasure.scratch", mark)
+    assert await after(rig, 9) == dict.fromkeys(names, "scheduled")
+    assert (
+        len(await sql(rig, "SELECT FROM events WHERE kind = 'erasure.asked' AND detail LIKE '%scratch%begins%'")) == 3
+    )
+    assert await after(rig, 1.5) == dict.fromkeys(names, "window")
+    assert all(map(rig.on_disk, names))
+    await wait_months(rig)
+    assert [name for name in (*names, "ruled") if rig.on_disk(name)] == ["ruled"]
+
+
+async def test_a_file_that_an_unmarked_store_has_too_is_left_alone(rig):
+    await rig.upload("f", "A")
+    await rig.upload("f", "B")
+    await rig.set("erasure.scratch", "store:A=1d")
+    assert await after(rig, 0) == {}
+    await rig.set("erasure.scratch", "store:A=1d store:B=5d")
+    assert await after(rig, 4) == {"f": "scheduled"}
+
+
+@pytest.mark.parametrize("days", [5, 11], ids=["before it begins", "in its window"])
+@pytest.mark.parametrize("way", ["rule", "undo", "held undo", "unmarking"])
+async def test_whatever_saves_it_gives_it_the_whole_time_again(rig, way, days):
+    await rig.upload("f", "A")
+    await rig.set("erasure.scratch", "store:A=10d")
+    assert await after(rig, days)
+    if way == "rule":
+        rule = await rig.add_rule("f", "A")
+        await scratch.sweep(rig.db)  # Before it has its lock.
+    elif way == "undo":
+        await rig.db.run(lambda tx: erasures.undo(tx, did("f"), rig.author))
+    elif way == "held undo":
+        await rig.db.run(lambda tx: held.undo(tx, held.Selection(1), 0, rig.author))
+    else:
+        await rig.set("erasure.scratch", "")
+        await scratch.sweep(rig.db)
+    assert await stages(rig) == {}
+    if way == "rule":
+        await rig.remove_rule(rule)
+    await rig.set("erasure.scratch", "store:A=10d")
+    assert await after(rig, 9) == {"f": "scheduled"}
+
+
+async def test_a_rule_that_comes_after_the_last_sweep_still_keeps_the_file(rig):
+    await rig.upload("f", "A")
+    await rig.set("erasure.scratch", "store:A=10d")
+    await after(rig, 9)
+    await rig.add_rule("f", "A")
+    await wait_months(rig)
+    assert rig.on_disk("f") and await stages(rig) == {"f": "waiting"}
+
+
+async def test_others_datasets_and_owners_orders_stand(rig):
+    bob = await second_account(rig)
+    for name in "borrowed", "dated":
+        await rig.upload(name, "A")
+    await rig.create("bobs")
+    await sql(rig, f"UPDATE dids SET owner = {bob.account} WHERE name = 'bobs'")
+    await sql(rig, f"UPDATE scopes SET account = {bob.account} WHERE name = 't'")
+    await attach_as(rig, bob, did("bobs"), did("borrowed"))
+    await give_lifetime(rig, "dated", rig.author)
+    await rig.set("erasure.scratch", "store:A=1d")
+    assert await after(rig, 2) == {"borrowed": "waiting", "dated": "scheduled"}
+    await rig.set("erasure.scratch", "")
+    assert await after(rig, 0) == {"dated": "scheduled"}
+
+
+async def test_the_expirer_follows_the_marks_unless_deletion_is_paused(rig):
+    await rig.upload("f", "A")
+    await rig.set("deletion.paused", "true")
+    await rig.set("erasure.scratch", "store:A=5d")
+    assert await after(rig, 0) == {}
+    await rig.set("deletion.paused", "false")
+    async with rig.running(expirer):
+        await eventually(lambda: stages(rig))
+
+
+@pytest.mark.parametrize(
+    "text", ["A=5d", "store:A", "store:A=0s", "store:A=soon", "scope:*=5d", "store:A=1d store:A=2d"]
+)
+def test_a_mark_that_is_not_clear_is_refused(text):
+    assert parse_marks("scope:logs=2d, store:A=1h").time_for("logs", ["A"]) == timedelta(hours=1)
+    with pytest.raises(InvalidObject):
+        parse_marks(text)
+
+
+@pytest.mark.parametrize(("text", "error"), [("scope:tt=1d", ScopeNotFound), ("store:AA=1d", RSENotFound)])
+async def test_a_mark_must_name_what_exists(rig, text, error):
+    with pytest.raises(error):
+        await rig.db.read(lambda tx: scratch.check_marks(tx, parse_marks(text)))
