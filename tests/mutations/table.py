@@ -2102,6 +2102,30 @@ MUTATIONS = {
         "if False:",
         "transfers/test_links.py::test_files_go_round_although_a_source_that_serves_nothing_has_a_link",
     ),
+    "strangers-wait-is-the-owners": Mutation(
+        "decisions/quota/payers.py",
+        "return stranger_waiting(file) or (",
+        "return (",
+        "catalogue/test_waiting_copies.py::test_a_copy_that_a_stranger_made_and_keeps_takes_his_quota_and_none_of_the_owners",
+    ),
+    "any-account-registers-by-name": Mutation(
+        "api/routes/copies/rucio_uploads.py",
+        "if plain and await may_register(call, store):",
+        "if plain:",
+        "rucio/test_workflow_systems.py::test_a_name_is_its_path_only_for_an_account_that_may_register_there",
+    ),
+    "scratch-takes-other-stores-copies": Mutation(
+        "model/scratch_marks.py",
+        "if at and None not in at else None",
+        "if any(at) else None",
+        "catalogue/test_scratch.py::test_a_file_that_an_unmarked_store_has_too_is_left_alone",
+    ),
+    "scratch-orders-outlive-their-mark": Mutation(
+        "catalogue/erasure/scratch.py",
+        "orders.keys() - await _due(tx, orders)",
+        "set[int]()",
+        "catalogue/test_scratch.py::test_whatever_saves_it_gives_it_the_whole_time_again",
+    ),
     "waiting-copies-are-free": Mutation(
         "decisions/quota/payers.py",
         "kept_waiting(file) - fresh",
