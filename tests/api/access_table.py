@@ -58,7 +58,9 @@ OWNER_CALLS = {
     "PUT /dids/{scope}/{name}/status": lambda w: {"open": False},
     "POST /v1/uploads": lambda w: {"store": "A", "files": [{"did": f"mei:{w.unused}", "bytes": 0, "adler32": "1"}]},
     "POST /v1/uploads/finish": lambda w: {"attempts": [w.attempt]},
-    "POST /dirac/addfiles": lambda w: {"lfns": [{"lfn": "/mei/mei/f", "rse": "A", "bytes": 0, "adler32": "1"}]},
+    "POST /dirac/addfiles": lambda w: {
+        "lfns": [{"lfn": f"/mei/mei/{w.name}/{w.file}", "rse": "A", "bytes": 1, "adler32": "00620062"}]
+    },
     "POST /replicas": lambda w: {"rse": "A", "files": [named(w.unused) | {"bytes": 0, "adler32": "1", "state": "C"}]},
     "PUT /replicas": lambda w: {"rse": "A", "files": [named(w.loose) | {"state": "A"}]},
     "GET /rses/{rse}/lfns2pfns": lambda w: (None, {"lfn": f"mei:{w.unused}", "operation": "write"}),

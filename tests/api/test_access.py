@@ -14,6 +14,7 @@ from tests.support.api import Http
 CLUSTER = {
     "grid": """
     [stores.A]
+    attributes = { ANY = "true" }
     [stores.B]
     [accounts.mei]
     password = "mei-secret"
@@ -53,6 +54,7 @@ def things_of(mei):
     mei.ok("POST", f"/dids/mei/{name}", {"type": "DATASET", "meta": {"shade": "dark"}})
     (rule,) = mei.ok("POST", "/v1/rules", {"rules": [{"did": f"mei:{name}", "where": "A"}]})
     tickets = [start_upload(mei, file, store, f"mei:{name}") for store in "AB"]
+    tickets.append(start_upload(mei, f"/mei/mei/{name}/{file}", "A"))
     mei.ok("POST", "/v1/uploads/finish", {"attempts": [ticket["attempt"] for ticket in tickets]})
     unfinished = start_upload(mei, loose, "A")
     things = {"account": "mei", "scope": "mei", "rse": "A", "key": "colour", "rule_id": rule["id"]}

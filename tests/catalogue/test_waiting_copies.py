@@ -73,7 +73,7 @@ async def test_a_copy_that_a_stranger_made_and_keeps_takes_his_quota_and_none_of
         await rig.db.run(lambda tx: rules.remove(tx, waiting, Author(bob)))
     else:
         await rig.upload("f", "C", TEN)
-    assert await settle() == [("root", "A")]  # That is `g`.
+    assert await settle() == [("ada", "A")]  # That is `g`.
     assert not await sql(rig, "SELECT FROM dids WHERE keeper IS NOT NULL")
     await add_as(rig, bob, "g", "B")
 
