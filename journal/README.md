@@ -29,6 +29,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Waits across cells](waits-across-cells.md)
 - [Several orders on one DID](several-orders.md)
 - [Who pays for the copies that a waiting rule keeps](paying-for-waits.md)
+- [The software that experiments already run](the-fields-software.md)
 - [Scratch space that empties](scratch-space.md)
 - [Where the record cannot tell, the data stays](doubts-keep-data.md)
 - [The event feed's cursor](event-feed.md)
