@@ -107,6 +107,8 @@ PUBLIC = {
     "GET /.well-known/openid-configuration",
     "GET /.well-known/jwks.json",
     "GET /auth/userpass",
+    "GET /auth/x509",
+    "GET /auth/x509_proxy",
     "POST /v1/login",
     "POST /traces",
 }

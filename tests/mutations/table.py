@@ -2150,6 +2150,18 @@ MUTATIONS = {
         "if False:",
         "cli/test_resuming.py::test_only_a_store_that_sent_all_the_wrong_bytes_is_reported",
     ),
+    "certificates-are-never-revoked": Mutation(
+        "api/access/certificates.py",
+        " | ssl.VERIFY_CRL_CHECK_CHAIN",
+        "",
+        "rucio/test_certificates.py::test_a_chain_that_does_not_hold_gets_no_connection",
+    ),
+    "any-proxy-inherits": Mutation(
+        "api/access/certificates.py",
+        "if not proxy.public_bytes().endswith(_INHERITING):",
+        "if False:",
+        "rucio/test_certificates.py::test_each_other_refusal_says_why",
+    ),
     "uncounted-copies-are-refunded": Mutation(
         "decisions/quota/payers.py",
         "file.locks and file.counted",

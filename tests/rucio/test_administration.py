@@ -165,7 +165,7 @@ def test_distances(root):
         ("add_protocol", ["A", {"scheme": "srm", "hostname": "localhost", "prefix": "/"}], "srm"),
         ("add_protocol", ["A", ROOT_DOOR | {"domains": {"wan": {"read": 1, "write": 1}}}], "only be for reading"),
         ("add_protocol", ["A", ROOT_DOOR | {"prefix": "/a/../b"}], "must have the form"),
-        ("add_identity", ["root", "/CN=x", "X509", "x@example.org"], "X509"),
+        ("add_identity", ["root", "x@EXAMPLE.ORG", "GSS", "x@example.org"], "GSS"),
         ("list_rses", ["teir=1"], "teir"),
         ("list_archive_content", ["s", "n"], "/archives/"),
     ],

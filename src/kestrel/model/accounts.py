@@ -9,6 +9,7 @@ from kestrel.model.errors import AccessDenied, InvalidObject
 
 ROOT = "root"
 _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,24}")
+_SUBJECT = re.compile(r"/?[A-Za-z0-9.]+=.")
 
 Kind = Literal["user", "group", "service"]
 Status = Literal["active", "suspended", "deleted"]
@@ -67,3 +68,12 @@ def oidc_identity(subject: str, issuer: str) -> str:
 
 def is_oidc(identity: str) -> bool:
     return identity.startswith("SUB=")
+
+
+def is_x509(identity: str) -> bool:
+    """A certificate's subject, as /DC=org/CN=Mei or as CN=Mei,DC=org."""
+    return not is_oidc(identity) and bool(_SUBJECT.match(identity))
+
+
+def identity_type(identity: str) -> str:
+    return "OIDC" if is_oidc(identity) else "X509" if is_x509(identity) else "USERPASS"

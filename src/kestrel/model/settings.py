@@ -85,6 +85,18 @@ def _expression(text: str) -> str:
     return text
 
 
+def _port(text: str) -> int | None:
+    if text and parse_positive(text) > 65535:
+        raise InvalidObject(f"{text!r} is not a port.")
+    return parse_positive(text) if text else None
+
+
+def _folder(text: str) -> str:
+    if not (text.startswith("/") and text.isprintable() and text.strip("/")) or ":" in text:
+        raise InvalidObject(f"{text!r} is not the whole path of one folder.")
+    return text
+
+
 def _births(text: str) -> str:
     if text not in ("together", "random"):
         raise InvalidObject(f"{text!r} is neither together nor random.")
@@ -124,6 +136,16 @@ OIDC_ALSO_ASK = _define("oidc.also_ask", "", str, "Further scopes that such a si
 OIDC_GROUPS = _define("oidc.groups", "", parse_groups, "The accounts and quotas that a token's groups give, as JSON.")
 OIDC_GROUPS_CLAIM = _define("oidc.groups_claim", "wlcg.groups groups", str, "The claims that list a token's groups.")
 OIDC_TRUST: tuple[Setting[Any], ...] = OIDC_ISSUER, OIDC_AUDIENCE, OIDC_SCOPE, OIDC_GROUPS, OIDC_GROUPS_CLAIM
+
+X509_PORT = _define(
+    "x509.port", "", _port, "A second port of each API machine, at which certificates and proxies sign in."
+)
+X509_AUTHORITIES = _define(
+    "x509.authorities",
+    "/etc/grid-security/certificates",
+    _folder,
+    "The folder on each API machine with the trusted authorities and their revocation lists, under hashed names.",
+)
 
 UPLOAD_WINDOW = _define("upload.window", "1h", read_duration, "How long a client has to start writing an upload.")
 UPLOAD_KEEP = _define("upload.keep", "7d", read_duration, "How long a replica that never had a lock may wait for one.")

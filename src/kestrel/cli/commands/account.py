@@ -74,11 +74,12 @@ def password(username: str | None, password_stdin: bool) -> None:
 @click.argument("name", metavar="ACCOUNT")
 @click.argument("identity")
 @click.option("--oidc", is_flag=True, help="IDENTITY is 'SUB=subject, ISS=issuer' and not a user name.")
+@click.option("--x509", is_flag=True, help="IDENTITY is a certificate's subject, such as '/DC=org/CN=Mei'.")
 @click.option("--remove", is_flag=True, help="Take the right away.")
 @click.option("--by-group", is_flag=True, help="Only while their issuer lists them in its group. It lifts a removal.")
-def member(name: str, identity: str, oidc: bool, remove: bool, by_group: bool) -> None:
+def member(name: str, identity: str, oidc: bool, x509: bool, remove: bool, by_group: bool) -> None:
     """Let someone act as an account."""
-    body = {"identity": identity, "authtype": "OIDC" if oidc else "USERPASS", "by_group": by_group}
+    body = {"identity": identity, "authtype": "OIDC" if oidc else "X509" if x509 else "USERPASS", "by_group": by_group}
     connect().call("DELETE" if remove else "POST", route("accounts", name, "identities"), body)
     result = {"account": name, "identity": identity, "member": not remove}
     output.show(result, f"{identity} may {'no longer' if remove else 'now'} act as {name}.")

@@ -11,7 +11,7 @@ from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.db.database import Work
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.people import access, accounts
-from kestrel.model.accounts import Account, Membership, is_oidc
+from kestrel.model.accounts import Account, Membership, identity_type, is_oidc
 from kestrel.model.errors import Duplicate, InvalidObject, UnsupportedOperation
 from kestrel.model.grid_file import Scalar, as_text
 from kestrel.model.units import parse_flag
@@ -151,16 +151,19 @@ async def _set_attribute(tx: Tx, account: str, key: str, text: str | None) -> No
 @route("GET", "/accounts/{account}/identities", Who.USER)
 async def list_identities(call: Call, account: str) -> AsyncIterator[list[IdentityInfo]]:
     found = await call.read(lambda tx: accounts.named(tx, account))
-    yield [IdentityInfo(name, _type_of(name)) for name in await call.read(lambda tx: access.members(tx, found.id))]
+    yield [IdentityInfo(name, identity_type(name)) for name in await call.read(lambda tx: access.members(tx, found.id))]
 
 
 @route("POST", "/accounts/{account}/identities", Who.ADMIN, status=201)
 async def add_identity(call: Call, account: str, body: Identity) -> None:
     """A person who has a password keeps it. PUT /v1/password changes it."""
-    if body.authtype.upper() not in ("USERPASS", "OIDC"):
-        raise UnsupportedOperation(f"Kestrel does not support {body.authtype} identities, only USERPASS and OIDC.")
-    if body.authtype.upper() != _type_of(body.identity) or (is_oidc(body.identity) and body.password):
-        raise InvalidObject("An OIDC identity, and no other, is written 'SUB=subject, ISS=issuer' and has no password.")
+    if body.authtype.upper() not in ("USERPASS", "OIDC", "X509"):
+        raise UnsupportedOperation(f"Kestrel has no {body.authtype} identities, only USERPASS, OIDC and X509.")
+    if body.authtype.upper() != (kind := identity_type(body.identity)) or (kind != "USERPASS" and body.password):
+        raise InvalidObject(
+            "An OIDC identity, and no other, is written 'SUB=subject, ISS=issuer' and has no password. "
+            "Likewise an X509 one is written as a subject, such as /DC=org/CN=Mei or CN=Mei,DC=org."
+        )
     if body.by_group and not is_oidc(body.identity):
         raise InvalidObject("Only an OIDC identity has groups.")
     member = Membership(body.identity, account, body.password, body.default, body.by_group)
@@ -175,7 +178,3 @@ async def add_identity(call: Call, account: str, body: Identity) -> None:
 @route("DELETE", "/accounts/{account}/identities", Who.ADMIN)
 async def remove_identity(call: Call, account: str, body: Identity) -> None:
     await call.write(_locking_nobody_out(lambda tx: access.remove_members(tx, [(body.identity, account)])))
-
-
-def _type_of(identity: str) -> str:
-    return "OIDC" if is_oidc(identity) else "USERPASS"

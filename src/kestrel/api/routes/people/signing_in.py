@@ -1,10 +1,12 @@
 """Passwords and tokens."""
 
 from contextlib import nullcontext
+from datetime import timedelta
 from typing import Annotated
 
 import msgspec
 
+from kestrel.api.access import certificates
 from kestrel.api.access.authentication import token_of
 from kestrel.api.access.passwords import check_password
 from kestrel.api.call import Call
@@ -13,8 +15,9 @@ from kestrel.api.rucio_forms import rucio_wall_date
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.people import access, passwords
-from kestrel.model.errors import UnsupportedOperation
-from kestrel.model.settings import API_TOKEN_LIFE
+from kestrel.model.accounts import is_x509
+from kestrel.model.errors import CannotAuthenticate, UnsupportedOperation
+from kestrel.model.settings import API_TOKEN_LIFE, X509_PORT
 from kestrel.model.timeline import WallTime
 from kestrel.model.units import parse_duration
 from kestrel.net.server import Response
@@ -70,8 +73,29 @@ async def log_in_with_headers(call: Call) -> Response:
         call.request.header(f"x-rucio-{name}") for name in ("username", "password", "account")
     )
     token = await _sign_in(call, username, password.encode(), account or None)
-    expires = rucio_wall_date(token.expires_at)
-    return Response(headers={"X-Rucio-Auth-Token": token.token, "X-Rucio-Auth-Token-Expires": expires})
+    return _in_headers(token.token, token.expires_at)
+
+
+def _in_headers(token: str, expires_at: WallTime) -> Response:
+    return Response(headers={"X-Rucio-Auth-Token": token, "X-Rucio-Auth-Token-Expires": rucio_wall_date(expires_at)})
+
+
+@route("GET", "/auth/x509", Who.PUBLIC)
+@route("GET", "/auth/x509_proxy", Who.PUBLIC)
+async def log_in_with_certificate(call: Call) -> Response:
+    """On the port `x509.port`. It takes X-Rucio-Account, and its token ends no later than the certificate or proxy."""
+    holder, account = certificates.holder(call.request, call.grid[X509_PORT]), call.request.header("x-rucio-account")
+
+    async def work(tx: Tx) -> tuple[str, WallTime]:
+        if (left := holder.until - await tx.wall()) <= timedelta(0):
+            raise CannotAuthenticate("The certificate or proxy has expired.")
+        for name in filter(is_x509, holder.spellings):
+            login = await access.find_login(tx, name, account or None)
+            if login and login.password_hash is None:  # Otherwise it is a user name that looks like a subject.
+                return await access.issue(tx, login, min(left, tx.grid[API_TOKEN_LIFE]))
+        raise CannotAuthenticate(f"{holder.spellings[-1]} may not act as {'this' if account else 'any'} account.")
+
+    return _in_headers(*await call.context.db.run(work))
 
 
 @route("POST", "/v1/logout", Who.USER)
