@@ -77,6 +77,14 @@ async def test_whatever_saves_it_gives_it_the_whole_time_again(rig, way, days):
     assert await after(rig, 9) == {"f": "scheduled"}
 
 
+async def test_a_longer_time_counts_for_what_is_scheduled_already(rig):
+    await rig.upload("f", "A")
+    await rig.set("erasure.scratch", "store:A=2d")
+    await after(rig, 1)
+    await rig.set("erasure.scratch", "store:A=10d")
+    assert [await after(rig, days) for days in (5, 4, 2)] == [{"f": "scheduled"}] * 2 + [{"f": "window"}]
+
+
 async def test_a_rule_that_comes_after_the_last_sweep_still_keeps_the_file(rig):
     await rig.upload("f", "A")
     await rig.set("erasure.scratch", "store:A=10d")

@@ -2122,7 +2122,7 @@ MUTATIONS = {
     ),
     "scratch-orders-outlive-their-mark": Mutation(
         "catalogue/erasure/scratch.py",
-        "orders.keys() - await _due(tx, orders)",
+        "orders.keys() - due",
         "set[int]()",
         "catalogue/test_scratch.py::test_whatever_saves_it_gives_it_the_whole_time_again",
     ),

@@ -26,6 +26,7 @@ SQL = statements_beside(__file__)
 
 PERSON = "scratch policy"  # The statements and an index know these orders by it.
 PAGE = 1000
+SLACK = timedelta(seconds=1)
 LONGEST_REST = timedelta(hours=1)
 
 
@@ -62,11 +63,13 @@ async def schedule(tx: Tx, ids: list[int]) -> None:
 
 async def review(tx: Tx, after: int) -> int | None:
     """Looks at a page of these orders. Returns where to go on, unless it was the last."""
-    orders = dict(map(tuple, await tx.rows(SQL.orders, after, PAGE)))
-    if void := orders.keys() - await _due(tx, orders):
+    rows = await tx.rows(SQL.orders, after, PAGE)
+    due = await _due(tx, orders := {id_: serial for id_, serial, _ in rows})
+    lengthened = {id_ for id_, _, notice in rows if notice and id_ in due and due[id_][1] > notice + SLACK}
+    if void := (orders.keys() - due) | lengthened:
         serials = {orders[id_] for id_ in void}
         for id_ in await erasures.take_back(tx, void, lambda order: order.serial in serials, None):
-            tx.events.append(Event("erasure.lapsed", id_, detail="it is no longer a held copy in scratch space"))
+            tx.events.append(Event("erasure.lapsed", id_, detail="the mark of scratch space no longer calls for it"))
     return max(orders) if len(orders) == PAGE else None
 
 

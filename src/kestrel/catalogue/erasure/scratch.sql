@@ -11,5 +11,7 @@ FROM unnest($1::bigint[], $2::int[], $3::int[], $4::interval[]) new (did, owner,
 ON CONFLICT DO NOTHING RETURNING did, due;
 
 -- name: orders
-SELECT did, serial FROM erasures WHERE person = 'scratch policy' AND did > $1 AND cause = 'held' AND stage::text <> 'final'
+-- The last column is the notice that was given, while that runs.
+SELECT did, serial, CASE WHEN stage::text = 'scheduled' THEN due - asked_at END
+FROM erasures WHERE person = 'scratch policy' AND did > $1 AND cause = 'held' AND stage::text <> 'final'
 ORDER BY did LIMIT $2;
