@@ -280,7 +280,7 @@ def test_an_interrupted_import_resumes_and_moves_no_byte(cluster, rucio, tmp_pat
     assert stores["B"]["attributes"] == {"tier": "2", "space": "SCRATCHDISK", "city": "Lyon", "qos.FAST": "true"}
     assert stores["B"]["capacity"] == 10**12
     assert cluster.client.get("/accounts/left")["status"] == "SUSPENDED"
-    assert cluster.client.get("/accounts/mei/identities")[0]["type"] == "OIDC"
+    assert [one["type"] for one in cluster.client.get("/accounts/mei/identities")] == ["X509", "OIDC"]
     assert [event for store in cluster.stores for event in cluster.store_log(store)] == []
     cluster.check()
 
