@@ -20,6 +20,7 @@ from typing import IO, NamedTuple, TypeVar
 
 import pycurl
 
+from kestrel.model.store_words import for_a_terminal
 from kestrel.model.throttling import TOO_MANY, says_busy
 from kestrel.model.urls import place_of
 
@@ -316,6 +317,8 @@ class Stores:
             self._silences.pop(place_of(handle.getinfo(pycurl.EFFECTIVE_URL)).host, None)
         if (status := handle.getinfo(pycurl.RESPONSE_CODE)) not in (200, 201, 204, 206):
             said = f"it answered {status} {responses.get(status, '')}".rstrip()
+            if pycurl.UPLOAD in options and (words := for_a_terminal(exchange.beginning)):
+                said += f": {words}"
             raise StoreFailure(said, TOO_MANY if says_busy(status, exchange.beginning) else status)
 
     def _redirects_from(self, url: str) -> dict[int, int]:

@@ -62,6 +62,11 @@ class Dialect(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fi
     checksum_program: bool = False  # Reads the file for each checksum, syncs it, and gives it as UNIXcksum too.
     speaks_root: bool = False  # At the same port, as far as it takes to sync a file.
     syncs_copies: Literal["never", "if asked", "always"] = "never"  # Those that it pulls. EOS is asked in the URL.
+    first_read_takes: float = 0  # Seconds, before the answer to a GET of a file that it has never served.
+    serves_after: float = 0  # Seconds from a write until a GET finds the file.
+    full_answer: tuple[int, str] = (507, "No space left on device")  # To a write. A COPY's 202 has it as its verdict.
+    counts_pins: bool = False  # Only a release ends a pin: neither its lifetime nor its request's end.
+    most_staged: int = 0  # Files in one request to its tape API, then 413.
     sums_when_asked: bool = False  # With a `summing_rate`, the first checksum of a file takes a reading.
     least_bytes: int = 0  # Of a file that is written.
 
@@ -122,6 +127,7 @@ DIALECTS = {
         copies_at_once=100,
         open_recalls=5000,
         syncs_copies="always",
+        full_answer=(202, "Failed to select pool: All pools are full"),
         creates_beneath=True,
     ),
     "storm": Dialect(
@@ -165,6 +171,8 @@ DIALECTS = {
         reports_failed_archival=True,
         moving_right="any",
         syncs_copies="if asked",
+        full_answer=(400, "Unable to write; Disk quota exceeded"),
+        counts_pins=True,
         read_only_subject="kestrel-read-only",
     ),
 }

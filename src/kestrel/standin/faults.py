@@ -5,13 +5,19 @@ It is a symbolic link that every request reads: one system call, in force at onc
 
 import os
 import secrets
+import zlib
 from contextlib import suppress
 from pathlib import Path
 
 MODES = (
-    *("down", "hang", "slow", "corrupt", "unmounted", "bare", "server-away", "dead-disks"),
+    *("down", "hang", "slow", "corrupt", "unmounted", "bare", "server-away", "dead-disks", "dead-pool"),
     *("busy", "queued", "tape-api-down", "archival-fails", "ok"),
 )
+
+
+def is_in_dead_pool(path: str) -> bool:
+    """A tenth of all files are."""
+    return zlib.crc32(path.encode()) % 10 == 0
 
 
 def set_fault(state_folder: str | Path, mode: str) -> None:

@@ -15,7 +15,7 @@ from kestrel.net.wire import Wire
 from kestrel.standin.access import Access, BadToken, Denied, Expired, Grant
 from kestrel.standin.data_server import DataServer
 from kestrel.standin.disk import Disk
-from kestrel.standin.faults import count_unanswered, get_fault, install_switch
+from kestrel.standin.faults import count_unanswered, get_fault, install_switch, is_in_dead_pool
 from kestrel.standin.library import Library
 from kestrel.standin.limits import RateLimit, too_many
 from kestrel.standin.paths import inside_root
@@ -120,7 +120,7 @@ class Front:
     async def _hang(self, wire: Wire) -> None:
         """Until the switch changes or the client gives up. One watcher serves the thousands that may be waiting."""
         if not self._watcher or self._watcher.done():
-            self._watcher = asyncio.create_task(self._watch_switch())
+            self._watcher = asyncio.create_task(self._watch_switch(get_fault(self._spec.state)))
         self._hung.add(wire)
         try:
             wire.resume()  # Or the client's leaving would go unnoticed.
@@ -128,8 +128,8 @@ class Front:
         finally:
             self._hung.remove(wire)
 
-    async def _watch_switch(self) -> None:
-        while self._hung and get_fault(self._spec.state) == "hang":
+    async def _watch_switch(self, fault: str) -> None:
+        while self._hung and get_fault(self._spec.state) == fault:
             await asyncio.sleep(0.1)
         for wire in self._hung:
             wire.wake()
@@ -161,6 +161,9 @@ class Front:
                 raise FileNotFoundError
             if request.method == "GET":
                 return text(500, "no pool with this file is online")
+        while mode == "dead-pool" and request.method == "GET" and is_in_dead_pool(path):
+            await self._hang(request.wire)
+            mode = get_fault(self._spec.state)
         if self.data_server and request.method in ("GET", "PUT") and mode != "bare":
             return self._webdav.refusal_of(request, path, grant) or self.data_server.redirect(request, path, grant)
         return await method(request, path, grant)

@@ -15,6 +15,7 @@ from kestrel.standin.spec import TapeSpec
 from kestrel.storage.tape import Locality
 
 MOUNT, READ = b"m", b"r"
+_FOR_EVER = 1e8  # Seconds.
 
 
 def work_done(state_folder: str | Path) -> tuple[int, int]:
@@ -120,4 +121,5 @@ class Library:
             self._buffered += recall.size
         self._holders.setdefault(recall.path, set()).add(recall)
         recall.state = "COMPLETED"
-        recall.expiry = asyncio.get_running_loop().call_later(recall.hold_seconds, self.release, recall)
+        lasts = _FOR_EVER if self._disk.spec.dialect.counts_pins else recall.hold_seconds
+        recall.expiry = asyncio.get_running_loop().call_later(lasts, self.release, recall)

@@ -1,6 +1,7 @@
 """The destination's side of a third-party copy."""
 
 import asyncio
+import errno
 import time
 from collections.abc import AsyncGenerator, Mapping
 from functools import partial
@@ -113,6 +114,10 @@ class Pull:
             self._request.wire.abort()
             return "failure: the store went down"
         except (HttpError, SourceFailed, OSError) as error:
+            if isinstance(error, OSError) and error.errno == errno.ENOSPC:
+                status, words = self._dialect.full_answer
+                self._refusal = text(status, words) if 400 <= status < 500 else None
+                return f"failure: {words}"
             cause = (error.strerror if isinstance(error, OSError) else None) or str(error)
             if not self._write:
                 self._refusal = text(error.status if isinstance(error, SourceFailed) else 500, cause)

@@ -2,6 +2,7 @@
 
 import time
 import uuid
+from collections.abc import Sized
 from datetime import timedelta
 from typing import NamedTuple
 
@@ -69,7 +70,12 @@ class TapeApi:
             return _problem(str(error))
         raise FileNotFoundError
 
+    def _is_too_large(self, paths: Sized) -> bool:
+        return 0 < self._disk.spec.dialect.most_staged < len(paths)
+
     def _archiveinfo(self, paths: list[str]) -> Response:
+        if self._is_too_large(paths):
+            return Response(413)
         return _json(
             [
                 {"path": PREFIX + path} | self._where(self._library.locality(path, found))
@@ -88,6 +94,8 @@ class TapeApi:
     def _stage(self, stage: _Stage, grant: Grant) -> Response:
         holds = {inside_root(file.path): file.disk_lifetime.total_seconds() for file in stage.files}
         _require(list(holds), grant)
+        if self._is_too_large(holds):
+            return Response(413)
         if 0 < self._disk.spec.dialect.open_recalls <= len(self._requests):
             return too_many(1)
         if len(self._requests) >= _REMEMBERED:
@@ -118,7 +126,8 @@ class TapeApi:
 
     def _forget(self, request_id: str) -> None:
         for recall in self._requests.pop(request_id).recalls.values():
-            self._library.release(recall)
+            if recall.waiting or not self._disk.spec.dialect.counts_pins:
+                self._library.release(recall)
 
     def _find(self, request_id: str) -> _Request:
         if request_id not in self._requests:

@@ -41,6 +41,7 @@ class WebDav:
         self._queue = CopyQueue(disk.spec) if self._dialect.copies_at_once else None
         self._digests_asked = 0
         self._open_names: list[str] = []
+        self._served: set[str] = set()
         self._refused_once: set[str] = set()
         self.methods = {
             "HEAD": self.head,
@@ -84,6 +85,12 @@ class WebDav:
         found = self._find(path)
         if found.folder:
             return text(200, "This is a folder. PROPFIND lists it.\n")
+        if self._dialect.serves_after and time.time() < found.mtime_ns / 1e9 + self._dialect.serves_after:
+            raise FileNotFoundError
+        if self._dialect.first_read_takes and path not in self._served:
+            await asyncio.sleep(self._dialect.first_read_takes)
+            if request.wire.open:
+                self._served.add(path)
         if self._library and not self._library.locality(path, found).readable:
             return text(409, "the file is only on tape, and must be staged first")
         while self._withholds(path, found):

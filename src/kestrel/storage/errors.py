@@ -3,8 +3,13 @@
 import re
 from enum import StrEnum
 
-# Stores repeat signed URLs and headers in their error texts.
-_SECRET = re.compile(r"eyJ[\w.-]+|(?<=\?)[^\s\"'<>]*=[^\s\"'<>]+")
+from kestrel.model.store_words import without_secrets
+
+_FULL = re.compile(
+    "no space (?:left|available)|quota exceeded|insufficient storage|all pools are full|not have enough space"
+    "|no quota defined or exhausted",
+    re.IGNORECASE,
+)
 _TOO_SMALL = re.compile(r"File too small: minimum size (\d{1,18}) bytes")
 
 
@@ -62,9 +67,9 @@ class NoServerWithRoom(StorageError):
     """A redirector's word that its cluster is full. It hears of room that is made there only minutes later."""
 
 
-def without_secrets(text: str) -> str:
-    """A store's words as one short line that is safe to log and to keep."""
-    return " ".join(_SECRET.sub("[hidden]", text).replace("\0", "").split())[:500]
+def says_full(text: str) -> bool:
+    """Of a write's failure. Few stores give it the status 507."""
+    return bool(_FULL.search(text))
 
 
 def failure_of(status: int) -> Failure:

@@ -43,6 +43,9 @@ class Tape(Protocol):
     async def stage(self, store: Store, paths: Sequence[str], hold_seconds: int = 86400) -> str:
         """Returns the request's id. The site may drop the disk copies sooner than it was asked to."""
 
+    def most_files(self, store: Store) -> int | None:
+        """In one stage request, if the store has lately refused one as too large."""
+
     async def poll(self, store: Store, request: str) -> dict[str, Recall] | None:
         """None if the store has forgotten the request, which must then be made again."""
 
@@ -50,4 +53,4 @@ class Tape(Protocol):
         """Lets the store drop these files from its buffer."""
 
     async def forget(self, store: Store, request: str) -> None:
-        """Ends the request, and cancels what is left of it."""
+        """Ends the request, cancels what is left of it, and gives up its pins."""

@@ -185,7 +185,8 @@ class SingleRecalls:
                 if incarnation not in open_ and self._has_room(store):
                     await asyncio.sleep(GATHERING)
                     company = {key: one for key, one in asking.items() if key not in open_}
-                    await self._make(store, [*({incarnation: wanted} | company).values()][:REQUEST_FILES])
+                    most = self._context.tape.most_files(self._context.db.grid.stores[store]) or REQUEST_FILES
+                    await self._make(store, [*({incarnation: wanted} | company).values()][: min(most, REQUEST_FILES)])
         except TimeoutError:
             raise Recalling("Its recall from tape waits for its turn.", delay=SHORTEST_WAIT) from None
         finally:

@@ -10,6 +10,7 @@ from functools import partial
 from kestrel.catalogue.lifecycle import replicas, transfers
 from kestrel.catalogue.lifecycle.transfers import Capped, Ending, NoRoom
 from kestrel.daemons.mover import room, strays
+from kestrel.daemons.mover.dead_pools import DeadPools
 from kestrel.daemons.mover.outcomes import Mishap, Outcomes, Side, counts_for
 from kestrel.daemons.mover.source_readings import SourceReadings
 from kestrel.daemons.mover.writer import Writer
@@ -54,6 +55,7 @@ class Copier:
         self._doubted: dict[tuple[int, int], datetime | None] = {}  # By task and source: its last reading by then.
         self._came_from: dict[int, int] = {}  # For attempts that may have been left open.
         self._md5s, self._look = Md5s(context), looker(context)
+        self._pools = DeadPools(context)
         self._readings = SourceReadings(context)
         self._tasks: dict[Copy, asyncio.Task[None]] = {}
         self._parked: dict[Copy, asyncio.Future[None]] = {}
@@ -150,6 +152,7 @@ class Copier:
             raise await self._give_up(copy, file, source, replica, outcome)
         self._scheduler.succeeded(copy, file.bytes, now := time.monotonic())
         self._outcomes.succeeded(copy, now)
+        self._pools.note_served(file, source)
         detail = f"from {stores[lane.source].name}"
         ending = Ending.SYNCED if await self._saves_by_sync(file, replica) else outcome
         if not await self._record_verified(copy, replica, ending, detail, source, file.seen_at):
@@ -198,6 +201,8 @@ class Copier:
         return checked is not None and checked.synced and not fault_in(file, checked.facts)
 
     async def _give_up(self, copy: Copy, file: File, source: Replica, replica: Replica, mishap: Mishap) -> Later:
+        if mishap.side in (Side.SOURCE, Side.EITHER) and not copy.done and await self._pools.lacks_only(file, source):
+            mishap = mishap._replace(side=Side.FILE)
         self._blame(copy, mishap)
         trips = mishap.may_be_links and self._outcomes.links.is_tripping((copy.lane.source, copy.lane.store))
         self._scheduler.release(copy)
@@ -211,6 +216,8 @@ class Copier:
             if copy.task.keeps_pins:
                 self._scheduler.turned_away(copy, time.monotonic(), BUSY_REST, briefly=True)
             return Later(mishap.text, delay=BUSY_REST)
+        if copy.in_the_way and mishap.side is None:
+            return Later("No byte of it came, while other files were waiting.", blamed=copy.lane.source)
         if copy.task.flow.route.obstacle is Obstacle.DETOUR and mishap.may_be_links:
             return Later(mishap.text, delay=0)
         if trips:  # Its next try takes another way, so it need not rest longer.

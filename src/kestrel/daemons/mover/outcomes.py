@@ -35,7 +35,7 @@ class Side(Enum):
     SOURCE = auto()
     DESTINATION = auto()
     EITHER = auto()
-    FILE = auto()  # The source lacks this one file, which says nothing about the store or the link.
+    FILE = auto()  # The source lacks this one file or cannot serve it, which says nothing about the store or the link.
     BUSY = auto()  # One end asked us to come back later.
 
 

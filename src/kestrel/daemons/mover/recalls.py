@@ -106,12 +106,17 @@ class Recalls:
                     queue.pop()
                 else:
                     ration = 1 if stall else self._rations.of((store, flow.key.store), now)
-                    tickets = self._backlog.take(flow, min(ration or REQUEST_FILES, REQUEST_FILES, most // 8))
+                    tickets = self._backlog.take(flow, min(ration or REQUEST_FILES, self._largest(store), most // 8))
                     queue.charge(sum(cost_of(ticket.bytes, ticket.size) for ticket in tickets))
                     counts[flow.standing.account] += sum(ticket.size for ticket in tickets)
                     self._start(store, flow.standing.account, flow, tickets)
             for path in passed_over:
                 queue.add(path)
+
+    def _largest(self, store: int) -> int:
+        """Files in one request."""
+        known = self._context.db.grid.stores.get(store)
+        return min(REQUEST_FILES, (known and self._context.tape.most_files(known)) or REQUEST_FILES)
 
     def _has_its_ration(self, link: tuple[int, int], now: float) -> bool:
         """It asks again when half is used up, since each request may cost a mount."""
@@ -185,6 +190,8 @@ class Recalls:
         request = _Request(self._context, self.stagings, self.claims, self._rations, self._backlog, flow, store)
         if ration := self._rations.of(request.link, time.monotonic()):
             request.most = ration - self._open_on(request.link)
+        if (largest := self._largest(store)) < REQUEST_FILES:  # One task may have more.
+            request.most = min(largest, request.most or largest)
         request.unopened = min(request.most or REQUEST_FILES, sum(ticket.size for ticket in tickets))
         if request.link in self._stalls.at:
             request.trial = True
@@ -311,7 +318,7 @@ class _Request:
         self._context, self._backlog, self.flow, self.store = context, backlog, flow, store
         self.link, self.trial = (store, flow.key.store), False
         self.staged_since: float | None = None  # Since when it has had files on disk without a break.
-        self.most: int | None = None  # Files, if its link is rationed.
+        self.most: int | None = None  # Files, if its link is rationed or its store takes only so many.
         self.unopened = 0  # About how many it will have, until they are added.
         self._claims, self._claimed, self._rations = claims, set[int](), rations
         self._staged_at: dict[int, float] = {}  # By file, oldest first.

@@ -143,4 +143,5 @@ class Copy:
     judged_at_age: float = 0.0
     called_off: bool = False  # Its rule has left the store, or its file is to leave a tape store's buffer.
     outpaced: bool = False  # Another source would be much quicker, even from the start.
+    in_the_way: bool = False  # It stands still for its file's sake, and others wait for its slot.
     followers: list[OpenTask] = field(default_factory=list)  # Other tasks that want the same file at the same store.

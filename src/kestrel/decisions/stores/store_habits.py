@@ -44,6 +44,10 @@ class Habits(NamedTuple):
     locks_names: bool = False
     # The site can have its checksums made by a program, such as Kestrel's.
     runs_programs: bool = False
+    # It answers a GET only once a pool has begun to serve the file, which may take minutes.
+    slow_to_serve: bool = False
+    # Its tape keeps a file in the buffer until each staging of it has been released. No pin ends in any other way.
+    counts_pins: bool = False
     # It syncs a file when it is asked over root://.
     speaks_root: bool = False
     # What a COPY's URL must end with, for it to sync the copy before it reports success. None if nothing does that.
@@ -69,6 +73,7 @@ _HABITS: dict[StoreKind | None, Habits] = defaultdict(
             queues_copies=True,
             decodes_scopes=True,
             syncing_query="",
+            slow_to_serve=True,
         ),
         StoreKind.EOS: Habits(
             token_parameter="authz=Bearer%20",
@@ -79,6 +84,7 @@ _HABITS: dict[StoreKind | None, Habits] = defaultdict(
             plain_data_servers=True,
             move_shuts_out=False,
             moves_by_account=True,
+            counts_pins=True,
             syncing_query="?eos.iotype=csync",
             moves_by_modifying=True,
         ),

@@ -9,7 +9,7 @@ from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Awaita
 from contextlib import AbstractAsyncContextManager, aclosing, asynccontextmanager, suppress
 from datetime import UTC, datetime
 from email.utils import mktime_tz, parsedate_tz
-from functools import lru_cache
+from functools import lru_cache, partial
 from math import inf
 from urllib.parse import unquote, urlsplit
 from xml.etree import ElementTree
@@ -52,6 +52,7 @@ from kestrel.storage.webdav.redirectors import Redirectors, at_server
 from kestrel.storage.webdav.selftest import check_store
 from kestrel.storage.webdav.server_markers import ServerMarkers
 from kestrel.storage.webdav.session import Answer, Session, answer_of, refusal, time_to_drain
+from kestrel.storage.webdav.slow_reads import insisting
 from kestrel.storage.webdav.syncing import Syncs
 from kestrel.storage.webdav.tape import TapeApi
 from kestrel.storage.webdav.third_party import Pull, Push, token_ahead
@@ -282,7 +283,9 @@ class WebDav:
             refused = await pull.attempt()
         if refused:
             raise pull.refused(refused)
-        await self._require_tls(destination, path)
+        await insisting(
+            destination, partial(self._require_tls, destination, path), partial(self.exists, destination, path)
+        )
 
     async def cleared(self, store: Store, expires: float) -> Store:
         """Raises unless this cluster may delete there now."""
@@ -466,7 +469,7 @@ class WebDav:
         if listed:
             return await checking.run(whole=whole, md5=md5)
         async with self.mounted(place):
-            checked = await checking.run(whole=whole, md5=md5)
+            checked = await checking.of_new_file(whole=whole, md5=md5)
         if checked:
             await self.require_own_mount(place, path)
         return checked

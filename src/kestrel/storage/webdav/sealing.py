@@ -1,24 +1,29 @@
 """Renames an upload out of its writer's reach, and checks a file in a way that one which is still open cannot pass."""
 
+import asyncio
 import hashlib
 import re
 import zlib
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from typing import TYPE_CHECKING
 
 from kestrel.decisions.stores.store_habits import habits_of
+from kestrel.decisions.stores.store_kinds import trust_in
 from kestrel.model.stores import Store
 from kestrel.storage.driver import UNSUMMED, Checked, Facts
 from kestrel.storage.errors import Failure, StillOpen, StorageError
 from kestrel.storage.tokens import Operation, url_of
 from kestrel.storage.webdav.digests import SUMMING_RATE, adler32_in, program_sum_in
 from kestrel.storage.webdav.session import Answer, Session, answer_of, refusal
+from kestrel.storage.webdav.slow_reads import insisting
 
 if TYPE_CHECKING:
     from kestrel.storage.webdav.driver import WebDav
 
 _LOCKED = 423
+_PAUSES = (0.25, 0.5, 1, 2, 4)  # Seconds.
 _WHOLE_SIZE = re.compile(r"bytes \d+-\d+/(\d+)")
 
 
@@ -77,6 +82,15 @@ class Checking:
             if error.kind is Failure.TIMEOUT and habits_of(self._store).holds_readers and await self._is_shown():
                 raise self._open() from None
             raise
+
+    async def of_new_file(self, *, whole: bool, md5: bool) -> Checked | None:
+        """A store with a database of names may show one before its pool serves it."""
+        look = partial(insisting, self._store, partial(self.run, whole=whole, md5=md5), self._is_shown)
+        for pause in () if trust_in(self._store).asks_its_disks else _PAUSES:
+            if (checked := await look()) or not await self._is_shown():
+                return checked
+            await asyncio.sleep(pause)
+        return await look()
 
     async def _ask(self) -> Checked | None:
         """A GET at a tape store could start a recall. That of an empty file can have no range."""

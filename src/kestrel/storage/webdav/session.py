@@ -17,8 +17,9 @@ from kestrel.net.client import LINE, Body, Http, Reply
 from kestrel.net.clock import clock
 from kestrel.net.wire import HttpError, Silent, Unprotected
 from kestrel.storage.busy import Busy
-from kestrel.storage.errors import Failure, StorageError, TooSmall, WithoutTls, failure_of
+from kestrel.storage.errors import Failure, StorageError, TooSmall, WithoutTls, failure_of, says_full
 from kestrel.storage.tokens import Operation, Signer, nameable_folder, needs_decoding, scope_root, url_of
+from kestrel.storage.webdav.slow_reads import SlowReads
 
 TOKEN_LIFE = int(COPY_TOKEN_LIFE.total_seconds())
 _TOKEN_REUSE = 300
@@ -179,6 +180,8 @@ class Session:
         self._carried: dict[int, dict[int, Lane]] = {}  # Downloads for a copy, by its destination.
         self._uploads: dict[int, Lane] = {}
         self._checks: dict[int, Lane] = {}
+        self._patient: dict[int, Lane] = {}
+        self._slow = SlowReads()
         self._lines: dict[int, Lane] = {}
         self._lines_in_use: set[tuple[str, int]] = set()
         self._tokens: dict[tuple[object, ...], tuple[str, Signer | None, float]] = {}
@@ -264,14 +267,26 @@ class Session:
         while True:
             if self.busy.paces:
                 await self.busy.turn(store)
-            with await _lane_to(store, self._uploads if callable(body) else self._calls).turn(store, method, url):
+            lane, longer = self._lane_for(store, self._uploads if callable(body) else self._calls, method, url)
+            with await lane.turn(store, method, url):
                 if not_after is not None and clock.seconds() >= not_after:
                     raise StorageError(f"The time for {method} {url} ran out first.", store=None, kind=Failure.DENIED)
-                with await self.http.send(method, url, headers, self.timeout + patience, body, plain) as reply:
+                try:
+                    reply = await self.http.send(method, url, headers, self.timeout + patience + longer, body, plain)
+                except Silent:
+                    self._slow.was_silent(store, method, url)
+                    raise
+                with reply:
                     answer = Answer(reply.status, reply.header, await reply.read(longest), reply.url)
             if not says_busy(answer.status, answer.body):
                 return answer
             give_up = await self.busy.sit_out(store, answer.header("retry-after"), give_up)
+
+    def _lane_for(self, store: Store, usual: dict[int, Lane], method: str, url: str) -> tuple[Lane, float]:
+        """And the seconds that a file which has been slow gets besides."""
+        if method == "GET" and (factor := self._slow.factor(url)) > 1:
+            return _lane_to(store, self._patient), (factor - 1) * self.timeout
+        return _lane_to(store, usual), 0
 
     async def download(self, store: Store, url: str, timeout: float, to: Store | None = None) -> AsyncGenerator[bytes]:
         with await self.downloading(store, url, timeout, to) as reply:
@@ -297,11 +312,14 @@ class Session:
         while True:
             if self.busy.paces:
                 await self.busy.turn(store)
-            turn = await _lane_to(store, lanes).turn(store, method, url)
+            lane, longer = self._lane_for(store, lanes, method, url)
+            turn = await lane.turn(store, method, url)
             try:
                 signed = headers if store.keys else {"Authorization": self.store_wide(store, "read"), **headers}
-                opened = _Opened(turn, await self.http.send(method, url, signed, timeout, None, plain))
-            except BaseException:
+                opened = _Opened(turn, await self.http.send(method, url, signed, timeout + longer, None, plain))
+            except BaseException as error:
+                if isinstance(error, Silent):
+                    self._slow.was_silent(store, method, url)
                 with turn:
                     raise
             if opened.reply.status != TOO_MANY and not (store.keys and opened.reply.status == UNAVAILABLE):
@@ -334,4 +352,5 @@ def refusal(store: Store, method: str, url: str, answer: Answer) -> StorageError
     message = f"{store.name} answered {answer.status} to {method} {url}: {text}".removesuffix(": ")
     if too_small := TooSmall.told_in(message, store.id):
         return too_small
-    return StorageError(message, store=store.id, kind=failure_of(answer.status))
+    full = method in ("PUT", "MKCOL") and says_full(text)
+    return StorageError(message, store=store.id, kind=Failure.FULL if full else failure_of(answer.status))

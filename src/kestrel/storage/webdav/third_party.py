@@ -13,7 +13,7 @@ from kestrel.net.client import Reply
 from kestrel.net.clock import clock
 from kestrel.net.wire import HttpError, NoConnection, Silent
 from kestrel.storage.driver import Permit
-from kestrel.storage.errors import Failure, StorageError, TooSmall, failure_of
+from kestrel.storage.errors import Failure, StorageError, TooSmall, failure_of, says_full
 from kestrel.storage.signposts import signpost
 from kestrel.storage.tokens import needs_decoding, url_of
 from kestrel.storage.webdav.session import TOKEN_LIFE, Answer, Session, SharedToken, answer_of, no_answer
@@ -24,7 +24,6 @@ _NO_LOOPBACK = "local/private addresses is forbidden"
 _LONGEST_LINE = 1 << 16
 LONGEST_QUEUE = TOKEN_LIFE - 600  # Seconds that a copy may wait for its turn. It still needs its token for the source.
 _SOURCE_STATUS = re.compile(r"(?:status code |rejected GET: |Error fetching .*: |remote host returned ')(\d{3})\b")
-_FULL = re.compile(r"no space left|quota exceeded|insufficient storage", re.IGNORECASE)
 _EXISTS = re.compile(r"file exists|already exists", re.IGNORECASE)
 
 
@@ -153,7 +152,7 @@ class Pull(_Copy):
         text = f"{answer.status} {answer.body.decode(errors='replace')}"
         if _NO_LOOPBACK in text:
             return self._error(f"{text}. It needs `tpc.allow local`.", self.destination, Failure.OTHER)
-        if answer.status == 500 or TooSmall.told_in(text, self.destination.id):
+        if answer.status == 500 or says_full(text) or TooSmall.told_in(text, self.destination.id):
             if _STALLED in text and not self.root:
                 advice = f"If {self.destination.name} is a redirector, give it the kind xrootd-cluster."
                 return self._error(f"{_STALLED}. {advice}", self.destination, Failure.OTHER)
@@ -170,7 +169,7 @@ class Pull(_Copy):
             return self._error(text, self.source, failure_of(int(status[1])))
         if too_small := TooSmall.told_in(str(self._error(text, None, Failure.OTHER)), self.destination.id):
             return too_small
-        if _FULL.search(text):
+        if says_full(text):
             return self._error(text, self.destination, Failure.FULL)
         if _EXISTS.search(text):
             return self._error(text, self.destination, Failure.EXISTS)
