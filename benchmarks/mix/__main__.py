@@ -45,6 +45,7 @@ def _size(name, least, meaning, most=None):
 @click.option("--real", is_flag=True, help="The model of a real grid: real sizes, rates, systems and default limits.")
 @click.option("--tenfold", is_flag=True, help="With --real, a grid of ten times today's.")
 @click.option("--readers", is_flag=True, help="With --real, a reader at each site.")
+@click.option("--mishaps", is_flag=True, help="With --real, power cuts and rot at the stores.")
 @click.option("--large", is_flag=True, help="K for large files: every file is over verify.read_directly.")
 @click.option("--fresh-sums", is_flag=True, help="Declare that the stores do not cache their checksums.")
 @click.option("--settling", is_flag=True, help="Stores settle for ten minutes, so a second site must save each upload.")
@@ -73,9 +74,11 @@ def main(
     if context.invoked_subcommand:
         return
     habits = shape.large or shape.fresh_sums or shape.settling
-    if (shape.real and (habits or existing)) or ((shape.tenfold or shape.readers) and not shape.real):
+    for_real = shape.tenfold, shape.readers, shape.mishaps, shape.trusted
+    if (shape.real and (habits or existing)) or (any(for_real) and not shape.real):
         raise click.UsageError(
-            "--tenfold and --readers need --real, which takes none of --large, --fresh-sums, --settling and --dir."
+            "--tenfold, --readers, --mishaps and --trusted need --real, "
+            "which takes none of --large, --fresh-sums, --settling and --dir."
         )
     if existing and (settings or habits or cores or ha or cells > 1 or folder or stores_folder or search):
         raise click.UsageError(
@@ -153,7 +156,7 @@ def judge_run(cluster, scenario, machines, timeline, *, killed=False):
         print(*report.suspects(ledger, cluster.client), sep="\n")
         print(f"This machine's logs are in {clusters.copy_logs(cluster)}.")
     if scenario.shape.real:
-        print(real_report.bytes_written(ledger))
+        print(*real_report.late_uploads(ledger), real_report.bytes_written(ledger), sep="\n")
     print(*report.summary(ledger, machines, verdicts), sep="\n", flush=True)
     return held
 

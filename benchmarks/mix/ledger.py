@@ -83,7 +83,19 @@ class Ledger:
         self._follow_uploads()
         self._follow_losses()
         self._check_sightings()
+        self.harmed = {name for machine in machines for name in machine.harmed}
+        if self.harmed:  # Their copies may come and go at any time, so they are held only to `lost`.
+            self.breaches = [each for each in self.breaches if each.name not in self.harmed]
         self._check_steps()
+
+    def lost(self):
+        """The confirmed uploads of which no store has the right bytes at the end."""
+        whole = {
+            name_in(path)
+            for store, evidence in self.stores.items()
+            for path in self._written[store].keys() - self._deleted[store].keys() - set(evidence.damaged)
+        }
+        return [upload.name for upload in self.seen.uploads if upload.available < NEVER and upload.name not in whole]
 
     def _read_log(self, store, evidence):
         written, deleted, paths = self._written[store], self._deleted[store], self._paths[store]
@@ -100,7 +112,10 @@ class Ledger:
         if store == big.store:
             for name in [name for name in paths if name.startswith(big.dataset)]:
                 self.big_copies.append(self._stay(store, name, big.at, NEVER, big)[0])
-        self.breaches += [Report("P1: a file is missing or damaged", f"{path} at {store}") for path in evidence.damaged]
+        self.breaches += [
+            Report("P1: a file is missing or damaged", f"{path} at {store}", name=name_in(path))
+            for path in evidence.damaged
+        ]
         self.wasted += sum(steps[0].was == "copying" for path in written if (steps := self._steps.get(key_of(path))))
 
     def _stay(self, store, name, since, promised, rule=None):
@@ -183,7 +198,7 @@ class Ledger:
             there = came <= sighting.answered + CLOCKS and left >= sighting.asked - CLOCKS
             if not there and synthetic.name_in(path) is None:
                 text = f"{path} was listed at {store} at {sighting.asked:.2f} s"
-                self.breaches.append(Report("P1: a listed replica was not there", text))
+                self.breaches.append(Report("P1: a listed replica was not there", text, name=name_in(path)))
 
     def _check_steps(self):
         """This covers every replica, and also a deletion that has not reached its store."""

@@ -7,7 +7,7 @@ import os
 import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from pathlib import Path
 
 import msgspec
@@ -35,7 +35,7 @@ def play(run_file, start, directory, parts, all_parts, await_other_loads=lambda:
     asyncio.run(_lose(scenario.losses, specs))
     if time.time() > start:
         raise ValueError("The time to start has passed.")
-    with load.running(run, start, parts, all_parts) as loads:
+    with load.running(run, start, parts, all_parts) as loads, _mishaps(scenario, specs, start) as harmed:
         try:
             # By then it has copies that will be due for deletion, and transfers in flight.
             _sleep_until(start + window.start / 3, loads)
@@ -62,7 +62,15 @@ def play(run_file, start, directory, parts, all_parts, await_other_loads=lambda:
     earlier = {row["program"]: row["restarts"] for row in rows}
     later = {row["program"]: row["restarts"] for row in (asyncio.run(list_processes(directory)) if directory else [])}
     restarts = dict(Counter(later) - Counter(earlier))
-    return Machine(start, cores, dict(cpu), restarts, seen, evidence, dict(tally), by_cell)
+    return Machine(start, cores, dict(cpu), restarts, seen, evidence, dict(tally), by_cell, harmed)
+
+
+def _mishaps(scenario, specs, start):
+    if not scenario.shape.mishaps:
+        return nullcontext([])
+    from benchmarks.mix import mishaps  # The checkouts that other.py times may lack what it needs.
+
+    return mishaps.inflicted(scenario, specs, start)
 
 
 def _by_cell(plan, directory, rows):

@@ -25,10 +25,14 @@ def link_of(shape, rank):
     return max(LINK, WIDEST_LINK // rank) if shape.tenfold else LINK
 
 
+def system_of(rank):
+    return SYSTEMS[(rank - 1) % len(SYSTEMS)]
+
+
 def store_table(shape, rank, continent):
     link = link_of(shape, rank)
     standin = {
-        "dialect": f'"{SYSTEMS[(rank - 1) % len(SYSTEMS)]}"',
+        "dialect": f'"{system_of(rank)}"',
         "rate": f'"{link}B"',
         "disk_rate": f'"{DISKS_A_LINK * link}B"',
         "stream_rate": f'"{STREAM}B"',

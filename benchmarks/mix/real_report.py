@@ -23,7 +23,7 @@ def conditions(ledger):
         rules = [(rule.at, delay, RULE_LIMIT + _time_for_rule(ledger, rule)) for rule, delay in delays]
         yield timely("small rules OK in 10 s + 2T", rules, shape)
     if "uploads" not in shape.without:
-        yield timely("uploads confirmed in 5 s + 2T", list(uploads(ledger)), shape)
+        yield timely("uploads confirmed in 5 s + 2T", uploads(ledger), shape)
     yield from report.of_calls(ledger)
     if not {"uploads", "rules"} <= set(shape.without):
         yield report.keeping_up("copies", ledger.copies, window)
@@ -33,6 +33,21 @@ def conditions(ledger):
     if "losses" not in shape.without and (repairs := _with_limits(ledger.repairs, window)):
         yield timely("repairs end in 30 s + 2T", repairs, shape)
     yield from report.of_promises(ledger)
+    if shape.mishaps:
+        figure = f"{len(lost := ledger.lost()):,} lost, of {len(ledger.harmed):,} files that had a copy harmed"
+        yield Condition(
+            "no confirmed file is lost", bool(ledger.harmed) and not lost, "\n  ".join([figure, *lost]), figure
+        )
+
+
+def late_uploads(ledger):
+    """By the system that took them. A guard copy of a large file takes longer than this model's settling."""
+    by_system, stores = defaultdict(list), ledger.scenario.stores
+    for upload, work in _timed_uploads(ledger):
+        large = UPLOAD_LIMIT + _twice(_size(upload.name)) > real.SETTLING
+        by_system[real.system_of(1 + stores.index(ledger.rules[upload.rule].source)), large].append(work)
+    for (system, large), works in sorted(by_system.items()):
+        yield f"Uploads to {system}{', large' * large}: {timely('', works, ledger.scenario.shape).figure}"
 
 
 def bytes_written(ledger):
@@ -63,15 +78,19 @@ def _time_for_rule(ledger, rule):
 
 
 def uploads(ledger):
+    return [work for _, work in _timed_uploads(ledger)]
+
+
+def _timed_uploads(ledger):
     """From the last byte. One that has waited out the settling does not count, since that is ten minutes in truth."""
     for upload in ledger.seen.uploads:
         if int(upload.due) in ledger.scenario.shape.window and ledger.rules[upload.rule].source != ledger.scenario.hung:
             size = _size(upload.name)
             limit = min(UPLOAD_LIMIT + _twice(size), real.SETTLING)
             if upload.sent < NEVER:
-                yield upload.sent, upload.available - upload.sent, limit
+                yield upload, (upload.sent, upload.available - upload.sent, limit)
             else:
-                yield upload.due + _twice(size), NEVER, limit
+                yield upload, (upload.due + _twice(size), NEVER, limit)
 
 
 def _with_limits(works, window):

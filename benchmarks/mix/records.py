@@ -91,6 +91,7 @@ class Machine(Struct):
     stores: dict[str, Evidence]
     tally: dict[str, int] = {}  # Its stores' work within the measured time, as go/store/tally.go counts it.
     cells: dict[int, dict[str, float]] = {}  # Its part in each, if there are several: see cells.py.
+    harmed: list[str] = []  # The files of which a power cut or rot has spoilt a copy.
 
 
 @contextmanager

@@ -51,6 +51,7 @@ class Shape(Struct, frozen=True):
     real: bool = False  # The model of a real grid. See real.py.
     tenfold: bool = False  # With wider links, and more copies in flight.
     readers: bool = False  # With a reader at each site.
+    mishaps: bool = False  # With power cuts and rot.
     encore: int = 0  # Seconds more of the same load, for a fault. They are reported apart.
     without: tuple[str, ...] = ()
 
