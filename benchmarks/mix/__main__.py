@@ -45,6 +45,7 @@ def _size(name, least, meaning, most=None):
 @click.option("--real", is_flag=True, help="The model of a real grid: real sizes, rates, systems and default limits.")
 @click.option("--tenfold", is_flag=True, help="With --real, a grid of ten times today's.")
 @click.option("--readers", is_flag=True, help="With --real, a reader at each site.")
+@click.option("--trusted", is_flag=True, help="With --real, `--sync trusted` at each dCache and EOS.")
 @click.option("--mishaps", is_flag=True, help="With --real, power cuts and rot at the stores.")
 @click.option("--large", is_flag=True, help="K for large files: every file is over verify.read_directly.")
 @click.option("--fresh-sums", is_flag=True, help="Declare that the stores do not cache their checksums.")
@@ -78,6 +79,7 @@ def main(
     if (shape.real and (habits or existing)) or (any(for_real) and not shape.real):
         raise click.UsageError(
             "--tenfold, --readers, --mishaps and --trusted need --real, "
+            "which takes none of --large, --fresh-sums, --settling and --dir."
             "which takes none of --large, --fresh-sums, --settling and --dir."
         )
     if existing and (settings or habits or cores or ha or cells > 1 or folder or stores_folder or search):

@@ -78,6 +78,7 @@ def orders(run, all_parts):
         "scope": SCOPE,
         "pauper": PAUPER,
         "hung": scenario.hung,
+        "mishaps": shape.mishaps,
         "prefix": PREFIX,
         "accounts": scenario.accounts,
         "popular": list(map(dataset, scenario.popular)),

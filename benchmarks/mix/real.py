@@ -46,6 +46,7 @@ def store_table(shape, rank, continent):
     }
     limits = f"max_inbound = {TENFOLD_IN_FLIGHT}\nmax_outbound = {TENFOLD_IN_FLIGHT}\n" * shape.tenfold
     limits += 'readers = ["local"]\n' * shape.readers
+    limits += 'sync = "trusted"\n' * (shape.trusted and system_of(rank) in ("dcache", "eos-tls"))
     return (
         f'[stores.S{rank:04d}]\nsite = "site{rank}"\ncontinent = "{continent}"\nsettling = "{SETTLING}s"\n{limits}'
         f"standin = {{ {', '.join(f'{key} = {value}' for key, value in standin.items())} }}\n"

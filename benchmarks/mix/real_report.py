@@ -17,6 +17,10 @@ TIMELY = 0.99
 
 def conditions(ledger):
     shape, window = ledger.scenario.shape, ledger.scenario.shape.window
+    if shape.mishaps:  # Calls to a store without power fail, so only the promises are judged.
+        yield from report.of_promises(ledger)
+        yield nothing_lost(ledger)
+        return
     yield report.of_load(ledger.seen)
     if "rules" not in shape.without:
         delays = report.small_rules(ledger, window).items()
@@ -33,11 +37,13 @@ def conditions(ledger):
     if "losses" not in shape.without and (repairs := _with_limits(ledger.repairs, window)):
         yield timely("repairs end in 30 s + 2T", repairs, shape)
     yield from report.of_promises(ledger)
-    if shape.mishaps:
-        figure = f"{len(lost := ledger.lost()):,} lost, of {len(ledger.harmed):,} files that had a copy harmed"
-        yield Condition(
-            "no confirmed file is lost", bool(ledger.harmed) and not lost, "\n  ".join([figure, *lost]), figure
-        )
+
+
+def nothing_lost(ledger):
+    figure = f"{len(lost := ledger.lost()):,} lost, of {len(ledger.harmed):,} files that had a copy harmed"
+    return Condition(
+        "no confirmed file is lost", bool(ledger.harmed) and not lost, "\n  ".join([figure, *lost]), figure
+    )
 
 
 def late_uploads(ledger):
@@ -48,6 +54,13 @@ def late_uploads(ledger):
         by_system[real.system_of(1 + stores.index(ledger.rules[upload.rule].source)), large].append(work)
     for (system, large), works in sorted(by_system.items()):
         yield f"Uploads to {system}{', large' * large}: {timely('', works, ledger.scenario.shape).figure}"
+    unended = (
+        one for one in ledger.seen.uploads if one.due < ledger.scenario.shape.window.start and one.available == NEVER
+    )
+    for one in [one for one in unended if ledger.rules[one.rule].source != ledger.scenario.hung][: 2 * report.EXAMPLES]:
+        sent = f"sent at {one.sent:.1f} s" if one.sent < NEVER else "never sent"
+        store = ledger.rules[one.rule].source
+        yield f"Never confirmed: {_size(one.name):,} B to {store}, due at {one.due:.1f} s and {sent}."
 
 
 def bytes_written(ledger):

@@ -51,6 +51,7 @@ class Shape(Struct, frozen=True):
     real: bool = False  # The model of a real grid. See real.py.
     tenfold: bool = False  # With wider links, and more copies in flight.
     readers: bool = False  # With a reader at each site.
+    trusted: bool = False  # The operator vouches for dCache's and EOS's syncs.
     mishaps: bool = False  # With power cuts and rot.
     encore: int = 0  # Seconds more of the same load, for a fault. They are reported apart.
     without: tuple[str, ...] = ()
@@ -93,6 +94,7 @@ class Shape(Struct, frozen=True):
         found += [f"rules that live {self.lifetime} s, not {REAL_LIFETIME}"] * (
             self.real and self.lifetime < REAL_LIFETIME
         )
+        found += ["the operator's word on syncs"] * self.trusted
         found += ["stores that settle, so no deletions"] * self.settling
         return found + [f"without {part}" for part in self.without]
 

@@ -71,13 +71,16 @@ func (w *work) lookUp(file did, homes []string, counted *tally, keep bool) (path
 	if !ok {
 		return nil, false
 	}
-	unlisted := func(store string) bool { return store != w.Hung && len(found[0].URLs[store]) == 0 }
+	unlisted := func(store string) bool {
+		urls, known := found[0].URLs[store]
+		return store != w.Hung && len(urls) == 0 && !(w.Mishaps && known)
+	}
 	if len(found) != 1 || !found[0].describes(file.Name) || slices.ContainsFunc(homes, unlisted) {
 		w.breach("P2: %s is at %s, and a look-up gave %+v", file.Name, strings.Join(homes, ", "), found)
 	} else if keep {
 		paths = map[string]string{}
 		for store, urls := range found[0].URLs {
-			if len(urls) == 0 && store == w.Hung { // A store that is down is not offered to readers.
+			if len(urls) == 0 && (store == w.Hung || w.Mishaps) { // A store that is down is not offered to readers.
 				continue
 			}
 			if len(urls) == 0 {

@@ -20,6 +20,7 @@ type orders struct {
 	Stream                 float64 // Bytes a second of one transfer, on the model of a real grid. Otherwise 0.
 	Scope, Pauper          string
 	Hung, Prefix           string
+	Mishaps                bool // Any store may be down for a moment.
 	Accounts               []string
 	Popular                []dataset
 	Big                    dataset
