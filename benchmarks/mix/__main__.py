@@ -80,7 +80,6 @@ def main(
         raise click.UsageError(
             "--tenfold, --readers, --mishaps and --trusted need --real, "
             "which takes none of --large, --fresh-sums, --settling and --dir."
-            "which takes none of --large, --fresh-sums, --settling and --dir."
         )
     if existing and (settings or habits or cores or ha or cells > 1 or folder or stores_folder or search):
         raise click.UsageError(

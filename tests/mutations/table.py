@@ -504,6 +504,11 @@ MUTATIONS = {
         "False",
         "transfers/test_second_sites.py::test_a_reading_from_before_a_witness_had_settled_lets_no_guard_copy_go",
     ),
+    "each-staging-is-released": skipping(
+        "storage/webdav/tape.py",
+        "(store.url, request) not in self._pinned",
+        "transfers/test_troubled_sites.py::test_each_staging_is_released_there_however_its_request_ends",
+    ),
     "sync-keeps-the-size": Mutation(
         "storage/webdav/syncing.py",
         "== size and await allowed()",

@@ -160,3 +160,11 @@ async def test_requests_shrink_to_what_a_tape_store_takes(start, stagings, work)
             await until_released(rig, await archive(rig, "set", 60))
             await rig.place("set", "A")
     assert sum(len(paths) > 10 for paths in stagings) <= 3
+
+
+async def test_an_upload_to_eos_does_not_wait_for_a_deletion_that_another_store_holds_up(start, monkeypatch):
+    rig, answered = await start(A=speaking("eos-tls")), asyncio.Event()
+    monkeypatch.setattr(rig.context.driver.webdav, "_may_delete", lambda *_: answered.wait())
+    await asyncio.wait_for(rig.context.driver.prepare_upload(rig.store("A"), "t/new/f"), 30)
+    answered.set()
+    await rig.until_true(lambda: not rig.files_at("A"))

@@ -100,6 +100,7 @@ class WebDav:
         self._carrying: defaultdict[int, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(_CARRIED_AT_ONCE))
 
     async def close(self) -> None:
+        await self._upload_folders.close()
         self._lists.close()
         self._redirectors.close()
         self.mounts.close()

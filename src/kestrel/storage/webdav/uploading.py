@@ -9,6 +9,7 @@ from contextlib import suppress
 from typing import TYPE_CHECKING, NamedTuple
 
 from kestrel.decisions.stores.store_habits import habits_of, needs_preparing
+from kestrel.model.errors import KestrelError
 from kestrel.model.stores import Store
 from kestrel.net.clock import clock
 from kestrel.storage.driver import Facts
@@ -21,6 +22,7 @@ if TYPE_CHECKING:
 
 READY_FOR = 600.0  # Seconds for which a folder is taken to stay as it was found.
 _MOST_REMEMBERED = 10_000
+_LAST_TIDYING = 1.0  # Seconds.
 
 
 class _Preparation(NamedTuple):
@@ -32,6 +34,12 @@ class UploadFolders:
     def __init__(self, driver: "WebDav") -> None:
         self._driver = driver
         self._known: dict[tuple[str, str], _Preparation] = {}
+        self._tidying: set[asyncio.Task[None]] = set()
+
+    async def close(self) -> None:
+        if self._tidying:
+            for task in (await asyncio.wait(self._tidying, timeout=_LAST_TIDYING))[1]:
+                task.cancel()
 
     async def prepare(self, store: Store, path: str) -> None:
         """No URL for writing this path may be signed unless this has returned."""
@@ -53,8 +61,13 @@ class UploadFolders:
             try:
                 await prove_write_once(self._driver, store, path)
             finally:
-                with suppress(StorageError):  # It is then dark, and goes as such.
-                    await self._driver.delete(store, path, clock.seconds() + 600)
+                self._tidying.add(task := asyncio.create_task(self._tidy(store, path)))
+                task.add_done_callback(self._tidying.discard)
+
+    async def _tidy(self, store: Store, path: str) -> None:
+        """No upload waits for this. A deletion may have to hear from every store first, and one of them may hang."""
+        with suppress(StorageError, KestrelError):  # It is then dark, and goes as such.
+            await self._driver.delete(store, path, clock.seconds() + 600)
 
 
 async def prove_write_once(driver: "WebDav", store: Store, path: str, data: bytes = b"1") -> None:
