@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from kestrel.catalogue.lifecycle import upload_steps
 from kestrel.daemons import evaluator, mover, verifier
 from kestrel.decisions.reports.upload_waits import upload_waits
 from kestrel.decisions.uploads import attempts
@@ -180,3 +181,13 @@ async def test_the_status_says_where_uploads_wait_and_each_remedy_ends_that(grid
     assert list(found := await waits()) == ["B"] and "B --seal copy" in found["B"]
     await rig.change("B", seal="copy")
     assert await waits() == {}
+
+
+@pytest.mark.parametrize(("crowded", "chosen"), ["BC", "CB"])
+async def test_a_guard_copy_avoids_a_store_that_is_crowded(grid, crowded, chosen):
+    rig = await grid(B=XROOTD, C=XROOTD)
+    await rig.change(crowded, max_inbound=2)
+    await rig.start_upload("other", crowded, b"on its way")
+    file = await claimed(rig)
+    await rig.db.run(lambda tx: upload_steps.guard(tx, [file.id]))
+    assert (await rig.file("f")).settling[0].attempt.guards == (rig.store(chosen).id,)

@@ -90,6 +90,12 @@ async def free_at(tx: Tx, stores: list[int]) -> dict[int, int]:
     return {id_: limits[id_] - used for id_, used in await tx.rows(SQL.used, list(limits))}
 
 
+async def crowded(tx: Tx, stores: list[int]) -> set[int]:
+    """Those at which files are arriving in half of the slots, so that one more would be slow. Cells count alike."""
+    share, known = 2 * max(1, len(tx.grid.cells)), tx.grid.stores
+    return {id_ for id_, arriving in await tx.rows(SQL.arriving, stores) if share * arriving >= known[id_].max_inbound}
+
+
 def fits(file: File, store: Store, room: int) -> bool:
     if file.bytes <= max(room, 0):
         return True

@@ -4,6 +4,11 @@ SELECT store, (SELECT coalesce(sum(bytes), 0)::bigint FROM counters WHERE kind =
     + coalesce((SELECT used FROM stored_elsewhere e WHERE e.store = s.store), 0)
 FROM unnest($1::int[]) s (store);
 
+-- name: arriving
+-- `Occupancy.ARRIVING`, in files.
+SELECT store, (SELECT coalesce(sum(files), 0)::bigint FROM counters WHERE kind = 'stored' AND subject = store AND part = 1)
+FROM unnest($1::int[]) s (store);
+
 -- name: written
 -- `Occupancy.AVAILABLE` and `LEAVING`.
 SELECT store, (SELECT coalesce(sum(bytes), 0)::bigint FROM counters WHERE kind = 'stored' AND subject = store AND part IN (0, 2))

@@ -94,13 +94,14 @@ async def guard(tx: Tx, ids: list[int]) -> list[None]:
     async with files.hold(tx, ids) as held:
         awaited = await pending.could_lock(tx, {file.id: file.datasets for file in held.values()})
         free = await space.free_at(tx, list(tx.grid.stores))
+        crowded = await space.crowded(tx, [store.id for store in saving.fit_to_guard(tx.grid)])
         for file in held.values():
             # The latest, since an earlier one may be all that a power cut has left.
             for replica in sorted(file.settling, key=attrgetter("read_at"))[-1:]:
                 young = replica.read_at and file.seen_at - replica.read_at < FOR_RULES
                 if (young and file.id in awaited) or not saving.lacks_guard(file, replica, tx.grid):
                     continue
-                if store := saving.choose_guard(file, replica, tx.grid, free):
+                if store := saving.choose_guard(file, replica, tx.grid, free, crowded):
                     uploading.take(file, replica, attempts.Guarded(store.id), tx.grid)
                     if store.id in free:
                         free[store.id] -= file.bytes

@@ -1,6 +1,6 @@
 """When a verified upload is out of a power cut's reach, and which copy is to bring that about."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Container, Iterator, Mapping
 from datetime import timedelta
 from enum import IntEnum
 from functools import lru_cache
@@ -118,7 +118,9 @@ def left_alone_for(file: File, store: int, grid: Grid) -> timedelta:
     return min(TO_BEGIN, grid.stores[store].settling)
 
 
-def choose_guard(file: File, replica: Replica, grid: Grid, free: Mapping[int, int]) -> Store | None:
+def choose_guard(
+    file: File, replica: Replica, grid: Grid, free: Mapping[int, int], crowded: Container[int]
+) -> Store | None:
     """Of those with room whose copy is worth most, the nearest. `free` has the stores with a capacity."""
     home = grid.stores[replica.store].attributes.get("continent")
     roomy = (
@@ -127,11 +129,12 @@ def choose_guard(file: File, replica: Replica, grid: Grid, free: Mapping[int, in
         if store.id not in free or free[store.id] - file.bytes >= LEFT_FREE * (store.limit or 0)
     )
 
-    def rank(one: Store) -> tuple[int, bool, int, bool, int]:
+    def rank(one: Store) -> tuple[int, bool, int, bool, bool, int]:
         return (
             -_worth(file, replica, one, grid),
             _is_held_up(file, one.id, grid),
             grid.network[replica.store, one.id].cost,
+            one.id in crowded,
             one.attributes.get("continent") != home,
             hash((file.id >> RUN, one.id)),
         )
