@@ -1,6 +1,6 @@
 # A model of a real grid
 
-**Status:** built, but for power cuts, rot and readers. [The manual](../docs/performance/real-grid.md) has the model and its figures.
+**Status:** built. [The manual](../docs/performance/real-grid.md) has the model and its figures.
 
 ## The problem
 
