@@ -15,11 +15,11 @@ import msgspec
 
 from kestrel.model.errors import InvalidObject
 from kestrel.model.readers import ALIVE_PATH, HEADER, PULSE, READ_PATH, Finding, Order, ReaderConfig
+from kestrel.model.store_words import without_secrets
 from kestrel.net.client import LINE, Http
 from kestrel.net.server import Request, Response, Server, text
 from kestrel.net.tls import tls_context
 from kestrel.net.wire import HttpError
-from kestrel.storage.errors import without_secrets
 
 log = logging.getLogger(__name__)
 

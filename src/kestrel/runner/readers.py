@@ -18,6 +18,7 @@ from kestrel.decisions.stores.store_kinds import trust_in
 from kestrel.model.byte_scale import scaled
 from kestrel.model.readers import ALIVE_PATH, PULSE, READ_PATH, Finding, Order
 from kestrel.model.settings import READ_DIRECTLY
+from kestrel.model.store_words import without_secrets
 from kestrel.model.stores import Store
 from kestrel.model.throttling import TOO_MANY
 from kestrel.net.client import Http
@@ -25,7 +26,7 @@ from kestrel.net.clock import clock
 from kestrel.net.wire import HttpError
 from kestrel.runner.reading_slots import ReadingSlots
 from kestrel.storage.driver import Sums
-from kestrel.storage.errors import Failure, StorageError, without_secrets
+from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.tokens import can_be_lent
 
 if TYPE_CHECKING:
