@@ -71,7 +71,8 @@ def own_cluster(shape, given, folder, stores_folder, ha, python_stores=False, ce
     """Unless it is given a `folder`, nothing is left afterwards. If it is, the logs are."""
     settings, grid = layout(shape)
     if cells > 1:
-        settings["processes.api"] = fitting.processes("api", _cores(shape), several=True)
+        if hasattr(fitting, "CORES_AN_API_WITH_CELLS"):  # A checkout that other.py times may not.
+            settings["processes.api"] = fitting.processes("api", _cores(shape), several=True)
         daemons = {key for key in settings if key.startswith("processes.")} - {"processes.api", "processes.registrar"}
         settings |= {key: math.ceil(settings[key] / (cells - 1)) for key in daemons} | {"cells.births": "together"}
     with ExitStack() as stack:

@@ -6,6 +6,7 @@ CHECKOUT gets a `.venv` with this Python if it has none, and is not otherwise ch
 """
 
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -40,9 +41,14 @@ def combine(checkout, tree):
         shutil.copy(checkout / "benchmarks/mix" / name, tree / "benchmarks/mix")
     (tree / "src/kestrel/standin/server.py").write_text(HANDOVER)
     shutil.copy(log.__file__, tree / "src/kestrel/standin")  # It reads what our stores write.
-    if not (
-        sizing := tree / "src/kestrel/launcher/planning/fitting.py"
-    ).exists():  # Such a version has no registrars either.
+    if not (proxy := tree / "tests/support/proxy.py").exists():
+        shutil.copy(MIX.parents[1] / "tests/support/proxy.py", proxy)
+    launcher = tree / "src/kestrel/launcher"
+    if not (launcher / "planning").exists():  # Up to 0.5, the launcher's modules were in no packages.
+        for file in (proxy, *(tree / "benchmarks/mix").glob("*.py")):
+            file.write_text(re.sub(r"(kestrel\.launcher)\.(planning|processes)\b", r"\1", file.read_text()))
+    if not any(launcher.rglob("fitting.py")):  # Such a version has no registrars either.
+        sizing = launcher / "fitting.py"
         sizing.write_text(Path(fitting.__file__).read_text() + "del CORES_A_PROCESS[REGISTRAR]\n")
         with (tree / "src/kestrel/model/node.py").open("a") as roles:
             roles.write(f"REGISTRAR = {fitting.REGISTRAR!r}\n")
