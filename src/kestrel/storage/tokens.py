@@ -159,7 +159,8 @@ def _spellings(path: str) -> list[str]:
 
 def needs_decoding(path: str) -> bool:
     """Whether a scope can name it only with escapes, which XRootD does not decode."""
-    return bool(_UNSPELLABLE.search(path))
+    unusual = "%" in path or " " in path or not path.isprintable()  # Many times quicker than the search.
+    return unusual and bool(_UNSPELLABLE.search(path))
 
 
 def can_be_lent(store: Store, path: str) -> bool:
