@@ -20,7 +20,8 @@ FROM generate_series(100, 9999) id WHERE id % 100 <= 10;
 INSERT INTO collections SELECT id, id % 200 = 0 FROM dids WHERE kind = 'dataset';
 INSERT INTO contents SELECT id, id / 100 * 100 FROM dids WHERE kind = 'file';
 INSERT INTO links SELECT id - 100, id FROM collections WHERE id % 300 = 0;
-INSERT INTO metadata SELECT id, 'k', to_jsonb(id % 7) FROM dids"""
+INSERT INTO metadata SELECT id, 'k', to_jsonb(id % 7) FROM dids;
+UPDATE dids SET state = 'provisional', bytes = 1 WHERE id IN (110, 4110, 9910)"""
 CHANGES = [
     "UPDATE collections SET open = NOT open WHERE id = {dataset}",
     "DELETE FROM contents WHERE file = {dataset} + 1",
@@ -30,6 +31,8 @@ CHANGES = [
     "UPDATE metadata SET value = '\"new\"' WHERE did IN ({dataset}, {dataset} + 3)",
     "DELETE FROM metadata WHERE did = {dataset} + 4",
     "UPDATE dids SET state = 'erased' WHERE id = {dataset} + 5",
+    "UPDATE dids SET state = 'registered' WHERE state = 'provisional'",
+    "UPDATE collections SET open = false WHERE id IN (200, 4200, 9800)",
 ]
 SWAP = "UPDATE dids SET name = 'x' WHERE id = 101; UPDATE dids SET name = 'n101' WHERE id = 9001"
 
@@ -74,4 +77,6 @@ async def test_it_lists_the_same_and_reads_less(postgres_server, database_url, m
     monkeypatch.setattr(digests.Digests, "differing", everything)
     assert quick == await losses()
     assert {one.kind for one in quick} >= {"attachment", "detachment", "metadata", "metadata removal", "erasure"}
+    for kind, ids in ("file", (110, 4110, 9910)), ("closing", (200, 4200, 9800)):
+        assert {one.name for one in quick if one.kind == kind} >= {f"s:n{id_}" for id_ in ids}
     assert seed == 2 or rows[0] < rows[1] / 5

@@ -109,30 +109,31 @@ async def _in_grid(db: Database, replaced: Replaced) -> AsyncIterator[Lost]:
 
 
 async def _among_names(db: Database, replaced: Replaced) -> AsyncIterator[Lost]:
-    began, differing = await db.read(_restored_at), Digests(db, replaced).differing
+    began, sums = await db.read(_restored_at), Digests(db, replaced)
     gained, shed = partial(_differing, replaced, db), partial(_differing, db, replaced)
-    within = await differing(digests.SQL.older_rules)
+    within = await sums.differing(digests.SQL.older_rules)
     async for name, owner, rule, _ in shed(SQL.older_rules, SQL.other_without_rule, within, began):
         yield Lost("rule removal", name, owner, rule)
-    within = await differing(digests.SQL.closed)
+    within = await sums.differing(digests.SQL.closed)
     async for name, owner, *_ in gained(SQL.closed, SQL.other_open, within):
         yield Lost("closing", name, owner)
     async for name, owner, *_ in shed(SQL.closed, SQL.other_open, within):
         yield Lost("reopening", name, owner)
-    async for name, owner, detail, _ in gained(SQL.erased, SQL.other_alive, await differing(digests.SQL.erased)):
+    async for name, owner, detail, _ in gained(SQL.erased, SQL.other_alive, await sums.differing(digests.SQL.erased)):
         yield Lost("erasure", name, owner, detail)
     async for name, owner, *_ in gained(SQL.written_off, SQL.other_not_written_off, None):
         yield Lost("write-off", name, owner)
-    async for name, owner, size, _ in shed(SQL.unarrived, SQL.other_arrived, None):
+    within = await sums.having(digests.SQL.unarrived)
+    async for name, owner, size, _ in shed(SQL.unarrived, SQL.other_arrived, within):
         yield Lost("file", name, owner, size)
-    within = await differing(digests.SQL.metadata)
+    within = await sums.differing(digests.SQL.metadata)
     async for name, owner, detail, _ in gained(SQL.metadata, SQL.other_metadata, within):
         yield Lost("metadata", name, owner, detail)
     async for name, owner, detail, absent in shed(SQL.metadata, SQL.other_metadata, within):
         if absent:
             yield Lost("metadata removal", name, owner, detail)
     for page, digest in (SQL.contents, digests.SQL.contents), (SQL.links, digests.SQL.links):
-        async for thing in _attachments(db, replaced, page, within := await differing(digest)):
+        async for thing in _attachments(db, replaced, page, within := await sums.differing(digest)):
             yield thing
         async for name, owner, member, _ in shed(page, SQL.other_members, within):
             yield Lost("detachment", name, owner, member)
@@ -215,11 +216,12 @@ async def _pages(
         return
     first = 0 if within is None else within.next_after(-1)
     after: tuple[Any, ...] = (first, -1)
-    while after[0] is not None and (rows := await one.read(partial(_page, statement=page, after=after, more=more))):
+    while after[0] is not None:
+        rows = await one.read(partial(_page, statement=page, after=after, more=more))
         yield [row[2:] for row in rows if within is None or row[0] in within]
-        after = rows[-1][:2]
-        if within is not None and after[0] not in within:
-            after = within.next_after(after[0]), -1
+        after = rows[-1][:2] if rows else after
+        if len(rows) < PAGE or (within and after[0] not in within):
+            after = within and within.next_after(after[0]), -1
 
 
 async def _page(

@@ -1,5 +1,6 @@
 -- Each kind has a page of its things, and a probe for those of them that the other catalogue has otherwise.
 -- A page's first two columns are its key, and the rest are the probe's arguments.
+-- One of sparse rows stays within the 4,096 ids that it starts in, or it might read all the rest in one statement.
 
 -- name: settings
 SELECT key, value FROM settings WHERE key <> ALL($1::text[]);
@@ -28,7 +29,8 @@ FROM (
 ) stated (kind, relation, name, owner, terms, more);
 
 -- name: erased
-SELECT id, 0, scope, name FROM unsettled_dids d WHERE (id, 0) > ($1, $2) AND state::text = 'erased' AND id >> 48 = (SELECT id FROM this_cell)
+SELECT id, 0, scope, name FROM unsettled_dids d WHERE (id, 0) > ($1, $2) AND id <= $1 | 4095 AND state::text = 'erased'
+    AND id >> 48 = (SELECT id FROM this_cell)
 ORDER BY id LIMIT $3;
 
 -- name: other_alive
@@ -53,14 +55,15 @@ WHERE (p.collection, 0) > ($1, $2) AND p.cell = ANY($4::int[]) AND p.collection 
 
 -- name: closed
 SELECT d.id, 0, d.scope, d.name FROM collections c, live_did(c.id) d
-WHERE (c.id, 0) > ($1, $2) AND NOT c.open ORDER BY c.id LIMIT $3;
+WHERE (c.id, 0) > ($1, $2) AND c.id <= $1 | 4095 AND NOT c.open ORDER BY c.id LIMIT $3;
 
 -- name: other_open
 SELECT d.scope || ':' || d.name, (SELECT name FROM accounts WHERE id = d.owner), '', false
 FROM unnest($1::text[], $2::text[]) w (scope, name) CROSS JOIN live_named(w.scope, w.name) d JOIN collections c USING (id) WHERE c.open;
 
 -- name: unarrived
-SELECT id, 0, scope, name FROM unsettled_dids WHERE (id, 0) > ($1, $2) AND state::text = 'provisional' ORDER BY id LIMIT $3;
+SELECT id, 0, scope, name FROM unsettled_dids WHERE (id, 0) > ($1, $2) AND id <= $1 | 4095 AND state::text = 'provisional'
+ORDER BY id LIMIT $3;
 
 -- name: other_arrived
 SELECT d.scope || ':' || d.name, (SELECT name FROM accounts WHERE id = d.owner), d.bytes || ' bytes', false
@@ -70,7 +73,7 @@ WHERE d.state = 'registered' OR EXISTS (SELECT FROM replicas_of(d.id) r WHERE r.
 -- name: older_rules
 -- Those of the backup that will not end by themselves at once.
 SELECT r.id, 0, r.uuid, d.scope || ':' || d.name, a.name FROM rules r CROSS JOIN did(r.did) d JOIN accounts a ON a.id = r.account
-WHERE (r.id, 0) > ($1, $2) AND NOT r.ended AND (r.expires_at IS NULL OR r.locked OR r.expires_at > catalogue_now())
+WHERE (r.id, 0) > ($1, $2) AND r.id <= $1 | 4095 AND NOT r.ended AND (r.expires_at IS NULL OR r.locked OR r.expires_at > catalogue_now())
     AND r.created_at < $4 AND r.did >> 48 = (SELECT id FROM this_cell)
 ORDER BY r.id LIMIT $3;
 

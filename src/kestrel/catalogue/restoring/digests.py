@@ -14,7 +14,7 @@ from kestrel.catalogue.restoring.replaced import Replaced
 
 SQL = statements_beside(__file__)
 
-BITS = 12  # No fewer than those of a block of metadata.
+BITS = 12  # As in differences.sql, and no fewer than those of a block of metadata.
 
 Sums = dict[int, object]
 
@@ -54,20 +54,25 @@ class Digests:
         doubtful = numbers if self._reused else self._renamed
         return Ranges(number for number in numbers if number in doubtful or ours.get(number) != theirs.get(number))
 
+    async def having(self, statement: str) -> Ranges:
+        """Those in which the restored one has any such row."""
+        return Ranges(await self._ours(statement))
+
     async def _sums(self, statement: str) -> list[Sums]:
-        async def read(tx: Tx) -> Sums:
-            return dict(map(tuple, await tx.rows(statement, BITS)))
+        return await side_by_side([self._ours(statement), self._replaced.scan(partial(_summed, statement=statement))])
 
-        async def ours() -> Sums:
-            async with self._db.snapshot() as tx:
-                return await read(tx)
-
-        return await side_by_side([ours(), self._replaced.scan(read)])
+    async def _ours(self, statement: str) -> Sums:
+        async with self._db.snapshot() as tx:
+            return await _summed(tx, statement)
 
     async def _is_reused(self, number: int) -> bool:
         read = partial(_names_in, first=number << BITS, last=(number + 1 << BITS) - 1)
         ours, theirs = await side_by_side([self._db.read(read), self._replaced.read(read)])
         return any(theirs.get(id_, name) != name for id_, name in ours.items())
+
+
+async def _summed(tx: Tx, statement: str) -> Sums:
+    return dict(map(tuple, await tx.rows(statement, BITS)))
 
 
 async def _names_in(tx: Tx, first: int, last: int) -> dict[int, int]:

@@ -15,6 +15,9 @@ SELECT id >> $1::int, sum(hashint8extended(0, id)) FROM collections WHERE NOT op
 -- name: erased
 SELECT id >> $1::int, sum(hashint8extended(0, id)) FROM unsettled_dids WHERE state::text = 'erased' GROUP BY 1;
 
+-- name: unarrived
+SELECT id >> $1::int, count(*) FROM unsettled_dids WHERE state::text = 'provisional' GROUP BY 1;
+
 -- name: metadata
 -- What is packed in only one of the two differs, and is compared key by key.
 SELECT id >> $1::int, sum(hash) FROM (
