@@ -12,6 +12,7 @@ from kestrel.catalogue.admin.imported import Description
 from kestrel.catalogue.filling import fills
 from kestrel.catalogue.names import dids, listings, md5s, metadata, metadata_blocks, packed_search, search
 from kestrel.catalogue.names.search import Search
+from kestrel.catalogue.restoring import origins
 from kestrel.model.metadata import condition
 from tests.support.rig import did, eventually
 from tests.support.rule_steps import sql
@@ -191,3 +192,19 @@ async def test_an_earlier_releases_rows_are_packed_and_an_erased_files_go(rig, t
     files = [twins[did(f"f{n}")].id for n in range(COUNT)]
     await rig.db.run(partial(metadata_blocks.forget, files=files[1:]))
     assert await sql(rig, "SELECT vals FROM metadata_blocks") == [([files[0]],)]
+
+
+async def test_a_restored_catalogue_knows_which_packed_values_it_began_with(rig, twins):
+    await describe(rig, {did(f"{kind}{n}"): Description({"k": "a = b"}, None) for kind in "fd" for n in (0, 1)})
+    for _ in range(2):
+        await rig.db.run(partial(origins.record, had_clock=True), long=True)
+    details = 'k = "a = b"', "k = 1", "other = 1"
+    for kind in "fd":
+        asked = [
+            (what, str(did(f"{kind}{n}")), "", detail)
+            for what in ("metadata", "metadata removal")
+            for n in (0, 2)
+            for detail in details
+        ]
+        own = await rig.db.read(lambda tx, asked=asked: tx.for_all(origins.SQL.own, asked))
+        assert sorted(map(tuple, own)) == sorted(asked[1:8])

@@ -21,7 +21,7 @@ _OF_NAMES = {"attachment", "detachment", "metadata", "metadata removal", "closin
 async def record(tx: Tx, *, had_clock: bool) -> None:
     """In the backup that has been loaded. It takes a pass over the members, the metadata and the rules."""
     await tx.execute(SQL.add, had_clock)
-    await tx.execute("DELETE FROM origin_facts")
+    await tx.execute("WITH packed AS (DELETE FROM origin_blocks) DELETE FROM origin_facts")
     await tx.execute(SQL.add_facts)
 
 

@@ -117,6 +117,9 @@ CREATE TABLE origin_facts (
     PRIMARY KEY (did, block)
 );
 
+-- The same for the metadata that was packed, as in `metadata_blocks`.
+CREATE TABLE origin_blocks (block bigint, key text, places bytea NOT NULL, vals jsonb NOT NULL, PRIMARY KEY (block, key));
+
 -- A store as it was before a change that may have put it outside some rules.
 CREATE TABLE drifts (
     id         bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
