@@ -22,6 +22,14 @@ Variants of 0.5 ran side by side on the same 7 cores of a shared AMD EPYC VM, at
 | No garbage collector | | +1 |
 | jemalloc, preloaded | | It ended the API as that started |
 
+Once it was built, three variants of one commit ran side by side, twice, at K = 8 for 14 s with no look-ups, on a machine with a load of 75 to 105.
+
+| ms of CPU for K = 1 | All | Kestrel's processes |
+|---|---|---|
+| Python 3.11.7 | 143, 118 | 103, 85 |
+| Python 3.15.1 | 124, 105 | 86, 73 |
+| The same on huge pages | 121, 99 | 82, 69 |
+
 ## The choice
 `deploy/make_venv.py` installs Python 3.15 with the code that installs PostgreSQL, and `make` calls it. Every dependency has a wheel for it on x86-64, so no compiler is needed.
 

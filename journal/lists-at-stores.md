@@ -31,11 +31,22 @@ What is the same for a store is done once for its list: the notices of successor
 
 | Calls for each | Before | After |
 |---|---|---|
-| Small deletion | 433 | 337 |
-| Large deletion, by a copy of its witness | 860 | 766 |
-| Copy | 430 | 425 |
+| Small deletion | 433 | 338 |
+| Large deletion, by a copy of its witness | 860 | 760 |
+| Copy | 430 | 425 to 433 |
 
 The second column has a few small trims too. A copy's check lost about 20, and the scheduler's share varies by as much with the order of events.
+
+**The CPU fell by less than the calls.** Before and after ran side by side, twice, at K = 8 with no look-ups, on a machine with a load of 75 to 105.
+
+| ms for K = 1 | Before | After |
+|---|---|---|
+| Reaper | 14.5, 11.2 | 12.6, 10.8 |
+| Mover | 18.0, 14.4 | 18.3, 14.7 |
+| All | 121, 99 | 119, 97 |
+
+So the reaper gained 13% and 4%, and the mover nothing. Most of the calls that went were resumptions, which are cheap. At that K a list has only a few files, and no larger one has been timed.
+About a fifth of the mix's witnesses are older than their store's marker, as imported ones are. Their reading needs a look at the marker first, and is in no list yet.
 
 ## What it costs
 An unusual outcome costs its store one more request. A store that hangs is waited for 3 s longer by a check, and 10 s longer by a DELETE, once.
@@ -45,10 +56,12 @@ An unusual outcome costs its store one more request. A store that hangs is waite
 Statements rose by 2%, and buffers and WAL did not. Two of the rises grew with the number of stores: each upload looked at every store for a missing marker, and each batch of deletions compared its stores' sites with all others'.
 
 ## What stands in the way
-Of a copy's 425 calls, about 110 are the scheduler's, 90 the catalogue's and 70 HTTP's. The scheduler admits each file by itself, for the sake of exact shares.
+Of a copy's 430 calls, about 110 are the scheduler's, 90 the catalogue's and 70 HTTP's. The scheduler admits each file by itself, for the sake of exact shares.
 A file's row is written eight times from its upload to its copy's end, and six of those must commit before or after a request.
 
 PostgreSQL took 29 ms for K = 1 at K = 14 with no look-ups. The statements that hold and write files took 9.5, which is its floor with this design, and the others 9. The rest is messages and commits.
 Daemons that poll for seldom work took about 4 of the 29, and as much again in Python. They now poll every 2.5 s under load, which matters only on a small machine.
+
+The Go stand-ins' profile is flat. The largest part that is not the kernel's is the checking of signatures, which real stores do too. They were left as they are.
 
 Each upload also leaves its client's path to be looked at once its token has ended. That is one more request and about 100 calls in the reaper, hours later, so no run of the mix shows it.
