@@ -10,7 +10,7 @@ from dataclasses import replace
 
 import pytest
 
-from kestrel.model.stores import Store, StoreKind
+from kestrel.model.stores import Seal, Store, StoreKind
 from kestrel.net.client import Http
 from kestrel.storage.driver import Facts
 from kestrel.storage.errors import Failure, StorageError
@@ -71,6 +71,47 @@ async def test_no_usual_file_has_a_request_by_itself(driver, sites, alone, name)
     assert all(await asyncio.gather(*(driver.delete(store, path, expires) for path in paths)))
     assert not any((site.root / folder).iterdir())
     assert alone.keys() == {"PROPFIND"} and alone["PROPFIND"] <= 1 + len(paths) // lists.AT_ONE_DOOR
+
+
+@pytest.mark.parametrize("name", STORES)
+async def test_uploads_are_moved_and_checked_in_lists_as_they_are_alone(driver, sites, alone, monkeypatch, name):
+    async def chunks():
+        yield DATA
+
+    async def sealed(path, how):
+        moved = await driver.seal(store, path, f"{path}.final", Seal.MOVE)
+        await driver.require_closed(store, path)
+        return moved, await driver.check(store, f"{path}.final", len(DATA), adler32=FACTS.adler32, **how)
+
+    async def all_sealed(folder):
+        ways = {f"{folder}/{number}": [{}, {"whole": True}, {"md5": True}][number % 3] for number in range(24)}
+        for path in ways:
+            await driver.put(store, path, len(DATA), chunks)
+        alone.clear()
+        return await asyncio.gather(*map(sealed, ways, ways.values()))
+
+    store = replace((site := sites[name]).store, marker=MARKER, moves_safely=True)
+    (site.root / MARKER).mkdir(exist_ok=True)
+    in_lists = await all_sealed(f"demo/{secrets.token_hex(4)}")
+    assert alone.keys() == {"PROPFIND"} and all(moved and checked.facts == FACTS for moved, checked in in_lists)
+    monkeypatch.setattr(lists.Lists, "avoids", lambda *_: True)
+    assert in_lists == await all_sealed(f"demo/{secrets.token_hex(4)}")
+
+
+@pytest.mark.parametrize("whole", [False, True])
+async def test_an_uploads_check_in_a_list_passes_only_the_right_bytes_beneath_the_marker(driver, sites, whole):
+    def check(store, name):
+        return driver.check(store, f"{folder}/{name}", len(DATA), adler32=FACTS.adler32, whole=whole)
+
+    site, folder = sites["plain"], secrets.token_hex(4)
+    contents = {"good": DATA, "rotten": DATA[::-1], "short": DATA[:5], "long": DATA + b"\0" * 65521}
+    for name, data in contents.items():
+        site.plant(f"{folder}/{name}", data)
+    with pytest.raises(StorageError):
+        await check(replace(site.store, marker=".kestrel-ffffffffffffffff"), "good")
+    *checks, missing = await asyncio.gather(*(check(site.store, name) for name in (*contents, "missing")))
+    assert [one.facts for one in checks] == [(len(data), zlib.adler32(data)) for data in contents.values()]
+    assert missing is None
 
 
 async def test_each_unusual_file_is_judged_alone_and_spoils_no_other(driver, sites):

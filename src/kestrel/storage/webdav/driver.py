@@ -66,6 +66,11 @@ _CARRIED_AT_ONCE = 64  # To each store. The others wait before their token is si
 _MOST_TRIES = 8  # At finding a data server that shows its marker, if the redirector has named no other.
 
 
+def _is_one(store: Store, server: str) -> bool:
+    """Whether all its files are asked for at one address."""
+    return not (server or is_redirector(store))
+
+
 class WebDav:
     """A `storage.driver.Driver`.
 
@@ -436,14 +441,17 @@ class WebDav:
             await self.copy(place, path, place, final, None, None, not_after)
         if how is Seal.COPY or not may_move_at(store, server):
             return False
-        status, folder = await sealing.move(self.session, place, path, final, not_after), final.rpartition("/")[0]
+        listed = await self._lists.move(store, path, final) if not_after is None and _is_one(store, server) else None
+        status = listed or await sealing.move(self.session, place, path, final, not_after)
+        folder = final.rpartition("/")[0]
         if status >= 300 and folder != path.rpartition("/")[0]:  # Stores differ in how they say that it is missing.
             await self.make_folder(place, folder)
             status = await sealing.move(self.session, place, path, final, not_after)
         return status < 300
 
     async def require_closed(self, store: Store, path: str, server: str = "") -> None:
-        await sealing.require_closed(self.session, at_server(store, server), path)
+        if not (_is_one(store, server) and await self._lists.is_closed(store, path)):
+            await sealing.require_closed(self.session, at_server(store, server), path)
 
     async def sync(
         self, store: Store, path: str, size: int, allowed: Callable[[], Awaitable[bool]], server: str = ""
@@ -465,6 +473,10 @@ class WebDav:
         usual = listed and whole and not (md5 or server) and adler32 is not None
         if usual and (checked := await self._lists.read(store, path, Facts(size, adler32 or 0))):
             return checked
+        if not listed and adler32 is not None and _is_one(store, server):
+            facts = Facts(size, adler32)
+            if checked := await self._lists.check(store, path, facts, whole=whole or md5, md5=md5):
+                return checked
         place = at_server(store, server)
         checking = sealing.Checking(self, place, path, size, adler32)
         if listed:

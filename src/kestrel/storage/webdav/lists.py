@@ -1,4 +1,4 @@
-"""The three requests that nearly every file needs, sent for all that ask at one store together.
+"""The requests that nearly every file needs, sent for all that ask at one store together.
 
 A list knows only the usual outcome. Any other file gets a false one, and its caller then asks the driver for it alone.
 Each file has its outcome as soon as its own answer has come, so a slow one goes on with a later wave.
@@ -6,11 +6,13 @@ See journal/lists-at-stores.md.
 """
 
 import asyncio
+import hashlib
 import time
 import zlib
 from collections import Counter, deque
 from collections.abc import Awaitable, Callable, Mapping
 from contextvars import Context
+from functools import partial
 from math import inf
 from typing import TYPE_CHECKING, Any
 
@@ -44,6 +46,8 @@ class _Asked(Struct, gc=False):
     facts: Facts
     outcome: asyncio.Future[Any]
     token: SharedToken | None = None
+    headers: Mapping[str, str] | None = None  # Beside its list's.
+    md5: bool = False
 
 
 _UNKNOWN = Facts(0, 0)
@@ -72,6 +76,20 @@ class Lists:
         suits = not is_redirector(store) and not (in_turn and facts.bytes > MOST_BUFFERED)
         return self._join(self._stat, store, path, facts, suits=suits)
 
+    def move(self, store: Store, path: str, final: str) -> Awaitable[int | None]:
+        """Like `sealing.move`, if the store has done it or plainly refused."""
+        return self._join(self._move, store, path, _UNKNOWN, suits=True, headers={"Destination": url_of(store, final)})
+
+    def is_closed(self, store: Store, path: str) -> Awaitable[bool | None]:
+        """Whether `sealing.require_closed` would pass at its first request."""
+        return self._join(self._ask_for_writers, store, path, _UNKNOWN, suits=True)
+
+    def check(self, store: Store, path: str, facts: Facts, *, whole: bool, md5: bool) -> Awaitable[Checked | None]:
+        """What `sealing.Checking` gives after a look at the marker, if one short answer shows these facts."""
+        short = facts.bytes <= MOST_BUFFERED if whole or not trust_in(store).mounts_as_one else True
+        suits, own = short and facts.bytes > 0 and not store.tape, None if whole else sealing.last_byte(facts.bytes)
+        return self._join(self._check, store, path, facts, suits=suits, headers=own, md5=md5)
+
     def delete(self, store: Store, path: str, expires: float) -> Awaitable[bool | None]:
         """Whether the store found the file, if it has said. What `WebDav.cleared` raises is raised."""
         return self._join(self._delete, store, path, _UNKNOWN, expires, suits=not needs_decoding(path))
@@ -90,18 +108,18 @@ class Lists:
         self._misses.pop(store.id, None)
 
     def _join(
-        self, work: _Work, store: Store, path: str, facts: Facts, expires: float = inf, *, suits: bool
+        self, work: _Work, store: Store, path: str, facts: Facts, expires: float = inf, *, suits: bool, **more: Any
     ) -> asyncio.Future[Any]:
         """The key has the store's object, since another with its id may have another URL or marker."""
         outcome = asyncio.get_running_loop().create_future()
         if not suits or LINE.get():
             outcome.set_result(None)
         elif listed := self._gathering.get(key := (work, id(store), expires)):
-            listed.append(_Asked(path, facts, outcome))
+            listed.append(_Asked(path, facts, outcome, **more))
         elif self.avoids(store):
             outcome.set_result(None)
         else:
-            self._gathering[key] = [_Asked(path, facts, outcome)]
+            self._gathering[key] = [_Asked(path, facts, outcome, **more)]
             task = asyncio.create_task(self._run(work, store, expires), context=Context())
             self._running[task] = None
             task.add_done_callback(self._running.pop)
@@ -122,24 +140,42 @@ class Lists:
             _end(listed, None)
 
     async def _read(self, store: Store, listed: list[_Asked], _: float) -> None:
-        def judge(one: _Asked, reply: Reply) -> Checked | None:
-            body = b"".join(reply.pieces)
-            if reply.status != 200 or (len(body), zlib.adler32(body)) != one.facts:
-                return None
-            return sealing.as_read(store, reply.header, one.facts)
+        headers = self._headers(store, sealing.digests_wanted(store))
+        asking = _Asking(self, store, listed, partial(_shown_by, store), headers)
+        await asking.run(self._driver, "GET", self._session.lane_for_checks(store), self._patience(listed))
 
-        asking = _Asking(self, store, listed, judge, self._headers(store, sealing.digests_wanted(store)))
+    async def _check(self, store: Store, listed: list[_Asked], _: float) -> None:
+        await self._after_looks(store, listed, lambda some: self._read(store, some, inf))
+
+    async def _move(self, store: Store, listed: list[_Asked], _: float) -> None:
+        def judge(_: _Asked, reply: Reply) -> int | None:
+            return reply.status if reply.status < 300 or reply.status in (404, 409, 412) else None
+
+        asking = _Asking(self, store, listed, judge, sealing.for_moving(self._session, store))
+        await asking.run(self._driver, "MOVE", self._session.lane_for_calls(store), self._session.timeout)
+
+    async def _ask_for_writers(self, store: Store, listed: list[_Asked], _: float) -> None:
+        headers = {"Authorization": self._session.store_wide(store, "read"), **sealing.FIRST_BYTE}
+        asking = _Asking(self, store, listed, lambda _, reply: reply.status in sealing.NO_WRITER, headers)
         await asking.run(self._driver, "GET", self._session.lane_for_checks(store), self._patience(listed))
 
     async def _stat(self, store: Store, listed: list[_Asked], _: float) -> None:
         def judge(one: _Asked, reply: Reply) -> bool:
             return digests.facts_in(reply.status, reply.header) == one.facts
 
+        async def ask(some: list[_Asked]) -> None:
+            asking = _Asking(self, store, some, judge, self._headers(store, "adler32"))
+            await asking.run(self._driver, "HEAD", self._session.lane_for_calls(store), self._patience(some))
+
+        await self._after_looks(store, listed, ask)
+
+    async def _after_looks(
+        self, store: Store, listed: list[_Asked], ask: Callable[[list[_Asked]], Awaitable[None]]
+    ) -> None:
         async def after_look(some: list[_Asked]) -> None:
             try:
                 async with self._driver.mounted(store):
-                    asking = _Asking(self, store, some, judge, self._headers(store, "adler32"))
-                    await asking.run(self._driver, "HEAD", self._session.lane_for_calls(store), self._patience(some))
+                    await ask(some)
             except Exception as error:
                 _end(some, error)
             _end(some, None)
@@ -162,6 +198,19 @@ class Lists:
     def _patience(self, listed: list[_Asked]) -> float:
         largest = max([one.facts.bytes for one in listed])
         return min(PATIENCE, self._session.timeout) + largest / digests.SUMMING_RATE
+
+
+def _shown_by(store: Store, one: _Asked, reply: Reply) -> Checked | None:
+    body, header = b"".join(reply.pieces), reply.header
+    if one.headers:  # It has asked only for the last byte.
+        said = sealing.whole_size(header), digests.adler32_in(header)
+        right = reply.status == 206 and body and said == (str(one.facts.bytes), one.facts.adler32)
+        return sealing.as_summed(store, header, one.facts) if right else None
+    if reply.status != 200 or (len(body), zlib.adler32(body)) != one.facts:
+        return None
+    return sealing.as_read(
+        store, header, one.facts, hashlib.md5(body, usedforsecurity=False).digest() if one.md5 else None
+    )
 
 
 def _end(listed: list[_Asked], error: Exception | None) -> None:
@@ -225,7 +274,8 @@ class _Asking:
         try:
             if one.token and one.token is not self._token:
                 self._token, self._headers = one.token, {"Authorization": one.token.authorization()}
-            self._volley.send(one, url_of(self._store, one.path), self._headers)
+            headers = {**self._headers, **one.headers} if one.headers else self._headers
+            self._volley.send(one, url_of(self._store, one.path), headers)
         except Exception:  # Whoever freed the slot must not get it. The file meets it again alone.
             self._told([(one, None)])
 

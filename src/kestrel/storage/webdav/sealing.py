@@ -24,25 +24,29 @@ if TYPE_CHECKING:
 
 _LOCKED = 423
 _PAUSES = (0.25, 0.5, 1, 2, 4)  # Seconds.
+FIRST_BYTE, NO_WRITER = {"Range": "bytes=0-0"}, (200, 206, 404, 416)
 _WHOLE_SIZE = re.compile(r"bytes \d+-\d+/(\d+)")
 
 
 async def move(session: Session, store: Store, path: str, final: str, not_after: float | None = None) -> int:
     """The store's status, unless it says that the store is away. A repeat is refused, and replaces nothing."""
-    url = url_of(store, path)
-    right: Operation = "delete" if habits_of(store).moves_by_modifying else "create"
-    headers = {"Authorization": session.store_wide(store, right), "Destination": url_of(store, final), "Overwrite": "F"}
+    url, headers = url_of(store, path), for_moving(session, store) | {"Destination": url_of(store, final)}
     answer = await session.call(store, "MOVE", url, headers, not_after=not_after)
     if answer.status in (502, 503, 504):
         raise refusal(store, "MOVE", url, answer)
     return answer.status
 
 
+def for_moving(session: Session, store: Store) -> dict[str, str]:
+    right: Operation = "delete" if habits_of(store).moves_by_modifying else "create"
+    return {"Authorization": session.store_wide(store, right), "Overwrite": "F"}
+
+
 async def require_closed(session: Session, store: Store, path: str) -> None:
     """XRootD looks up a name's writers before it looks for the file. A HEAD opens nothing, and so does not."""
     url = url_of(store, path)
-    with await session.reading(store, "GET", url, {"Range": "bytes=0-0"}, session.timeout) as reply:
-        if reply.status in (200, 206, 404, 416):
+    with await session.reading(store, "GET", url, FIRST_BYTE, session.timeout) as reply:
+        if reply.status in NO_WRITER:
             return
         answer = await answer_of(reply)
     if answer.status == _LOCKED or b"is already opened by" in answer.body:
@@ -59,6 +63,20 @@ def as_read(store: Store, header: Callable[[str], str], facts: Facts, md5: bytes
     if habits_of(store).sums_when_written and adler32_in(header) is None:
         return None
     return Checked(facts, True, program_sum_in(header) == facts.adler32, md5)
+
+
+def last_byte(size: int) -> dict[str, str]:
+    return {"Range": f"bytes={size - 1}-{size - 1}"}
+
+
+def whole_size(header: Callable[[str], str]) -> str:
+    return found[1] if (found := _WHOLE_SIZE.fullmatch(header("content-range"))) else ""
+
+
+def as_summed(store: Store, header: Callable[[str], str], facts: Facts) -> Checked:
+    """Of a file whose checksum the store has given."""
+    synced = program_sum_in(header) == facts.adler32
+    return Checked(facts, read=(synced or store.fresh_sums) and not store.tape, synced=synced)
 
 
 class Checking:
@@ -104,13 +122,12 @@ class Checking:
         return await self._judge(answer.header, answer.header("content-length"))
 
     async def _sample(self) -> Checked | None:
-        headers = self._headers | {"Range": f"bytes={self._size - 1}-{self._size - 1}"}
+        headers = self._headers | last_byte(self._size)
         with await self._driver.session.reading(self._store, "GET", self._url, headers, self._timeout) as reply:
             answer = await answer_of(reply)
         if answer.status not in (200, 206) or not answer.body:
             return await self._refused(answer)
-        whole = _WHOLE_SIZE.fullmatch(answer.header("content-range"))
-        return await self._judge(answer.header, whole[1] if whole else "")
+        return await self._judge(answer.header, whole_size(answer.header))
 
     async def _read(self, md5: bool) -> Checked | None:
         size, adler32, hashed = 0, 1, hashlib.md5(usedforsecurity=False) if md5 else None
@@ -142,8 +159,7 @@ class Checking:
             facts = Facts(int(size), summed)
         elif not (facts := await self._driver.stat(self._store, self._path, self._size)):
             return None
-        synced = by_program == facts.adler32
-        return Checked(facts, read=(synced or self._store.fresh_sums) and not self._store.tape, synced=synced)
+        return as_summed(self._store, header, facts)
 
     async def _refused(self, answer: Answer) -> Checked | None:
         if answer.status == 404:
