@@ -36,9 +36,49 @@ Its transport knew about lists, and a call that was handed back was parsed, char
 - **Ticks are only a transport.** Lists work on any, and the fuzz test compares the two byte for byte. It found that a TLS close could lose the last answer, and an old fault: a request that offered HTTP/2 seemed to follow itself.
 - **Relayed calls use the old messages,** many to a write. So any relayed call can join a list at its registrar.
 - **A list begins work, and the route's handler may end it.** `Call.begun` has the future of the call's share of a batch, or of its check. If the outcome is unusual, the handler runs from its start and meets that future in place of a new one. So no error is classified twice, and no transaction is repeated.
-- **Finishes go through `Sealer` and the drivers.** The prototype had a second judge, for stand-ins and dCache only.
+- **Finishes go through `Sealer` and the drivers.** The prototype had a second judge, for stand-ins and dCache only. Now the driver's [lists](lists-at-stores.md) carry the `MOVE`, the question for writers and the check, in every WebDAV dialect. Data servers behind a redirector, and S3, are still asked file by file.
+
+## What it gained
+
+The mix at K = 70 on 22 cores of an idle AMD EPYC VM, with `--quick --lifetime 10 --duration 15 --big 300000 --without check`, and the overload benchmark on the other ten.
+Three runs each, in turn, of `289152d7` and of ticks with look-ups, starts, finishes and rules in lists. The numbers of processes were the same. The steps were not timed apart. \* marks a starved host.
+
+| | Before | After |
+|---|---|---|
+| CPU for K = 1, ms | 170\*, 142, 161 | 166\*, 126, 131 |
+| Cores of the API | 3.07\*, 3.03, 3.40 | 2.84\*, 2.16, 2.21 |
+| Cores of the registrars | 2.27\*, 1.92, 2.15 | 2.04\*, 1.48, 1.55 |
+| Look-ups' p99, ms | 582\*, 38, 33 | 448\*, 52, 55 |
+
+**The p99 got worse, and missed its 50 ms.** We infer that the cause is tokens which a process has not yet seen, as some in every hundred are after so short a warm-up. Such a call waited for a tick, for a batch of tokens, and for a batch of look-ups.
+The batch of tokens now starts with the tick. On a busy machine that took such calls from 15.6 to 11.9 ms at the median, where others took 10.6 and 8.8. The mix has not been timed since.
+
+Lists at the stores, in one process with real requests, took a finish from 671 to 580 µs when 50 came at once for one store. With 8 it was 1,163 and 1,239, which is within the noise.
+
+| Counted by `tests/api/test_cost_of_calls.py`, for 50 calls at once | Functions a call | Statements for all |
+|---|---|---|
+| A look-up | 63 | 1 |
+| A start | 267 | 10 |
+| A finish | 392 | 18 |
+| A rule | 350 | 12 |
+
+**What stands in the way.** The prototype's look-up entered 26 functions. About 20 of the rest are the gate's, which is the price of having one. A finish still has a task, and a chain of a dozen coroutines.
+A request with `X-Kestrel-Try` is parsed each time. With several cells, a rule's answer reads the quota that is left, and so leaves its list.
 
 ## Overload
 
 A line refuses a call as it arrives, from the time that its calls have lately taken. In a model of three times the limit, that still refused 110 to 970 calls late, all in the first seconds:
 the estimate assumes that a line of quick calls will widen, and a full server gains nothing by that. Without the assumption, bursts that clear would be refused. So the estimate stays, and a call that waits is refused only if its queue stands still.
+
+`benchmarks.overload --first 28 --times 3 --seconds 12` on two cores, in the runs above that were not starved. "After" has refusals in lists, but not yet the estimate.
+
+| At three times the limit | Before | After |
+|---|---|---|
+| The limit, K | 23 or less | 28 |
+| A refusal took, at the median | 5.4, 6.5 s | 0.09, 0.11 s |
+| At the 99th percentile | 6.0, 7.6 s | 0.25, 1.2 s |
+| All jobs, of the limit's | 116%, 97% | 116%, 92% |
+| Uploads, of the limit's | 59%, 39% | 28%, 19% |
+
+**Uploads fell further.** Look-ups are never refused, and we infer that lists of a thousand made each turn of the loop so long that an upload, which needs dozens of turns, crawled. Prompt refusals also bring more repeats.
+The look-ups' line now aims at 40 ms and may narrow to 200. That has not been timed.
