@@ -20,6 +20,8 @@ The mix's own load is such a client: its pool gives a connection to the call tha
 Refusing all of such a client's calls for 0.25 s after each of its hang-ups was tried too, side by side with the present code. Neither recovered.
 That was one run at a load of 140, where neither carried its 600 calls a second even before the pause, so it decides nothing.
 
+With [ticks, and refusals that need no task](../lists.md#overload), one more run at a load of 110 did not recover either. It made only about 200 connections a second, while 3,000 tries timed out.
+
 Changes of accounts that starved after an outage of the catalogue looked alike, but [queued for a lock](account-changes-starve-after-outage.md).
 
 **Test.** `tests/known/load/KH9-impatient-clients-after-long-pause.py`.

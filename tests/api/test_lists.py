@@ -12,6 +12,7 @@ from collections import Counter
 from contextlib import ExitStack, closing
 from http.client import HTTPResponse
 from itertools import count
+from select import select
 from urllib.parse import urlsplit
 
 import psycopg
@@ -19,6 +20,7 @@ import pytest
 import requests
 from prometheus_client.parser import text_string_to_metric_families
 
+from kestrel.api.gate.lines import NARROWEST
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.people import access
 from tests.support.api import WAITING
@@ -226,6 +228,31 @@ def test_a_start_whose_client_has_hung_up_does_not_commit(cluster, api):
     with (later := Connection(cluster)).socket:
         upload(cluster, later)
         assert later.call("/replicas/list", named("forsaken", all_states=True))[0] == 404
+
+
+def test_a_crowd_of_starts_is_refused_and_those_change_nothing_while_another_account_gets_in(cluster, api):
+    cluster.cli("account", "add", account := f"other{next(NUMBERS)}")
+    token = cluster.client.post("/v1/tokens", {"accounts": [account]})["tokens"][account]
+    with ExitStack() as sockets:
+        *crowd, other = everyone = [
+            Connection(cluster, one) for one in [*[cluster.client.token()] * 3 * NARROWEST, token]
+        ]
+        for one in everyone:
+            sockets.enter_context(one.socket)
+        with ExitStack() as held:
+            for cell in range(cluster.cells):
+                held.enter_context(psycopg.connect(cluster.url_of(cell))).execute("LOCK replica_notes IN SHARE MODE")
+            for number, one in enumerate(crowd):
+                one.socket.sendall(one.text("/v1/uploads", starting(f"crowd{number}")))
+            wait_until(lambda: select([one.socket for one in crowd], [], [], 0)[0])
+            other.socket.sendall(other.text("/v1/uploads", starting("others")))
+        answers = [one.answer() for one in crowd]
+        assert b"AccessDenied" in other.answer()[2]
+    for number, (status, _, body) in enumerate(answers):
+        if status == 200 or b"Nothing was changed" in body:
+            known = api.call("/replicas/list", named(f"crowd{number}"))[0] == 200
+            assert known == (status == 200), body
+    assert any(b"is busy" in body for _, _, body in answers)
 
 
 def test_a_rule_is_placed_refused_or_repeated_alike_either_way(cluster, api):
