@@ -43,6 +43,35 @@ Bytes from two stores that fail the checksum blame neither. The file is fetched 
 
 A dataset's members are `SCOPE~NAME` beneath it. Their own paths would be nicer, but fsspec's globs and pyarrow expect a folder's entries to lie beneath it, and a plain name there could not be told from a file's name with a slash.
 
+## Certificates
+
+They get a port of their own, since a browser asks its user for a certificate on any port that wants one. Checking chains in Python was dropped: `cryptography` knows no proxies, and OpenSSL does.
+OpenSSL keeps a revocation list once it has read it, so the port is opened anew whenever the folder changes.
+
+## Speed
+
+These are single runs on 32 shared cores with a load of 85 to 95, so the times are too long and only the ratios within a row mean much. They need repeating on an idle machine.
+
+| `benchmarks.reading --megabytes 200`, median of 5 in turn | By name, s | Signed URL, s |
+|---|---|---|
+| Whole | 0.90 | 1.03 |
+| In order | 1.01 | 1.40 |
+| 500 pieces in turn | 0.62 | 1.06 |
+| 500 pieces at once | **0.78** | 0.68 |
+
+The last misses the goal of a tenth. A guess, not traced: 16 threads take turns at Python's lock for each 16 KiB that libcurl delivers.
+
+| `benchmarks.registering --files 3200`, files/s | 1 client | 8 clients |
+|---|---|---|
+| In place, with metadata and attachment | 428 | 801 |
+| Written by a pilot | 62 | 71 |
+| [Rucio, earlier and on idle cores](../docs/performance/rucio.md), touching no store | 388 | 2,214 |
+
+Twice Rucio's rate is not shown, and a pilot's files are far from it. `_register_written` takes each file through its own transactions, and its store copies it to a path that the pilot cannot write.
+Eight clients gain little over one, which points to the work for each file, and not to waiting. Next, open and answer a call's files in one transaction, as `POST /v1/uploads` does.
+
+On a link capped at 2 MB/s, with 400 files in 81 s, the time left was 1.47 times the truth at 5 s, and at most 1.2 times from 15 s on.
+
 ## Not built: a path that ends with the name
 
 The form would be `SCOPE/FOLDER/ID-INCARNATION.NAME`. A folder for each replica would cost a request to make it and one to remove it, and leave empty ones.
