@@ -33,6 +33,10 @@ The replaced catalogue was read without pinned plans, so each page merge-joined 
 Both catalogues then sum hashes over ranges of 4,096 ids, in one plain pass for each table, and only ranges that differ are compared by name. Cells do that side by side.
 
 Things are matched by name, and the sums are by id. So the names are summed first. If any id has two names, as it can after a restore onto a new machine, nothing is skipped.
+Side by side at a load average of 90, 2 million files with 20 changed datasets took 154 s to list before and 43 s now. The whole command fell from 86 s a million files to 32, against a goal of 3.
+In a profile of 500,000 files the sums took 1.3 s a million, and each range that differed 0.3 s. What stands in the way is the rest: loading the dump and building its indexes took 3 s a million even on an idle machine.
+Only a restore that swaps in the base's own files would avoid that.
+
 Hashing the existing pages was weighed: it needs no such argument, but still looks up two names for each membership.
 
 ## Stores and tallies
