@@ -134,7 +134,7 @@ def bytes_a_file(cluster, add, datasets):
 @click.option("--seed", default=0)
 @click.option("--packed", is_flag=True, help="With `files.pack_after`.")
 def main(files, cells, seed, packed):
-    settings = SETTINGS | ({"files.pack_after": "2min"} if packed else {})
+    settings = SETTINGS | ({"files.pack_after": "10s"} if packed else {})
     count = files // A_DATASET
     datasets = [Dataset(number, seed) for number in range(2 * count)]
     with tempfile.TemporaryDirectory() as folder, Cluster(Path(folder, "cluster"), settings, cells=cells) as cluster:
