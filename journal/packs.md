@@ -58,6 +58,12 @@ The machine was shared and busy, so the times are the server's CPU, and vary by 
 Of the 247 bytes, names and checksums take 117, replicas and locks 74, memberships and owners 26, the GUIDs' index 16, `store_files` 10 and the places 5.
 Packing takes about 70 µs and 680 bytes of WAL a file.
 
+Through a real cluster, one run each on that machine:
+
+- `python -m benchmarks.size --files 6000 --packed` gave 285 bytes an uploaded file, of which the four packed tables took 174. So few files make every table's first pages count.
+  An imported file took 1,565, of which its paths took 969.
+- `python -m benchmarks.big_rules --files 200000` made its locks in 5.6 s on loose files and in 5.4 s with `--packed`, for 8 and 10 s of the catalogue's and the evaluators' CPU. Three million were not run.
+
 ## Wrong guesses
 
 - That inlined doors are free where nothing is packed. PostgreSQL sets up every node of a plan at each execution, and a look at one loose file went from 130 to 390 µs.
