@@ -81,4 +81,7 @@ the estimate assumes that a line of quick calls will widen, and a full server ga
 | Uploads, of the limit's | 59%, 39% | 28%, 19% |
 
 **Uploads fell further.** Look-ups are never refused, and we infer that lists of a thousand made each turn of the loop so long that an upload, which needs dozens of turns, crawled. Prompt refusals also bring more repeats.
-The look-ups' line now aims at 40 ms and may narrow to 200. That has not been timed.
+The look-ups' line now aims at 40 ms and may narrow to 200. That has had one run, on a shared machine at a load of 55 to 90, where the limit was K = 15.6.
+Uploads kept 75%, but look-ups fell to 61% and took 4 s, so all jobs were 65%. A refusal took 0.07 s, with a p99 of 0.21, and delays were normal after 25 s. The two settings have yet to be timed in turn on an idle machine.
+
+With `--cores 3 --lose 1 --times 1` on that machine, a cluster at its limit of K = 9.6 lost a third of its cores, slowed down and refused nothing. Other work had set that limit too, so this proves little.
