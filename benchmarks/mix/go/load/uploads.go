@@ -4,6 +4,7 @@ package main
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"sort"
 
 	"mix/synthetic"
@@ -33,6 +34,9 @@ func (w *work) upload() {
 	counted := w.tallyOf(w.due, r.Source == w.Hung)
 	data, sum := synthetic.File(name)
 	file := object{"did": r.Scope + ":" + name, "bytes": len(data), "adler32": fmt.Sprintf("%08x", sum)}
+	if w.Stream != 0 {
+		file["guid"] = fmt.Sprintf("%016x%016x", rand.Uint64(), rand.Uint64())
+	}
 	body := object{"store": r.Source, "dataset": r.Scope + ":" + r.Dataset, "files": []object{file}}
 	made := w.made[r]
 	started, ok := w.postOne(r.Account, "/v1/uploads", body, counted)
