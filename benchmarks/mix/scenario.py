@@ -94,6 +94,7 @@ class Shape(Struct, frozen=True):
         found += [f"rules that live {self.lifetime} s, not {REAL_LIFETIME}"] * (
             self.real and self.lifetime < REAL_LIFETIME
         )
+        found += ["judged by its promises alone"] * self.mishaps
         found += ["the operator's word on syncs"] * self.trusted
         found += ["stores that settle, so no deletions"] * self.settling
         return found + [f"without {part}" for part in self.without]
