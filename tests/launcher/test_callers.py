@@ -6,13 +6,15 @@ import sys
 import threading
 import time
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import ExitStack, contextmanager
 from uuid import uuid4
 
 import psutil
+import psycopg
 import pytest
 
+from kestrel.decisions.nodes import marks
 from kestrel.launcher.processes.ports import free_ports
 from tests.support.api import Http
 from tests.support.cluster import wait_until
@@ -113,3 +115,110 @@ def test_no_call_fails_in_a_switch_over_or_when_the_nodes_are_restarted(cluster)
     assert cluster.log(f"{standby}-watchdog").count("hands over") == handed_over + 1
     assert nodes.settle()[0] != standby
     assert "no replicated catalogue node of cell 1" in cluster.cli("switch-over", "--cell", "1", check=False).stderr
+
+
+@contextmanager
+def no_failover(cluster, primary, standby):
+    with cluster.paused(*(f"{name}-{role}" for name in (primary, standby) for role in ("watchdog", "patroni"))):
+        yield
+
+
+def marked(cluster):
+    """Both standbys have a mark that names them."""
+    primary, *standbys = (nodes := Nodes(cluster)).settle()
+
+    def says(name):
+        with psycopg.connect(nodes.admin_url(name)) as connection:
+            return connection.execute(f"SELECT {marks.RUN}, {marks.READ}").fetchone()
+
+    def has_it():
+        (holder, one), (witness, other) = map(says, standbys)
+        return one == other and (mark := marks.parse(one)) and (mark.holder, mark.witness) == (holder, witness)
+
+    wait_until(has_it)
+    return nodes, primary, *standbys
+
+
+def look_up(http, name, **options):
+    return http("POST", "/replicas/list", {"dids": [{"scope": "demo", "name": name}]}, **options)
+
+
+def upload(cluster, folder):
+    cluster.cli("scope", "add", "demo", check=False)
+    cluster.cli("quota", "set", "root", "*", "1TB")
+    (path := folder / uuid4().hex).write_text("Some bytes.")
+    cluster.client.upload(path, to="ONE", dataset="demo:looked-up")
+    return path.name
+
+
+@pytest.mark.parametrize("inside_a_record", [False, True])
+def test_look_ups_go_on_without_the_primary_and_show_the_last_write(cluster, tmp_path, inside_a_record):
+    nodes, primary, standby, _ = marked(cluster)
+    anonymous = Http(cluster.url, cluster.ca_file)
+    with ExitStack() as stack:
+        (replaying := nodes.child(standby, "startup")).suspend()  # A look-up that did not wait for it would be stale.
+        stack.callback(replaying.resume)
+        name, root = upload(cluster, tmp_path), Http(cluster.url, cluster.ca_file, cluster.client.token())
+        new, revoked = (root.ok("POST", "/v1/login/copy")["token"] for _ in range(2))
+        assert look_up(anonymous.with_token(revoked), name).ok
+        anonymous.with_token(revoked).ok("POST", "/v1/logout")
+        stack.enter_context(no_failover(cluster, primary, standby))
+        if inside_a_record:
+            stack.enter_context(cut_inside_a_record(nodes, primary, standby))
+        stack.enter_context(cluster.paused(primary))
+        with ThreadPoolExecutor(1) as thread:
+            waiting = thread.submit(look_up, anonymous.with_token(new), name)
+            assert not wait([waiting], 1).done
+            replaying.resume()
+            assert name in waiting.result(20).text and waiting.result().ok
+        assert look_up(root, "never-made").status_code == 404
+        assert look_up(anonymous.with_token(revoked), name).status_code == 401
+    nodes.settle()
+
+
+@contextmanager
+def cut_inside_a_record(nodes, primary, standby):
+    """The standby's receiver is stopped while it takes a long record."""
+    receiver = nodes.child(standby, "walreceiver")
+    received = "SELECT (pg_last_wal_receive_lsn() - '0/0')::bigint"
+    write = "SELECT (pg_logical_emit_message(false, '', repeat('x', 30000000), true) - '0/0')::bigint"
+    with (
+        psycopg.connect(nodes.admin_url(primary), autocommit=True) as writer,
+        psycopg.connect(nodes.admin_url(standby), autocommit=True) as reader,
+        ExitStack() as stack,
+    ):
+        stack.callback(receiver.resume)
+        receiver.suspend()
+        [(end,)] = writer.execute(write)
+        for sender in nodes.child(primary, "walsender").parent().children():
+            if "walsender" in " ".join(sender.cmdline()):
+                sender.suspend()  # The sockets hold far less than the record.
+                stack.callback(sender.resume)
+        receiver.resume()
+        wait_until(lambda: end - 29_990_000 < reader.execute(received).fetchone()[0] < end)
+        yield
+
+
+def test_a_standby_that_was_replaced_unawares_answers_no_look_up(cluster, tmp_path):
+    nodes, primary, standby, spare = marked(cluster)
+    root, receiver = Http(cluster.url, cluster.ca_file, cluster.client.token()), nodes.child(standby, "walreceiver")
+    with ExitStack() as stack, ThreadPoolExecutor(1) as thread:
+        receiver.suspend()
+        stack.callback(receiver.resume)
+        name = upload(cluster, tmp_path)
+        assert nodes.view().synchronous == spare
+        with no_failover(cluster, primary, spare), cluster.paused(primary):
+            assert not wait([waiting := thread.submit(look_up, root, name)], 2).done
+        assert name in waiting.result().text and waiting.result().ok
+    nodes.settle()
+
+
+def test_look_ups_go_on_through_a_failover_of_the_cell_that_has_the_directory(start_cluster, tmp_path):
+    cluster = start_cluster(settings=STEADY_ROLES, grid="[stores.ONE]", ha=True, cells=2)
+    names = [upload(cluster, tmp_path) for _ in range(6)]
+    cluster.cli("restart", "api")  # It forgets where they are.
+    _, primary, standby, _ = marked(cluster)
+    root = Http(cluster.url, cluster.ca_file, cluster.client.token())
+    with no_failover(cluster, primary, standby), cluster.paused(primary):
+        assert all(name in look_up(root, name, timeout=20).text for name in names)
+        assert look_up(root, "never-made", timeout=20).status_code == 404

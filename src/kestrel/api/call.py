@@ -172,13 +172,18 @@ class Call:
     def reaches(self, cell: int) -> bool:
         """Whether `reach` would return it at once."""
         there = self.context.others.get(cell)
-        return not cell or (there is not None and not there.db.silent and self.shared(Intake).enter(self, cell))
+        return not cell or (
+            there is not None and not self._must_wait_for(there.db) and self.shared(Intake).enter(self, cell)
+        )
+
+    def _must_wait_for(self, db: Database) -> bool:
+        return db.silent and not (self.light and db.takes_look_ups)
 
     async def reach(self, cell: int) -> int:
         """The cell, once it answers. For an id that names no cell it is 0, where that id is missed like any other."""
         if cell not in self.grid.cells and cell not in (await self.current_grid()).cells:
             return 0
-        if (db := self.context.at(cell).db).silent:
+        if self._must_wait_for(db := self.context.at(cell).db):
             self.stand_aside(timed=False)
             await self.shared(Silences).outwait(self.request, db)
         await self.line_up(cell)

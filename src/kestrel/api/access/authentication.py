@@ -50,7 +50,7 @@ class SignIn(NamedTuple):
 
 
 def sessions(context: Context) -> Batcher[str, access.Session]:
-    return batched_reads(context.db, access.sessions, PROMPT, queue=False)
+    return batched_reads(context.db, access.sessions, PROMPT, queue=False, look_up=True)
 
 
 class Authenticator:
@@ -172,7 +172,7 @@ class Authenticator:
         """It is fenced, since a deposed primary knows of no later revocation."""
         began = time.monotonic()
         with for_everyone(queue=False):
-            version = await self._context.db.read(access.version), self._issuer.terms()
+            version = await self._context.db.look_up(access.version), self._issuer.terms()
         if version != self._version:
             self._version, self._known = version, {}
         self._polled_at = max(self._polled_at, began)

@@ -41,6 +41,7 @@ class Merged(Generic[Item, Result]):
     overruns, each call is done in its own account's turn, and that account stays out of the batches until it is done.
 
     Each cell has its own batches. `cell_of`, given here or with the items, says where each belongs: by default, in 0.
+    A read that need not `queue` is a look-up, which a standby may answer.
     A frequent read is `pooled_as` some name, and then shares its batches with the machine's other processes.
     """
 
@@ -64,7 +65,9 @@ class Merged(Generic[Item, Result]):
 
     def _reader(self, context: Context) -> Batcher[Item, Result]:
         work = _briefly(context.db, self._work) if self._queue else self._work
-        return batched_reads(context.db, work, self._reading or context.patience, queue=self._queue)
+        return batched_reads(
+            context.db, work, self._reading or context.patience, queue=self._queue, look_up=not self._queue
+        )
 
     def _read_here(self, call: Call, at: int, item: Item) -> Awaitable[Result]:
         return call.shared(self._reader, at)(item)

@@ -76,7 +76,7 @@ class Admission:
 
     def arrive(self, call: Call) -> None:
         """For a call that needs the catalogue, before its token or password is looked at."""
-        self._outages.enter(call.request, call.read_at)
+        self._outages.enter(call.request, call.read_at, looks_up=call.route.looks_up)
 
     def enter(self, call: Call) -> None:
         grid, size = self._context.db.grid, call.request.length

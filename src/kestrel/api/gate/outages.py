@@ -29,7 +29,9 @@ class Outages:
         self._calls: dict[Request, float] = {}  # When each began, oldest first.
         self._reassured_at = self._watched_at = self._unsteady_at = 0.0
 
-    def enter(self, request: Request, now: float) -> None:
+    def enter(self, request: Request, now: float, *, looks_up: bool = False) -> None:
+        if self._away and looks_up and self._db.takes_look_ups:
+            return
         if self._away and not is_held(request, self._db):
             raise away(self._db)
         self._calls[request] = now

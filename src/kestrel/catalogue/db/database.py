@@ -22,7 +22,9 @@ from kestrel.catalogue.db.across import Crossing
 from kestrel.catalogue.db.connections import BORROWER, SESSION, Pool, Silenced, for_everyone
 from kestrel.catalogue.db.directory import Directory
 from kestrel.catalogue.db.fences import FENCE, require_replicated
+from kestrel.catalogue.db.primary import servers_in
 from kestrel.catalogue.db.right_of_way import INSISTS_FOR, YIELDS_AFTER, RightOfWay
+from kestrel.catalogue.db.standbys import Declined, Standbys
 from kestrel.catalogue.db.tally import Tally
 from kestrel.catalogue.db.transaction import Away, NeedsTime, Retry, Tx
 from kestrel.catalogue.db.transaction import side_by_side as side_by_side
@@ -117,7 +119,7 @@ class Database:
         self._keeper, self._time_kept = timekeeping.Keeper(), -math.inf
         # Brings the other cells up to what a transaction has changed. It is run before a commit that may need it.
         self.send: Work[None] = _nothing
-        self.directory = Directory(self.reach, self.know_of, lambda: self.grid)
+        self.directory = Directory(self.reach, self.know_of, lambda: self.grid, lambda cell: self.cell(cell).either)
         self.tally = Tally()
         self._right_of_way = RightOfWay()
         self._borrowers = asyncio.Semaphore(size)  # They wait for no turn in any pool.
@@ -126,6 +128,8 @@ class Database:
         self.serves_callers = False  # It sees a failover out for them, so that no call fails.
         self.silent_since = math.inf  # As `watch` has found, whoever takes its verdicts.
         self._fences = 0
+        replicated = len(servers_in(url)) > 2
+        self._standbys = Standbys(self.pool, url, lambda: self._fences, self.await_fence) if replicated else None
         self.url, self._size, self._own = url, size, True
         self._cells: dict[int, Database] = {}  # All the cells of one process share this.
 
@@ -151,6 +155,12 @@ class Database:
         """It is silent, but not yet for so long that calls are refused."""
         lasted = time.monotonic() - self.silent_since
         return self.serves_callers and 0 <= lasted < self.grid[API_OUTAGE_PATIENCE].total_seconds()
+
+    @property
+    def takes_look_ups(self) -> bool:
+        """Although it is silent: its standby has just answered one, or may."""
+        standbys = self._standbys
+        return bool(standbys and (self.may_be_failing_over or time.monotonic() - standbys.answered_at < READ_PATIENCE))
 
     @property
     def clock(self) -> CellClock:
@@ -240,6 +250,29 @@ class Database:
         """Runs statements that change nothing, each on its own snapshot, and then the fence."""
         return await self._persist(lambda: self._read(work))
 
+    async def look_up(self, work: Work[T]) -> T:
+        """Like `read`, but goes on through a failover. The work takes no lock, and may run twice at once."""
+
+        async def at_standby(connection: asyncpg.Connection) -> T:
+            await self._begin(connection, "")
+            try:
+                result = await work(tx := Tx(connection, self.grid, self.name, self.glance))
+            except (KestrelError, Retry, KeyError):  # Left to the primary.
+                raise Declined from None
+            if not await self._is_current(connection, "", tx.grid):
+                raise Declined
+            return result
+
+        return await self.either(partial(self.read, work), at_standby)
+
+    async def either(
+        self, at_primary: Callable[[], Awaitable[T]], at_standby: Callable[[asyncpg.Connection], Awaitable[T]]
+    ) -> T:
+        """Like `look_up`, for a bare statement."""
+        if not (self._standbys and self.serves_callers):
+            return await at_primary()
+        return await self._standbys.either(at_primary, at_standby)
+
     async def glance(self, cell: int, work: Work[T]) -> T:
         """Reads another cell for work that has a connection here. So it waits for no turn, and not for a failover."""
         other = self.cell(cell)
@@ -314,6 +347,8 @@ class Database:
     def close(self) -> None:
         for each in (self, *self._cells.values()) if self._own else (self,):
             each.pool.close()
+            if each._standbys:
+                each._standbys.close()
 
     @asynccontextmanager
     async def _reaching(self, deadline: float) -> AsyncIterator[asyncpg.Connection]:

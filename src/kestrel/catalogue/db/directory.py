@@ -65,9 +65,14 @@ class Directory:
     """Each statement commits by itself, with the fence, whatever becomes of the transaction that asked."""
 
     def __init__(
-        self, reach: Reach, know_of: Callable[[Iterable[int]], Awaitable[None]], grid: Callable[[], Grid]
+        self,
+        reach: Reach,
+        know_of: Callable[[Iterable[int]], Awaitable[None]],
+        grid: Callable[[], Grid],
+        either: Callable[[int], Callable[..., Awaitable[Any]]],
     ) -> None:
-        self._reach, self._know_of, self._grid = reach, know_of, grid
+        """`either` gives a cell's `Database.either`."""
+        self._reach, self._know_of, self._grid, self._either = reach, know_of, grid, either
         self._cells: list[int] = []
         self._hints: OrderedDict[Name, int] = OrderedDict()  # By name: an old one may share its key with another's.
 
@@ -113,7 +118,8 @@ class Directory:
     async def _ask_one(self, cell: int, share: list[tuple[N, int, int | None]], found: Answer[N], partly: bool) -> None:
         names, keys, wishes = zip(*share, strict=True)
         scopes, own = zip(*(name if isinstance(name, Did) else (None, str(name)) for name in names), strict=True)
-        homes, origin, awaited = await self._fenced(cell, "ask_directory($1, $2, $3, $4)", keys, scopes, own, wishes)
+        ask = self._looked_up if all(wish is None for wish in wishes) else self._fenced
+        homes, origin, awaited = await ask(cell, "ask_directory($1, $2, $3, $4)", keys, scopes, own, wishes)
         if awaited is not None and None in homes:
             if not partly:
                 raise Unvouched(cell, awaited, self._grid())
@@ -125,7 +131,9 @@ class Directory:
         """Not from the grid, which may be older than the first claim. Until that, only cell 0 has names."""
         if self._cells:
             return self._cells
-        fixed, _, awaited = await self._fenced(0, "fix_directory_cells($1)", claiming)
+        fixed, _, awaited = await (self._fenced if claiming else self._looked_up)(
+            0, "fix_directory_cells($1)", claiming
+        )
         if fixed:
             with for_everyone(queue=False):  # The one who asks may hold the last connection.
                 await self._know_of(fixed)
@@ -135,6 +143,14 @@ class Directory:
         elif claiming:
             raise ServiceUnavailable("This cell has not finished joining the catalogue. It is safe to try again.")
         return fixed or [0]
+
+    async def _looked_up(self, cell: int, call: str, *arguments: object) -> tuple[Any, str, int | None]:
+        """For a call that claims nothing."""
+        statement = f"SELECT {call}, origin, awaited FROM this_start"
+        found, origin, awaited = await self._either(cell)(
+            lambda: self._fenced(cell, call, *arguments), lambda connection: connection.fetchrow(statement, *arguments)
+        )
+        return found, origin, awaited
 
     async def _fenced(self, cell: int, call: str, *arguments: object) -> tuple[Any, str, int | None]:
         """Also gives `this_start`, as it was before the call."""

@@ -130,6 +130,10 @@ class Lookout:
     def round_trip(self) -> float:
         return min(self._round_trips, default=0.0)
 
+    @property
+    def era(self) -> int:
+        return self._era // 2
+
     async def primary(self) -> Server:
         """Waits while no server says that it is."""
         with suppress(TimeoutError):  # The first to answer may be of an earlier era.

@@ -18,6 +18,7 @@ from kestrel.decisions.nodes.roles import Place
 from kestrel.decisions.nodes.standbys import Chooser, Follower
 from kestrel.launcher.database import data_folder
 from kestrel.launcher.ha import counted, wishes
+from kestrel.launcher.ha.marking import Marking
 from kestrel.launcher.ha.node import NODE_NAMES
 
 log = logging.getLogger(__name__)
@@ -68,6 +69,7 @@ def _waiting_for(*names: str) -> str:
 class Naming:
     def __init__(self, ha: Any, patience: float) -> None:
         self._ha, self._server, self._chooser = ha, ha.state_handler, Chooser(patience)
+        self._marking = Marking(ha)
         self._sync: Any = None  # Etcd's key. It may be out of date, and is only ever replaced if it is not.
         self._last_look: _Look | None = None
         self._seen: dict[str, int] = {}  # The furthest that each standby has been.
@@ -123,6 +125,7 @@ class Naming:
             self._name(named)  # In etcd too, where a request to name the other may still be on its way.
         else:
             self._settled = True
+            self._marking.keep(named, {name: each.sender for name, each in look.followers.items()})
         return look
 
     def _preferred(self) -> set[str]:
@@ -215,6 +218,7 @@ class Naming:
         self._barrier = None
         if setting != NOBODY:
             self._await_counts()
+        self._marking.remove(unless_own=setting == NOBODY)
         self._server.config._server_parameters[SETTING] = setting
         self._server.config.write_postgresql_conf()
         told = self._server.reload() and self._server.pg_isready().name == "RUNNING"

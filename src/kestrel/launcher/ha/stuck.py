@@ -11,6 +11,7 @@ import psutil
 
 from kestrel.launcher.database import stalls
 from kestrel.launcher.database.stalls import Stillness
+from kestrel.launcher.ha import marking
 from kestrel.launcher.ha.copying import Copy, copies_into
 from kestrel.launcher.ha.node import Address, Node
 from kestrel.launcher.processes import roster
@@ -72,6 +73,7 @@ async def end_abandoned_commits(connection: asyncpg.Connection, still: Stillness
     """One that waits for a standby never notices that its client has left. They would use up the connections,
     which a standby needs for its rewind. Nobody is told of such a commit before a later one has been confirmed."""
     if found := still.among(map(tuple, await connection.fetch(_WAITING, timeout=10))):
+        await connection.execute(marking.REMOVE, timeout=10)  # They become visible, and no look-up may show them.
         await connection.execute(_ABANDONED, ALL_ROLES, [pid for pid, _ in found], timeout=10)
 
 
