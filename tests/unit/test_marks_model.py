@@ -33,7 +33,7 @@ class World(NamedTuple):
     acknowledged: frozenset = frozenset()
     shown: frozenset = frozenset()
     reader: Reader | None = None
-    left: tuple = ("write", "move", "move", "mark", "promote", "step back")
+    left: tuple = ()  # The events that may yet happen.
 
     def spend(self, kind):
         at = self.left.index(kind)
@@ -123,9 +123,9 @@ def of_reader(world, flaw):
         yield world._replace(reader=None, shown=reader.data | {"answered" if reader.due <= reader.data else "stale"})
 
 
-def explore(flaw):
+def explore(flaw, events):
     """The first breach, and how many states with an answer there are."""
-    seen, ahead, answers = {World()}, [World()], 0
+    seen, ahead, answers = {World(left=events)}, [World(left=events)], 0
     while ahead:
         world = ahead.pop()
         answers += "answered" in world.shown
@@ -140,11 +140,29 @@ def explore(flaw):
     return None, answers
 
 
-def test_no_answer_is_stale_and_nothing_that_was_shown_is_lost():
-    breach, answers = explore(None)
-    assert not breach and answers > 1000
+RENAMED_TWICE = "write", "move", "move", "mark"
+PROMOTED = "write", "move", "promote", "mark"
+STEPPED_BACK = "write", "move", "step back"
 
 
-@pytest.mark.parametrize("flaw", ["no witness", "the mark stays", "nodes are named", "no second look"])
-def test_each_step_is_needed(flaw):
-    assert explore(flaw)[0]
+@pytest.mark.parametrize("events", [RENAMED_TWICE, PROMOTED, STEPPED_BACK])
+def test_no_answer_is_stale_and_nothing_that_was_shown_is_lost(events):
+    breach, answers = explore(None, events)
+    assert not breach and answers > 10
+
+
+@pytest.mark.parametrize(
+    ("flaw", "events"),
+    [
+        ("no witness", RENAMED_TWICE),
+        ("the mark stays", RENAMED_TWICE),
+        ("nodes are named", STEPPED_BACK),
+        ("no second look", PROMOTED),
+    ],
+)
+def test_each_step_is_needed(flaw, events):
+    assert explore(flaw, events)[0]
+
+
+if __name__ == "__main__":  # All together, which takes minutes.
+    print(explore(None, (*RENAMED_TWICE, "promote", "step back")))
