@@ -23,6 +23,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Reads that let a daemon give work up](fencing-the-daemons.md)
 - [One clock](one-clock.md)
 - [No call fails for one failure](no-call-fails.md)
+- [Look-ups in a failover](look-ups-in-a-failover.md)
 - [Upgrades without a stop](upgrades.md)
 - [Noticing that a site's own server has gone back](own-server.md)
 - [Answers from a complete reading](whole-answers.md)

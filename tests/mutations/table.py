@@ -1458,6 +1458,23 @@ MUTATIONS = {
         "catalogue/test_standby_away.py::"
         "test_a_callers_write_whose_commit_never_arrived_is_done_again_and_a_late_commit_fails",
     ),
+    "standby-answers-without-a-witness": Mutation(
+        "decisions/nodes/marks.py",
+        " and self.mark == holder.mark",
+        "",
+        "unit/test_marks_model.py::test_no_answer_is_stale_and_nothing_that_was_shown_is_lost",
+    ),
+    "mark-outlasts-its-standby": Mutation(
+        "launcher/ha/naming.py",
+        "self._marking.remove(unless_own=setting == NOBODY)",
+        "pass",
+        "launcher/test_callers.py::test_a_standby_that_was_replaced_unawares_answers_no_look_up",
+    ),
+    "standby-answers-before-its-replay": skipping(
+        "catalogue/db/standbys.py",
+        "row := await connection.fetchrow(_REPLAYED)",
+        "launcher/test_callers.py::test_look_ups_go_on_without_the_primary_and_show_the_last_write",
+    ),
     "node-with-a-hole-serves": Mutation(
         "launcher/ha/holes.py",
         "elif primary.name not in alike:",
