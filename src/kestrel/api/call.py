@@ -14,7 +14,7 @@ from kestrel.api import dates
 from kestrel.api.access.authentication import Authenticator, SignIn
 from kestrel.api.gate.intake import Intake
 from kestrel.api.gate.lines import Place
-from kestrel.api.gate.outages import from_stock_client
+from kestrel.api.gate.outages import from_stock_client, may_try_standby
 from kestrel.api.gate.silences import Silences
 from kestrel.api.gate.turns import Turn, Turns
 from kestrel.api.table import Route, Who
@@ -177,7 +177,7 @@ class Call:
         )
 
     def _must_wait_for(self, db: Database) -> bool:
-        return db.silent and not (self.light and db.takes_look_ups)
+        return db.silent and not (self.light and may_try_standby(self.request, db))
 
     async def reach(self, cell: int) -> int:
         """The cell, once it answers. For an id that names no cell it is 0, where that id is missed like any other."""

@@ -25,16 +25,14 @@ _NO_WAIT = re.compile(rb"\bwait *= *0+\b")
 class Outages:
     def __init__(self, db: Database) -> None:
         self._db = db
-        self._away = self._holding = False
-        self._calls: dict[Request, float] = {}  # When each began, oldest first.
+        self._away, self._holding = False, (False, False)
+        self._calls: dict[Request, tuple[float, bool]] = {}  # When each began, oldest first, and if it looks up.
         self._reassured_at = self._watched_at = self._unsteady_at = 0.0
 
     def enter(self, request: Request, now: float, *, looks_up: bool = False) -> None:
-        if self._away and looks_up and self._db.takes_look_ups:
-            return
-        if self._away and not is_held(request, self._db):
+        if self._away and not self._keeps(request, looks_up):
             raise away(self._db)
-        self._calls[request] = now
+        self._calls[request] = now, looks_up
 
     def leave(self, request: Request) -> None:
         self._calls.pop(request, None)
@@ -48,7 +46,7 @@ class Outages:
         if not self.steady_since(math.inf):
             self._unsteady_at = time.monotonic()
         self._watched_at = time.monotonic()
-        if not self._calls or time.monotonic() - next(iter(self._calls.values())) < BEAT:
+        if not self._calls or time.monotonic() - next(iter(self._calls.values()))[0] < BEAT:
             return
         try:
             await self._db.watch(self._note_silence)
@@ -56,20 +54,23 @@ class Outages:
             self._away, self._db.silent_since = False, math.inf
         if (now := time.monotonic()) - self._reassured_at > REASSURE_EVERY:
             self._reassured_at = now
-            for request, began in self._calls.items():
+            for request, (began, _) in self._calls.items():
                 if now - began > REASSURE_EVERY:
                     request.reassure()
 
+    def _keeps(self, request: Request, looks_up: bool) -> bool:
+        return is_held(request, self._db) or (looks_up and self._db.takes_look_ups)
+
     def _note_silence(self, silent: bool) -> None:
-        holding = self._db.may_be_failing_over
+        holding = self._db.may_be_failing_over, self._db.takes_look_ups
         if silent and (not self._away or holding != self._holding):
             self._turn_away()
         self._away, self._holding = silent, holding
 
     def _turn_away(self) -> None:
         refusal = replies.error_reply(away(self._db))
-        for request, began in self._calls.items():
-            if began > self._db.silent_since - LONG_CALL and not is_held(request, self._db):
+        for request, (began, looks_up) in self._calls.items():
+            if began > self._db.silent_since - LONG_CALL and not self._keeps(request, looks_up):
                 request.dismiss(refusal)
 
 
@@ -89,6 +90,11 @@ def would_rather_wait(request: Request) -> bool:
 def is_held(request: Request, db: Database) -> bool:
     """While that cell is silent."""
     return would_rather_wait(request) or (db.may_be_failing_over and not _is_hasty(request))
+
+
+def may_try_standby(request: Request, db: Database) -> bool:
+    """For a look-up in a cell that is silent."""
+    return db.takes_look_ups or (db.is_replicated and db.may_be_failing_over and not _is_hasty(request))
 
 
 def _is_hasty(request: Request) -> bool:

@@ -158,9 +158,12 @@ class Database:
 
     @property
     def takes_look_ups(self) -> bool:
-        """Although it is silent: its standby has just answered one, or may."""
-        standbys = self._standbys
-        return bool(standbys and (self.may_be_failing_over or time.monotonic() - standbys.answered_at < READ_PATIENCE))
+        """Although it is silent: its standby has just answered one."""
+        return bool(self._standbys and time.monotonic() - self._standbys.answered_at < READ_PATIENCE)
+
+    @property
+    def is_replicated(self) -> bool:
+        return self._standbys is not None
 
     @property
     def clock(self) -> CellClock:
