@@ -237,6 +237,7 @@ def test_any_two_machines_are_enough_after_one_was_stopped_after_another(tmp_pat
             first, second, last = (machines[name] for name in Nodes(machines[NODE_NAMES[0]]).settle())
             first.sql("CREATE TABLE acknowledged ()")
             first.stop()
+            assert "hands over to" in first.log("supervisor")
             second.stop()
             last.stop()
             starts = [threads.submit(machine.start) for machine in (first, second)]
