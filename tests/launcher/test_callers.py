@@ -39,6 +39,7 @@ def callers(cluster, url):
             path = f"/dids/demo/{run}-{number}-{made[number]}"
             http.ok("POST", path, {"type": "DATASET"})
             http.ok("GET", path)
+            http.ok("POST", "/replicas/list", {"dids": [{"scope": "demo", "name": path.rpartition("/")[2]}]})
             made[number] += 1
             time.sleep(0.01)
 

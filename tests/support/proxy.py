@@ -55,7 +55,10 @@ def proxy_before(directory, urls):
     ):
         assert example in text
         text = text.replace(example, str(own))
-    kinds = {"api": "check", "busy": "backup"} if len(urls) > 1 else {"busy": "backup"}
+    kinds = {"api": "check", "busy": "backup"} if len(urls) > 1 else {}
+    if not kinds:
+        machine = f"{urlsplit(urls[0]).netloc} ssl verify required ca-file {identity.ca_file}"
+        text = text.partition("listen machines")[0].replace(f"abns@kestrel-{port}", machine)
     hosts = list(enumerate((urlsplit(url).netloc for url in urls), 1))
     servers = (f"    server {name}{number} {host} {kind}\n" for name, kind in kinds.items() for number, host in hosts)
     (path := directory.root / "haproxy.cfg").write_text(text + "".join(servers))
