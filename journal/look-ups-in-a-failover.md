@@ -22,13 +22,17 @@
 **Nothing that is shown is lost.** The holder may show a write that was not yet acknowledged, but only one from before the removal. No other node is named until it has the removal.
 A promoted holder hides its own commits until they are confirmed, or their sessions are ended. The watchdog removes the mark before it ends any.
 
-`tests/unit/test_marks_model.py` tries every order of these steps, with the product's own decision, and finds a breach when any one is left out.
+`tests/unit/test_marks_model.py` tries every order of these steps, with the product's own decision, and finds a breach when any one is left out. It takes the faults in three groups, and not all at once.
 
 ## What the prototype lacked
 - **Disks that step back.** With nodes' names in the mark, a witness that forgot the removal vouched for a replaced holder. The mark names each server's start instead, and is written again when a standby reconnects.
 - **WAL that ends inside a record** is never replayed to its end. The startup process's wait event looks like proof that it has done all it can, but it is the same while that process is merely not scheduled.
   So a function of the superuser's reads the next record's length.
 - **Where the mark lies.** A table would be in one database, and be replaced by a restore. A comment on the database `postgres` is in a table that all share.
+
+## Measured
+With the primary killed at K = 100, the slowest look-up took 0.61 s, where it had taken over 4 s. At K = 20, through the proxy, it took 0.46 s. With the primary paused and no load, the first took 0.25 s and the next 0.03 s.
+The first pays for new connections to both standbys. And the load's look-ups share their connections with writes that are held, so they wait for handshakes: its 99th percentile of lateness was 0.38 s. Neither has been worked on.
 
 ## Its limits
 It covers a file's replicas, the directory of names and the checks of Kestrel's own tokens. Listings of datasets and all other reads are held, as writes are.

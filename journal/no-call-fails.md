@@ -27,6 +27,10 @@ It gives no order, so such a call still passes the check for a process that has 
 The first configuration failed 1,351 of 7,517 calls on a starved machine. HAProxy took its only API for down, cut its calls off without repeating them, and refused the next.
 So the repeating is a step of its own before the one that checks, and machines that all seem down still get their calls.
 
+At K = 100 that one failed 82 to 91% of calls, in the warm-up too. HAProxy stops keeping idle connections once a fifth of its descriptors are in use, and a busy API greets only 50 new ones a second, which we take for the cause.
+Higher ratios, a longer time to connect, one step for a lone machine and separate connections for look-ups brought it to 3%, measured only together. The rest is untraced.
+HAProxy binds a call to the connection that it opens for it, while the load's own pool takes whichever is free first. A limit on the writes' connections is the next thing to try.
+
 ## A frozen API machine
 The client could not tell one from a slow call for 10 s. More frequent `102 Processing` would fail on a busy server, and behind proxies. It now asks `/health` after a second of silence, and leaves only if another URL answers.
 
@@ -41,5 +45,7 @@ The client could not tell one from a slow call for 10 s. More frequent `102 Proc
 | Promotion | 0.05 | |
 | Naming a standby | 0.24 | |
 | Processes notice | 0.26 | They look every 30 ms while there is no primary |
+
+With these it is 0.60 to 0.65 s, but on an idle machine, so their own gain is not known.
 
 Ending the lease without waiting for the shutdown was not built: its last record could reach the third node after the fork, and that would then need a rewind before it confirmed anything.

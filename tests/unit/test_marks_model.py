@@ -1,4 +1,4 @@
-"""Every order of a write, two renamings, a promotion and a disk that steps back, around one look-up at a standby.
+"""Every order of a write with two renamings, a promotion or a disk that steps back, around one look-up at a standby.
 
 A log is what a node has received, since a node speaks only once it has replayed that.
 """
