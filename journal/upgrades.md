@@ -25,5 +25,5 @@ It is old code in memory, and it starts the children's new code with old argumen
 Its processes refuse any later migration, so they must end. A new API process loads its code beforehand, and listens once the migration has committed.
 
 ## What an expansion may be
-The test's made-up release adds columns to `dids`, `stores` and `rules`. Statements that take all of a table's columns by position, as for `cells`, break on a new one.
+The test's made-up release adds a table, and columns to `stores` and `rules`. Statements that take all of a table's columns by position, as for `cells`, break on a new one, and so do the functions that return rows of `dids`.
 So the author of an expansion runs the last release's tests on it. Backfills that only the new release knows belong in a final migration.

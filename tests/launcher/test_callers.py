@@ -188,14 +188,14 @@ def cut_inside_a_record(nodes, primary, standby):
         psycopg.connect(nodes.admin_url(standby), autocommit=True) as reader,
         ExitStack() as stack,
     ):
-        stack.callback(receiver.resume)
         receiver.suspend()
-        [(end,)] = writer.execute(write)
-        for sender in nodes.child(primary, "walsender").parent().children():
-            if "walsender" in " ".join(sender.cmdline()):
-                sender.suspend()  # The sockets hold far less than the record.
-                stack.callback(sender.resume)
-        receiver.resume()
+        try:
+            [(end,)] = writer.execute(write)
+            for (sender,) in writer.execute("SELECT pid FROM pg_stat_replication").fetchall():
+                (process := psutil.Process(sender)).suspend()  # The sockets hold far less than the record.
+                stack.callback(process.resume)
+        finally:
+            receiver.resume()
         wait_until(lambda: end - 29_990_000 < reader.execute(received).fetchone()[0] < end)
         yield
 

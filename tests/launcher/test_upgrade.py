@@ -18,7 +18,7 @@ from tests.support.released import RELEASE_0_5, ReleasedCluster
 
 pytestmark = pytest.mark.slow
 GRID = '[stores.A]\n[stores.B]\n[accounts.root]\nscopes = ["demo"]\nquotas = { "*" = "1TB" }'
-EXPAND = "ALTER TABLE dids ADD later int; ALTER TABLE stores ADD later int; ALTER TABLE rules ADD later int"
+EXPAND = "CREATE TABLE later (); ALTER TABLE stores ADD later int; ALTER TABLE rules ADD later int"
 FINAL = "CREATE TABLE finalised ()"
 NEXT = "99.0.0"
 
