@@ -191,12 +191,15 @@ def cut_inside_a_record(nodes, primary, standby):
         receiver.suspend()
         try:
             [(end,)] = writer.execute(write)
+            inside = end - 30_000_000  # With its pages' headers, it began some 90 kB earlier.
+            sent = "SELECT FROM pg_stat_replication WHERE application_name = %s AND sent_lsn - '0/0' > %s"
+            wait_until(lambda: writer.execute(sent, [standby, inside + 2 * 2**17]).rowcount, every=0.01)
             for (sender,) in writer.execute("SELECT pid FROM pg_stat_replication").fetchall():
                 (process := psutil.Process(sender)).suspend()  # The sockets hold far less than the record.
                 stack.callback(process.resume)
         finally:
             receiver.resume()
-        wait_until(lambda: end - 29_990_000 < reader.execute(received).fetchone()[0] < end)
+        wait_until(lambda: inside < reader.execute(received).fetchone()[0] < end)
         yield
 
 

@@ -61,7 +61,9 @@ def test_a_running_cluster_of_the_last_release_is_upgraded(tmp_path, shape):
 
 @pytest.fixture
 def next_release(tmp_path):
-    package = shutil.copytree(Path(kestrel.__file__).parent, tmp_path / "next" / "kestrel")
+    package = shutil.copytree(
+        Path(kestrel.__file__).parent, tmp_path / "next" / "kestrel", ignore=shutil.ignore_patterns("__pycache__")
+    )
     (init := package / "__init__.py").write_text(init.read_text().replace(kestrel.__version__, NEXT))
     for name, script in ("9001_wider.expand.sql", EXPAND), ("9002_last.final.sql", FINAL):
         (package / "catalogue" / "migrations" / name).write_text(script)
