@@ -1,8 +1,4 @@
-# A witness that has been reported since its reading is still believed
-
-**Known issue (loss).** If a large or tape copy rots within three minutes of being read, the file's only other copy can be deleted, even after a reader has reported the rotten one.
-
-**Status: open.**
+# A witness that has been reported since its reading was still believed
 
 **Found by** the simulation, by a model: one seed of about 150, in a story that later changes have since altered.
 
@@ -12,6 +8,8 @@ At 75 s the reaper deleted the other disk's copy on that same reading. At 76 s t
 **Cause.** `sparing.read_lately` takes any reading since the deletion was queued, for three minutes. [The promises](../../docs/promises.md) assume that nothing rots meanwhile, and the simulation's judge allows only 15 s.
 But here Kestrel had been told. A report only queues a probe, and leaves the replica's `read_at` as it was.
 
-**Not fixed.** A report could void the reading. Anyone may report, so that must not let users force recalls or hold deletions up without limit.
+**Fix.** A deletion that rests on an earlier reading says so. Under the hold, a report that is newer than that reading puts it off.
 
-**Test.** `tests/known/test_stores_and_copies.py::test_no_copy_goes_on_a_reading_of_a_witness_that_has_been_reported_since`.
+**Cost.** It waits for the report's probe, or until the reading is three minutes old. A reading that the deletion makes itself counts whatever is reported, so reports force no recall of their own. Where only the verifier can read the witness, ceaseless reports keep a spare copy.
+
+**Test.** `tests/transfers/test_reported_witness.py`.

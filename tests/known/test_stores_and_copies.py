@@ -8,19 +8,14 @@ from unittest.mock import AsyncMock
 import pytest
 import requests
 
-from kestrel.catalogue.copies import files
-from kestrel.catalogue.lifecycle import reports
-from kestrel.daemons import evaluator, mover, reaper, verifier
+from kestrel.daemons import evaluator, mover, verifier
 from kestrel.daemons.mover.outcomes import Outcomes
-from kestrel.model.files import ReplicaState
 from kestrel.standin.spec import TapeSpec
-from tests.audit.test_lone_witness import rot
 from tests.support.rig import eventually
 from tests.support.standins import Issuer
 from tests.support.xrootd import running_xrootd
 from tests.transfers import conftest, test_saving
 from tests.transfers.test_saving import SMALL, claimed, holders
-from tests.transfers.test_witnesses import TAPE, also_on_disk
 
 start, grid = conftest.start, test_saving.grid
 
@@ -74,26 +69,3 @@ async def test_a_failed_attempt_that_is_recorded_counts_though_its_mover_is_kill
     await Outcomes(rig.context).publish()
     if not await rig.value("SELECT sum(failed) FROM traffic_days"):
         pytest.fail("The catalogue has the attempt, and the accounts lack it.")
-
-
-@pytest.mark.known
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="suspect-witness-is-believed")
-async def test_no_copy_goes_on_a_reading_of_a_witness_that_has_been_reported_since(start):
-    async def read_for_another_deletion(tx):
-        async with files.hold(tx, [file.id]) as held:
-            [witness] = held[file.id].at(rig.store("T").id, ReplicaState.AVAILABLE)
-            held[file.id].change(witness, read_at=held[file.id].seen_at)
-
-    rig = await start(T=TAPE)
-    async with rig.running():
-        rule, taped = await also_on_disk(rig)
-    await rig.remove_rule(rule)
-    await rig.evaluate()
-    file = await rig.file(await rig.value("SELECT name FROM names WHERE kind = 'file'"))
-    await rig.db.run(read_for_another_deletion)
-    good = taped.read_bytes()
-    rot(taped)
-    await rig.db.run(lambda tx: reports.suspect(tx, [reports.Report(file.did, "T", rig.author)]))
-    async with rig.running(reaper):
-        await asyncio.sleep(8)  # Its probe waits for a verifier, as it would for the tape.
-    assert good in [path.read_bytes() for path in rig.files_at("A")]

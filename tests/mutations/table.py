@@ -200,6 +200,12 @@ MUTATIONS = {
         "latest + $2::interval <= wall_now()",
         "audit/test_dark.py::test_grace_runs_from_a_dumps_arrival_whatever_number_is_in_its_name",
     ),
+    "reported-witness-is-read-again": Mutation(
+        "decisions/deletion/dooming.py",
+        "if intent.earlier and any(",
+        "if False and any(",
+        "transfers/test_reported_witness.py",
+    ),
     "date-needs-both-clocks": Mutation(
         "catalogue/policy/rules.sql",
         "coalesce(expires_at + wall_ahead <= wall_now(), true)",

@@ -121,7 +121,8 @@ class Proofs:
             stake = await self._as_it_may_be(file, doomed) if store.tape and not store.fresh_sums else doomed
             read = not store.tape and file.bytes <= grid[READ_DIRECTLY]  # As cheap as asking, and it finds rot.
             fresh = not read and sparing.read_lately(file, witness, stake, task.since, grid)
-            sound = read or (fresh and not store.sums_afresh) or sparing.needs_no_recall(file, witness, stake, store)
+            proved = read or sparing.needs_no_recall(file, witness, stake, store)
+            sound = proved or (fresh and not store.sums_afresh)
             if not sound and (
                 store.tape
                 or self._has_reader(file, witness)
@@ -138,7 +139,7 @@ class Proofs:
             if fault:
                 obstacle = await self._failed(file, witness, fault)
             elif sound:
-                return Intent(file, doomed, (witness,))
+                return Intent(file, doomed, (witness,), earlier=not proved and sparing.was_good(file, stake))
             else:
                 unread.append(witness)
         if not unread:

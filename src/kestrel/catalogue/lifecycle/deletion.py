@@ -4,7 +4,7 @@ from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import orders
 from kestrel.catalogue.grid import hearing
-from kestrel.catalogue.lifecycle import replicas
+from kestrel.catalogue.lifecycle import replicas, reports
 from kestrel.catalogue.lifecycle.replicas import Scratch
 from kestrel.catalogue.policy import former_locks, pending
 from kestrel.decisions.deletion.dooming import Intent, Unvouched, Wants, Warrant, changed, doom
@@ -62,6 +62,7 @@ async def _doom(tx: Tx, held: files.Held, intents: list[Intent]) -> list[Warrant
     unmet = {id_: waiting[id_] | stuck[id_] for id_ in waiting}
     leaving = await former_locks.still_needed(tx, unmet) if any(back for *_, back in rules) else {}
     kept = await orders.kept_for_undo(tx, ((held[i.file.id], i.replica.store) for i in intents if i.file.id in held))
+    reported = await reports.last_reported(tx, {intent.file.id for intent in intents if intent.earlier})
     wants = {
         id_: Wants(
             id_ in awaited,
@@ -70,8 +71,9 @@ async def _doom(tx: Tx, held: files.Held, intents: list[Intent]) -> list[Warrant
             kept.get(id_, {}),
             leaving.get(id_, frozenset()),
             tuple(clauses.get(rule, ()) for rule in waiting[id_]),
+            reported.get(id_, {}),
         )
-        if unmet[id_] or id_ in awaited or id_ in kept or id_ in leaving
+        if unmet[id_] or id_ in awaited or id_ in kept or id_ in leaving or id_ in reported
         else _UNWANTED
         for id_ in waiting
     }

@@ -19,6 +19,7 @@ AS_SOURCE = "An unfinished copy needs it as its source."
 SETTLING = "is still settling"
 READ_FIRST = "Its witness must be read first."
 RECALLING = "is being recalled"
+REPORTED = "Its witness has been reported since it was read."
 FOR_UNDO = "An undo may want it."
 
 
@@ -32,6 +33,7 @@ class Intent(NamedTuple):
     witnesses: tuple[Replica, ...]  # Those that passed. The deletion rests on them all.
     scratch: Replica | None = None  # A copy that was made to read the one witness, and is to go as well.
     read_from: datetime | None = None  # When a reading of the one witness began that needed no copy.
+    earlier: bool = False  # The witness was not read for this deletion, which rests on its last reading.
 
 
 class Warrant(NamedTuple):
@@ -49,6 +51,7 @@ class Wants(NamedTuple):
     for_undo: Mapping[int, datetime] = {}  # By store, until when an undo may want the copy there.
     leaving: frozenset[int] = frozenset()  # Where its unmet rules had it before an erasure that was undone.
     unfinished: tuple[Sequence[Clause], ...] = ()  # The clauses of each rule that is still owed a copy.
+    reported: Mapping[int, datetime] = {}  # By store, when the copy there was last reported as suspect.
 
 
 def doom(
@@ -93,6 +96,11 @@ def _end_reading(grid: Grid, file: File, intent: Intent, scratch: Replica, vouch
     return None
 
 
+def _reported_since_read(witness: Replica, wants: Wants) -> bool:
+    reported = wants.reported.get(witness.store)
+    return bool(reported and witness.read_at and reported >= witness.read_at)
+
+
 def _decide(
     grid: Grid, file: File, intent: Intent, wants: Wants, witnessing: set[tuple[int, int]]
 ) -> Warrant | Later | None:
@@ -126,6 +134,8 @@ def _decide(
         stale = grid.timeline.age(intent.file.seen_at, file.seen_at) > WITNESS_VALIDITY
         if not vouched or stale or closed or (file.id, replica.incarnation) in witnessing:
             return Unvouched("Its witness must be checked again.", delay=0.2)
+        if intent.earlier and any(_reported_since_read(one, wants) for one in intent.witnesses):
+            return Later(REPORTED, delay=5)  # Until the report's probe has read it, or the reading is too old.
         witnessing.update((file.id, witness.incarnation) for witness in intent.witnesses)
     doomed = file.change(replica, state=ReplicaState.DELETING)
     return Warrant(doomed, grid.timeline.to_wall(file.seen_at) + grid[DELETE_TOKEN_LIFE])
