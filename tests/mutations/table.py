@@ -204,7 +204,7 @@ MUTATIONS = {
         "decisions/deletion/dooming.py",
         "if intent.earlier and any(",
         "if False and any(",
-        "transfers/test_reported_witness.py",
+        "transfers/test_reported_witness.py::test_no_copy_goes_on_a_reading_of_a_witness_that_has_been_reported_since",
     ),
     "date-needs-both-clocks": Mutation(
         "catalogue/policy/rules.sql",
