@@ -12,7 +12,7 @@ from tests.launcher.test_deploy import MACHINES, write
 def start(tmp_path, monkeypatch):
     """Deploys if it is given the file's `backup.to`, starts a machine, and returns what that has for it."""
 
-    async def run(machine, on_ready, owner):
+    async def run(machine, on_ready, owner, adopt):
         on_ready(None)
 
     def start(in_file=None, **settings):
