@@ -72,6 +72,8 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Keeping a bad replica until it is replaced](bad-replicas.md)
 - [Reading the last other copy before a good one goes](rotten-witness.md)
 - [An adaptive limit for readings](reading-limit.md)
+- [Readers at sites](readers.md)
+- [Deleting imported and dark files](imported-deletions.md)
 - [Sealing an upload by a move, behind one driver interface](sealing.md)
 - [The CPU of a deletion and of a call to a store](deleting.md)
 - [How far a store is believed](believing-stores.md)
