@@ -19,3 +19,12 @@ An import leaves each file at the same path at every store. A mass expiry of suc
 | Each further dump queued the same probes again | | Those that still wait are only marked as asked again |
 
 ## Figures
+`python -m benchmarks.expiry --files 6000` with one reaper, once each, on a VM with three times as much work as cores. So the rates say little, and the CPU more.
+
+| Files | A second | Reaper, µs | Catalogue, µs |
+|---|---|---|---|
+| Kestrel's own | 523 | 480 | 317 |
+| Imported | 498 | 723 | 417 |
+| Imported, with witnesses on tape | 239 | 1,240 | 840 |
+
+An imported copy still costs one request and one query more than our own, which is half as much CPU again. The aim was a quarter.

@@ -24,3 +24,4 @@ The trial asks for an MD5 too. No store gives one, so a reader cannot pass by re
 A trial for a site that has only tape, or only stores that are closed for writing. Sending the reader random bytes directly would try its sums, and not its way to the store.
 
 ## What it costs
+`python -m benchmarks.readers --files 2`, at XRootD 5.9 on loopback, on a VM with three times as much work as cores: a file of 333 MB took the reader 1.2 to 1.8 s of CPU, and 2.5 s with its MD5. XRootD took 0.4 to 0.5 s.
