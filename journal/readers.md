@@ -24,4 +24,23 @@ The trial asks for an MD5 too. No store gives one, so a reader cannot pass by re
 A trial for a site that has only tape, or only stores that are closed for writing. Sending the reader random bytes directly would try its sums, and not its way to the store.
 
 ## What it costs
-`python -m benchmarks.readers --files 2`, at XRootD 5.9 on loopback, on a VM with three times as much work as cores: a file of 333 MB took the reader 1.2 to 1.8 s of CPU, and 2.5 s with its MD5. XRootD took 0.4 to 0.5 s.
+`python -m benchmarks.readers --files 4`, at XRootD 5.9 on loopback: a file of 333 MB took the reader 0.52 to 0.67 s of CPU in three rounds, and 1.0 s with its MD5. XRootD took 0.3 to 0.4 s.
+On a VM with three times as much work as cores, the reader took 1.2 to 1.8 s. At 0.6 s, the 35 deletions a second of K = 1 take 21 cores over all sites, and 5 at the busiest.
+
+## On the model
+One run each of `--real --files 100000 --big 100000 --lifetime 80 --duration 120`, side by side on one 32-core VM whose host was starved. They are too short for their K to count, and both missed.
+
+| | `-k 1.5`, on 7 cores | `--readers --tenfold -k 10`, on 21 |
+|---|---|---|
+| Deletions done, of those due | 42.3 of 46.1 a second | 228.7 of 230.1 |
+| Deletions in time | 89.9% | 98.6% |
+| Witnesses not read wholly after their deletion fell due | 3 of 4,877 | 0 of 17,272 |
+| Copies done | 65% | 50% |
+| Uploads in time | 75% | 51% |
+| Bytes written for each placed | 2.49 | 1.53 |
+| Breaches at the stores | 0 | **905, not traced** |
+
+The second run's reports were not kept, so the kind of its breaches is unknown. `kestrel check` was clean. Its busiest dCache answered uploads with 429, and many there were never confirmed.
+A run of `--readers --tenfold -k 0.2` had no breach.
+
+The early readings that remain are not traced either. In a like case, the last reading took 8 s and ended 0.2 s before the deletion fell due, which was 1.2 s before the copy left.
