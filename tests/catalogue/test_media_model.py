@@ -61,7 +61,7 @@ HOME = 1  # Of the rules. Each dataset has one file there, and one in the next c
 FAIL = """
 UPDATE tasks t SET blamed = store, since = catalogue_now() - '9 days'::interval, error = 'no answer',
     attempts = 999 * EXISTS (
-    SELECT FROM file_states f, unpacked_locks(f.locks) l, stores s
+    SELECT FROM all_states f, unpacked_locks(f.locks) l, stores s
     WHERE (l.rule, l.store, s.id) = (t.rule, t.store, t.store) AND NOT l.leaving AND s.name = ANY($1::text[])
         AND NOT EXISTS (SELECT FROM unpacked_replicas(f.replicas) r WHERE r.store = s.id))::int
 WHERE job = 'copy'
