@@ -44,8 +44,8 @@ def before_put(monkeypatch, path, deed):
 def lose_one_answer(monkeypatch, wanted):
     send, lost = Server.send, []
 
-    def losing(self, method, path, body, *rest):
-        reply = send(self, method, path, body, *rest)
+    def losing(self, method, path, body, *rest, **more):
+        reply = send(self, method, path, body, *rest, **more)
         if not lost and wanted(method, path, body or b""):
             lost.append(reply.read())
             raise ConnectionResetError
@@ -323,11 +323,11 @@ def test_a_retirement_has_its_figures_after_a_lost_answer(cluster, run, monkeypa
 def test_a_login_that_ends_during_the_settling_asks_for_a_repeat(cluster, run, monkeypatch):
     send, finishes = Server.send, []
 
-    def expiring(self, method, path, body, headers, *rest):
+    def expiring(self, method, path, body, headers, *rest, **more):
         if path == "/v1/uploads/finish":
             headers = headers | ({"X-Rucio-Auth-Token": "expired"} if finishes else {})
             finishes.append(body)
-        return send(self, method, path, body, headers, *rest)
+        return send(self, method, path, body, headers, *rest, **more)
 
     monkeypatch.setattr(Server, "send", expiring)
     with pytest.raises(ServiceUnavailable, match="login ended before"):
