@@ -24,7 +24,7 @@ Variants ran side by side at K = 12 with no look-ups, once, on a machine whose l
 A file keeps its coroutine, so each judgement stays where it was. Three of the driver's calls join a list: the reading of a small witness, the look at the marker with the check of a copy, and the DELETE.
 What is the same for a store is done once for its list: the notices of successors, the marker, the token and the text of the headers. `net/volleys.py` sends the requests with no coroutine for each.
 
-- A list knows only that a file passed, or is gone. Any other is asked about again alone, by the old code. A store that fails, or answers unusually eight times in a row, gets no lists for 10 s.
+- A list knows only that a file passed, or what the store said to its DELETE. Any other is asked about again alone, by the old code. A store that fails, or answers unusually eight times in a row, gets no lists for 10 s.
 - It waits in the store's lanes like any request, and follows redirects. So dCache, EOS, StoRM and XRootD take it, and so do the auditor's deletions. S3 does not.
 - Where a look at the marker speaks only for its own connection, as at XRootD and StoRM, eight small copies follow one look.
 - A COPY stays by itself. At a real store it streams its progress for seconds, and can be stopped.

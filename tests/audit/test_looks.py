@@ -13,7 +13,7 @@ from kestrel.decisions.uploads.attempts import Promised
 from kestrel.model.errors import DataIdentifierNotFound, UnsupportedOperation
 from kestrel.model.files import ReplicaState
 from kestrel.model.tasks import Later
-from kestrel.net.client import Http
+from kestrel.net.client import _Connection
 from kestrel.standin.faults import set_fault
 from kestrel.storage.errors import StorageError
 from kestrel.storage.webdav.driver import WebDav
@@ -88,25 +88,31 @@ async def test_a_bare_mount_point_lacks_a_witness_that_was_listed_beside_the_mar
     assert "A" in rig.on_disk("f") and not await audit.sql("SELECT FROM tasks WHERE job = 'probe'")
 
 
-@pytest.fixture
-def two_doors(rig, monkeypatch):
+@pytest.fixture(params=["in lists", "alone"])
+def two_doors(rig, monkeypatch, request):
     """Every other connection leads to a door that has lost its mount."""
-    send_once, doors = Http._send_once, {}
+    begin, headed, doors = _Connection.begin, _Connection.on_headers_complete, {}
     monkeypatch.setattr("kestrel.storage.webdav.mounts.LONGEST_TURN", 0)  # So that more than one is opened.
-    monkeypatch.setattr("kestrel.storage.webdav.lists.Lists.avoids", lambda *_: True)  # A list would pass these doors.
+    monkeypatch.setattr("kestrel.storage.webdav.lists.Lists.avoids", lambda *_: request.param == "alone")
 
-    async def through_a_door(http, method, url, *arguments):
-        reply = await send_once(http, "PROPFIND" if method == "DELETE" else method, url, *arguments)
-        if doors.setdefault(reply.wire, len(doors) % 2):
-            await reply.read(1 << 20)
-            reply.status = 404
-        elif method == "DELETE":
-            with reply:
-                await reply.read(1 << 20)
-            return await send_once(http, method, url, *arguments)
-        return reply
+    def asked(connection, sent):
+        text = sent.text
+        if doors.setdefault(connection, len(doors) % 2) and text.startswith(b"DELETE"):
+            sent.text = text.replace(b"DELETE", b"PROPFIND", 1)
+        begun = begin(connection, sent)
+        sent.text = text  # It may be sent again, through the other door.
+        return begun
 
-    return lambda: monkeypatch.setattr(Http, "_send_once", through_a_door)
+    def answered(connection):
+        headed(connection)
+        if doors.get(connection):
+            connection.message.status = 404
+
+    def open_both():
+        monkeypatch.setattr(_Connection, "begin", asked)
+        monkeypatch.setattr(_Connection, "on_headers_complete", answered)
+
+    return open_both
 
 
 async def test_a_door_that_has_lost_its_mount_makes_no_file_lost(rig, doubts, two_doors):

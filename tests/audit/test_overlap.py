@@ -18,6 +18,7 @@ from kestrel.model.rules import Grouping
 from kestrel.model.tasks import Later, Task
 from kestrel.standin.faults import set_fault
 from kestrel.storage.errors import Failure, StorageError
+from kestrel.storage.webdav import lists
 from kestrel.verification import markers, nesting, overlaps, proofs
 from tests.support.rig import eventually
 from tests.support.rule_steps import change_store, locked_at, sql
@@ -75,20 +76,30 @@ async def test_a_copy_is_no_witness_for_itself_under_another_name(rig, audit, fo
 
 @pytest.mark.parametrize("folder", ["", "inner/"])
 @pytest.mark.parametrize("away_for", [1, 2, 3])
-async def test_nor_if_one_name_lacks_its_mount_for_a_few_questions(rig, audit, monkeypatch, folder, away_for):
+@pytest.mark.parametrize("alone", [False, True])
+async def test_nor_if_one_name_lacks_its_mount_for_a_few_questions(rig, audit, monkeypatch, folder, away_for, alone):
     only_copy = await listed_under_two_names(rig, audit, folder)
     await rig.add_rule("f", "B")
     await rig.evaluate()
-    asked, call = [], rig.context.driver.webdav.session.call
+    asked, call, run = [], rig.context.driver.webdav.session.call, lists._Asking.run
 
-    async def unmounted_at_first(store, method, *arguments, **options):
+    def unmounted_at_first(store, method):
         asked.append(store.name)
         away = asked.count("A") <= away_for and method != "DELETE"
         set_fault(rig.sites["A"].state, "unmounted" if away else "ok")
-        return await call(store, method, *arguments, **options)
 
-    monkeypatch.setattr(rig.context.driver.webdav.session, "call", unmounted_at_first)
-    monkeypatch.setattr("kestrel.storage.webdav.lists.Lists.avoids", lambda *_: True)  # So each request is a call.
+    def by_itself(store, method, *arguments, **options):
+        unmounted_at_first(store, method)
+        return call(store, method, *arguments, **options)
+
+    def in_a_list(asking, driver, method, *arguments):
+        if method != "GET":  # Nor is that a call when it goes alone.
+            unmounted_at_first(asking._store, method)
+        return run(asking, driver, method, *arguments)
+
+    monkeypatch.setattr(rig.context.driver.webdav.session, "call", by_itself)
+    monkeypatch.setattr(lists._Asking, "run", in_a_list)
+    monkeypatch.setattr(lists.Lists, "avoids", lambda *_: alone)
     await reap(rig, "A")
     assert "A" in asked and only_copy.exists()
 

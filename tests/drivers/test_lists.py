@@ -23,6 +23,7 @@ FACTS = Facts(len(DATA), zlib.adler32(DATA))
 STORES = {
     "plain": {},
     "xrootd": speaking("xrootd-5.9") | {"kind": "xrootd"},
+    "synced": speaking("xrootd-synced") | {"kind": "xrootd"},
     "redirecting": speaking("plain", redirects=True) | {"kind": "standin"},
     "dcache": speaking("dcache", requests_a_second=0),
     "eos": speaking("eos"),
@@ -198,13 +199,27 @@ async def test_a_list_keeps_the_stores_limit_and_sends_no_deletion_late_or_unwan
             assert sorted(path for _, method, path in seen if method == "DELETE") == ["/a", "/b"]
 
 
-async def test_a_store_that_refuses_is_soon_asked_only_once_for_each_file(driver):
+async def test_a_store_that_refuses_a_deletion_is_asked_once_and_quoted(driver):
     async with answering(lambda *_: asyncio.sleep(0, 500)) as (store, seen):
         for path in "ab":
-            with pytest.raises(StorageError) as refused:
+            with pytest.raises(StorageError, match=f"answered 500 to DELETE .*/{path}: physics") as refused:
                 await driver.delete(store, path, time.time() + 60)
-            assert refused.value.kind is Failure.OTHER
-        assert [path for _, method, path in seen if method == "DELETE"] == ["/a", "/a", "/b"]
+            assert (refused.value.kind, refused.value.store) == (Failure.OTHER, store.id)
+        assert [path for _, method, path in seen if method == "DELETE"] == ["/a", "/b"]
+
+
+async def test_a_store_that_fails_checks_is_soon_asked_only_once_for_each_file(driver):
+    async with answering(lambda *_: asyncio.sleep(0, 500)) as (store, seen):
+        for path in "ab":
+            assert not await read(driver, store, path)
+        assert [path for _, method, path in seen if method == "GET"] == ["/a", "/a", "/b"]
+
+
+async def test_a_deletion_that_is_one_too_many_is_made_again(driver):
+    statuses = [200, 429]
+    async with answering(lambda *_: asyncio.sleep(0, statuses.pop())) as (store, _):
+        assert await driver.delete(store, "a", time.time() + 600)
+    assert not statuses
 
 
 async def test_at_one_door_of_several_only_the_connection_that_showed_the_marker_is_asked(driver):

@@ -119,7 +119,7 @@ class Costs:
 
 def count(runs):
     """By kind of work, what it takes for each file."""
-    outcome, _ = runs.play(1, 1, 0, [NAME])
+    outcome, _ = runs.play(1, 1, 0, [NAME], NAME)
     assert not outcome.breaches, outcome.breaches
     return {what: costs for what, costs in outcome.seen.items() if not what.startswith("first")}
 

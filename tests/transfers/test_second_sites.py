@@ -13,8 +13,10 @@ from kestrel.daemons.mover.writer import Writer
 from kestrel.decisions.uploads import saving
 from kestrel.model.files import Lock
 from kestrel.model.stores import Store
+from kestrel.storage.tokens import url_of
 from kestrel.storage.webdav.driver import WebDav
 from tests.support.rig import eventually
+from tests.support.watching import each_request
 from tests.transfers import test_saving
 from tests.transfers.test_saving import LARGE, SETTLING, claimed, cut, holders
 
@@ -89,26 +91,21 @@ async def test_no_store_is_asked_for_a_guard_copy_that_a_dead_mover_began(grid, 
     rig = await grid()
     await rig.set("upload.guard_stores", "B")
     await claimed(rig, LARGE)
-    begun, asked, stat = asyncio.Queue(), [], WebDav.stat
+    begun, asked = asyncio.Queue(), []
 
     async def dying(driver, source, source_path, destination, path, *more):
         begun.put_nowait(path)
         await asyncio.Future()
 
-    def noting(driver, store, path, *more):
-        asked.append(path)
-        return stat(driver, store, path, *more)
-
     with monkeypatch.context() as patch:
         patch.setattr(WebDav, "copy", dying)
         async with rig.running(verifier, mover):
             orphan = await asyncio.wait_for(begun.get(), 60)
-    monkeypatch.setattr(WebDav, "passes", lambda *_: asyncio.sleep(0))  # So that each check is made by `stat`.
-    monkeypatch.setattr(WebDav, "stat", noting)
+    each_request(monkeypatch, lambda method, url, _: method == "HEAD" and asked.append(url))
     await rig.advance(timedelta(minutes=1))
     async with rig.running(mover):
         assert await eventually(lambda: holders(rig)) == {"A", "B"}
-    assert asked and orphan not in asked
+    assert asked and url_of(rig.store("B"), orphan) not in asked
 
 
 async def test_a_guard_store_that_is_removed_holds_up_no_upload(grid):

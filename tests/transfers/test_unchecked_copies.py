@@ -14,6 +14,7 @@ from kestrel.decisions.files import transitions
 from kestrel.decisions.scheduling import scheduler
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.files import ReplicaState
+from kestrel.net.volleys import Volley
 from kestrel.runner import worker
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.webdav.driver import WebDav
@@ -141,18 +142,23 @@ async def test_a_copy_that_can_never_be_checked_is_made_again(start, monkeypatch
     rig = await start()
     monkeypatch.setattr(worker, "LONGEST_BACKOFF", 0.1)
     await rig.upload("f", "A")
-    stat = WebDav.stat
+    stat, send, unanswered = WebDav.stat, Volley.send, []
+
+    def nor_in_a_list(volley, one, url, headers):
+        if one.path != rig.events("B")[0].path:
+            return send(volley, one, url, headers)
+        unanswered.append(asyncio.get_running_loop().call_soon(volley._tell, [(one, None)]))
 
     async def never_the_first(driver, store, path, *rest):
         if path == rig.events("B")[0].path:
             raise StorageError("no answer", store=store.id, kind=Failure.TIMEOUT)
         return await stat(driver, store, path, *rest)
 
-    monkeypatch.setattr(WebDav, "passes", lambda *_: asyncio.sleep(0))  # What a list says of an unanswered one.
+    monkeypatch.setattr(Volley, "send", nor_in_a_list)
     monkeypatch.setattr(WebDav, "stat", never_the_first)
     async with rig.running(evaluator, mover):
         await rig.place("f", "B")
-    assert len(rig.events("B")) == 2
+    assert unanswered and len(rig.events("B")) == 2
 
 
 async def test_a_copy_that_is_found_later_is_read_before_another_goes_on_its_word(start):

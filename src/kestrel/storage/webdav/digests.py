@@ -21,6 +21,11 @@ def program_sum_in(header: Callable[[str], str]) -> int | None:
     return int(found[1], 16) if (found := _BY_PROGRAM.search(header("digest"))) else None
 
 
+def summed_in(header: Callable[[str], str], wanted: int | None) -> int | None:
+    """The adler32, by either name. A program's sum that is not the `wanted` one may be a true `cksum`."""
+    return wanted if wanted is not None and program_sum_in(header) == wanted else adler32_in(header)
+
+
 def facts_in(status: int, header: Callable[[str], str]) -> Facts | None:
     """Of the answer to a HEAD, if it has both a size and a checksum."""
     size, digest = header("content-length"), adler32_in(header)

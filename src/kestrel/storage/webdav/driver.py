@@ -46,7 +46,7 @@ from kestrel.storage.tokens import Operation, Signer, url_of
 from kestrel.storage.webdav import relaying, sealing, space
 from kestrel.storage.webdav.abilities import abilities_of
 from kestrel.storage.webdav.digests import SUMMING_RATE, adler32_in, facts_in
-from kestrel.storage.webdav.lists import FOUND, Lists
+from kestrel.storage.webdav.lists import Lists
 from kestrel.storage.webdav.mounts import Mounts
 from kestrel.storage.webdav.redirectors import Redirectors, at_server
 from kestrel.storage.webdav.selftest import check_store
@@ -60,6 +60,7 @@ from kestrel.storage.webdav.uploading import UploadFolders
 
 _WHOLE_SIZE = re.compile(r"bytes \d+-\d+/(\d+)")
 _NOT_XML = re.compile("[\x00-\x08\x0b\x0c\x0e-\x1f\ufffe\uffff]")  # XRootD lists the raw bytes of a name.
+_FOUND = {200: True, 204: True, 404: False}  # By the status of a DELETE.
 _NO_PARENT = (400, 404, 409)
 _SHORT_LISTING = 4096
 _CARRIED_AT_ONCE = 64  # To each store. The others wait before their token is signed, since it could run out.
@@ -302,7 +303,9 @@ class WebDav:
 
     async def delete(self, store: Store, path: str, expires: float) -> bool:
         require_file_path(store, path)
-        if (found := await self._lists.delete(store, path, expires)) is None:
+        if answer := await self._lists.delete(store, path, expires):
+            found = _found_by(store, path, answer)
+        else:
             found = await self._delete(await self.cleared(store, expires), path, expires)
         if found:
             return True
@@ -355,9 +358,7 @@ class WebDav:
         url = url_of(store, path)
         token = await self.session.for_path(store, "delete", path, expires, store)
         answer = await self.session.call(store, "DELETE", url, {"Authorization": token}, not_after=expires)
-        if answer.status not in FOUND:
-            raise refusal(store, "DELETE", url, answer)
-        return FOUND[answer.status]
+        return _found_by(store, path, answer)
 
     def get(self, store: Store, path: str, to: Store | None = None) -> AsyncGenerator[bytes]:
         return self.session.download(store, url_of(store, path), self.stall, to)
@@ -588,6 +589,12 @@ class WebDav:
         except (ElementTree.ParseError, ValueError) as error:
             message = f"{store.name} sent an unreadable listing of {url}: {error}"
             raise StorageError(message, store=store.id, kind=Failure.OTHER) from None
+
+
+def _found_by(store: Store, path: str, deletion: Answer) -> bool:
+    if deletion.status not in _FOUND:
+        raise refusal(store, "DELETE", url_of(store, path), deletion)
+    return _FOUND[deletion.status]
 
 
 def require_file_path(store: Store, path: str) -> None:

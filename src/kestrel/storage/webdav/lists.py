@@ -21,15 +21,15 @@ from msgspec import Struct
 from kestrel.decisions.stores.store_habits import is_redirector, may_go_plain
 from kestrel.decisions.stores.store_kinds import trust_in
 from kestrel.model.stores import Store
-from kestrel.model.throttling import TOO_MANY
-from kestrel.net.client import LINE, Reply
+from kestrel.model.throttling import TOO_MANY, says_busy
+from kestrel.net.client import LINE, REDIRECTS, Reply
 from kestrel.net.clock import clock
 from kestrel.net.volleys import Volley
 from kestrel.net.wire import MOST_BUFFERED
 from kestrel.storage.driver import Checked, Facts
 from kestrel.storage.tokens import needs_decoding, url_of
 from kestrel.storage.webdav import digests, sealing
-from kestrel.storage.webdav.session import Lane, SharedToken
+from kestrel.storage.webdav.session import Answer, Lane, SharedToken
 
 if TYPE_CHECKING:
     from kestrel.storage.webdav.driver import WebDav
@@ -38,7 +38,6 @@ PATIENCE = 3.0  # Seconds, for a request that changes nothing. It is then made a
 WARY_FOR = 10.0  # Seconds for which a store gets no lists, since each unusual outcome costs it a request twice.
 MOST_MISSES = 8  # Unusual answers in a row that bring that about. One that does not come, or is an error, is enough.
 AT_ONE_DOOR = 8  # Files that follow one look at the marker, in turn, where a look speaks only for its connection.
-FOUND = {200: True, 204: True, 404: False}  # By the status of a DELETE.
 
 
 class _Asked(Struct, gc=False):
@@ -90,8 +89,8 @@ class Lists:
         suits, own = short and facts.bytes > 0 and not store.tape, None if whole else sealing.last_byte(facts.bytes)
         return self._join(self._check, store, path, facts, suits=suits, headers=own, md5=md5)
 
-    def delete(self, store: Store, path: str, expires: float) -> Awaitable[bool | None]:
-        """Whether the store found the file, if it has said. What `WebDav.cleared` raises is raised."""
+    def delete(self, store: Store, path: str, expires: float) -> Awaitable[Answer | None]:
+        """The store's last word, if it has given one. What `WebDav.cleared` raises is raised."""
         return self._join(self._delete, store, path, _UNKNOWN, expires, suits=not needs_decoding(path))
 
     def avoids(self, store: Store) -> bool:
@@ -189,7 +188,7 @@ class Lists:
         store = await self._driver.cleared(store, expires)
         for one in listed:
             one.token = self._session.share(store, "delete", one.path, expires, store)
-        asking = _Asking(self, store, listed, lambda _, reply: FOUND.get(reply.status), {}, expires)
+        asking = _Asking(self, store, listed, _last_word, {}, expires)
         await asking.run(self._driver, "DELETE", self._session.lane_for_calls(store), self._session.timeout)
 
     def _headers(self, store: Store, digests: str) -> dict[str, str]:
@@ -200,10 +199,15 @@ class Lists:
         return min(PATIENCE, self._session.timeout) + largest / digests.SUMMING_RATE
 
 
+def _last_word(_: _Asked, reply: Reply) -> Answer | None:
+    answer = Answer(reply.status, reply.header, b"".join(reply.pieces))
+    return None if answer.status in REDIRECTS or says_busy(answer.status, answer.body) else answer
+
+
 def _shown_by(store: Store, one: _Asked, reply: Reply) -> Checked | None:
     body, header = b"".join(reply.pieces), reply.header
     if one.headers:  # It has asked only for the last byte.
-        said = sealing.whole_size(header), digests.adler32_in(header)
+        said = sealing.whole_size(header), digests.summed_in(header, one.facts.adler32)
         right = reply.status == 206 and body and said == (str(one.facts.bytes), one.facts.adler32)
         return sealing.as_summed(store, header, one.facts) if right else None
     if reply.status != 200 or (len(body), zlib.adler32(body)) != one.facts:

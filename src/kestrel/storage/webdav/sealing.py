@@ -15,7 +15,7 @@ from kestrel.model.stores import Store
 from kestrel.storage.driver import UNSUMMED, Checked, Facts
 from kestrel.storage.errors import Failure, StillOpen, StorageError
 from kestrel.storage.tokens import Operation, url_of
-from kestrel.storage.webdav.digests import SUMMING_RATE, adler32_in, program_sum_in
+from kestrel.storage.webdav.digests import SUMMING_RATE, adler32_in, program_sum_in, summed_in
 from kestrel.storage.webdav.session import Answer, Session, answer_of, refusal
 from kestrel.storage.webdav.slow_reads import insisting
 
@@ -147,13 +147,11 @@ class Checking:
         return checked or Checked(facts, read=True, synced=False, md5=digest)
 
     async def _judge(self, header: Callable[[str], str], size: str) -> Checked | None:
-        summed, by_program = adler32_in(header), program_sum_in(header)
+        summed = summed_in(header, self._adler32)
         if summed is None and habits_of(self._store).sums_when_written:
             if size in ("", str(self._size)):
                 raise self._open()
             return Checked(Facts(int(size), UNSUMMED), read=False, synced=False)
-        if by_program is not None and by_program == self._adler32:  # Any other may be a true `cksum`.
-            summed = by_program
         facts: Facts | None
         if summed is not None and size.isdecimal():
             facts = Facts(int(size), summed)
