@@ -14,9 +14,10 @@ from pathlib import Path
 WANTED = "python 3.15.* *_cp315"
 CHECKOUT = Path(__file__).absolute().parents[1]
 INSTALL = """
-import pathlib, sys
+import os, pathlib, sys
 from kestrel.launcher.processes import binaries
 binaries.install(sys.argv[1], prefix=pathlib.Path(sys.argv[2]))
+os._exit(0)  # Rattler's threads may abort an interpreter that shuts down so soon after their work.
 """
 
 
