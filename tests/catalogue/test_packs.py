@@ -364,8 +364,9 @@ async def test_searches_find_the_same(rig, resting, monkeypatch, most_fetched):
     await register(rig, ["alone", "f5", "zz"])
 
     async def describe(tx):
-        for n, entry in enumerate((await dids.find(tx, [did(f"f{n:02}") for n in range(0, 70, 2)])).values()):
-            await metadata.put(tx, entry, {"run": n % 3, "rare": n}, rig.author)
+        entries = await dids.find(tx, names := [did(f"f{n:02}") for n in range(0, 70, 2)])
+        for n, name in enumerate(names):
+            await metadata.put(tx, entries[name], {"run": n % 3, "rare": n}, rig.author)
 
     def one(text):
         return [Condition(*part.split()) for part in text.split(", ") if part]
