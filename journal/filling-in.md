@@ -7,7 +7,7 @@ Version 0.6 already had one hand-made walk, with a table of its own, no place in
 
 ## The choice
 
-A migration leaves a row in `fills`, and each cell's expirer works them off in order.
+A migration leaves a row in `fills`, and each cell's expirer works them off in order. Those that deletion waits for [go first](bugs/deletion-waits-behind-fills.md), so they may need no other.
 
 | Part | Why |
 |---|---|

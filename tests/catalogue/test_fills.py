@@ -134,6 +134,14 @@ async def test_nothing_is_deleted_or_expires_while_a_fill_protects_data(rig, thi
         await rig.until_on_disk("f", "B")
 
 
+async def test_a_fill_that_deletion_waits_for_goes_ahead_of_earlier_ones(rig, things):
+    await sql(rig, "INSERT INTO fills (name, relation, definition) VALUES ('things_n', 'things', '(n)')")
+    await sql(rig, "SELECT fill_later('counts', 'things', protects => true)")
+    while any(fill.protects for fill in await left(rig)):
+        assert await fills.advance(rig.db)
+    assert (rig.db.grid.protected, rig.db.grid.filling) == (False, {"things_n"})
+
+
 def test_the_status_names_the_slowest_cell(capsys):
     each = [{"cell": cell, "name": "n", "index": True, "protects": True, "done": 0.5 - cell / 4} for cell in (0, 1)]
     status._describe_fills(each)

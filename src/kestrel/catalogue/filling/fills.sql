@@ -1,5 +1,6 @@
 -- name: first
-SELECT * FROM fills ORDER BY id LIMIT 1;
+-- The others may take days, which deletion must not wait for.
+SELECT * FROM fills ORDER BY protects DESC, id LIMIT 1;
 
 -- name: left
 SELECT name, definition IS NOT NULL, protects, least(0.99, coalesce(CASE WHEN definition IS NULL
@@ -11,7 +12,7 @@ SELECT name, definition IS NOT NULL, protects, least(0.99, coalesce(CASE WHEN de
                        WHEN phase LIKE 'building index%' THEN read END) / 3
           FROM pg_stat_progress_create_index, LATERAL (SELECT blocks_done::float8 / greatest(blocks_total, 1) AS read) so_far
           WHERE datname = current_database() AND index_relid = to_regclass(name) LIMIT 1) END, 0))::float8
-FROM fills ORDER BY id;
+FROM fills ORDER BY protects DESC, id;
 
 -- name: take
 SELECT * FROM fills WHERE id = $1 FOR UPDATE SKIP LOCKED;

@@ -1,7 +1,7 @@
 -- What a migration has left to be done while the cluster serves. See catalogue/filling.
 
 CREATE TABLE fills (
-    id         integer GENERATED ALWAYS AS IDENTITY PRIMARY KEY,  -- They are done in this order.
+    id         integer GENERATED ALWAYS AS IDENTITY PRIMARY KEY,  -- They are done in this order, but those that protect come first.
     name       text NOT NULL UNIQUE,  -- Of the index, or of one of `backfills.ALL`.
     relation   text NOT NULL,
     definition text,  -- An index's, from after its table's name.
