@@ -137,7 +137,6 @@ JOBS = {  # Each with how much it must find.
     "List rules by activity": (partial(list_rules, activity="Export"), RARE),
     "List the rules that are not OK": (partial(list_rules, among=Among.UNSETTLED), RARE),
     "List an account's paused rules": (partial(list_rules, account=1, among=Among.PAUSED), RARE),
-    "List an account's stuck rules": (partial(list_rules, account=1, among=Among.STUCK), 0),
 }
 
 

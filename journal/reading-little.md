@@ -18,7 +18,7 @@ A rule's state is never stored, so no index can have it. But a rule that is not 
 | A column for the scope | Its backfill would rewrite each rule in each part. A side table takes two small index entries |
 | Joining the scope's names | A rule may be on a file, and a scope may have 500 million |
 
-**Cost.** A rule has five more index entries, and its first announcement is no longer a HOT update. `state=STUCK` with an account now goes by the announcement, as it did without one, and so may lag by a second.
+**Cost.** A rule has five more index entries, and its first announcement is no longer a HOT update. `state=STUCK` reads all rules that are not OK: going by the announcement [missed some](bugs/stuck-listing-lags.md).
 Searches of datasets by `length` or `bytes` still read their scope, for the same reason as the second option.
 
 ## Attributes

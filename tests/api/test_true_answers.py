@@ -10,6 +10,7 @@ from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import erasures
 from kestrel.catalogue.views import history
+from kestrel.model.counts import LockStatus
 from kestrel.model.names import Did
 from tests.support.api import in_each_cell
 
@@ -87,6 +88,18 @@ def test_one_did_with_a_key_that_rucio_works_out_does_not_make_the_others_look_a
 def test_rules_are_listed_by_a_scope_with_a_wildcard(root):
     [rule] = root.ok("POST", "/v1/rules", {"rules": [{"did": "s:d", "where": "A"}]})
     assert rule["id"] in [one["id"] for one in root.ok("GET", "/rules/?scope=s*")]
+
+
+def test_a_rule_is_listed_as_stuck_as_soon_as_it_shows_so(root, catalogue_url):
+    """No evaluator runs, so nothing is announced."""
+    [rule] = root.ok("POST", "/v1/rules", {"rules": [{"did": "s:f0", "where": "A"}]})
+    its = f"FROM rules WHERE uuid = '{rule['id']}'"
+    in_each_cell(catalogue_url, f"DELETE FROM pending WHERE rule = (SELECT id {its})")
+    lost = f"'rule', id, {LockStatus.STUCK:d}, 0, 1, 10"
+    in_each_cell(catalogue_url, f"INSERT INTO counters (kind, subject, part, shard, files, bytes) SELECT {lost} {its}")
+    assert root.ok("GET", f"/rules/{rule['id']}")["state"] == "STUCK"
+    for others in ("&account=root", "&scope=s", ""):
+        assert [one["id"] for one in root.ok("GET", f"/rules/?state=STUCK{others}") or ()] == [rule["id"]]
 
 
 @pytest.mark.parametrize(

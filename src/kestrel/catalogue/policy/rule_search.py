@@ -28,7 +28,6 @@ class Among(Enum):
     """Each with its statement and its index."""
 
     UNSETTLED = SQL.unsettled, "rules_unsettled"
-    STUCK = SQL.stuck, ""
     PAUSED = SQL.paused, "rules_paused"
 
 
@@ -78,8 +77,8 @@ async def _pages(db: Database, wanted: Wanted, stirring: Collection[int]) -> Pag
 
     async def page(tx: Tx) -> tuple[list[int], list[Rule]]:
         ids = [id_ for id_ in await way.ids(tx, after, PAGE) if id_ < end]
-        stuck, paused = wanted.among is Among.STUCK, wanted.among is Among.PAUSED
-        return ids, list(map(rules.from_row, await tx.rows(SQL.sifted, ids, *sieve, stuck, paused) if ids else ()))
+        paused = wanted.among is Among.PAUSED
+        return ids, list(map(rules.from_row, await tx.rows(SQL.sifted, ids, *sieve, paused) if ids else ()))
 
     while True:
         ids, found = await db.read(page)

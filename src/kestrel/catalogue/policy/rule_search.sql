@@ -6,9 +6,6 @@ SELECT id FROM rules WHERE id > $1 ORDER BY id LIMIT $2;
 -- name: unsettled
 SELECT id FROM rules WHERE announced <> 'OK' AND id > $1 ORDER BY id LIMIT $2;
 
--- name: stuck
-SELECT id FROM (SELECT id FROM rules WHERE stuck_since IS NOT NULL OFFSET 0) r WHERE id > $1 ORDER BY id LIMIT $2;
-
 -- name: paused
 SELECT id FROM rules WHERE paused AND id > $1 ORDER BY id LIMIT $2;
 
@@ -62,7 +59,7 @@ SELECT r.* FROM unnest($1::bigint[]) wanted, LATERAL (SELECT * FROM rules WHERE 
 WHERE NOT ended AND account = coalesce($2, account)
     AND ($3::text[] IS NULL OR (SELECT scope FROM rule_scopes WHERE rule = r.id) IN (SELECT unnest($3)))
     AND ($4::text IS NULL OR expression_of(clauses) = $4) AND activity = coalesce($5, activity)
-    AND ($6::bigint IS NULL OR subscription = $6) AND (NOT $7 OR stuck_since IS NOT NULL) AND (NOT $8 OR paused)
+    AND ($6::bigint IS NULL OR subscription = $6) AND (NOT $7 OR paused)
 ORDER BY id;
 
 -- name: note_scopes

@@ -71,8 +71,7 @@ class LockInfo(msgspec.Struct):
 
 _STATES: dict[str, Among | None] = {
     **dict.fromkeys(["", "OK", "O"]),
-    **dict.fromkeys(["REPLICATING", "R", "WAITING_APPROVAL", "W", "INJECT", "I"], Among.UNSETTLED),
-    **dict.fromkeys(["STUCK", "S"], Among.STUCK),
+    **dict.fromkeys(["REPLICATING", "R", "STUCK", "S", "WAITING_APPROVAL", "W", "INJECT", "I"], Among.UNSETTLED),
     **dict.fromkeys(["SUSPENDED", "U"], Among.PAUSED),
 }
 _TYPES = ("FILE", "DATASET", "CONTAINER", "ARCHIVE", "F", "D", "C", "A")
