@@ -110,17 +110,19 @@ def earn_credit(call: Call, paid_for: int) -> None:
     credit[call.caller.id] = min(MOST_CREDIT, credit[call.caller.id] + 2 * paid_for)
 
 
-async def claim_for_list(births: Mapping[Call, Birth]) -> dict[Call, int]:
+async def claim_for_list(births: Mapping[Call, Birth]) -> dict[Call, Cells]:
     """Like `claim_on_credit`, for calls that each make one name. It leaves out those that need more than a claim."""
     if not (first := next(iter(births), None)) or not first.grid.cells:
-        return dict.fromkeys(births, 0)
+        return {call: {birth.did: 0} for call, birth in births.items()}
     credit, wanted = first.shared(_credit), dict[Call, Birth]()
     for call, birth in births.items():
         if credit[call.caller.id] > 0 and own_scopes.is_known_to_own(call, birth.did.scope):
             credit[call.caller.id] -= 1
             wanted[call] = birth._replace(call=len(wanted))
     cells = await briefly(homes.claim(first.context.db, list(wanted.values()), partial(_ask, first))) if wanted else {}
-    return {call: cells[birth.did] for call, birth in wanted.items() if birth.did in cells}
+    if not isinstance(cells, Answer):  # Only that counts as a claim.
+        return {}
+    return {call: cells.only([birth.did]) for call, birth in wanted.items() if birth.did in cells}
 
 
 async def briefly(asking: Awaitable[dict[Did, int]]) -> dict[Did, int]:

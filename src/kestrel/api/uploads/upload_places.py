@@ -108,8 +108,8 @@ async def start_in_list(
                 grown.add(upload.dataset)
             tell(call, body, opening)
 
-    for call, cell in (await name_cells.claim_for_list(births)).items():
-        _STARTS.begin(sheaf, call, (wanted[call], {wanted[call].did: cell}), cell, started)
+    for call, claimed in (await name_cells.claim_for_list(births)).items():
+        _STARTS.begin(sheaf, call, (wanted[call], claimed), claimed[wanted[call].did], started)
     if first.grid.cells and (begun := [call.begun[_STARTS][2] for call in wanted if call.begun]):
         sheaf.hand_back(sheaf.bodies)
         await asyncio.wait(begun)
