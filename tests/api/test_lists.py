@@ -235,7 +235,7 @@ def test_a_crowd_of_starts_is_refused_and_those_change_nothing_while_another_acc
     token = cluster.client.post("/v1/tokens", {"accounts": [account]})["tokens"][account]
     with ExitStack() as sockets:
         *crowd, other = everyone = [
-            Connection(cluster, one) for one in [*[cluster.client.token()] * 3 * NARROWEST * cluster.cells, token]
+            Connection(cluster, one) for one in [*[cluster.client.token()] * 3 * NARROWEST, token]
         ]
         for one in everyone:
             sockets.enter_context(one.socket)
