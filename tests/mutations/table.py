@@ -2305,6 +2305,12 @@ MUTATIONS = {
         "True",
         "api/test_lists.py::test_a_token_that_is_revoked_while_the_api_is_paused_gets_no_answer",
     ),
+    "list-misses-a-catching-up": Mutation(
+        "api/access/authentication.py",
+        "self._forgot_at < since and ",
+        "",
+        "api/test_listed_revocations.py::test_a_revoked_token_gets_no_answer_if_another_list_catches_up_first",
+    ),
     "stale-relayed-call": Mutation(
         "net/siblings.py",
         "time.monotonic() - message.read_at >= STALE_AFTER",

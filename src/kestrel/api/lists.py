@@ -157,8 +157,8 @@ class Lists:
 
     async def _still_allowed(self, calls: list[Call]) -> list[Call]:
         """A token may have been revoked while its call waited, or while this process did not ask."""
-        authenticator, now = self._authenticator, time.monotonic()
-        if authenticator.up_to_date(now) and all(now - call.read_at < CONFIRMED_FOR for call in calls):
+        authenticator, now, oldest = self._authenticator, time.monotonic(), min([call.read_at for call in calls])
+        if now - oldest < CONFIRMED_FOR and authenticator.stands_by(oldest, now):
             return calls
         try:
             await authenticator.catch_up()

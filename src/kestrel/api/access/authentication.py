@@ -61,12 +61,16 @@ class Authenticator:
         self._known: dict[tuple[str, str | None], SignIn] = {}
         self._version: tuple[UUID, Hashable] | None = None
         self._polls = Batcher(self._forget_if_revoked, PROMPT, limit=_REMEMBERED)
-        self._polled_at = -math.inf
+        self._polled_at = self._forgot_at = -math.inf
         self._in_use = False
 
     def up_to_date(self, now: float) -> bool:
         """False after a pause, an outage or a spell without calls."""
         return now - self._polled_at < TRUSTED_FOR
+
+    def stands_by(self, since: float, now: float) -> bool:
+        """Whether all that it has `remembered` since then still holds."""
+        return self._forgot_at < since and self.up_to_date(now)
 
     async def catch_up(self) -> None:
         if not self.up_to_date(time.monotonic()):
@@ -174,6 +178,6 @@ class Authenticator:
         with for_everyone(queue=False):
             version = await self._context.db.look_up(access.version), self._issuer.terms()
         if version != self._version:
-            self._version, self._known = version, {}
+            self._version, self._known, self._forgot_at = version, {}, time.monotonic()
         self._polled_at = max(self._polled_at, began)
         return waiting
