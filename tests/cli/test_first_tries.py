@@ -20,7 +20,7 @@ def did(cluster, run):
         ("rule rm 1234", "Did you mean remove?"),
         ("rule create demo:a", "Did you mean add?"),
         ("dataset delete demo:a", "Did you mean kestrel erase?"),
-        ("replica where", "There are: bad, list, suspect, urls."),
+        ("replica where", "There are: bad, list, suspect, token, urls."),
         ("store show GENEVA", "Did you mean GENEVA_DISK or GENEVA_TAPE?"),
         ("dataset list run7", "To see the scopes: kestrel scope list"),
         ("rule wait demo:run7", "kestrel rule list demo:run7"),
