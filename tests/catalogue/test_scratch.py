@@ -5,7 +5,7 @@ from datetime import timedelta
 import pytest
 
 from kestrel.catalogue.erasure import erasures, held, scratch
-from kestrel.daemons import expirer
+from kestrel.daemons import evaluator, expirer, mover
 from kestrel.model.errors import InvalidObject, RSENotFound, ScopeNotFound
 from kestrel.model.scratch_marks import parse_marks
 from tests.support.orders import DAY, attach_as, give_lifetime, second_account, under_way, wait_months
@@ -132,3 +132,26 @@ def test_a_mark_that_is_not_clear_is_refused(text):
 async def test_a_mark_must_name_what_exists(rig, text, error):
     with pytest.raises(error):
         await rig.db.read(lambda tx: scratch.check_marks(tx, parse_marks(text)))
+
+
+async def test_a_mark_that_is_removed_saves_its_files_before_any_sweep(rig):
+    await rig.upload("f", "A")
+    await rig.upload("g", "B")
+    await rig.set("erasure.scratch", "store:A=10d store:B=10d")
+    assert await after(rig, 11) == {"f": "window", "g": "window"}
+    await rig.set("erasure.scratch", "store:B=10d")
+    await wait_months(rig)
+    assert rig.on_disk("f") and not rig.on_disk("g") and await stages(rig) == {}
+
+
+async def test_a_file_that_was_moved_to_an_unmarked_store_since_the_last_sweep_is_not_erased(rig):
+    await rig.upload("f", "A")
+    await rig.set("erasure.scratch", "store:A=10d")
+    await after(rig, 9)
+    rule = await rig.add_rule("f", "B")
+    async with rig.running(evaluator, mover):
+        await rig.until_state(rule)
+    await rig.remove_rule(rule)
+    await rig.evaluate()
+    await wait_months(rig)
+    assert rig.on_disk("f") and await stages(rig) == {}

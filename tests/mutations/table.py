@@ -2148,6 +2148,12 @@ MUTATIONS = {
         "if any(at) else None",
         "catalogue/test_scratch.py::test_a_file_that_an_unmarked_store_has_too_is_left_alone",
     ),
+    "scratch-order-final-without-its-mark": Mutation(
+        "catalogue/erasure/erasing.py",
+        "clear & by_marks",
+        "()",
+        "catalogue/test_scratch.py::test_a_mark_that_is_removed_saves_its_files_before_any_sweep",
+    ),
     "scratch-orders-outlive-their-mark": Mutation(
         "catalogue/erasure/scratch.py",
         "orders.keys() - due",

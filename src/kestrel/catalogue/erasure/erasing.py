@@ -11,7 +11,7 @@ import asyncpg
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Retry, Tx
-from kestrel.catalogue.erasure import delete_after, erasures, orders, recording, subjects
+from kestrel.catalogue.erasure import delete_after, erasures, orders, recording, scratch, subjects
 from kestrel.catalogue.grid import hearing
 from kestrel.catalogue.names import metadata_blocks, parts
 from kestrel.catalogue.policy import pending, rules, windows
@@ -117,6 +117,8 @@ async def make_final(tx: Tx, share: Share = WHOLE) -> bool:
             raise Retry("it joined another collection meanwhile")
         cases = await orders.cases(tx, ids)
         clear = set(await erasures.reconsider(tx, cases))
+        by_marks = {row["did"] for row in due if row["person"] == scratch.PERSON}
+        clear -= (saved := await scratch.uncalled_for(tx, clear & by_marks)).keys()
         for id_, why in await tx.rows(SQL.extend_windows, list(clear), tx.grid[ERASURE_WINDOW]):
             clear.remove(id_)
             tx.events.append(Event("erasure.postponed", id_, detail=why))
@@ -129,6 +131,7 @@ async def make_final(tx: Tx, share: Share = WHOLE) -> bool:
     await metadata_blocks.forget(tx, clear - collections.keys())
     await tx.execute(SQL.finish, list(clear - collections.keys()))
     await erase_collections(tx, list(clear & collections.keys()))
+    await scratch.call_off(tx, saved)
     return len(due) == BATCH
 
 

@@ -2,11 +2,12 @@
 
 Each is an ordinary order for a held copy, in its owner's name. So it is listed, ends no rule, and can be undone.
 It is called off if its file is found to be no longer held there, and the time then starts anew.
+Sweeps look for that, and so does the transaction that would make it final.
 """
 
 import asyncio
 import time
-from collections.abc import AsyncIterator, Collection
+from collections.abc import AsyncIterator, Collection, Mapping
 from datetime import timedelta
 from functools import partial
 
@@ -66,11 +67,21 @@ async def review(tx: Tx, after: int) -> int | None:
     rows = await tx.rows(SQL.orders, after, PAGE)
     due = await _due(tx, orders := {id_: serial for id_, serial, _ in rows})
     lengthened = {id_ for id_, _, notice in rows if notice and id_ in due and due[id_][1] > notice + SLACK}
-    if void := (orders.keys() - due) | lengthened:
-        serials = {orders[id_] for id_ in void}
-        for id_ in await erasures.take_back(tx, void, lambda order: order.serial in serials, None):
-            tx.events.append(Event("erasure.lapsed", id_, detail="the mark of scratch space no longer calls for it"))
+    await call_off(tx, {id_: orders[id_] for id_ in (orders.keys() - due) | lengthened})
     return max(orders) if len(orders) == PAGE else None
+
+
+async def uncalled_for(tx: Tx, ids: Collection[int]) -> dict[int, int]:
+    """The serials of these files' orders, where a mark gave them and none would now."""
+    orders = dict(map(tuple, await tx.rows(SQL.orders_on, list(ids)))) if ids else {}
+    return {id_: orders[id_] for id_ in orders.keys() - await _due(tx, orders)} if orders else {}
+
+
+async def call_off(tx: Tx, void: Mapping[int, int]) -> None:
+    """Takes serials by file."""
+    serials = set(void.values())
+    for id_ in await erasures.take_back(tx, void, lambda order: order.serial in serials, None) if void else ():
+        tx.events.append(Event("erasure.lapsed", id_, detail="the mark of scratch space no longer calls for it"))
 
 
 async def _pages(db: Database, marks: Marks) -> AsyncIterator[list[int]]:

@@ -15,3 +15,6 @@ ON CONFLICT DO NOTHING RETURNING did, due;
 SELECT did, serial, CASE WHEN stage::text = 'scheduled' THEN due - asked_at END
 FROM erasures WHERE person = 'scratch policy' AND did > $1 AND cause = 'held' AND stage::text <> 'final'
 ORDER BY did LIMIT $2;
+
+-- name: orders_on
+SELECT did, serial FROM erasures WHERE did = ANY($1::bigint[]) AND person = 'scratch policy' AND cause = 'held';
