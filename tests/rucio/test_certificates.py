@@ -2,9 +2,11 @@
 
 import secrets
 import socket
+import ssl
 import subprocess
 from datetime import UTC, datetime, timedelta
 from email.utils import parsedate_to_datetime
+from http.client import HTTPResponse
 from typing import NamedTuple
 
 import pytest
@@ -21,6 +23,8 @@ CLUSTER = {"grid": "[stores.A]\n[accounts.mei]\n[accounts.raj]\n"}
 PEM, HOUR = serialization.Encoding.PEM, timedelta(hours=1)
 INHERIT_ALL, INDEPENDENT = "300c300a06082b06010505071501", "300c300a06082b06010505071502"
 LIMITED = "300f300d060b2b060104019b5001010109"
+LAST_IN_ITS_CHAIN = "300f020100300a06082b06010505071501"
+RESTRICTED = "3015301306052b06010401040a06082b06010505071501"  # Its own policy's text ends as INHERIT_ALL does.
 
 
 class Credential(NamedTuple):
@@ -132,6 +136,9 @@ def test_a_token_ends_with_its_proxy(sign_in):
         pytest.param(STALE.signs(MEI_NAME).proxy(), id="an outdated revocation list"),
         pytest.param(GRID.signs("CN=Raj").signs(MEI_NAME), id="signed by a person"),
         pytest.param(GRID.signs("CN=Raj").proxy(subject=MEI_NAME), id="a proxy in another's name"),
+        pytest.param(MEI.proxy(lasts=-HOUR).proxy(), id="an expired proxy in the middle"),
+        pytest.param(MEI.proxy(LAST_IN_ITS_CHAIN).proxy(), id="one proxy too many"),
+        pytest.param(new_authority("Grid").signs(MEI_NAME).proxy(), id="an authority's namesake"),
     ],
 )
 def test_a_chain_that_does_not_hold_gets_no_connection(sign_in, credential):
@@ -142,6 +149,7 @@ def test_each_other_refusal_says_why(cluster, sign_in):
     for answer, words in (
         (sign_in(None), "No certificate was shown"),
         (sign_in(MEI.proxy(INDEPENDENT).proxy()), "rights of its signer"),
+        (sign_in(MEI.proxy(RESTRICTED)), "rights of its signer"),
         (sign_in(MEI.proxy(), "raj"), "may not act as this account"),
         (sign_in(GRID.signs("CN=Nobody,DC=org")), "/DC=org/CN=Nobody may not act as any account"),
         (sign_in(MEI.proxy(), url=cluster.url), "Set auth_host to port"),
@@ -161,3 +169,20 @@ def test_no_subject_can_be_spelt_as_another():
     assert spellings(x509.Name.from_rfc4514_string("CN=host/a.org,DC=org"))[1] == "/DC=org/CN=host/a.org"
     for subject in "OU=Users/CN=Mei,DC=org", "CN=Mei+OU=Users,DC=org":
         assert [one for one in spellings(x509.Name.from_rfc4514_string(subject)) if one.startswith("/")] == []
+
+
+@pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3], ids=["1.2", "1.3"])
+def test_a_client_that_would_resume_its_session_signs_in_or_is_told_why_not(cluster, door, tmp_path, version):
+    tls, session = ssl.create_default_context(cafile=cluster.ca_file), None
+    tls.maximum_version = version
+    tls.load_cert_chain(MEI.proxy(LAST_IN_ITS_CHAIN).saved(tmp_path))
+    for _ in range(8):  # Only the process that began a session could resume it.
+        plain = socket.create_connection(("127.0.0.1", int(door.rpartition(":")[2])), timeout=60)
+        with tls.wrap_socket(plain, server_hostname="localhost", session=session) as wire:
+            wire.sendall(b"GET /auth/x509 HTTP/1.1\r\nHost: localhost\r\n\r\n")
+            answer = HTTPResponse(wire)
+            answer.begin()
+            told = answer.status, b"resumed session" in answer.read()
+            assert told == ((401, True) if wire.session_reused else (200, False))
+            assert not (wire.session_reused and version is ssl.TLSVersion.TLSv1_3)
+            session = wire.session

@@ -26,8 +26,11 @@ log = logging.getLogger(__name__)
 
 EVERY = 5.0  # Seconds between looks at the settings and at the authorities' folder.
 _PROXY = x509.ObjectIdentifier("1.3.6.1.5.5.7.1.14")
-# How a proxy's extension ends if it has its signer's rights: "inherit all", or Globus's "limited", which jobs get.
-_INHERITING = bytes.fromhex("06082b06010505071501"), bytes.fromhex("060b2b060104019b5001010109")
+# The whole extension of a proxy that has its signer's rights, in hexadecimal DER: perhaps the longest chain that may
+# follow, and then the policy "inherit all", or Globus's "limited", which jobs get.
+_INHERITING = re.compile(
+    "30..(0201..|0202.{4}|0203.{6}|0204.{8})?(300a06082b06010505071501|300d060b2b060104019b5001010109)"
+)
 _AS_OPENSSL = {NameOID.EMAIL_ADDRESS: "emailAddress", NameOID.SERIAL_NUMBER: "serialNumber"}
 _SHOWN: ContextVar[Request | None] = ContextVar("shown", default=None)
 
@@ -41,14 +44,15 @@ def holder(request: Request, port: int | None) -> Holder:
     if _SHOWN.get() is not request:
         where = f"Set auth_host to port {port} of this host." if port else f"The setting {X509_PORT.key} is not set."
         raise CannotAuthenticate(f"This port takes no certificates. {where}")
-    # Python has this method in public only from 3.13 on.
-    links = request.wire.transport.get_extra_info("ssl_object")._sslobj.get_verified_chain()
+    if (tls := request.wire.transport.get_extra_info("ssl_object")).session_reused:
+        raise CannotAuthenticate("A resumed session has no certificates. Use TLS 1.3, or resume no session.")
+    links = tls._sslobj.get_verified_chain()  # Python has this method in public only from 3.13 on.
     chain = [x509.load_pem_x509_certificate(link.public_bytes().encode()) for link in links or ()]
     for link in chain:
         proxy = next((one.value for one in link.extensions if one.oid == _PROXY), None)
         if proxy is None:
             return Holder(spellings(link.subject), min(one.not_valid_after_utc for one in chain))
-        if not proxy.public_bytes().endswith(_INHERITING):
+        if not _INHERITING.fullmatch(proxy.public_bytes().hex()):
             raise CannotAuthenticate("This proxy does not have the rights of its signer.")
     raise CannotAuthenticate("No certificate was shown.")
 
