@@ -105,3 +105,12 @@ def test_damaged_bytes_are_noticed_and_reported(cluster, fs, name, how):
             while file.read(10_000):
                 pass
     assert fs.cat_file(f"demo/{name}") == DATA and is_reported(cluster, name)
+
+
+def test_a_file_that_was_read_and_has_been_erased_no_longer_exists(cluster, fs, name, monkeypatch):
+    assert fs.cat_file(f"demo/{name}") == DATA
+    cluster.cli("settings", "set", "erasure.window=1s")
+    cluster.cli("erase", f"demo:{name}#d", "--yes")
+    cluster.wait_until(lambda: not fsspec.filesystem("kestrel", skip_instance_cache=True).exists(f"demo/{name}"))
+    monkeypatch.setattr("kestrel.client.filesystem.FRESH_FOR", 0)
+    assert not fs.exists(f"demo/{name}")

@@ -74,7 +74,7 @@ class KestrelFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
     def info(self, path: str, **_: Any) -> Info:
         did, name = self._did(path), self._strip_protocol(path)
-        if not (known := self._slot(did)):
+        if not (known := self._slot(did)) or known[0].at < time.monotonic() - FRESH_FOR:
             try:
                 shown = self._api.get(route("dids", *did))
             except DataIdentifierNotFound as error:
