@@ -88,6 +88,9 @@ def test_a_rule_is_paused_resumed_and_moved(cluster, page, did):
 def test_a_removal_names_the_erasure_that_it_lets_go_on_and_survives_a_lost_answer(cluster, page, did):
     rule = cluster.client.add_rule(did, where="B").id
     expect(preview(page, rule, "Preview its removal")).to_contain_text("The last copy of each file stays.")
+    cluster.cli("settings", "set", "erasure.scratch=store:B=14d")
+    expect(preview(page, rule, "Preview its removal")).to_contain_text("scratch space (store:B=14d)")
+    cluster.cli("settings", "set", "erasure.scratch=")
     [file] = cluster.client.files(did)
     cluster.cli("erase", file.did, "--yes")
     outcome = preview(page, rule, "Preview its removal")

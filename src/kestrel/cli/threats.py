@@ -5,6 +5,7 @@ from contextlib import suppress
 from kestrel.cli import connect, output
 from kestrel.model.errors import DataIdentifierNotFound
 from kestrel.model.names import Did
+from kestrel.model.scratch_marks import but_for_scratch
 
 NAMED = 10
 
@@ -20,6 +21,12 @@ def to_be_erased(did: Did | str, *, beneath: bool = False, but_for: str = "") ->
                 break
     lines = [f"{name} is to be ERASED, last copies included. See: kestrel erase --list {name}" for name in names]
     return lines[:NAMED] + ["So are others. See: kestrel erase --list"] * (len(lines) > NAMED)
+
+
+def last_copies() -> str:
+    """For data that has no erasure."""
+    marks = {one["key"]: one["value"] for one in connect().get("/v1/settings")}.get("erasure.scratch", "")
+    return f"The last copy of each file stays{but_for_scratch(marks)}."
 
 
 def warn_before_filling(dataset: Did) -> None:

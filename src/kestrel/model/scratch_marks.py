@@ -38,3 +38,8 @@ def parse_marks(text: str) -> Marks:
         if not timedelta(0) < own[name] <= timedelta(days=36500):
             raise InvalidObject(f"The time for {name} must be more than nothing, and at most 100 years.")
     return marks
+
+
+def but_for_scratch(marks: str) -> str:
+    """What must follow each promise that last copies stay. A rule's files may be of any scope, and end anywhere."""
+    return f", except in scratch space ({marks}), where it is erased after that time" if marks.strip() else ""

@@ -1,6 +1,7 @@
 """Where a reader can get a file, best first."""
 
 import asyncio
+import logging
 from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from contextlib import suppress
@@ -36,6 +37,8 @@ from kestrel.net.clock import clock
 from kestrel.net.server import Response
 from kestrel.storage.signposts import signpost
 from kestrel.storage.tokens import can_be_lent, url_of
+
+log = logging.getLogger(__name__)
 
 Body = TypeVar("Body")
 AVAILABLE = "available"
@@ -298,8 +301,24 @@ class Chooser(Struct):
         return signed_for_reading(self.call, source.store, source.path, self.signed_for)
 
 
+def _life(call: Call, seconds: float) -> float:
+    return min(seconds, call.grid[API_URL_LIFE].total_seconds())
+
+
 def read_until(call: Call, seconds: float) -> float:
-    return clock.seconds() + min(seconds, call.grid[API_URL_LIFE].total_seconds())
+    return clock.seconds() + _life(call, seconds)
+
+
+def granted(call: Call, seconds: int) -> int:
+    """The lifetime to tell a caller who asked for one. PanDA's pilot asks for a day, and a refusal would fail it."""
+    if (life := int(_life(call, seconds))) < seconds:
+        _tell_operator(life)
+    return life
+
+
+@lru_cache(maxsize=1)  # So it is said once.
+def _tell_operator(life: int) -> None:
+    log.warning("A client asked for URLs that last longer than %s allows, and got %d s.", API_URL_LIFE.key, life)
 
 
 def signed_for_reading(call: Call, store: Store, path: str, seconds: float) -> str:

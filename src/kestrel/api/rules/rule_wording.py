@@ -11,7 +11,8 @@ from kestrel.decisions.deletion.ending import Cause
 from kestrel.model.erasure import WHAT_GOES
 from kestrel.model.files import DidKind
 from kestrel.model.rules import RuleRequest
-from kestrel.model.settings import ERASURE_WINDOW
+from kestrel.model.scratch_marks import but_for_scratch
+from kestrel.model.settings import ERASURE_WINDOW, SCRATCH
 from kestrel.model.units import format_duration
 from kestrel.net.clock import clock
 
@@ -37,7 +38,8 @@ async def understood(tx: Tx, request: RuleRequest) -> list[str]:
     ends = f"The rule ends in {format_duration(request.lifetime)}, on {now + request.lifetime:%F %R} UTC"
     lines.append(f"{ends}{', unless it is still locked' * request.terms.locked}.")
     if not request.erases:
-        return lines + (others or ["Nothing is erased then: spare copies go, and the last copy of each file stays."])
+        stays = f"the last copy of each file stays{but_for_scratch(tx.grid.settings[SCRATCH.key])}"
+        return lines + (others or [f"Nothing is erased then: spare copies go, and {stays}."])
     return lines + await _erasure(tx, request, request.uuid) + others
 
 

@@ -143,12 +143,12 @@ def wait_and_show(rule_id: str, timeout: timedelta | None, result: dict[str, obj
 def remove(rule_id: str, dry_run: bool) -> None:
     """End a rule.
 
-    Copies that no other rule wants are deleted, but never a file's last copy.
+    Copies that no other rule wants are deleted, but not a file's last copy. That goes later if it is in scratch space.
     """
     client = connect()
     one = client.rule(client.rule_id(rule_id))
     erased = threats.to_be_erased(one.did, beneath=True, but_for=one.id)
-    rest = "".join(f"\n{line}" for line in erased) or " The last copy of each file stays."
+    rest = "".join(f"\n{line}" for line in erased) or f" {threats.last_copies()}"
     if not dry_run:
         client.remove_rule(one.id)
     output.show(

@@ -16,6 +16,12 @@ async function othersErasures({ id, scope, name }) {
     .flat().filter(Boolean);
 }
 
+async function lastCopies() {
+  const marks = (await get("/v1/settings")).find((one) => one.key === "erasure.scratch").value.trim();
+  if (!marks) return banner("ok", "The last copy of each file stays.");
+  return banner("warn", `The last copy of each file stays, except in scratch space (${marks}), where it is erased after that time.`);
+}
+
 // Each gives what to show, the button's words, and how to carry it out.
 async function lifetimePreview(rule, lifetime) {
   if (isNoTime(lifetime)) throw new Error("With that lifetime the rule would end at once. To end it, remove it.");
@@ -48,7 +54,7 @@ async function removalPreview(rule) {
   const erasures = await othersErasures(rule);
   const shown = [
     banner("warn", `It keeps ${size(rule.bytes)}. Copies that no other rule wants would be deleted.`),
-    erasures.length ? erasures : banner("ok", "The last copy of each file stays."),
+    erasures.length ? erasures : await lastCopies(),
     rule.erases && banner("ok", "Its “delete after” would be cancelled."),
   ];
   let sent = false;
