@@ -2192,7 +2192,7 @@ MUTATIONS = {
     ),
     "any-proxy-inherits": Mutation(
         "api/access/certificates.py",
-        "if not proxy.public_bytes().endswith(_INHERITING):",
+        "if not _INHERITING.fullmatch(proxy.public_bytes().hex()):",
         "if False:",
         "rucio/test_certificates.py::test_each_other_refusal_says_why",
     ),
