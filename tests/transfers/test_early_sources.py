@@ -15,7 +15,7 @@ from kestrel.daemons import reaper, verifier
 from kestrel.decisions.uploads.attempts import Promised
 from kestrel.model.errors import FileConsistencyMismatch, ReplicaNotFound, UnsupportedOperation
 from kestrel.model.files import DidState
-from kestrel.model.names import incarnation_of
+from kestrel.model.names import incarnation_of, replica_path
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.webdav.driver import WebDav
 from kestrel.verification import early_bytes
@@ -174,6 +174,31 @@ async def test_an_upgrade_spares_a_write_whose_registration_the_last_release_had
     await clean_up(rig)
     assert lying(rig) == [DATA]
     assert (await register(rig)).available
+
+
+async def test_an_upgrade_reads_only_the_loose_paths_of_early_writes_and_finds_those_of_long_names(start):
+    """A store has a loose path for each upload of the last hour, and all that wait while deletion is paused."""
+    rig = await start()
+    store, name = rig.store("A").id, "n" * 210
+    path = await write_early(rig, name, "A", DATA)
+    rows_read = "SELECT seq_tup_read + idx_tup_fetch FROM pg_stat_xact_user_tables WHERE relname = 'loose_paths'"
+
+    async def as_released(tx):
+        up_to_0_4 = replica_path(*did(name), *incarnation_of(path))
+        now = await tx.now()
+        for one in path, up_to_0_4, *(f"t/0/g.{number:x}-0123456789afffff" for number in range(10_000, 15_000)):
+            loose_paths.watch(tx, store, one, now + early_paths.KEPT)
+
+    async def first_batch(tx):
+        before = await tx.value(rows_read)
+        await fills._batch(tx, (await tx.row(fills.SQL.first))["id"])
+        await tx.flush()
+        return await tx.value(rows_read) - before, await tx.value("SELECT count(*) FROM loose_paths")
+
+    await rig.db.run(as_released)
+    await migrate_again(rig, "early_paths_of_0_5")
+    read, left = await rig.db.run(first_batch)
+    assert read < 100 and left == 5000
 
 
 async def test_a_source_stays_if_its_copy_is_lost_after_a_deletion_that_failed(start, monkeypatch):

@@ -18,8 +18,7 @@ class Backfill(NamedTuple):
 
 
 ALL = {
-    "unregistered writes to keep": Backfill("store", early_writes.keep),
-    "unregistered writes to look at": Backfill("file", early_writes.look_at),
+    "unregistered writes to keep": Backfill("file", early_writes.keep),
     "charges for waiting copies": Backfill("file", recounting.queue_uncounted),
     "packing metadata": Backfill("did", metadata_blocks.pack_between, rows=8000),
     "packing the records of imports": Backfill("did", metadata_blocks.pack_between, rows=1000),
