@@ -7,7 +7,7 @@ import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from uuid import uuid4
 
 import psutil
@@ -177,6 +177,12 @@ def test_look_ups_go_on_without_the_primary_and_show_the_last_write(cluster, tmp
     nodes.settle()
 
 
+def resume_if_there(sender):
+    """It has woken with its primary, and ends at once if its standby has given it up."""
+    with suppress(psutil.NoSuchProcess):
+        sender.resume()
+
+
 @contextmanager
 def cut_inside_a_record(nodes, primary, standby):
     """The standby's receiver is stopped while it takes a long record."""
@@ -196,7 +202,7 @@ def cut_inside_a_record(nodes, primary, standby):
             wait_until(lambda: writer.execute(sent, [standby, inside + 2 * 2**17]).rowcount, every=0.01)
             for (sender,) in writer.execute("SELECT pid FROM pg_stat_replication").fetchall():
                 (process := psutil.Process(sender)).suspend()  # The sockets hold far less than the record.
-                stack.callback(process.resume)
+                stack.callback(resume_if_there, process)
         finally:
             receiver.resume()
         wait_until(lambda: inside < reader.execute(received).fetchone()[0] < end)
