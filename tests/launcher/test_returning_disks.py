@@ -4,12 +4,11 @@ import json
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
 
 import psycopg
 import pytest
 
-from kestrel.launcher.ha import odometer as odometers
 from kestrel.launcher.ha.node import NODE_NAMES
 from kestrel.launcher.planning.plan import Plan
 from kestrel.launcher.processes.roster import Roster
@@ -93,61 +92,53 @@ def test_an_old_disk_does_not_vote_with_a_node_that_was_away_since(cluster, node
 
 
 @contextmanager
-def folder_put_back(cluster, nodes, spoil, meanwhile):  # noqa: F811
-    """The third node confirms a write, and forgets that it was named. Only the standby that it replaced is then up.
-
-    `spoil` gets that node's name, and its disk's count from the time of the snapshot, while it is down.
-    Its server starts once `meanwhile` has returned.
-    """
+def folder_put_back(cluster, nodes, *, count_stands=False, disk_lost=False):  # noqa: F811
+    """The third node confirms a write, and forgets that it was named. Only the standby that it replaced is then up."""
     primary, standby, spare = nodes.settle()
     odometer = Plan.load(cluster.directory).catalogue.node(cluster.directory, spare).odometer
     log, old_log = cluster.directory.etcd_data(spare), cluster.dir / "etcd.snapshot"
-    with ExitStack() as away, ExitStack() as dead:
-        with cluster.paused(f"{primary}-patroni", f"{primary}-watchdog"):
-            cluster.cli("stop", standby)
-            away.enter_context(nodes.down(standby))
-            with cluster.held(f"{spare}-etcd"):
-                shutil.copytree(log, old_log)
-                count = odometer.on_disk.read_bytes()
-        cluster.wait_until(lambda: nodes.view().synchronous == spare)
-        cluster.sql("CREATE TABLE acknowledged ()")
+    refused = wait_for_words(cluster, "does not start: its etcd member's log may be older")
+
+    def waits():
+        return cluster.log(f"{primary}-patroni").count("have yet to count the name")
+
+    with ExitStack() as away, ExitStack() as dead, ThreadPoolExecutor(1) as thread:
+        with unwritable(odometer.on_disk) if count_stands else nullcontext():
+            with cluster.paused(f"{primary}-patroni", f"{primary}-watchdog"):
+                cluster.cli("stop", standby)
+                away.enter_context(nodes.down(standby))
+                with cluster.held(f"{spare}-etcd"):
+                    shutil.copytree(log, old_log)
+            cluster.wait_until(lambda: nodes.view().synchronous == spare)
+            before, write = waits(), thread.submit(cluster.sql, "CREATE TABLE acknowledged ()")
+            if count_stands:
+                cluster.wait_until(lambda: write.done() or waits() > before + 1)
+                assert not write.done(), "the snapshot would pass, and lacks the name that confirmed this"
+        write.result(60)
         dead.enter_context(nodes.down(primary))
         with cluster.held(f"{spare}-patroni", spare):  # Slow to start, so that it lends the standby no WAL.
             with cluster.held(f"{spare}-etcd", f"{spare}-watchdog"):
                 shutil.rmtree(log)
                 old_log.rename(log)
-                spoil(spare, count)
+                if disk_lost:
+                    nodes.wipe_disk(spare)
                 away.close()
                 cluster.cli("start", standby)
-            meanwhile()
+            refused()
         yield spare
 
 
 def test_an_old_folder_does_not_vote_with_an_empty_disk(cluster, nodes):  # noqa: F811
     """As when a machine is made again from an image of its system."""
-    refused = wait_for_words(cluster, "does not start: its etcd member's log may be older")
-    with folder_put_back(cluster, nodes, lambda name, _: nodes.wipe_disk(name), refused) as spare:
+    with folder_put_back(cluster, nodes, disk_lost=True) as spare:
         assert not cluster.processes(f"{spare}-etcd")
     nodes.settle(240)
     assert cluster.sql("DROP TABLE acknowledged") == []
 
 
 def test_a_folder_from_while_the_count_stood_takes_no_acknowledged_write_with_it(cluster, nodes):  # noqa: F811
-    """Any snapshot of the third node's folder would pass meanwhile, and vote with the standby that it replaces."""
-    primary, standby, spare = nodes.settle()
-    odometer = Plan.load(cluster.directory).catalogue.node(cluster.directory, spare).odometer
-    waits = "have yet to count the name"
-    before = cluster.log(f"{primary}-patroni").count(waits)
-    with ExitStack() as away, ThreadPoolExecutor(1) as thread:
-        with unwritable(odometer.on_disk):
-            old = odometers.read(odometer.beside_log)
-            away.enter_context(nodes.down(standby))
-            cluster.wait_until(lambda: nodes.view().synchronous == spare)
-            write = thread.submit(cluster.sql, "CREATE TABLE acknowledged ()")
-            cluster.wait_until(lambda: write.done() or cluster.log(f"{primary}-patroni").count(waits) > before + 1)
-            assert not write.done()
-        write.result(60)
-        assert odometers.read(odometer.on_disk) > old
+    with folder_put_back(cluster, nodes, count_stands=True) as spare:
+        assert not cluster.processes(f"{spare}-etcd")
     nodes.settle(240)
     assert cluster.sql("DROP TABLE acknowledged") == []
 
