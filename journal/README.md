@@ -162,6 +162,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Halving the time of CI](halving-ci.md)
 - [Did any eased test hide a fault?](eased-tests.md)
 - [The eased tests and untraced runs of 0.4](fault-testing/eased-and-untraced.md)
+- [A second reading of the tests of lists and early refusals](second-readings/lists-and-refusals.md)
 - [A second reading of the tests of take-overs and disks](second-readings/take-over-and-disks.md)
 - [A second reading of the tests of the field's software](second-readings/field.md)
 - [Tests that a busy machine starved](starved-tests.md)

@@ -272,11 +272,9 @@ def test_a_rule_is_placed_refused_or_repeated_alike_either_way(cluster, api):
 def test_uploads_and_rules_are_answered_in_lists(cluster, api):
     """With several cells, a rule's answer has to read the quota that is left in the others."""
     routes = ["POST /v1/uploads", "POST /v1/uploads/finish", *["POST /v1/rules"] * (cluster.cells == 1)]
-    before = counted(cluster)
+    api.call("/v1/rules", {"rules": [{"did": f"demo:{upload(cluster, api)[0]}", "where": "B"}]})
+    wait_until(lambda: all(map(counted(cluster).get, [("kestrel_api_listed_calls_total", one) for one in routes])))
 
-    def all_were_listed():  # No start is, while a new store awaits its marker.
-        api.one("/v1/rules", {"rules": [{"did": f"demo:{upload(cluster, api)[0]}", "where": "B"}]})
-        more = counted(cluster) - before
-        return all(more["kestrel_api_listed_calls_total", one] for one in routes)
 
-    wait_until(all_were_listed, every=1)
+def test_errors_are_counted_from_zero_so_that_a_routes_first_is_an_increase(cluster):
+    assert counted(cluster).get(("kestrel_api_calls_total", "POST /v1/rules", "500")) == 0

@@ -452,3 +452,18 @@ async def test_a_flood_of_connections_pushes_out_no_other_from_its_address(monke
             await asyncio.sleep(0.01)
         await server.close()
     assert not closed
+
+
+async def test_a_call_that_is_cut_off_is_counted():
+    async def cut(request):
+        raise ConnectionError
+
+    statuses, (port,) = [], free_ports(1)
+    server = Server(cut, patience=60, count=lambda _, status, __: statuses.append(status))
+    await server.listen("127.0.0.1", port, None, shared=False)
+    reader, writer = await asyncio.open_connection("127.0.0.1", port)
+    with closing(writer), suppress(ConnectionError):
+        writer.write(b"GET / HTTP/1.1\r\nHost: x\r\n\r\n")
+        await reader.read()
+    await server.close()
+    assert statuses == [499]

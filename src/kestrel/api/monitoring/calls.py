@@ -10,6 +10,7 @@ from contextlib import suppress
 
 from prometheus_client.core import CounterMetricFamily, HistogramMetricFamily, Metric
 
+from kestrel.api.table import all_routes
 from kestrel.catalogue.db.connections import for_everyone
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.outbox import Outbox
@@ -68,6 +69,7 @@ async def metrics(db: Database) -> list[Metric]:
 def _families(counts: list[Count]) -> list[Metric]:
     answers, listed, seconds = Counter[tuple[str, str]](), Counter[str](), defaultdict[str, float](float)
     buckets: dict[str, Counter[float]] = defaultdict(Counter)
+    answers.update({(route.label, "500"): 0 for route in all_routes()})  # A new series shows no increase.
     for one in counts:
         answers[one.route, str(one.status)] += one.calls
         listed[one.route] += one.calls * one.listed
