@@ -32,6 +32,16 @@ func (l *listing) describes(name string) bool {
 	return err == nil && l.Name == name && l.Bytes == len(data) && uint32(listed) == sum
 }
 
+// offersAny must hold wherever a store that is down is named without a URL.
+func (l *listing) offersAny() bool {
+	for _, urls := range l.URLs {
+		if len(urls) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // sought gives a popular dataset half of the time. Otherwise every file of the catalogue has the same chance.
 func (p *part) sought() *dataset {
 	archived := float64(p.Archive.files())
@@ -73,7 +83,7 @@ func (w *work) lookUp(file did, homes []string, counted *tally, keep bool) (path
 	}
 	unlisted := func(store string) bool {
 		urls, known := found[0].URLs[store]
-		return store != w.Hung && len(urls) == 0 && !(w.Mishaps && known)
+		return store != w.Hung && len(urls) == 0 && !(w.Mishaps && known && found[0].offersAny())
 	}
 	if len(found) != 1 || !found[0].describes(file.Name) || slices.ContainsFunc(homes, unlisted) {
 		w.breach("P2: %s is at %s, and a look-up gave %+v", file.Name, strings.Join(homes, ", "), found)
