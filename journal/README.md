@@ -165,6 +165,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [A second reading of the tests of lists and early refusals](second-readings/lists-and-refusals.md)
 - [A second reading of the tests of take-overs and disks](second-readings/take-over-and-disks.md)
 - [A second reading of the tests of the field's software](second-readings/field.md)
+- [A second reading of the tests of synced uploads](second-readings/synced-uploads.md)
 - [Tests that a busy machine starved](starved-tests.md)
 - [What became of the bugs that version 0.2 admitted or suspected?](admitted-bugs.md)
 - [What did independent tests find after version 0.4, and what is still suspected?](testing-after-0.4.md)

@@ -17,11 +17,14 @@ XRootD's WebDAV has no sync.
 
 XRootD syncs only a handle through which something was changed, and otherwise answers OK. It never syncs a folder. Both file systems commit the rename and the new folders with the file, which POSIX does not promise.
 
+Two configurations lost a synced file all the same: [`oss.space`](bugs/sync-misses-name-on-other-disk.md), and [`ofs.persist`'s log on a disk](bugs/xrootd-deletes-synced-copy-at-restart.md).
+So a sync also compares the devices of the file and its folder, and has that log synced.
+
 ## Choices
 
 | Question | Options | Choice |
 |---|---|---|
-| Which client? | XRootD's Python bindings are a compiled library with threads of its own, take their authorities from the environment, and would need a whole server in the stand-in | Seven requests of our own, on the driver's TLS settings. The stand-in answers the same ones |
+| Which client? | XRootD's Python bindings are a compiled library with threads of its own, take their authorities from the environment, and would need a whole server in the stand-in | Eight requests of our own, on the driver's TLS settings. The stand-in answers the same ones |
 | Which port? | A store's read address may be a cache or a proxy, whose sync says nothing | That of its https, where XRootD takes both protocols |
 | What marks the handle as changed? | An empty write is answered before it gets there. A truncate to -1 fails, changes nothing and, by the source, sets the mark. But a release that refused it earlier would silently stop syncing | A truncate to the size that the open handle itself reports, and only if that is the file's |
 | Who may sync? | Only the process that moved the file would leave each upload whose API died to the settling. Anyone at any time would make two checks of a large file undo each other for ever | One at a time, by a lease in the upload's record |
@@ -33,9 +36,9 @@ dCache syncs what it pulls, and EOS does with `eos.iotype=csync`. Neither can be
 
 ## Cost
 
-- An upload at XRootD takes one more transaction, one more read and four round trips, on a connection that is kept. The store sums the file after the sync.
+- An upload at XRootD takes one more transaction, one more read and six round trips, on a connection that is kept. The store sums the file after the sync.
 - An upload at any other store takes one guard copy, as before, but that now goes to an XRootD.
-- A process that dies in mid-sync holds its upload up for at most 9 s.
+- A process that dies in mid-sync holds its upload up for at most 9 s. One that [falls silent](bugs/silent-syncer-holds-its-upload.md) holds it for longer.
 - Linux reports a failed write-back once. If the process that heard it dies before it records anything, the next sync succeeds. The check after the settling is still made.
 
 ## A wrong guess

@@ -2,12 +2,15 @@
 
 import os
 import secrets
+import tempfile
 import zlib
 from dataclasses import replace
+from pathlib import Path
 from unittest.mock import AsyncMock
 
 import pytest
 
+from kestrel.launcher.processes import unprivileged
 from kestrel.model.stores import StoreKind
 from kestrel.storage.errors import StorageError
 from tests.support.standins import Standins, speaking
@@ -94,6 +97,35 @@ async def test_the_trial_says_whether_a_real_server_syncs(driver, issuer, tmp_pa
         found = await driver.abilities(as_xrootd(site).store)
     assert found.syncs_on_request == (not problem), found
     assert problem in found.sync_problem if problem else found.sync_problem is None
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("assigned", [False, True])
+async def test_a_file_whose_name_lies_on_another_file_system_is_not_synced(driver, issuer, tmp_path, assigned):
+    """A site may send only some paths to its partitions, so no trial can speak for a file."""
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as partition:
+        assert os.stat(partition).st_dev != tmp_path.stat().st_dev
+        unprivileged.hand_over(Path(partition))
+        more = f"oss.space public {partition}\n" * (not assigned)
+        with running_xrootd(tmp_path / "xrootd", issuer.url, issuer.identity, more=more) as site:
+            found = await driver.abilities(store := as_xrootd(site).store)
+            assert found.moves_safely and found.syncs_on_request == assigned
+            assert assigned or "checksum program" in found.sync_problem
+            name = site.root / (path := await written(driver, store))
+            if assigned:
+                (bytes_ := Path(partition, "bytes")).write_bytes(DATA)
+                bytes_.chmod(0o666)
+                name.unlink()
+                name.symlink_to(bytes_)
+            with pytest.raises(StorageError, match="different file systems"):
+                await driver.sync(store, path, len(DATA), yes())
+            assert name.is_symlink() and (await driver.check(store, path, len(DATA))).facts[1] == zlib.adler32(DATA)
+
+
+async def test_a_sync_leaves_nothing_behind(driver, site):
+    path, before = await written(driver, site.store), set(site.root.rglob("*"))
+    assert await driver.sync(site.store, path, len(DATA), yes())
+    assert set(site.root.rglob("*")) == before
 
 
 async def test_a_port_that_speaks_only_https_fails_that_part_of_the_trial(driver, issuer, tmp_path):

@@ -44,4 +44,5 @@ def test_an_upload_that_xrootd_has_synced_keeps_its_bytes_and_its_name_and_any_o
         "synced": True,
         "no sync": False,
         "no truncate": False,
+        "pulled, with the log on the disk": True,
     }

@@ -521,6 +521,12 @@ MUTATIONS = {
         ">= 0 and await allowed()",
         "drivers/test_syncing.py::test_a_file_of_another_size_or_one_that_is_no_longer_ours_is_not_touched",
     ),
+    "synced-name-lies-with-its-bytes": Mutation(
+        "storage/webdav/syncing.py",
+        "[0] != device:",
+        "[0] < 0:",
+        "drivers/test_syncing.py::test_a_file_whose_name_lies_on_another_file_system_is_not_synced",
+    ),
     "syncer-makes-sure-of-its-turn": Mutation(
         "verification/syncing.py",
         "bool(latest and (now := self._has_turn(latest, upload, begun)) and self._is_wanted(latest, now))",

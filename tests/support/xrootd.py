@@ -127,6 +127,13 @@ def running_xrootd(folder, issuer_url, identity, name="XROOTD", export="", more=
         yield Site(Store(next(store_ids), name, url), folder / "root/data", folder)
 
 
+def restart(site):
+    """Starts and stops a server that has ended. It then deletes what it takes for unfinished."""
+    (log := site.state / "xrootd.log").unlink(missing_ok=True)
+    with _running("xrootd", site.state, port := urlsplit(site.store.url).port):
+        wait_until(lambda: f":{port} initialization completed" in log.read_text())
+
+
 class Member:
     """The redirector or a data server: an xrootd, and the cmsd that joins it to the others."""
 

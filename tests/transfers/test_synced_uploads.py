@@ -1,6 +1,7 @@
 """Where no site has installed anything, a sync saves an upload. It never touches a path that is listed."""
 
 import asyncio
+from contextlib import suppress
 
 import pytest
 
@@ -13,7 +14,9 @@ from kestrel.model.tasks import Later
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.root.connection import Connection
 from kestrel.storage.root.protocol import Verb
+from kestrel.storage.webdav import syncing
 from kestrel.storage.webdav.syncing import Syncs
+from kestrel.verification.sealing import Sealer
 from kestrel.verification.uploads import UploadChecker
 from tests.support.rig import eventually
 from tests.support.standins import speaking
@@ -58,7 +61,7 @@ async def test_an_upload_to_xrootd_is_saved_by_its_claim(grid, verbs, data, seal
     rig = await grid(A=XROOTD)
     await rig.change("A", seal=seal)
     assert (await claimed(rig, data)).available
-    assert verbs == [Verb.LOGIN, Verb.OPEN, Verb.TRUNCATE, Verb.SYNC, Verb.CLOSE]
+    assert verbs == [Verb.LOGIN, Verb.OPEN, Verb.STAT, Verb.TRUNCATE, Verb.SYNC, Verb.CLOSE, Verb.OPEN]
     assert survives(rig, "A", data)
 
 
@@ -98,6 +101,18 @@ async def test_a_sealing_copy_saves_only_on_the_operators_word(grid, dialect, sy
     assert not sync or survives(rig, "A", SMALL)
     with pytest.raises(InvalidObject, match="only dCache and EOS"):
         await rig.change("B", sync="trusted")
+
+
+async def test_a_sealing_copy_from_before_the_operators_word_saves_nothing(grid, monkeypatch):
+    rig, check = await grid(A=speaking("eos-tls")), Sealer._check
+    await rig.change("A", seal="copy")
+
+    async def after_the_word(*arguments):
+        await rig.change("A", sync="trusted")
+        return await check(*arguments)
+
+    monkeypatch.setattr(Sealer, "_check", after_the_word)
+    assert not (await claimed(rig)).available and not survives(rig, "A", SMALL)
 
 
 async def test_a_guard_copy_that_was_not_synced_saves_nothing(grid, monkeypatch):
@@ -141,6 +156,29 @@ async def test_a_syncer_that_wakes_after_another_has_listed_the_file_does_not_to
     assert (await late).available and verbs == [Verb.OPEN, Verb.CLOSE]
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="silent-syncer-holds-its-upload")
+async def test_a_syncer_that_falls_silent_with_the_file_open_holds_nothing_up(grid, monkeypatch):
+    rig, reached, ask = await grid(A=XROOTD), asyncio.Event(), Connection.ask
+
+    async def held_up(self, verb, *rest):
+        if verb == Verb.TRUNCATE and not reached.is_set():
+            reached.set()
+            await asyncio.Event().wait()
+        return await ask(self, verb, *rest)
+
+    monkeypatch.setattr(Connection, "ask", held_up)
+    monkeypatch.setattr(syncing, "_LOCKED_FOR", 0)
+    file, upload = await sent(rig)
+    silent = asyncio.create_task(rig.checker.claimed(file, upload, None))
+    await reached.wait()
+    await rig.step(file, upload, attempts.SyncEnded((await rig.file("f")).still(upload).attempt.syncer))
+    with suppress(StorageError):
+        await UploadChecker(rig.context).claimed(file, upload, None)
+    after = await rig.file("f")
+    silent.cancel()
+    assert after.available or after.settling
+
+
 async def test_a_check_from_before_another_took_the_turn_lists_nothing(grid):
     rig = await grid(A=XROOTD)
     file, upload = await sent(rig)
@@ -163,7 +201,7 @@ async def test_a_mover_that_wakes_after_the_file_was_saved_does_not_touch_its_co
         assert reached.is_set()
         go_on.set()
         await rig.until("SELECT count(*) = 3 FROM replicas WHERE state = 'available'")
-    assert (verbs.count(Verb.OPEN), verbs.count(Verb.TRUNCATE)) == (2, 1)
+    assert (verbs.count(Verb.CLOSE), verbs.count(Verb.TRUNCATE)) == (2, 1)
 
 
 async def test_the_status_says_where_uploads_wait_and_each_remedy_ends_that(grid):

@@ -91,7 +91,12 @@ class _Visit:
             if verb == Verb.LOGIN:
                 return protocol.answer(Status.OK, os.urandom(16))
             if verb == Verb.OPEN and not self._file:
-                return protocol.answer(Status.OK, await self._open(*data.decode().partition("?authz=Bearer%20")[::2]))
+                if protocol.OPENING.unpack_from(parameters)[0] & protocol.AS_NEW:  # It is asked only where that fails.
+                    await self._find(data, "create")
+                    raise _Refusal(Errno.INVALID, "the file exists")
+                return protocol.answer(Status.OK, await self._open(data))
+            if verb == Verb.STAT:
+                return protocol.answer(Status.OK, self._status(await self._find(data, "read")))
             if verb == Verb.TRUNCATE and self._file:
                 self._file.truncate(protocol.TRUNCATION.unpack_from(parameters)[1])
                 self._changed = True
@@ -105,23 +110,32 @@ class _Visit:
             return refusal.answer
         return protocol.answer(Status.OK)
 
-    async def _open(self, name: str, token: str) -> bytes:
+    async def _find(self, asked: bytes, right: str) -> str:
+        name, _, token = asked.decode().partition("?authz=Bearer%20")
         try:
-            (await self._door.grant_of(unquote(token))).require(path := inside_root(name), "modify")
+            (await self._door.grant_of(unquote(token))).require(path := inside_root(name), right)
         except (Denied, IssuerUnreachable) as error:
             raise _Refusal(Errno.DENIED, str(error)) from None
-        found = self._disk.find(path)
-        if not found or found.folder or get_fault(self._disk.spec.state) in ("unmounted", "bare", "server-away"):
+        if not self._disk.find(path) or get_fault(self._disk.spec.state) in ("unmounted", "bare", "server-away"):
+            raise _Refusal(Errno.NOT_FOUND, "no such file")
+        return path
+
+    def _status(self, path: str) -> bytes:
+        found = os.stat(self._disk.locate(path))
+        return b"%d %d 0 %d\0" % (found.st_dev & 0xFFFF_FFFF, found.st_size, found.st_mtime)
+
+    async def _open(self, asked: bytes) -> bytes:
+        if os.path.isdir(self._disk.locate(path := await self._find(asked, "modify"))):
             raise _Refusal(Errno.NOT_FOUND, "no such file")
         file = open(self._disk.locate(path), "r+b", buffering=0)  # noqa: SIM115
         try:
             fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             file.close()
-            raise _Refusal(Errno.LOCKED, f"Output file {name} is already opened by 1 writer; open denied.") from None
+            raise _Refusal(Errno.LOCKED, f"Output file {path} is already opened by 1 writer; open denied.") from None
         self._file, self._path, self._changed = file, path, False
         self._disk.updating.add(path)
-        return struct.pack("4s8x", _HANDLE) + b"0 %d 0 %d\0" % (found.size, found.mtime_ns // 10**9)
+        return struct.pack("4s8x", _HANDLE) + self._status(path)
 
     async def _sync(self, file: BinaryIO) -> None:
         """As at XRootD, that of a file which was not changed does nothing, and succeeds."""

@@ -272,14 +272,13 @@ class Sealer:
         after = await self.advance(Step(file.id, upload, begun))
         if not (ours := after and after.still(upload)) or record_of(ours).copier != begun.fresh:
             return None
-        final = file.sealed(ours)
+        final, pulled = file.sealed(ours), not relay and syncs_pulls(self._store(upload))
         try:
             checked, turn = await self._while_leased(file, ours, relay, asked)
         except StorageError:
             await self._give_back(file, ours)
             raise
         if not (wrong := fault_in(file, checked.facts if checked else None)):
-            pulled = not relay and syncs_pulls(self._store(upload))
             return turn.verified(Verified(final.incarnation, pulled or bool(checked and checked.synced)))
         await self._give_back(file, ours)
         if not by_verifier:

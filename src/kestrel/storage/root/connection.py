@@ -30,6 +30,7 @@ BROKEN = (OSError, EOFError, ValueError, struct.error)  # What a peer raises tha
 class Connection:
     def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         self._reader, self._writer = reader, writer
+        self.redirects = False  # Its peer holds no files itself.
 
     def close(self) -> None:
         """The server then closes the file that was open."""
@@ -45,6 +46,7 @@ class Connection:
             raise Refused("it is a proxy or a cache, whose sync says nothing of the disks behind it")
         if not flags & protocol.GOES_TO_TLS:
             raise Refused("it offers no TLS there")
+        self.redirects = bool(flags & protocol.IS_MANAGER)
         await self._writer.start_tls(tls, server_hostname=host)
         ways = (await self.ask(Verb.LOGIN, struct.pack(">i8sxxB", 1, b"kestrel", _KNOWS_TLS)))[_SESSION_ID:]
         if b"&P=ztn" in ways:

@@ -17,7 +17,9 @@ HAS_TLS, GOES_TO_TLS, IS_SERVER = 0x8000_0000, 0x4000_0000, 0x1
 IS_MANAGER = 0x2
 DEMANDS_TLS = 0x0400_0000 | 0x0800_0000  # For the login, or for all after it. Either way no path goes in the clear.
 IS_GO_BETWEEN = 0x200 | 0x80  # A proxy or a cache.
-FOR_UPDATE, WITH_STATUS = 0x20, 0x400  # How a file is opened.
+OPENING = struct.Struct(">2xH")  # How a file is opened:
+AS_NEW, FOR_READING, FOR_UPDATE, WITH_STATUS = 0x8, 0x10, 0x20, 0x400
+UNTIL_CLOSED = 0x1000  # It is in `ofs.persist`'s log meanwhile.
 
 
 class Verb(IntEnum):
@@ -27,6 +29,7 @@ class Verb(IntEnum):
     LOGIN = 3007
     OPEN = 3010
     SYNC = 3016
+    STAT = 3017
     TRUNCATE = 3028
 
 
@@ -44,6 +47,12 @@ class Errno(IntEnum):
     INVALID = 3006
     DENIED = 3010
     NOT_FOUND = 3011
+
+
+def device_and_size(status: bytes) -> tuple[int, int]:
+    """The first number has the inode in its upper half."""
+    identity, size, *_ = status.split()
+    return int(identity) & 0xFFFF_FFFF, int(size)
 
 
 def request(verb: Verb, parameters: bytes = b"", data: bytes = b"") -> bytes:

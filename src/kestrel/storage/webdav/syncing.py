@@ -1,7 +1,7 @@
 """Has a stock XRootD sync a file, over root:// at the port of its https. See journal/synced-uploads.md."""
 
 import asyncio
-import struct
+import secrets
 import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable
@@ -15,6 +15,7 @@ from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.root import protocol
 from kestrel.storage.root.connection import BROKEN, Connection, Redirected, Refused
 from kestrel.storage.root.protocol import Errno, Verb
+from kestrel.storage.trial import FOLDER
 from kestrel.storage.webdav.session import Session
 
 SYNCING_RATE = scaled(10e6)  # Bytes a second that are allowed for.
@@ -49,32 +50,61 @@ class Syncs:
                     place, connection, opened = await self._open(store, path)
                 try:
                     async with asyncio.timeout(2 * self._session.timeout + size / SYNCING_RATE):
-                        handle = opened[:4]
-                        if synced := int(opened[12:].split()[1:2].pop()) == size and await allowed():
-                            await connection.ask(Verb.TRUNCATE, protocol.TRUNCATION.pack(handle, size))
-                            await connection.ask(Verb.SYNC, handle)
+                        handle, (device, found) = opened[:4], protocol.device_and_size(opened[12:])
+                        try:
+                            if synced := found == size and await allowed():
+                                await self._require_name_on(device, connection, store, path)
+                                await connection.ask(Verb.TRUNCATE, protocol.TRUNCATION.pack(handle, size))
+                                await connection.ask(Verb.SYNC, handle)
+                        except Refused:  # The check that follows could be quicker than the connection's end.
+                            await connection.ask(Verb.CLOSE, handle)
+                            raise
                         await connection.ask(Verb.CLOSE, handle)
+                        if synced:
+                            await self._sync_log(connection, store)
                 except BaseException:
                     connection.close()
                     raise
-            except (Refused, Redirected, IndexError, *BROKEN) as error:
+            except (Refused, Redirected, *BROKEN) as error:
                 raise _failure(store, error) from None
         self._keep((store.url, place), connection)
         return synced
 
+    async def _require_name_on(self, device: int, connection: Connection, store: Store, path: str) -> None:
+        """XRootD syncs no folder. A name is committed with its file only if one file system has both."""
+        folder = _named(store, path.rpartition("/")[0], self._session.store_wide(store, "read"))
+        if protocol.device_and_size(await connection.ask(Verb.STAT, b"", folder))[0] != device:
+            raise Refused(
+                "its name and its bytes lie on different file systems, as with `oss.space`. "
+                "Only Kestrel's checksum program can sync both"
+            )
+
+    async def _sync_log(self, connection: Connection, store: Store) -> None:
+        """At its start XRootD deletes each file whose end is not in `ofs.persist`'s log, which may lie on a disk.
+
+        It syncs that log only when a write begins. So one is begun, in a folder that does not exist.
+        """
+        nowhere = _named(store, f"{FOLDER}/{secrets.token_hex(8)}/none", self._session.store_wide(store, "create"))
+        try:
+            await connection.ask(Verb.OPEN, protocol.OPENING.pack(protocol.AS_NEW | protocol.UNTIL_CLOSED), nowhere)
+        except Refused as refusal:
+            if refusal.errno != Errno.NOT_FOUND:
+                raise
+        else:
+            raise Refused("it makes folders unasked, as no plain disk does")
+
     async def _open(self, store: Store, path: str) -> tuple[Place, Connection, bytes]:
         url = urlsplit(store.url)
-        if "?" in (name := unquote(url.path) + path):
-            raise Refused("no path with a question mark can be named")
         token = await self._session.for_path(store, "delete", path, clock.seconds() + TOKEN_LIFE, store)
-        how = struct.pack(">2xH", protocol.FOR_UPDATE | protocol.WITH_STATUS)
-        what = f"{name}?authz={token.replace(' ', '%20')}".encode()
+        what = _named(store, path, token)
         place, redirects, give_up = (url.hostname or "", url.port or 443), 0, time.monotonic() + _LOCKED_FOR
         while True:
             kept = self._take((store.url, place))
             connection = kept or await self._connect(store, place)
+            # A redirector sends a reader on at the first answer, and keeps a writer for seconds to hear from all.
+            how = (protocol.FOR_READING if connection.redirects else protocol.FOR_UPDATE) | protocol.WITH_STATUS
             try:
-                return place, connection, await connection.ask(Verb.OPEN, how, what)
+                return place, connection, await connection.ask(Verb.OPEN, protocol.OPENING.pack(how), what)
             except Redirected as elsewhere:
                 self._keep((store.url, place), connection)
                 if (redirects := redirects + 1) > _MOST_REDIRECTS:
@@ -114,6 +144,12 @@ class Syncs:
     def _drop(self, key: tuple[str, Place], connection: Connection) -> None:
         self._idle[key].pop(connection).cancel()
         connection.close()
+
+
+def _named(store: Store, path: str, token: str) -> bytes:
+    if "?" in (name := unquote(urlsplit(store.url).path) + path):
+        raise Refused("no path with a question mark can be named")
+    return f"{name}?authz={token.replace(' ', '%20')}".encode()
 
 
 def _failure(store: Store, error: Exception) -> StorageError:
