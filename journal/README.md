@@ -209,3 +209,4 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [A thousand stores, and separate machines](thousand-stores.md)
 - [A catalogue larger than its memory](larger-than-memory.md)
 - [Files at rest are packed](packs.md)
+- [A second reading of the tests of packs](second-readings/packs.md)

@@ -436,3 +436,35 @@ async def test_a_claim_that_waits_for_the_packer_does_not_win(rig):
     await ask(rig, {5: 1})
     assert await during(rig, ask(rig, {5: 2}), "SELECT pack_claims(0, 10, 1) IS NULL") == {5: 1}
     assert await sql(rig, "TABLE all_claims") == [(5, 1)]
+
+
+async def test_a_page_of_newer_memberships_reads_no_packed_file_beyond_its_end(rig, resting):
+    """A restore asks for many pages, and each would else go through all the files at rest."""
+
+    async def counted(tx):
+        probes = "SELECT idx_scan + seq_scan FROM pg_stat_xact_user_tables WHERE relname = 'packs'"
+        before = await tx.value(probes)
+        page = await tx.column("SELECT file FROM page_of_contents($1, $2, $3, 3)", dataset, max(resting), since)
+        return page, await tx.value(probes) - before
+
+    await rig.create("later")
+    await register(rig, [f"g{n:02}" for n in range(70)], "later")
+    await rig.evaluate()
+    assert await packer.pack_idle(rig.db, AT_ONCE) == 140
+    [(dataset, since)] = await sql(rig, "SELECT id, catalogue_now() FROM did_named('t', 'd')")
+    newer = await register(rig, list("wxyz"), "d")
+    page, probes = await rig.db.run(counted)
+    assert page == sorted(newer)[:3]
+    assert probes < 10
+
+
+async def test_a_recursive_search_lists_the_members_once_while_nothing_is_packed(rig, resting):
+    statement = search._Statement(search.Search("t", "file", [[Condition("name", "=", "d")]], True), rig.db.grid)
+    entries = """SELECT sum(pg_stat_get_xact_tuples_returned(indexrelid)) FROM pg_index
+        WHERE indrelid = 'contents'::regclass"""
+
+    async def counted(tx):
+        before = await tx.value(entries)
+        return len(await tx.rows(statement.text, "", "", *statement.arguments)), await tx.value(entries) - before
+
+    assert await rig.db.read(counted) == (70, 70)

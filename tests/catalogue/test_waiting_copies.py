@@ -1,7 +1,10 @@
 """The copies that stay while a rule waits for its own have a payer."""
 
+from datetime import timedelta
+
 import pytest
 
+from kestrel.catalogue.copies import packer
 from kestrel.catalogue.erasure import held
 from kestrel.catalogue.filling import backfills, fills
 from kestrel.catalogue.names.dids import Author
@@ -9,6 +12,7 @@ from kestrel.catalogue.policy import keepers, rules
 from kestrel.daemons import expirer
 from kestrel.model.errors import InsufficientAccountLimit
 from tests.catalogue.test_payers import TEN, bill
+from tests.support import packing
 from tests.support.rig import eventually
 from tests.support.rule_steps import add_as, locked_at, new_account, revising, sql
 
@@ -149,3 +153,23 @@ async def test_what_05_kept_for_free_is_charged_once_by_a_change_or_by_the_walk(
     async with rig.running(expirer):
         await eventually(walked)
     assert await bill(rig) == (50, 50)
+
+
+@pytest.mark.loose
+async def test_a_file_of_05_is_packed_unless_a_charge_for_it_is_still_to_come(rig):
+    await left_at(rig, "plain", "AB")
+    old = await left_at(rig, "waiting", "AB")
+    await rig.add_rule("waiting", "C")
+    await remove(rig, old)
+    for as_05_left_it in (
+        "UPDATE file_states SET counted = false",
+        "DELETE FROM counters WHERE kind = 'held' OR (kind = 'charged' AND part = 1)",
+        "SELECT fill_later('charges for waiting copies', 'file_states')",
+    ):
+        await sql(rig, as_05_left_it)
+    assert await packer.pack_idle(rig.db, timedelta()) == 1
+    assert await packing.pack_some(rig.db) == 0
+    assert not await rig.breaches()
+    await fills.finish(rig.db)
+    await rig.db.run(keepers.review)
+    assert (await bill(rig), await rig.breaches()) == ((30, 20), [])

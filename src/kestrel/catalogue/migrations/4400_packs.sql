@@ -470,13 +470,23 @@ $$;
 
 CREATE FUNCTION page_of_contents(after_dataset bigint, after_file bigint, since timestamptz, most bigint)
 RETURNS TABLE (dataset bigint, file bigint) LANGUAGE sql STABLE AS $$
-    (SELECT dataset, file FROM contents, live_did(dataset) d, live_did(file) f
-     WHERE (dataset, file) > (after_dataset, after_file) AND greatest(d.created_at, f.created_at) > since
-     ORDER BY dataset, file LIMIT most)
-    UNION ALL (SELECT subject, file FROM (
-        SELECT subject, unnest(files) AS file FROM (
-            SELECT subject, files FROM file_runs WHERE list = 'members' AND (subject, up_to) > (after_dataset, after_file)
-            ORDER BY subject, up_to OFFSET 0) runs) listed, live_did(subject) d, live_did(file) f
+    WITH loose AS MATERIALIZED (
+        SELECT dataset, file FROM contents, live_did(dataset) d, live_did(file) f
+        WHERE (dataset, file) > (after_dataset, after_file) AND greatest(d.created_at, f.created_at) > since
+        ORDER BY dataset, file LIMIT most),
+    -- Few packed files are new, so without an end each page would go through them all.
+    edge AS (
+        SELECT coalesce(max(dataset), 9223372036854775807) AS last_dataset, coalesce(max(file), 0) AS last_file
+        FROM (SELECT * FROM loose ORDER BY dataset, file OFFSET greatest(most - 1, 0)) last_of_all)
+    TABLE loose
+    UNION ALL (SELECT subject, file FROM edge, LATERAL (
+        SELECT * FROM (
+            SELECT subject, unnest(files) AS file FROM (
+                SELECT subject, files FROM file_runs WHERE list = 'members' AND (subject, up_to) > (after_dataset, after_file)
+                    AND (subject, up_to) <= (
+                        last_dataset, coalesce((SELECT up_to FROM run_for('members', last_dataset, last_file)), last_file))
+                ORDER BY subject, up_to OFFSET 0) runs) whole
+        WHERE (subject, file) < (last_dataset, last_file) OFFSET 0) listed, live_did(subject) d, live_did(file) f
         WHERE (subject, file) > (after_dataset, after_file) AND greatest(d.created_at, f.created_at) > since LIMIT most)
     ORDER BY dataset, file LIMIT most
 $$;
@@ -684,7 +694,9 @@ BEGIN
     -- after it was counted, and only loose ones can tell.
     WITH fit AS MATERIALIZED (
         SELECT file, file || ARRAY(SELECT dataset FROM datasets_in(datasets)) AS near FROM file_states f
-        WHERE file = ANY(taken) AND counted AND length(replicas) + length(locks) + length(datasets) <= 1000
+        WHERE file = ANY(taken) AND length(replicas) + length(locks) + length(datasets) <= 1000
+            -- A packed file is `counted`. One of 0.5 becomes so only by a change, which most never have.
+            AND (counted OR NOT EXISTS (SELECT FROM kept_waiting(ARRAY[f.file]) OFFSET 0))
             AND NOT EXISTS (SELECT FROM dids WHERE id = f.file
                             AND (state <> 'registered' OR keeper IS NOT NULL OR created_at > idle_since
                                  OR length(md5) <> 16 OR adler32 >> 32 <> 0) OFFSET 0)

@@ -162,7 +162,8 @@ class _Statement:
             yield f"loose_names d WHERE d.id IN ({beneath}) AND {later} AND {met} {order}"
             if files:  # One that has the name itself matches too.
                 met = f"{later} AND {packed_met}"
-                yield f"{_PACKED.format(ids=beneath)} WHERE {met} {order}"
+                ids = f"{beneath} AND (SELECT has_packs())"
+                yield f"{_PACKED.format(ids=ids)} WHERE {met} {order}"
                 after = f"CASE $1 WHEN {scope} THEN $2 ELSE '' END"
                 yield self._by_name(scope, after, conditions, f"{self._named('d', conditions)} AND {met}")
             return

@@ -343,13 +343,23 @@ $$;
 -- The next so many memberships of live names, of which one was made after the moment, in order.
 CREATE FUNCTION page_of_contents(after_dataset bigint, after_file bigint, since timestamptz, most bigint)
 RETURNS TABLE (dataset bigint, file bigint) LANGUAGE sql STABLE AS $$
-    (SELECT dataset, file FROM contents, live_did(dataset) d, live_did(file) f
-     WHERE (dataset, file) > (after_dataset, after_file) AND greatest(d.created_at, f.created_at) > since
-     ORDER BY dataset, file LIMIT most)
-    UNION ALL (SELECT subject, file FROM (
-        SELECT subject, unnest(files) AS file FROM (
-            SELECT subject, files FROM file_runs WHERE list = 'members' AND (subject, up_to) > (after_dataset, after_file)
-            ORDER BY subject, up_to OFFSET 0) runs) listed, live_did(subject) d, live_did(file) f
+    WITH loose AS MATERIALIZED (
+        SELECT dataset, file FROM contents, live_did(dataset) d, live_did(file) f
+        WHERE (dataset, file) > (after_dataset, after_file) AND greatest(d.created_at, f.created_at) > since
+        ORDER BY dataset, file LIMIT most),
+    -- Few packed files are new, so without an end each page would go through them all.
+    edge AS (
+        SELECT coalesce(max(dataset), 9223372036854775807) AS last_dataset, coalesce(max(file), 0) AS last_file
+        FROM (SELECT * FROM loose ORDER BY dataset, file OFFSET greatest(most - 1, 0)) last_of_all)
+    TABLE loose
+    UNION ALL (SELECT subject, file FROM edge, LATERAL (
+        SELECT * FROM (
+            SELECT subject, unnest(files) AS file FROM (
+                SELECT subject, files FROM file_runs WHERE list = 'members' AND (subject, up_to) > (after_dataset, after_file)
+                    AND (subject, up_to) <= (
+                        last_dataset, coalesce((SELECT up_to FROM run_for('members', last_dataset, last_file)), last_file))
+                ORDER BY subject, up_to OFFSET 0) runs) whole
+        WHERE (subject, file) < (last_dataset, last_file) OFFSET 0) listed, live_did(subject) d, live_did(file) f
         WHERE (subject, file) > (after_dataset, after_file) AND greatest(d.created_at, f.created_at) > since LIMIT most)
     ORDER BY dataset, file LIMIT most
 $$;

@@ -186,7 +186,9 @@ BEGIN
     -- after it was counted, and only loose ones can tell.
     WITH fit AS MATERIALIZED (
         SELECT file, file || ARRAY(SELECT dataset FROM datasets_in(datasets)) AS near FROM file_states f
-        WHERE file = ANY(taken) AND counted AND length(replicas) + length(locks) + length(datasets) <= 1000
+        WHERE file = ANY(taken) AND length(replicas) + length(locks) + length(datasets) <= 1000
+            -- A packed file is `counted`. One of 0.5 becomes so only by a change, which most never have.
+            AND (counted OR NOT EXISTS (SELECT FROM kept_waiting(ARRAY[f.file]) OFFSET 0))
             AND NOT EXISTS (SELECT FROM dids WHERE id = f.file
                             AND (state <> 'registered' OR keeper IS NOT NULL OR created_at > idle_since
                                  OR length(md5) <> 16 OR adler32 >> 32 <> 0) OFFSET 0)
