@@ -1,6 +1,5 @@
 """Finds DIDs by name and metadata. Users' text reaches the statement only as parameters."""
 
-import sys
 from collections.abc import AsyncIterator, Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
@@ -201,7 +200,7 @@ class _Statement:
     def _by_name(self, scope: str, after: str, conditions: Sequence[Condition], met: str) -> str:
         starts = [one.value.partition("*")[0] for one in conditions if (one.key, one.relation) == ("name", "=")]
         start = max(starts, key=len, default="")
-        bounds = f"{self._given(start)}, {self._given(start + chr(sys.maxunicode))}"
+        bounds = f"{self._given(start)}, {self._given(start + '~')}"  # It sorts after all that a name may have.
         return f"packed_names({scope}, {after}, {bounds}) d WHERE {met} ORDER BY last_name, name"
 
     def _kind(self, one: Condition) -> str:
