@@ -1,11 +1,16 @@
 """`kestrel upgrade`, from the last release and to one that is made up."""
 
+import errno
 import os
 import shutil
+import socket
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
+from urllib.parse import urlsplit
 
+import psutil
 import pytest
 
 import kestrel
@@ -25,6 +30,11 @@ NEXT = "99.0.0"
 
 def pids(cluster, *roles):
     return {row["pid"] for row in cluster.processes() if row["role"] in roles}
+
+
+def processes(cluster, *roles):
+    """A busy machine gives a pid out again within the test. These are told apart by their start too."""
+    return set(map(psutil.Process, pids(cluster, *roles)))
 
 
 def releases(cluster):
@@ -47,10 +57,15 @@ def test_a_running_cluster_of_the_last_release_is_upgraded(tmp_path, shape):
         cluster.cli("upload", path, "--to", "A", "--dataset", "demo:old")
         cluster.use_today()
         ours = "api", "mover", "reaper", "steward", "watchdog", "patroni", "etcd"
-        servers, old = pids(cluster, "catalogue"), pids(cluster, *ours)
-        done = cluster.json("upgrade", timeout=400)
+        servers, old = pids(cluster, "catalogue"), processes(cluster, *ours)
+        with ThreadPoolExecutor(1) as thread:
+            upgrading, address = thread.submit(cluster.json, "upgrade", timeout=400), urlsplit(cluster.url)
+            while not wait([upgrading], 0.05).done:  # At a closed port, Rucio's client would spend all its tries.
+                with socket.socket() as probe:
+                    assert probe.connect_ex((address.hostname, address.port)) != errno.ECONNREFUSED
+        done = upgrading.result()
         assert done["finalised"] and done["applied"] and not done["old_supervisor"]
-        assert not old & pids(cluster, *ours) and releases(cluster) == {kestrel.__version__}
+        assert not old & processes(cluster, *ours) and releases(cluster) == {kestrel.__version__}
         assert "ha" in shape or pids(cluster, "catalogue") == servers
         cluster.cli("rule", "add", "demo:old", "one copy at B", "--wait")
         cluster.kill(name := "catalogue" if "cells" in shape else cluster.primary())  # It is supervised again.

@@ -26,6 +26,13 @@ def bound(host: str, port: int) -> socket.socket | None:
         return kept.dup()
 
 
+def keep_for_later(host: str, port: int) -> None:
+    """Connections wait there for a server that this process has yet to start."""
+    if kept := bound(host, port):
+        kept.listen(socket.SOMAXCONN)
+        os.environ[VARIABLE] = str(kept.detach())
+
+
 @cache
 def inherited() -> socket.socket | None:
     return socket.socket(fileno=int(os.environ[VARIABLE])) if VARIABLE in os.environ else None

@@ -45,7 +45,7 @@ async def relieved(plan: Plan, directory: Directory, entry: Entry) -> AsyncItera
 
 @asynccontextmanager
 async def ready_for_migration(directory: Directory) -> AsyncIterator[None]:
-    """It has loaded this release's code by the time that the body begins, and listens as soon as it can."""
+    """It has loaded this release's code by the time that the body begins, and answers as soon as it can."""
     entry = next((one for one in Roster.load(directory).entries.values() if one.role == "api" and one.find()), None)
     if not entry or not (child := await _start_like(directory, entry, "--once-migrated")):
         yield
@@ -59,8 +59,10 @@ async def ready_for_migration(directory: Directory) -> AsyncIterator[None]:
         await child.wait()
 
 
-async def await_migration(url: str) -> None:
-    """In that process."""
+async def await_migration(url: str, listen: str) -> None:
+    """In that process. The older ones close their port as they end, so connections wait at this one from now on."""
+    host, _, port = listen.rpartition(":")
+    kept_port.keep_for_later(host.strip("[]"), int(port))
     print(flush=True)
     while True:
         with suppress(*CONNECTION_ERRORS):
