@@ -21,7 +21,7 @@ CHANGES = {
         capacity = 1; cache = true; settling = '1h'; max_inbound = 1; max_outbound = 1; can_read = false;
         can_write = false; can_delete = true; draining = true; read_urls = '{root://127.0.0.1:1//}';
         space_report = 'none'; kind = 'dcache'; token_base = '/'; seal = 'copy'; fresh_sums = true; heirs = 'B';
-        exclusive = true; sync = 'trusted'""",
+        exclusive = true; sync = 'trusted'; readers = '{https://127.0.0.1:1/}'""",
     ("drains", "true", "drain"): "destination = 'B'; move_rules = true; dead = true",
     ("subscriptions", "true", "subscription"): """filter = '{"scope": ["demo"]}'; rules = rules || rules; comment = 'c';
         priority = 1; active = false; expires_at = '2100-01-01'""",
