@@ -6,6 +6,7 @@ import subprocess
 import tarfile
 import zlib
 from pathlib import Path
+from types import MappingProxyType
 
 import pytest
 
@@ -46,6 +47,8 @@ def released_source(folder, commit):
 
 class ReleasedCluster(Cluster):
     """Its processes and its `cli` are the release's until `upgrade`. Its `client` is always today's."""
+
+    usual = MappingProxyType({})  # A release knows none of them.
 
     def __init__(self, folder, settings=SETTINGS, *, grid=GRID, commit=RELEASE_0_1, ha=False, cells=1):
         super().__init__(folder, settings, grid=grid, ha=ha, cells=cells)
