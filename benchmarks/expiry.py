@@ -4,6 +4,7 @@ python -m benchmarks.expiry --files 20000 --kind imported
 """
 
 import hashlib
+import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
@@ -29,11 +30,12 @@ standin = {{ drives = 64, mount_delay = "0.01s", archive_delay = "0s" }}
 
 
 def plant(cluster, store, name):
-    """At the path that Rucio would give it."""
+    """At the path that Rucio would give it. Some names share their bytes, and with one date would pass for links."""
     digest = hashlib.md5(f"{SCOPE}:{name}".encode(), usedforsecurity=False).hexdigest()
     path = f"{SCOPE}/{digest[:2]}/{digest[2:4]}/{name}"
     (file := cluster.directory.store_root(store) / path).parent.mkdir(parents=True, exist_ok=True)
     file.write_bytes(synthetic.content(name))
+    os.utime(file, (written := time.time() - int(digest[:7], 16), written))
     return path
 
 

@@ -30,4 +30,4 @@ An import leaves each file at the same path at every store. A mass expiry of suc
 An imported copy still costs one request and one query more than our own, which is half as much CPU again. The aim was a quarter.
 
 With 10,000 files on four quiet cores, once each, our own went at 1,710 a second and dark ones at 1,070. The run on imported files failed its last check, that no copy is left, and both runs on tape were cut off after 75 s.
-The first is not traced. The benchmark's files can have equal bytes and dates, and the last look leaves one that it cannot tell from a listed twin.
+Some of the benchmark's files share their bytes, and the last look leaves to the audit one that has a listed twin of the same date. With one date for all 6,000 files, just the 320 repeats stayed. The benchmark now gives each file a date of its own.

@@ -38,9 +38,11 @@ One run each of `--real --files 100000 --big 100000 --lifetime 80 --duration 120
 | Copies done | 65% | 50% |
 | Uploads in time | 75% | 51% |
 | Bytes written for each placed | 2.49 | 1.53 |
-| Breaches at the stores | 0 | **905, not traced** |
+| Breaches at the stores | 0 | **905** |
 
-The second run's reports were not kept, so the kind of its breaches is unknown. `kestrel check` was clean. Its busiest dCache answered uploads with 429, and many there were never confirmed.
+The second run's reports were not kept. `kestrel check` was clean. Its busiest dCache answered uploads with 429, and many there were never confirmed.
+A repeat, on a host that was starved far worse, had 353 breaches, and none from the stores' logs or files. In 342, a look-up listed the replica and gave no URL for it, at two stores that had left a ping unanswered for 3 s and so [counted as down](../docs/transfers.md).
+The other 11 were answers that the load could not use, and the one that was printed far enough lacked a URL too. The load now reports a missing URL as a breach of its own kind. That the 905 were the same is inferred.
 A run of `--readers --tenfold -k 0.2` had no breach.
 
-The early readings that remain are not traced either. In a like case, the last reading took 8 s and ended 0.2 s before the deletion fell due, which was 1.2 s before the copy left.
+The early readings that remain are [an open bug](bugs/older-task-dates-a-deletion.md).

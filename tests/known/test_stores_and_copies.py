@@ -2,17 +2,23 @@
 
 import asyncio
 import time
+from contextlib import suppress
+from dataclasses import replace
 from functools import partial
 from unittest.mock import AsyncMock
 
 import pytest
 import requests
 
-from kestrel.daemons import evaluator, mover, verifier
+from kestrel.catalogue.lifecycle import reports
+from kestrel.daemons import evaluator, mover, reaper, verifier
 from kestrel.daemons.mover.outcomes import Outcomes
+from kestrel.model.tasks import Later
 from kestrel.standin.spec import TapeSpec
-from tests.support.rig import eventually
+from tests.audit.test_lone_witness import LARGE, rot
+from tests.support.rig import did, eventually
 from tests.support.standins import Issuer
+from tests.support.trust import Doubts
 from tests.support.xrootd import running_xrootd
 from tests.transfers import conftest, test_saving
 from tests.transfers.test_saving import SMALL, claimed, holders
@@ -69,3 +75,30 @@ async def test_a_failed_attempt_that_is_recorded_counts_though_its_mover_is_kill
     await Outcomes(rig.context).publish()
     if not await rig.value("SELECT sum(failed) FROM traffic_days"):
         pytest.fail("The catalogue has the attempt, and the accounts lack it.")
+
+
+@pytest.mark.parametrize(
+    "older",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="older-task-dates-a-deletion")
+        ),
+    ],
+)
+async def test_no_copy_goes_on_a_reading_from_before_it_was_spare(start, older):
+    rig = await start()
+    await rig.set("verify.read_directly", "1kB")
+    doubts, file = Doubts(rig), await rig.upload("f", "B", LARGE)
+    task = doubts.task("reap", "A", file)  # As for what a failed copy has left there.
+    await rig.upload("f", "A", LARGE)
+    await rig.add_rule("f", "B")
+    await rig.evaluate()
+    await verifier.Verifier(rig.context).probe(doubts.task("probe", "B", file), file.id)
+    rot(rig.on_disk("f")["B"])
+    await rig.db.run(lambda tx: reports.release(tx, [reports.Report(did("f"), "A", rig.author)]))
+    with suppress(Later):
+        await reaper.Reaper(rig.context).reap(
+            task if older else replace(task, since=(await rig.file("f")).seen_at), file.id
+        )
+    assert "A" in rig.on_disk("f")

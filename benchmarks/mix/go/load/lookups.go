@@ -82,19 +82,22 @@ func (w *work) lookUp(file did, homes []string, counted *tally, keep bool) (path
 		return nil, false
 	}
 	unlisted := func(store string) bool {
-		urls, known := found[0].URLs[store]
-		return store != w.Hung && len(urls) == 0 && !(w.Mishaps && known && found[0].offersAny())
+		_, known := found[0].URLs[store]
+		return store != w.Hung && !(known && found[0].offersAny())
 	}
 	if len(found) != 1 || !found[0].describes(file.Name) || slices.ContainsFunc(homes, unlisted) {
 		w.breach("P2: %s is at %s, and a look-up gave %+v", file.Name, strings.Join(homes, ", "), found)
-	} else if keep {
+		return nil, true
+	}
+	for store, urls := range found[0].URLs { // A store that is down is not offered to readers.
+		if len(urls) == 0 && store != w.Hung && !w.Mishaps {
+			w.breach("A store that the load did not stop was taken for down: %s gave no URL for %s", store, file.Name)
+		}
+	}
+	if keep {
 		paths = map[string]string{}
 		for store, urls := range found[0].URLs {
-			if len(urls) == 0 && (store == w.Hung || w.Mishaps) { // A store that is down is not offered to readers.
-				continue
-			}
 			if len(urls) == 0 {
-				w.nonsense("a look-up", found)
 				continue
 			}
 			_, paths[store], _ = strings.Cut(urls[0], w.Prefix)
