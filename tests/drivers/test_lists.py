@@ -12,6 +12,7 @@ import pytest
 
 from kestrel.model.stores import Seal, Store, StoreKind
 from kestrel.net.client import Http
+from kestrel.net.volleys import Volley
 from kestrel.storage.driver import Facts
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.webdav import lists
@@ -197,6 +198,25 @@ async def test_a_list_keeps_the_stores_limit_and_sends_no_deletion_late_or_unwan
             assert outcomes[:2] == [True, True] and all(isinstance(one, BaseException) for one in outcomes[2:])
             assert await driver.exists(store, "m")  # Its slots are free again.
             assert sorted(path for _, method, path in seen if method == "DELETE") == ["/a", "/b"]
+
+
+async def test_lists_that_wait_at_a_hung_store_do_not_time_out_one_slotful_at_a_time(driver, monkeypatch):
+    sent, send, late = [], Volley.send, asyncio.Event()
+    monkeypatch.setattr(Volley, "send", lambda volley, one, *rest: sent.append(one.path) or send(volley, one, *rest))
+    monkeypatch.setattr("kestrel.storage.webdav.session._CALLS_AT_ONCE", 2)
+    monkeypatch.setattr(lists, "PATIENCE", 0.5)
+
+    async def answer(*_):
+        await late.wait()
+
+    async with answering(answer) as (store, _), asyncio.timeout(60):
+        stores = [replace(store, max_inbound=1) for _ in range(3)]  # Each has a list of its own.
+        asked = [
+            driver._lists.read(one, f"{number}{name}", FACTS) for number, one in enumerate(stores) for name in "ab"
+        ]
+        assert not any(await asyncio.gather(*asked))
+        late.set()
+    assert sent == ["0a", "0b"]
 
 
 async def test_a_store_that_refuses_a_deletion_is_asked_once_and_quoted(driver):

@@ -263,8 +263,8 @@ class _Asking:
 
     def done(self) -> bool:
         """Whether it has no use for a slot."""
-        unsent = self._unsent
-        if unsent and self._not_after < inf and clock.seconds() >= self._not_after:
+        unsent, timed = self._unsent, self._not_after < inf
+        if unsent and (self._lists.avoids(self._store) or (timed and clock.seconds() >= self._not_after)):
             self._hand_back()
         while unsent and unsent[0].outcome.done():
             unsent.popleft()
@@ -298,8 +298,6 @@ class _Asking:
             lane.answers += reply is not None
         if not missed:
             lists.note_hit(store)
-        if lists.avoids(store):
-            self._hand_back()
         self._flying -= len(ended)
         for _ in ended:
             lane.release()
