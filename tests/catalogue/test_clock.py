@@ -35,7 +35,6 @@ async def test_the_schema_reads_the_time_of_day_only_where_it_is_meant(rig):
         *("wall_now", "wall_clock", "catalogue_clock", "keep_time", "raise_grid_version"),
         *("change_access_version", "signing_keys", "revoke_sign_ins"),
         *("backups", "restores", "note_last_change"),
-        "note_relabelling",  # Only to tell one statement from the next.
     }
 
 

@@ -44,14 +44,12 @@ $$;
 -- As `note_drift`, for a change of attributes alone. One that no rule names can put the store outside none.
 CREATE FUNCTION note_relabelling() RETURNS trigger LANGUAGE plpgsql SET enable_seqscan = off AS $$
 DECLARE
-    stamp constant text := statement_timestamp()::text || ' ';
     words text := current_setting('kestrel.words_of_rules', true);  -- One statement may change every store.
 BEGIN
     PERFORM pg_advisory_xact_lock(0, 3);
-    IF starts_with(words, stamp) IS NOT TRUE THEN
-        words := set_config('kestrel.words_of_rules', stamp || coalesce('site ' || lower(words_of_rules()), '?'), true);
+    IF coalesce(words, '') = '' THEN
+        words := set_config('kestrel.words_of_rules', coalesce('site ' || lower(words_of_rules()), '?'), true);
     END IF;
-    words := substr(words, length(stamp) + 1);
     INSERT INTO drifts (store, tape, attributes) SELECT OLD.id, OLD.tape, OLD.attributes WHERE words = '?' OR EXISTS (
         SELECT FROM jsonb_object_keys(OLD.attributes || NEW.attributes) key
         WHERE OLD.attributes -> key IS DISTINCT FROM NEW.attributes -> key AND strpos(words, lower(key)) > 0);
@@ -61,6 +59,14 @@ END $$;
 CREATE TRIGGER relabelled AFTER UPDATE ON stores FOR EACH ROW
 WHEN (NOT OLD.draining AND NOT NEW.draining AND NEW.tape = OLD.tape AND NEW.attributes <> OLD.attributes)
 EXECUTE FUNCTION note_relabelling();
+
+CREATE FUNCTION forget_words_of_rules() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM set_config('kestrel.words_of_rules', '', true);
+    RETURN NULL;
+END $$;
+
+CREATE TRIGGER relabelling BEFORE UPDATE ON stores EXECUTE FUNCTION forget_words_of_rules();
 
 CREATE OR REPLACE TRIGGER drifted AFTER UPDATE ON stores FOR EACH ROW
 WHEN (OLD.draining <> NEW.draining OR CASE WHEN OLD.draining THEN NEW.heirs IS DISTINCT FROM OLD.heirs ELSE NEW.tape <> OLD.tape END)
