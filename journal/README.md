@@ -206,6 +206,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Slow starts on many cells](slow-starts.md)
 - [Full batches: registrars and pooled reads](full-batches.md)
 - [Calls in lists](lists.md)
+- [Timing lists, waves and the interpreter together](timing-lists-and-waves.md)
 - [A thousand stores, and separate machines](thousand-stores.md)
 - [A catalogue larger than its memory](larger-than-memory.md)
 - [Files at rest are packed](packs.md)

@@ -77,3 +77,6 @@ Through a real cluster, one run each on that machine:
 - A detachment of a packed file waits for the packer's batch, and for others from the same 500 members.
 - Packs fill 80 to 88% of their pages. Each replica keeps two times to the microsecond, and lz4 cannot see that they are nearly equal. Those are the next 60 bytes.
 - An erased file stays loose. `files.pack_after` is off until the simulation and the fault test have run at length with it.
+
+## Adopted paths
+[A patch](packs/adopted-paths.patch) packs them too, from 514 to 126 bytes, and an imported file then took 1,183. It is not merged: it changes what `files.hold` reads, and has met only 23 seeds of the simulation.
