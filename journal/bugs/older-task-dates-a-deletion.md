@@ -1,6 +1,6 @@
 # An older task lets a copy go on a reading from before it was spare
 
-**Known issue (broken promise).** A large copy can be deleted on a reading of its witness from before its deletion was queued, though never one of over three minutes ago. If the witness rotted behind its cached checksum in those minutes, and was the only other copy, the file is lost.
+**Known issue (loss).** A large copy can be deleted on a reading of its witness from before its deletion was queued, though never one of over three minutes ago. If the witness rotted behind its cached checksum in those minutes, and was the only other copy, the file is lost.
 
 **Open.** Version 0.5 has the same code.
 

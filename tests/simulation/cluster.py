@@ -120,8 +120,8 @@ def _fit_in(key):
 
 
 class Cluster:
-    def __init__(self, catalogue, folder, cells, unsynced):
-        self.catalogue, self.cells, self.unsynced = catalogue, cells, unsynced
+    def __init__(self, catalogue, folder, cells, unsynced, packs=False):
+        self.catalogue, self.cells, self.unsynced, self.packs = catalogue, cells, unsynced, packs
         self.stores = {
             name: StoreSpec(
                 name=name,
@@ -153,6 +153,7 @@ class Cluster:
         credentials = {"username": "root", "password": _PASSWORD}
         self._token = (await self.call("POST", "/v1/login", credentials)).body["token"]
         settings = SETTINGS | {"tokens.issuer": API} | ({"cells.births": "random"} if self.cells > 1 else {})
+        settings |= {"files.pack_after": "0s"} if self.packs else {}
         grid = ["[accounts.root]", 'scopes = ["t"]', 'quotas = { "*" = "1TB" }', "[settings]"]
         grid += [f'{name} = "{value}"' for name, value in settings.items()]
         for name, spec in self.stores.items():

@@ -43,9 +43,10 @@ def main(folder, seed=0, cells=0, steps=0, themes=()):
             catalogue.create("cell0")
             return loop.run_until_complete(migrate(postgres.url("cell0")))
         if costs.NAME in themes:
-            story = costs.Costs(Cluster(catalogue, folder, cells, unsynced=""))
+            story = costs.Costs(Cluster(catalogue, folder, cells, unsynced="", packs=True))
         else:
-            story = Story(Cluster(catalogue, folder, cells, UNSYNCED[seed % len(UNSYNCED)]), seed, themes)
+            cluster = Cluster(catalogue, folder, cells, UNSYNCED[seed % len(UNSYNCED)], packs=not seed % 2)
+            story = Story(cluster, seed, themes)
         outcome = loop.run_until_complete(story.play(steps))
         (folder / "outcome").write_text(json.dumps(outcome | {"seconds": loop.now, "digest": loop.digest.hexdigest()}))
 

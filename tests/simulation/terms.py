@@ -13,7 +13,6 @@ SETTINGS = {
     "audit.grace": f"{GRACE}s",
     "deletion.token_life": f"{TOKEN_LIFE}s",
     "erasure.window": f"{ERASURE_WINDOW}s",
-    "files.pack_after": "0s",
     "transfer.recall_after": "5s",
     "transfer.relocate_after": "30s",
     "upload.keep": "15s",
