@@ -125,6 +125,11 @@ def test_the_directory_cell_of_0_5_is_vouched_for_after_the_upgrade(tmp_path):
     settings = SETTINGS | {"cells.directories": 1}
     with ReleasedCluster(tmp_path / "cluster", settings, grid=GRID, commit=RELEASE_0_5, cells=2) as cluster:
         old = dataset_in(cluster, 1, "old")
+        with cluster.held("steward"):  # So the other cells take this change, in 0.5's columns, after their migration.
+            cluster.sql("UPDATE stores SET max_inbound = 77", cell=0)
+            assert {"max_inbound": 77} not in cluster.sql("SELECT max_inbound FROM stores", cell=1)
+            cluster.stop()
         cluster.upgrade()
+        assert cluster.sql("SELECT DISTINCT max_inbound FROM stores", cell=1) == [{"max_inbound": 77}]
         assert names_in(cluster, old) == names_in(cluster, dataset_in(cluster, 1, "new")) == []
         cluster.check()
